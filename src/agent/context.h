@@ -1,0 +1,18 @@
+// What every part of an agent knows about the job it serves. All parts run on the loop's thread.
+#pragma once
+
+#include "net/mesh.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::agent {
+
+struct Context {
+  net::Loop& loop;
+  net::Mesh& mesh;
+  const protocol::JobSpec& spec;
+  net::Credentials credentials;
+  NodeId self = 0;
+  Incarnation incarnation = 0;
+};
+
+}  // namespace ferry::agent

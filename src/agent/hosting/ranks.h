@@ -1,0 +1,55 @@
+// The ranks that this node hosts: the truth about where a rank runs.
+#pragma once
+
+#include "agent/context.h"
+#include "agent/output/output.h"
+#include "image/process.h"
+#include "protocol/rank_messages.h"
+#include "protocol/report.h"
+
+namespace ferry::agent {
+
+// The agent's ends of the descriptors in a rank's image::Berth.
+struct Mooring {
+  Fd socket;
+  StandardPipes pipes;
+  std::shared_ptr<void> cpus;  // taken while this lives
+};
+
+class Ranks {
+ public:
+  struct Handlers {
+    std::function<void(Rank, const protocol::FromRank&)> on_message;
+    std::function<void(Rank)> on_change;  // to its report: its stage, its exit, coming or going
+    std::function<void(protocol::Verdict)> on_verdict;  // it failed to start, crashed or aborted
+  };
+
+  Ranks(Context& context, Output& output, Handlers handlers);
+  ~Ranks();  // kills them
+
+  // Those that the job's spec puts on this node.
+  void start_first_ranks();
+
+  std::vector<protocol::RankReport> reports() const;
+  std::optional<protocol::RankReport> find(Rank rank) const;
+
+  // In order, and queued while the rank's socket is full.
+  void tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors = {});
+
+  void signal_all(int number);
+
+  // Shared, so that a move's worker thread can finish with a rank that has just ended.
+  std::shared_ptr<image::Process> process(Rank rank);
+
+  // Leaving: while held, signals for the rank are noted and not sent. take_held_signals() ends
+  // that.
+  void hold_signals(Rank rank);
+  std::vector<int> take_held_signals(Rank rank);
+  void forget(Rank rank);  // kills the copy here; no verdict follows
+
+  // Arriving.
+  Result<std::pair<image::Berth, Mooring>> make_berth(Rank rank);
+  void adopt(protocol::RankReport report, std::unique_ptr<image::Process> process, Mooring mooring);
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,50 @@
+// Failures that a user can cause or meet are values. Bugs are FERRY_CHECKs.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <cstring>
+#include <string>
+#include <tl/expected.hpp>
+
+namespace ferry {
+
+// Lower case, no full stop; gives the value needed, the value found and the fix.
+struct Error {
+  std::string message;
+  int error_number = 0;  // errno, if a system call failed
+};
+
+template <class T = void>
+using Result = tl::expected<T, Error>;
+
+template <class... Args>
+[[nodiscard]] tl::unexpected<Error> fail(fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Error{fmt::format(format, std::forward<Args>(args)...)});
+}
+
+// As fail(), followed by what errno says.
+template <class... Args>
+[[nodiscard]] tl::unexpected<Error> fail_errno(fmt::format_string<Args...> format, Args&&... args) {
+  const int number = errno;
+  const std::string what = fmt::format(format, std::forward<Args>(args)...);
+  return tl::unexpected(Error{fmt::format("{}: {}", what, std::strerror(number)), number});
+}
+
+namespace detail {
+template <class T>
+T value_of(Result<T>&& result) {
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+}  // namespace detail
+
+}  // namespace ferry
+
+// Yields the value of a Result, or returns its error from the enclosing function.
+#define FERRY_TRY(...)                                                           \
+  ({                                                                             \
+    auto ferry_result_ = (__VA_ARGS__);                                          \
+    if (!ferry_result_) return tl::unexpected(std::move(ferry_result_.error())); \
+    ::ferry::detail::value_of(std::move(ferry_result_));                         \
+  })

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace ferry {
+
+// A blocking two-way pipe of bytes, used by one thread at a time. After an error it stays broken.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  virtual Result<> write(ByteView bytes) = 0;
+  virtual Result<> read(MutableByteView bytes) = 0;  // fills all of `bytes`
+
+  // From any thread: makes the present call and all later ones fail, at both ends.
+  virtual void cancel() = 0;
+};
+
+}  // namespace ferry

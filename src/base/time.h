@@ -1,0 +1,22 @@
+#pragma once
+
+#include <chrono>
+
+namespace ferry {
+
+using namespace std::chrono_literals;
+
+// State machines are told the time and never read the clock, so a simulator can make it up.
+using Clock = std::chrono::steady_clock;
+using Instant = Clock::time_point;
+using Duration = std::chrono::nanoseconds;
+
+inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline Duration from_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace ferry

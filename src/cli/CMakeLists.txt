@@ -1,0 +1,1 @@
+ferry_library(cli USES ferry_agent)

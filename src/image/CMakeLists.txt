@@ -1,0 +1,1 @@
+ferry_library(image USES ferry_base)

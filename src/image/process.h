@@ -1,0 +1,61 @@
+// A process that can be moved, as the agent that hosts it sees it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace ferry::image {
+
+// A descriptor that leads to the host. It is not part of the image: each host supplies its own.
+struct Tether {
+  int number = 0;  // in the process
+  Fd descriptor;
+};
+
+// What a host gives a process, at its start and again after each move.
+struct Berth {
+  std::vector<Tether> tethers;  // standard input, output and error among them
+  std::vector<int> cpus;        // empty: wherever the host may run
+  std::string scratch_folder;   // this host's own, and gone with the Process; the program's TMPDIR
+};
+
+struct Launch {
+  std::vector<std::string> arguments;  // the first is looked up in the environment's PATH
+  std::vector<std::string> environment;
+  std::string working_directory;
+  std::uint64_t job = 0;  // with `index`, picks a pid that no other process of the job has
+  std::uint32_t index = 0;
+  bool movable = true;  // false: a plain child process, in no namespace
+};
+
+// Kills the process and its descendants when dropped, and when the host dies.
+class Process {
+ public:
+  // Where the kernel denies namespaces the process still runs, and Departure refuses it. A program
+  // that cannot be executed gives an error with execve's error number.
+  static Result<std::unique_ptr<Process>> start(const Launch& launch, Berth berth);
+  ~Process();
+
+  int pid() const;          // as the host's shell sees it
+  int exit_notice() const;  // a descriptor that turns readable when the process has ended
+  std::optional<int> wait_status();
+  void send_signal(int number);
+
+  struct State;
+  explicit Process(std::unique_ptr<State> state);
+  State& state() { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// Marks a socket that the host lends to a process. Departure::inspect() overlooks it, and any memfd
+// with this name; the process must have closed and unmapped them all before it is frozen.
+void mark_transient(int socket);
+constexpr const char* transient_memfd_name = "ferry-ring";
+
+}  // namespace ferry::image

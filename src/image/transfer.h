@@ -1,0 +1,67 @@
+// Moving a process: a Departure on the old host sends it to an Arrival on the new one.
+//
+// All calls block, so hosts make them on a worker thread, one after another, and cut them short by
+// cancelling the streams. Errors are fit to show a user as the reason for a refusal or an abort.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "base/stream.h"
+#include "image/process.h"
+
+namespace ferry::image {
+
+// What a process needs of its next host.
+struct Manifest {
+  std::uint64_t memory_bytes = 0;
+  Bytes requirements;  // CPU, kernel, programs, libraries and files, for Arrival::prepare
+};
+
+// One or more, between the same two hosts and in the same order at both ends.
+using Streams = std::span<const std::unique_ptr<Stream>>;
+
+class Departure {
+ public:
+  explicit Departure(Process& process);
+  ~Departure();
+
+  // While the process runs. An error names what cannot move.
+  Result<Manifest> inspect();
+
+  // Stops every thread, and gives up after a few seconds if one will not stop.
+  Result<> freeze();
+
+  // The frozen process. When this returns, the streams are free for the host's own use.
+  Result<> send(Streams streams);
+
+  // After an abort at any point: the process goes on as if nothing had happened. After a commit the
+  // host drops the Process instead, which also lets go of its file locks.
+  void thaw();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Until release() it has no effect outside itself, and dropping it leaves no trace.
+class Arrival {
+ public:
+  // Checks the manifest against this host and gets ready. An error names what does not fit.
+  static Result<std::unique_ptr<Arrival>> prepare(const Manifest& manifest, Berth berth);
+  ~Arrival();
+
+  // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
+  Result<> receive(Streams streams);
+
+  // After the commit: puts travelled files in place, takes the locks, and lets the threads go.
+  Result<std::unique_ptr<Process>> release();
+
+  struct State;
+  explicit Arrival(std::unique_ptr<State> state);
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,1 @@
+ferry_library(link USES ferry_base)

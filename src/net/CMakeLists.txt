@@ -1,0 +1,1 @@
+ferry_library(net USES ferry_protocol OpenSSL::SSL)

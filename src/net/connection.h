@@ -1,0 +1,58 @@
+// Control messages between two processes of a job, in order, over TLS 1.3.
+#pragma once
+
+#include <deque>
+
+#include "base/codec.h"
+#include "net/tls.h"
+#include "protocol/topic.h"
+
+namespace ferry::net {
+
+using protocol::Topic;
+
+constexpr std::size_t message_bytes_max = 16 * mebibyte;
+
+// A connection stays open while somebody holds it.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using OnMessage = std::function<void(Topic, ByteView)>;
+  using OnBroken = std::function<void(const Error&)>;
+
+  Connection(Loop& loop, TlsSocket socket);
+
+  // Starts reading, or replaces the handlers. Neither is called from within a call to this class.
+  void start(OnMessage on_message, OnBroken on_broken);
+
+  // A reader that falls 64 MiB behind breaks the connection; bulk senders mind queued_bytes().
+  void send_bytes(Topic topic, ByteView message);
+  template <class Message>
+  void send(Topic topic, const Message& message) {
+    send_bytes(topic, encode(message));
+  }
+  std::size_t queued_bytes() const { return queued_bytes_; }
+
+ private:
+  void read_messages();
+  bool deliver_messages();
+  void write_queue();
+  void break_off(Error error);
+
+  Loop& loop_;
+  TlsSocket socket_;
+  Watch watch_;
+  OnMessage on_message_;
+  OnBroken on_broken_;
+  Bytes input_;
+  std::deque<Bytes> queue_;
+  std::size_t front_bytes_written_ = 0;
+  std::size_t queued_bytes_ = 0;
+  bool broken_ = false;
+};
+
+// For a command that talks to one agent. The error tells a wrong key from an agent out of reach.
+[[nodiscard]] Pending dial_agent(Loop& loop, const Address& address, const Credentials& credentials,
+                                 Duration timeout,
+                                 std::function<void(Result<std::shared_ptr<Connection>>)> done);
+
+}  // namespace ferry::net

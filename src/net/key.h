@@ -1,0 +1,42 @@
+// Secrets. Agents are started with a root key; each job's key is derived from that and its id.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "protocol/ids.h"
+
+namespace ferry::net {
+
+using Signature = std::array<std::byte, 32>;
+
+class Key {
+ public:
+  static Key random();
+  static Result<Key> from_hex(std::string_view text);
+
+  // From a file that only its owner can read: 64 hex digits, or any secret of 16 bytes or more.
+  static Result<Key> load(const std::string& path);
+
+  std::string to_hex() const;
+  ByteView bytes() const { return bytes_; }
+  Key for_job(JobId job) const;
+
+  // HMAC-SHA256. A signature made for one purpose is worthless for another.
+  Signature sign(std::string_view purpose, ByteView message) const;
+
+ private:
+  std::array<std::byte, 32> bytes_{};
+};
+
+bool equal_in_constant_time(const Signature& left, const Signature& right);
+
+// What it takes to talk to a job's agents.
+struct Credentials {
+  JobId job = 0;
+  Key key;  // the job's own
+};
+
+}  // namespace ferry::net

@@ -1,0 +1,44 @@
+// A node's one port. It keeps strangers at the door, in bounded number and for a bounded time, and
+// sorts everyone else by what they came for.
+#pragma once
+
+#include <map>
+
+#include "net/connection.h"
+
+namespace ferry::net {
+
+// A link between ranks is not TLS. It opens with a hello of this size that starts with this byte.
+constexpr std::byte link_hello_mark{'F'};
+constexpr std::size_t link_hello_bytes = 128;
+
+class Listener {
+ public:
+  // All but the last have proved the key of `job`, which need not be the job that runs here.
+  struct Handlers {
+    std::function<void(JobId job, NodeId caller, std::shared_ptr<Connection>)> on_node;
+    std::function<void(JobId job, std::shared_ptr<Connection>)> on_command;
+    std::function<void(JobId job, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>)>
+        on_stream;
+    std::function<void(Fd socket, ByteView unchecked_hello)> on_link;
+  };
+
+  Listener(Loop& loop, Fd socket, Key root_key, Handlers handlers);
+  ~Listener();
+
+ private:
+  class Visitor;
+  void accept_visitors();
+  void make_room();
+
+  Loop& loop_;
+  Fd socket_;
+  Watch watch_;
+  Timer retry_;
+  Key root_key_;
+  Handlers handlers_;
+  std::map<std::uint64_t, std::unique_ptr<Visitor>> visitors_;  // by order of arrival
+  std::uint64_t arrivals_ = 0;
+};
+
+}  // namespace ferry::net

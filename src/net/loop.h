@@ -1,0 +1,74 @@
+// The event loop of the agent and the command. One thread runs it; only post() is for others.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+
+namespace ferry::net {
+
+using Task = std::function<void()>;
+
+class Loop {
+ public:
+  Loop();
+  ~Loop();
+
+  void run();  // until stop()
+  void stop();
+  void post(Task task);
+
+  struct State;
+  State& state() { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// The three below never call back once cancelled or destroyed, and may be destroyed by their own
+// callbacks.
+
+class Timer {
+ public:
+  explicit Timer(Loop& loop);
+  ~Timer();
+
+  // Each replaces what was set before.
+  void after(Duration delay, Task task);
+  void at(Instant instant, Task task);
+  void every(Duration period, Task task);
+  void cancel();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Waits on a descriptor that it does not own, and that must outlive it. One Watch a descriptor.
+// Regular files and /dev/null cannot be watched.
+class Watch {
+ public:
+  Watch(Loop& loop, int fd);
+  ~Watch();
+
+  // Once each, as soon as the descriptor is ready, which it may be already.
+  void when_readable(Task task);
+  void when_writable(Task task);
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+class Signals {
+ public:
+  Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle);
+  ~Signals();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace ferry::net

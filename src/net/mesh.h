@@ -1,0 +1,64 @@
+// Messages to any node of the job, by its number.
+//
+// Connections open on demand and close when idle, so a process holds only those it uses. Delivery
+// is best effort: when a connection breaks, messages may be lost or overtake each other, and it is
+// for the protocols to repeat themselves.
+#pragma once
+
+#include <map>
+
+#include "net/connection.h"
+
+namespace ferry::net {
+
+class Mesh {
+ public:
+  // `self` may be launcher_node. Nobody dials the launcher: it is reached while it is connected.
+  Mesh(Loop& loop, Credentials credentials, NodeId self, std::vector<Address> addresses);
+  ~Mesh();
+
+  // Never calls back from within. A message to oneself arrives like any other.
+  template <class Message>
+  void send(NodeId to, Topic topic, const Message& message) {
+    send_bytes(to, topic, encode(message));
+  }
+
+  // One subscriber a topic, which must live as long as the mesh is served.
+  template <class Message>
+  void subscribe(Topic topic, std::function<void(NodeId from, Message)> handle) {
+    subscribers_[topic] = [handle](NodeId from, ByteView bytes) {
+      if (auto message = decode<Message>(bytes)) handle(from, std::move(*message));
+    };
+  }
+
+  // A hint, and no proof of death: a dial failed or a connection in use broke, so messages to that
+  // node may have been lost.
+  void on_trouble(std::function<void(NodeId, const Error&)> handle);
+
+  // A connection that `caller` opened to this node's Listener.
+  void adopt(NodeId caller, std::shared_ptr<Connection> connection);
+
+  bool connected_to(NodeId node) const;
+  std::size_t queued_bytes(NodeId to) const;
+
+ private:
+  struct Peer;
+  void send_bytes(NodeId to, Topic topic, Bytes message);
+  void dial(NodeId node, Peer& peer);
+  void deliver(NodeId from, Topic topic, ByteView message);
+  void drop(NodeId node, const Connection* connection, const Error& error);
+  void report_trouble(NodeId node, const Error& error);
+  void close_idle_connections();
+
+  Loop& loop_;
+  Credentials credentials_;
+  NodeId self_;
+  std::vector<Address> addresses_;
+  std::map<NodeId, std::unique_ptr<Peer>> peers_;
+  std::map<Topic, std::function<void(NodeId, ByteView)>> subscribers_;
+  std::vector<std::function<void(NodeId, const Error&)>> trouble_handlers_;
+  Timer sweep_;
+  std::shared_ptr<Mesh*> alive_ = std::make_shared<Mesh*>(this);
+};
+
+}  // namespace ferry::net

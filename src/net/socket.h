@@ -1,0 +1,30 @@
+// Plain TCP sockets: non-blocking, without Nagle's delay, closed on exec.
+#pragma once
+
+#include "base/fd.h"
+#include "net/loop.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::net {
+
+using protocol::Address;
+
+// Work in progress. Dropping it cancels the work and its callback, which never comes from within
+// the call that started it.
+using Pending = std::shared_ptr<void>;
+
+Result<Address> parse_address(std::string_view host_and_port);
+std::string to_string(const Address& address);
+
+Result<Fd> listen_on(const Address& address);  // port 0 picks a free one
+std::uint16_t local_port(int socket);
+Result<Fd> accept_from(int listener);
+
+[[nodiscard]] Pending connect_to(Loop& loop, const Address& address, Duration timeout,
+                                 std::function<void(Result<Fd>)> done);
+
+// Makes the socket fail once its peer has acknowledged nothing for this long, even while idle.
+// Connecting anew ends a healed partition far sooner than TCP's own back-off does.
+void fail_when_silent(int socket, Duration silence);
+
+}  // namespace ferry::net

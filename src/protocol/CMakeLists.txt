@@ -1,0 +1,1 @@
+ferry_library(protocol USES ferry_base)

@@ -1,0 +1,42 @@
+// All that is fixed about a job when it starts. Every agent has a copy.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/ids.h"
+
+namespace ferry::protocol {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+struct NodeSpec {
+  std::string name;
+  Address address;
+  std::uint32_t slots = 0;
+};
+
+struct Program {
+  std::vector<std::string> arguments;
+  std::vector<std::string> environment;  // NAME=value
+  std::string working_directory;
+};
+
+struct JobSpec {
+  JobId id = 0;
+  std::string name;
+  std::vector<NodeSpec> nodes;
+  std::vector<NodeId> first_nodes;  // for each rank, where it starts
+  Program program;
+  bool native = false;
+  Duration node_timeout = 60s;
+
+  std::uint32_t rank_count() const { return first_nodes.size(); }
+  std::uint32_t node_count() const { return nodes.size(); }
+};
+
+}  // namespace ferry::protocol

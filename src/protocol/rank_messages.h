@@ -1,0 +1,91 @@
+// What a rank and its own agent say to each other, one packet each, on the socket that the rank
+// inherits. The agent is the rank's switchboard: it finds peers, proves the job's key and hands
+// over connected descriptors, so a rank holds no address, port or key that a move could make stale.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <string>
+#include <variant>
+
+#include "protocol/ids.h"
+
+namespace ferry::protocol {
+
+// In the environment of every rank.
+constexpr const char* agent_socket_variable = "FERRY_AGENT_FD";
+constexpr const char* rank_variable = "FERRY_RANK";
+constexpr const char* size_variable = "FERRY_SIZE";
+
+// One attempt to give a channel a link. Only the two ranks interpret these numbers.
+struct Greeting {
+  std::uint64_t generation = 0;  // of two links for one channel, the higher wins
+  std::uint64_t received = 0;    // the caller's count of frames, where the callee resumes sending
+};
+
+// The first bytes that a called rank writes on a link it accepts, as encode() gives them. It
+// declines by closing the link. The caller's agent reads and checks them.
+struct Welcome {
+  std::array<std::byte, 32> proof{};  // as given in Incoming
+  std::uint64_t received = 0;
+};
+
+// ---- From the rank.
+
+struct Initialized {};  // once, first: the channels and the capture thread are up
+struct Finalized {};
+
+// MPI_Abort, or libferry has found something that must stop the job.
+struct Abort {
+  std::int32_t exit_status = 0;
+  std::string reason;
+};
+
+// Answered by Connected or DialFailed, however long the peer takes to find. A newer Dial for the
+// same peer replaces it, and so does Flush.
+struct Dial {
+  Rank peer = 0;
+  Greeting greeting;
+};
+
+// Every link is closed. The rank now says nothing more until Resume, so it can be frozen anywhere.
+struct Flushed {
+  std::uint32_t channels = 0;
+  std::uint32_t control_messages = 0;  // markers sent and received
+};
+
+// Answers Resume, after a Dial for each channel that was flushed.
+struct Resumed {
+  std::uint32_t channels_greeted = 0;
+};
+
+using FromRank = std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed>;
+
+// ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
+// the same node, an empty memfd after it. The called rank sizes that before it writes its Welcome.
+
+struct Incoming {
+  Rank peer = 0;
+  Greeting greeting;
+  std::array<std::byte, 32> proof{};
+};
+
+struct Connected {
+  Rank peer = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t received = 0;  // from the peer's Welcome
+};
+
+struct DialFailed {
+  Rank peer = 0;
+  std::uint64_t generation = 0;
+  bool peer_exited = false;  // for good; otherwise the peer declined or the link broke
+};
+
+// After Flush the agent sends nothing but Resume, here or from the rank's new node.
+struct Flush {};
+struct Resume {};
+
+using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume>;
+
+}  // namespace ferry::protocol

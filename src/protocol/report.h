@@ -1,0 +1,64 @@
+// What a node says of itself. The job's state is the sum of these reports and nothing else, so
+// whoever holds that sum can be lost and replaced.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/ids.h"
+#include "protocol/move_phase.h"
+
+namespace ferry::protocol {
+
+enum class RankStage : std::uint8_t {
+  started,      // has not reached MPI_Init
+  initialized,  // can be moved
+  finalized,    // has been through MPI_Finalize, and can still be moved
+};
+
+struct RankReport {
+  Rank rank = 0;
+  Epoch epoch = 0;
+  std::int32_t pid = 0;  // as the node's shell sees it
+  RankStage stage = RankStage::started;
+  bool exited = false;  // with status 0; any other end stops the job
+};
+
+// Source and destination both report a move, so that either can name its phase if the other dies.
+struct MoveReport {
+  Rank rank = 0;
+  NodeId source = 0;
+  NodeId destination = 0;
+  MovePhase phase = MovePhase::prepare;
+};
+
+enum class Cordon : std::uint8_t { open, draining, drained };
+
+struct NodeReport {
+  NodeId node = 0;
+  Incarnation incarnation = 0;
+  std::int32_t pid = 0;
+  Cordon cordon = Cordon::open;
+  std::uint32_t free_slots = 0;
+  std::uint64_t free_memory_bytes = 0;
+  std::vector<RankReport> ranks;
+  std::vector<MoveReport> moves;
+};
+
+// The last that was heard of a node.
+struct NodeView {
+  NodeReport report;
+  bool in_touch = false;
+};
+
+// Why the job is over. The first verdict wins.
+struct Verdict {
+  std::int32_t exit_status = 0;
+  std::string reason;  // for the user; empty if all went well
+};
+
+constexpr std::int32_t exit_stopped_by_ferry = 125;
+constexpr std::int32_t exit_program_missing = 127;
+
+}  // namespace ferry::protocol

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace ferry::protocol {
+
+// Goes up with every change to a message between processes.
+constexpr std::uint32_t wire_version = 1;
+
+// Which conversation a control message belongs to. Each has its own variant of messages.
+enum class Topic : std::uint8_t {
+  launch,     // handing the job to agents
+  tree,       // heartbeats, reports, signals and the job's end
+  output,     // standard output, error and input
+  directory,  // where ranks run
+  move,       // source, destination and witness
+  status,     // a command asks how the job is
+  drain,      // a command asks for moves
+};
+
+}  // namespace ferry::protocol

@@ -1,0 +1,1 @@
+ferry_library(rank USES ferry_protocol ferry_link)

@@ -1,0 +1,12 @@
+find_package(GTest REQUIRED)
+
+# One test program for each layer, from the folder of the same name.
+foreach(layer base protocol link net image rank agent cli)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+  if(sources)
+    add_executable(${layer}_test ${sources})
+    target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${layer}_test PRIVATE ferry_${layer} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${layer} COMMAND ${layer}_test)
+  endif()
+endforeach()
