@@ -34,6 +34,7 @@ struct JobSpec {
   Program program;
   bool native = false;
   Duration node_timeout = 60s;
+  Duration unattended_timeout = 24h;  // how long an ended job keeps output that nobody has taken
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }
