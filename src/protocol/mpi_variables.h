@@ -1,0 +1,12 @@
+// What the launcher tells the MPI side of libferry.so, through the environment of every rank.
+#pragma once
+
+namespace ferry::protocol {
+
+constexpr const char* provider_name = "ferry";
+
+// Set only under --native, where MPI is told the true placement: the node of each rank, in runs of
+// NODE*RANKS with commas between them.
+constexpr const char* native_placement_variable = "FERRY_NATIVE_PLACEMENT";
+
+}  // namespace ferry::protocol
