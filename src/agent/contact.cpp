@@ -1,0 +1,126 @@
+#include "agent/contact.h"
+
+#include <fcntl.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/fd.h"
+#include "base/random.h"
+#include "base/text.h"
+
+namespace ferry::agent {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string jobs_folder() {
+  return ferry_home() + "/jobs";
+}
+
+std::string contact_path(JobId job) {
+  return fmt::format("{}/{}.json", jobs_folder(), format_job_id(job));
+}
+
+Result<> make_private_folders(const std::filesystem::path& path) {
+  std::filesystem::path partial;
+  for (const auto& part : path) {
+    partial /= part;
+    if (mkdir(partial.c_str(), 0700) != 0 && access(partial.c_str(), F_OK) != 0) {
+      return fail_errno("cannot make the folder {}", partial.string());
+    }
+  }
+  return {};
+}
+
+std::string to_text(const Contact& contact) {
+  Json nodes = Json::array();
+  for (const auto& [name, address, slots] : contact.nodes) {
+    nodes.push_back(
+        {{"name", name}, {"host", address.host}, {"port", address.port}, {"slots", slots}});
+  }
+  const Json json = {{"job", contact.name},
+                     {"id", format_job_id(contact.credentials.job)},
+                     {"key", contact.credentials.key.to_hex()},
+                     {"nodes", nodes}};
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Result<Contact> from_text(const std::string& text) try {
+  const Json json = Json::parse(text);
+  Contact contact{.name = json.at("job")};
+  contact.credentials.job = parse_number<JobId>(json.at("id").get<std::string>(), 16).value_or(0);
+  contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("key").get<std::string>()));
+  for (const Json& node : json.at("nodes")) {
+    contact.nodes.push_back(
+        {node.at("name"), {node.at("host"), node.at("port")}, node.at("slots")});
+  }
+  return contact;
+} catch (const Json::exception& error) {
+  return fail("{}", error.what());
+}
+
+// A file that someone else has planted would send this user's commands to their agents.
+Result<Contact> read_contact(const std::string& path) {
+  const Fd file = FERRY_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid()) {
+    return fail("{} belongs to another user", path);
+  }
+  return from_text(FERRY_TRY(read_to_end(file.get())));
+}
+
+}  // namespace
+
+std::optional<NodeId> Contact::find_node(std::string_view node_name) const {
+  const auto node = std::ranges::find(nodes, node_name, &protocol::NodeSpec::name);
+  if (node == nodes.end()) return std::nullopt;
+  return node - nodes.begin();
+}
+
+std::string ferry_home() {
+  const char* chosen = std::getenv("FERRY_HOME");
+  if (chosen != nullptr && *chosen != '\0') return std::filesystem::absolute(chosen);
+  if (const char* home = std::getenv("HOME")) return std::string(home) + "/.ferry";
+  const passwd* user = getpwuid(geteuid());
+  return std::string(user != nullptr ? user->pw_dir : "") + "/.ferry";
+}
+
+std::string format_job_id(JobId job) {
+  return fmt::format("{:016x}", job);
+}
+
+Result<> write_contact(const Contact& contact) {
+  const std::string path = contact_path(contact.credentials.job);
+  if (access(path.c_str(), F_OK) == 0) return {};
+  FERRY_TRY(make_private_folders(jobs_folder()));
+  const std::string draft = fmt::format("{}.{:x}", path, random_number());
+  const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
+  if (write_all(file.get(), as_bytes(to_text(contact))) &&
+      rename(draft.c_str(), path.c_str()) == 0) {
+    return {};
+  }
+  auto failure = fail_errno("cannot write {}", path);
+  unlink(draft.c_str());
+  return failure;
+}
+
+void remove_contact(JobId job) {
+  unlink(contact_path(job).c_str());
+}
+
+std::vector<Contact> read_contacts() {
+  std::vector<Contact> contacts;
+  std::error_code no_folder;
+  for (const auto& entry : std::filesystem::directory_iterator(jobs_folder(), no_folder)) {
+    if (entry.path().extension() != ".json") continue;
+    if (auto contact = read_contact(entry.path())) contacts.push_back(std::move(*contact));
+  }
+  return contacts;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,33 @@
+// Contact files: how a command finds a job's agents, and proves that it may talk to them.
+//
+// The launcher and every agent write the same file, $FERRY_HOME/jobs/ID.json, so commands work on
+// any of the job's nodes, with or without a shared file system, and after the launcher has gone.
+#pragma once
+
+#include <optional>
+
+#include "net/key.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::agent {
+
+struct Contact {
+  std::string name;
+  net::Credentials credentials;
+  std::vector<protocol::NodeSpec> nodes;
+
+  std::optional<NodeId> find_node(std::string_view node_name) const;
+};
+
+// $FERRY_HOME, or ~/.ferry.
+std::string ferry_home();
+
+std::string format_job_id(JobId job);
+
+Result<> write_contact(const Contact& contact);  // unless it is there already
+void remove_contact(JobId job);
+
+// Those of this user, stale ones too.
+std::vector<Contact> read_contacts();
+
+}  // namespace ferry::agent

@@ -1,0 +1,125 @@
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+namespace ferry::cli {
+namespace {
+
+constexpr const char* command_name = "PROGRAM";
+
+bool takes_value(const CLI::App& app, const std::string& word) {
+  const CLI::Option* option = app.get_option_no_throw(word);
+  return option != nullptr && option->get_items_expected_max() > 0;
+}
+
+// mpirun spells long options with one dash as well, as in -np and -hostfile.
+void add_missing_dash(const CLI::App& app, std::string& word) {
+  if (word.size() > 2 && app.get_option_no_throw("-" + word) != nullptr) word.insert(0, "-");
+}
+
+// Where the program's name stands. Its own options must not be taken for ferry's.
+std::vector<std::string>::iterator find_command(const CLI::App& app,
+                                                std::vector<std::string>& arguments) {
+  auto word = arguments.begin() + 1;
+  while (word != arguments.end() && word->starts_with('-')) {
+    if (*word == "--") return arguments.erase(word);
+    add_missing_dash(app, *word);
+    if (takes_value(app, *word++) && word != arguments.end()) ++word;
+  }
+  return word;
+}
+
+// Yields an exit status if there is nothing more to do.
+std::optional<int> parse(CLI::App& app, std::vector<std::string> arguments) {
+  std::ranges::reverse(arguments);  // as CLI11 wants them
+  try {
+    app.parse(arguments);
+    return std::nullopt;
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    say("{} (see 'ferry {} --help')", error.what(), app.get_name().substr(sizeof "ferry"));
+    return exit_bad_usage;
+  }
+}
+
+int run_subcommand(const Subcommand& subcommand, std::vector<std::string> arguments) {
+  CLI::App app(subcommand.summary, fmt::format("ferry {}", subcommand.name));
+  Syntax syntax(app);
+  const Action action = subcommand.declare(syntax);
+  if (std::vector<std::string>* words = syntax.command_words()) {
+    // CLI11 sees only the name: it would take an argument such as "[1,2]" for a list of its own.
+    const auto first = find_command(app, arguments);
+    words->assign(first, arguments.end());
+    arguments.erase(first, arguments.end());
+    if (!words->empty()) arguments.emplace_back(command_name);
+  }
+  if (const auto exit_status = parse(app, {arguments.begin() + 1, arguments.end()})) {
+    return *exit_status;
+  }
+  const Result<int> outcome = action();
+  return outcome ? *outcome : give_up(exit_failure, outcome.error());
+}
+
+void print_usage(std::FILE* stream, std::span<const Subcommand> subcommands) {
+  fmt::print(stream, "Runs an MPI job whose ranks can move to other machines while it runs\n");
+  fmt::print(stream, "Usage: ferry COMMAND [OPTIONS] | --help | --version\n\nCommands:\n");
+  for (const Subcommand& subcommand : subcommands) {
+    fmt::print(stream, "  {:<10}{}\n", subcommand.name, subcommand.summary);
+  }
+}
+
+}  // namespace
+
+void Syntax::flag(const char* names, bool& value, const char* help) {
+  app_.add_flag(names, value, help);
+}
+
+template <class T>
+void Syntax::option(const char* names, const char* value_name, T& value, const char* help) {
+  app_.add_option(names, value, help)->option_text(value_name)->allow_extra_args(false);
+}
+
+#define FERRY_OPTION_TYPE(T) template void Syntax::option(const char*, const char*, T&, const char*)
+FERRY_OPTION_TYPE(std::string);
+FERRY_OPTION_TYPE(std::uint32_t);
+FERRY_OPTION_TYPE(double);
+FERRY_OPTION_TYPE(std::optional<std::string>);
+FERRY_OPTION_TYPE(std::optional<std::uint32_t>);
+FERRY_OPTION_TYPE(std::optional<double>);
+FERRY_OPTION_TYPE(std::vector<std::string>);
+#undef FERRY_OPTION_TYPE
+
+void Syntax::choice(const char* names, std::vector<std::string> choices, std::string& value,
+                    const char* help) {
+  const std::string text = CLI::detail::join(choices, "|");
+  app_.add_option(names, value, help)->option_text(text)->check(CLI::IsMember(std::move(choices)));
+}
+
+void Syntax::operands(const char* name, std::vector<std::string>& values, Need need,
+                      const char* help) {
+  app_.add_option(name, values, help)->required(need == Need::required);
+}
+
+void Syntax::command(std::vector<std::string>& words) {
+  app_.add_option(command_name)->description("The program and its arguments")->required();
+  command_words_ = &words;
+}
+
+int run_command_line(std::span<const Subcommand> subcommands, std::vector<std::string> arguments) {
+  const std::string first = arguments.empty() ? "" : arguments[0];
+  for (const Subcommand& subcommand : subcommands) {
+    if (first == subcommand.name) return run_subcommand(subcommand, std::move(arguments));
+  }
+  if (first == "--version" || first == "-V") {
+    fmt::print("ferry {}\n", FERRY_VERSION);
+    return 0;
+  }
+  const bool asked = first == "--help" || first == "-h" || first == "help";
+  if (!asked && !first.empty()) say("there is no command '{}'", first);
+  print_usage(asked ? stdout : stderr, subcommands);
+  return asked ? 0 : exit_bad_usage;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,6 @@
+// Each is defined in the file of its name, and listed in main.cpp.
+#pragma once
+
+#include "cli/command_line.h"
+
+namespace ferry::cli {}  // namespace ferry::cli
