@@ -1,0 +1,58 @@
+// Incompressible or smooth state, of which a share is rewritten each step.
+#include "state.h"
+
+#include <sys/mman.h>
+
+#include "job.h"
+#include "options.h"
+
+static uint64_t* words;
+static size_t word_count;
+static size_t next_word;
+
+static void fill_noise(uint64_t seed) {
+  for (size_t i = 0; i < word_count; i++) words[i] = mix(seed, i);
+}
+
+// A slow wave, from a rotation so that no libm decides its last bits.
+static void fill_wave(uint64_t seed) {
+  double* field = (double*)words;
+  double height = 1 + (double)(seed % 1000) / 1000;
+  double slope = 0;
+  for (size_t i = 0; i < word_count; i++) {
+    slope -= 1e-3 * height;
+    height += 1e-3 * slope;
+    field[i] = 10 + height;
+  }
+}
+
+void state_create(void) {
+  word_count = options.state_bytes / sizeof *words + 1;
+  const size_t bytes = word_count * sizeof *words;
+  words = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (words == MAP_FAILED) fail("no memory for %zu bytes of state", bytes);
+  if (options.huge_pages) madvise(words, bytes, MADV_HUGEPAGE);
+  (options.smooth ? fill_wave : fill_noise)(mix(options.seed, job.rank));
+}
+
+static void rewrite(uint64_t* part, size_t count, uint64_t key) {
+  if (options.smooth) {
+    const double factor = 1 + ((double)(key % 1024) - 511.5) * 1e-7;
+    for (size_t i = 0; i < count; i++) ((double*)part)[i] *= factor;
+  } else {
+    for (size_t i = 0; i < count; i++) part[i] = part[i] * 0xd1342543de82ef95 + key;
+  }
+}
+
+uint64_t state_advance(uint64_t key) {
+  const size_t share = (size_t)(options.rewritten_share * (double)word_count);
+  const size_t before_end = share < word_count - next_word ? share : word_count - next_word;
+  rewrite(words + next_word, before_end, key);
+  rewrite(words, share - before_end, key);
+  if (options.wander) next_word = (next_word + share) % word_count;
+  return words[key % word_count];
+}
+
+uint64_t state_digest(void) {
+  return checksum(words, word_count);
+}

@@ -1,0 +1,13 @@
+// All that depends on a clock: pacing, compute time and step times. None of it enters the digest.
+#pragma once
+
+void timing_start(void);
+
+// Burns the CPU time of --compute, and more while the file of --silent-while exists.
+void compute(void);
+
+// Sleeps as long as --rate asks for, and notes when the step ended.
+void end_step(void);
+
+// Writes a summary of the step times to standard error.
+void timing_finish(void);
