@@ -18,6 +18,8 @@ set(FERRY_LIB_DIR ${CMAKE_BINARY_DIR}/lib/ferry)
 
 add_compile_options(
   "$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow;-Werror;-Wno-missing-field-initializers>")
+# GCC 12 takes every moved std::variant that can hold a string for uninitialised.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
 if(FERRY_SANITIZE)
   set(FERRY_SANITIZE_FLAGS -fsanitize=${FERRY_SANITIZE} -fno-sanitize-recover=all)
 endif()

@@ -1,0 +1,161 @@
+#include "protocol/move/destination.h"
+
+#include "base/overloaded.h"
+
+namespace ferry::protocol::move {
+
+Destination::Destination(Plan plan, Timing timing, Instant now)
+    : plan_(plan), timing_(timing), step_began_(now), heard_at_(now), retry_(timing.retry) {
+  actions_.emplace_back(Book{});
+}
+
+void Destination::on_booked(Instant now) {
+  if (step_ != Step::booking) return;
+  announce(Step::preparing, now);
+  retry_.stop();  // the source repeats Prepare until it hears this
+  actions_.emplace_back(GetReady{});
+}
+
+void Destination::on_prepared(Instant now) {
+  if (step_ == Step::preparing) announce(Step::prepared, now);
+}
+
+void Destination::on_streams_open(Instant) {
+  if (step_ != Step::prepared) return;
+  step_ = Step::receiving;
+  retry_.stop();
+  actions_.emplace_back(Receive{});
+}
+
+// With the whole process here, the move can complete without its source.
+void Destination::on_stream_broken(std::string reason, Instant now) {
+  if (step_ < Step::ready) concede({std::move(reason)}, now);
+}
+
+void Destination::on_received(Instant now) {
+  if (step_ != Step::receiving) return;
+  phase_ = MovePhase::commit;
+  announce(Step::ready, now);
+}
+
+void Destination::on_running(std::uint32_t control_messages, Instant now) {
+  if (step_ != Step::committed) return;
+  control_messages_ += control_messages;
+  announce(Step::running, now);
+}
+
+void Destination::receive(NodeId from, const ToDestination& message, Instant now) {
+  if (done()) return;
+  if (from == plan_.source) {
+    heard_at_ = now;
+  } else {
+    ++control_messages_;
+  }
+  std::visit(Overloaded{
+                 [&](const Prepare&) { tell_state(); },
+                 [&](const Consent& consent) { request_commit(consent, now); },
+                 [&](const Grant& grant) { take_grant(from, grant, now); },
+                 [&](const Withdraw&) {
+                   if (step_ >= Step::committed) tell_state();
+                   concede({"the source withdrew"}, now);
+                   if (from != plan_.source) testify();
+                 },
+                 [&](const Close&) { close(now); },
+             },
+             message);
+}
+
+void Destination::request_commit(const Consent& consent, Instant now) {
+  if (consent.destination != plan_.seat) return;
+  witness_ = consent.witness;
+  if (step_ == Step::ready) announce(Step::requesting, now);
+}
+
+void Destination::take_grant(NodeId from, const Grant& grant, Instant now) {
+  const bool by_source = from == plan_.source && grant.voter == plan_.id;
+  const bool by_witness = witness_ && from == witness_->node && grant.voter == witness_->seat;
+  if (step_ != Step::requesting || !(by_source || by_witness)) return;
+  phase_ = MovePhase::resume;
+  announce(Step::committed, now);  // first, because Run waits for the source's file locks
+  actions_.emplace_back(Run{});
+}
+
+void Destination::concede(Conceded why, Instant now) {
+  if (step_ >= Step::committed) return;
+  concession_ = std::move(why);
+  actions_.emplace_back(Discard{});
+  announce(Step::conceded, now);
+}
+
+void Destination::close(Instant) {
+  if (step_ == Step::committed) return;
+  if (step_ < Step::committed) actions_.emplace_back(Discard{});
+  step_ = Step::done;
+  retry_.stop();
+}
+
+void Destination::tick(Instant now) {
+  if (now >= patience_ends()) {
+    if (step_ < Step::committed) return concede({"the source fell silent"}, now);
+    if (step_ > Step::committed) return close(now);
+    step_began_ = now;
+    actions_.emplace_back(StopJob{});
+  }
+  if (!retry_.fires(now)) return;
+  tell_state();
+  testify();
+}
+
+// A source in doubt stops the job after one node timeout, so the result is kept for two.
+Instant Destination::patience_ends() const {
+  if (step_ < Step::committed) return heard_at_ + timing_.node_timeout;
+  if (step_ == Step::committed) return step_began_ + timing_.node_timeout;
+  return done() ? never : step_began_ + 2 * (timing_.node_timeout + timing_.silence);
+}
+
+void Destination::announce(Step step, Instant now) {
+  step_ = step;
+  step_began_ = now;
+  tell_state();
+  retry_.start(now);
+}
+
+void Destination::tell_state() {
+  switch (step_) {
+    case Step::preparing:
+      return tell_source(Booked{});
+    case Step::prepared:
+      return tell_source(Prepared{});
+    case Step::ready:
+      return tell_source(Ready{});
+    case Step::requesting:
+      if (witness_) tell_witness(RequestCommit{witness_->seat});
+      return tell_source(RequestCommit{plan_.id});
+    case Step::committed:
+      return tell_source(Committed{});
+    case Step::running:
+      return tell_source(Running{control_messages_ + 1});
+    case Step::conceded:
+      return tell_source(concession_);
+    default:
+      return;
+  }
+}
+
+void Destination::testify() {
+  if (!witness_ || step_ < Step::committed) return;
+  tell_witness(Testimony{witness_->seat, step_ != Step::conceded});
+}
+
+void Destination::tell_source(decltype(FromDestination::news) news) {
+  ++control_messages_;
+  actions_.emplace_back(
+      Send{plan_.source, {plan_.id, ToSource(FromDestination{plan_.seat, std::move(news)})}});
+}
+
+void Destination::tell_witness(ToWitness message) {
+  ++control_messages_;
+  actions_.emplace_back(Send{witness_->node, {plan_.id, std::move(message)}});
+}
+
+}  // namespace ferry::protocol::move

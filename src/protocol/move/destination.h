@@ -1,0 +1,92 @@
+// The destination of one move. It runs the rank only with the source's consent and one grant, and
+// until then it may concede, for any reason.
+//
+// Its driver makes one for each Prepare of a move that it does not know, drives it as it would a
+// Source, and drops it when it is done. Other messages for unknown moves get no answer.
+#pragma once
+
+#include <utility>
+
+#include "protocol/move/messages.h"
+#include "protocol/move/timing.h"
+#include "protocol/move_phase.h"
+
+namespace ferry::protocol::move {
+
+class Destination {
+ public:
+  struct Plan {
+    MoveId id;
+    NodeId source = 0;
+    Seat seat;  // never used before
+  };
+
+  // Each action names the event that answers it. Those up to Receive may end in concede() instead.
+  struct Book {};      // on_booked(): take a slot and memory
+  struct GetReady {};  // on_prepared(), and later on_streams_open()
+  struct Receive {};   // on_received()
+  struct Run {};       // on_running()
+  struct Discard {};   // stop all of the above, and give back what was booked
+  struct StopJob {};   // Run has taken longer than the node timeout
+  using Action = std::variant<Send, Book, GetReady, Receive, Run, Discard, StopJob>;
+
+  Destination(Plan plan, Timing timing, Instant now);
+
+  void on_booked(Instant now);
+  void on_pulse(Instant now) { heard_at_ = now; }
+  void on_prepared(Instant now);
+  void on_streams_open(Instant now);
+  void on_stream_broken(std::string reason, Instant now);
+  void on_received(Instant now);
+  void on_running(std::uint32_t control_messages, Instant now);  // those that resuming caused
+  void receive(NodeId from, const ToDestination& message, Instant now);
+  void tick(Instant now);
+
+  // Does nothing once the move has committed.
+  void concede(Conceded why, Instant now);
+
+  std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  Instant deadline() const { return std::min(retry_.due(), patience_ends()); }
+  MovePhase phase() const { return phase_; }
+  const Plan& plan() const { return plan_; }
+  bool settled() const { return step_ >= Step::running; }  // it only waits to be heard
+  bool done() const { return step_ == Step::done; }
+
+ private:
+  enum class Step : std::uint8_t {
+    booking,
+    preparing,
+    prepared,
+    receiving,
+    ready,
+    requesting,
+    committed,
+    running,
+    conceded,
+    done,
+  };
+
+  void request_commit(const Consent& consent, Instant now);
+  void take_grant(NodeId from, const Grant& grant, Instant now);
+  void close(Instant now);
+  void announce(Step step, Instant now);
+  void tell_state();
+  void testify();
+  void tell_source(decltype(FromDestination::news) news);
+  void tell_witness(ToWitness message);
+  Instant patience_ends() const;
+
+  Plan plan_;
+  Timing timing_;
+  Step step_ = Step::booking;
+  Instant step_began_;
+  MovePhase phase_ = MovePhase::prepare;
+  Instant heard_at_;
+  Retry retry_;
+  std::optional<SeatedWitness> witness_;
+  Conceded concession_;
+  std::uint32_t control_messages_ = 0;
+  std::vector<Action> actions_;
+};
+
+}  // namespace ferry::protocol::move

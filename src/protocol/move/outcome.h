@@ -1,0 +1,40 @@
+// How one attempt to move one rank ended.
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+#include "protocol/ids.h"
+#include "protocol/move_phase.h"
+
+namespace ferry::protocol::move {
+
+enum class Ending : std::uint8_t {
+  committed,
+  aborted,  // the rank runs on at the source
+  refused,  // likewise, and it was never disturbed
+};
+
+// What might help after an attempt that failed.
+enum class Remedy : std::uint8_t { none, try_elsewhere, try_later };
+
+struct Outcome {
+  Rank rank = 0;
+  NodeId source = 0;
+  NodeId destination = 0;
+  Epoch epoch = 0;  // the rank's, afterwards
+  Ending ending = Ending::refused;
+  std::string reason;  // empty if the rank is known to run at the destination
+  Remedy remedy = Remedy::none;
+  MovePhase last_phase = MovePhase::prepare;  // where it was done, or failed
+  std::array<Duration, move_phase_names.size()> phase_times{};
+  Duration frozen{};  // from the flush until the rank ran again
+  std::uint64_t bytes = 0;
+  std::uint32_t channels = 0;
+  std::uint32_t control_messages = 0;
+  std::string cause;  // who asked for it
+
+  bool arrived() const { return ending == Ending::committed && reason.empty(); }
+};
+
+}  // namespace ferry::protocol::move

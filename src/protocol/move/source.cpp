@@ -1,0 +1,220 @@
+// The source's way from the inspection to the end of the copy. source_vote.cpp has the rest.
+#include "protocol/move/source.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+
+namespace ferry::protocol::move {
+
+Source::Source(Plan plan, Timing timing, Instant now)
+    : plan_(std::move(plan)),
+      timing_(timing),
+      step_began_(now),
+      phase_began_(now),
+      heard_at_(now),
+      retry_(timing.retry),
+      outcome_{.rank = plan_.rank,
+               .source = plan_.from.node,
+               .destination = plan_.destination,
+               .epoch = plan_.from.epoch} {
+  actions_.emplace_back(Inspect{});
+}
+
+void Source::on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now) {
+  if (step_ != Step::inspecting) return;
+  request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory_bytes, std::move(requirements)};
+  heard_at_ = now;
+  enter(Step::booking, now);
+  ask();
+  retry_.start(now);
+  invite_next_witness(now);
+}
+
+void Source::on_streams_open(Instant now) {
+  if (step_ != Step::opening) return;
+  enter(Step::seating, now);
+  gather_if_seated(now);
+}
+
+void Source::gather_if_seated(Instant now) {
+  if (step_ == Step::seating && !invited_) enter(Step::gathering, now);
+}
+
+void Source::proceed(Instant now) {
+  if (step_ != Step::gathering) return;
+  flush_began_ = now;
+  enter(Step::flushing, now);
+  enter(MovePhase::flush, now);
+  actions_.emplace_back(Flush{});
+}
+
+void Source::on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now) {
+  if (step_ != Step::flushing) return;
+  outcome_.channels = channels;
+  outcome_.control_messages += markers;
+  enter(Step::freezing, now);
+  enter(MovePhase::freeze, now);
+  actions_.emplace_back(Freeze{});
+}
+
+void Source::on_frozen(Instant now) {
+  if (step_ != Step::freezing) return;
+  enter(Step::copying, now);
+  enter(MovePhase::copy, now);
+  actions_.emplace_back(Copy{});
+}
+
+void Source::on_copied(Instant now) {
+  copied_ = true;
+  consent_if_ready(now);
+}
+
+void Source::receive(NodeId from, const ToSource& message, Instant now) {
+  if (step_ >= Step::reinstating) return;
+  if (const auto* news = std::get_if<FromWitness>(&message)) return hear_witness(from, *news, now);
+  if (from == plan_.destination) hear_destination(std::get<FromDestination>(message), now);
+}
+
+void Source::hear_destination(const FromDestination& message, Instant now) {
+  if (step_ == Step::booking) {
+    destination_ = message.seat;
+    enter(Step::preparing, now);
+    if (!std::holds_alternative<Conceded>(message.news)) {
+      actions_.emplace_back(OpenPulse{message.seat});
+    }
+  }
+  if (message.seat != destination_) return;
+  heard_at_ = now;
+  std::visit(Overloaded{
+                 [](const Booked&) {},
+                 [&](const Prepared&) {
+                   if (step_ != Step::preparing) return;
+                   enter(Step::opening, now);
+                   actions_.emplace_back(OpenStreams{});
+                 },
+                 [&](const Ready&) {
+                   ready_ = true;
+                   consent_if_ready(now);
+                 },
+                 [&](const RequestCommit&) { grant(); },
+                 [&](const Conceded& conceded) {
+                   if (step_ != Step::withdrawing) {
+                     outcome_.reason = conceded.reason;
+                     outcome_.remedy = conceded.passing ? Remedy::try_later : Remedy::try_elsewhere;
+                   }
+                   reinstate(now);
+                 },
+                 [&](const Committed&) { relinquish(now); },
+                 [&](const Running& running) {
+                   outcome_.control_messages += running.control_messages;
+                   confirm(now);
+                 },
+             },
+             message.news);
+}
+
+// When the candidates run out the move goes on without a witness, which is as safe.
+void Source::invite_next_witness(Instant now) {
+  if (invited_) tell_witness(*invited_, Close{});
+  invited_.reset();
+  invitation_ends_ = never;
+  if (witnesses_tried_ == plan_.witnesses.size()) return gather_if_seated(now);
+  invited_ = plan_.witnesses[witnesses_tried_++];
+  invitation_ends_ = now + timing_.invitation;
+  tell_witness(*invited_, Invite{plan_.rank, plan_.from.epoch + 1});
+}
+
+void Source::tick(Instant now) {
+  if (expects_pulse() && now >= heard_at_ + timing_.silence) {
+    abort(fmt::format("the destination was silent for {:g} s", to_seconds(timing_.silence)),
+          Remedy::try_elsewhere, now);
+  }
+  if (now >= invitation_ends_) invite_next_witness(now);
+  if (now >= patience_ends()) give_up_waiting(now);
+  if (retry_.fires(now)) ask();
+}
+
+Instant Source::deadline() const {
+  const Instant silent = expects_pulse() ? heard_at_ + timing_.silence : never;
+  return std::min({silent, invitation_ends_, patience_ends(), retry_.due()});
+}
+
+Instant Source::patience_ends() const {
+  switch (step_) {
+    case Step::gathering:
+      return step_began_ + timing_.gather;
+    case Step::flushing:
+      return step_began_ + timing_.flush;
+    case Step::voting:
+      return step_began_ + timing_.silence;
+    case Step::confirming:
+      return step_began_ + timing_.node_timeout;
+    default:
+      return never;
+  }
+}
+
+void Source::give_up_waiting(Instant now) {
+  if (step_ == Step::gathering) {
+    proceed(now);
+  } else if (step_ == Step::flushing) {
+    abort(fmt::format("the rank did not answer for {:g} s; is it stopped?",
+                      to_seconds(timing_.flush)),
+          Remedy::none, now);
+  } else if (step_ == Step::voting) {
+    abort("the destination fell silent in the vote", Remedy::try_elsewhere, now);
+  } else {
+    outcome_.reason = "the destination has the rank, but has not confirmed that it runs";
+    close();
+    finish(now);
+  }
+}
+
+// Says, or says again, what the present step wants an answer to.
+void Source::ask() {
+  if (step_ == Step::booking) tell_destination(*request_);
+  if (step_ == Step::voting) tell_destination(Consent{*destination_, witness_});
+  if (step_ == Step::withdrawing) {
+    tell_destination(Withdraw{});
+    if (witness_) tell_witness(witness_->node, RequestAbort{witness_->seat});
+  }
+  if (step_ == Step::withdrawing || step_ == Step::confirming) {
+    outcome_.control_messages += 2;
+    actions_.emplace_back(Locate{});
+  }
+}
+
+void Source::enter(Step step, Instant now) {
+  step_ = step;
+  step_began_ = now;
+  retry_.stop();
+  if (step >= Step::voting) invitation_ends_ = never;
+}
+
+void Source::enter(MovePhase phase, Instant now) {
+  outcome_.phase_times[static_cast<std::size_t>(phase_)] += now - phase_began_;
+  phase_ = phase;
+  phase_began_ = now;
+}
+
+void Source::tell_destination(ToDestination message) {
+  ++outcome_.control_messages;
+  actions_.emplace_back(Send{plan_.destination, {plan_.id, std::move(message)}});
+}
+
+void Source::tell_witness(NodeId node, ToWitness message) {
+  ++outcome_.control_messages;
+  actions_.emplace_back(Send{node, {plan_.id, std::move(message)}});
+}
+
+std::optional<Send> answer_stray(Incarnation self, NodeId from, MoveId move,
+                                 const ToSource& message) {
+  if (move.incarnation != self) return std::nullopt;
+  if (std::holds_alternative<FromDestination>(message)) {
+    return Send{from, {move, ToDestination(Close{})}};
+  }
+  return Send{from, {move, ToWitness(Close{})}};
+}
+
+}  // namespace ferry::protocol::move

@@ -1,0 +1,135 @@
+// The source of one move. It leads the phases and keeps the rank until it knows the vote's result.
+//
+// Its driver calls take_actions() after every event and performs them in order, and calls tick() at
+// deadline(). Events that come too late are ignored.
+#pragma once
+
+#include <utility>
+
+#include "protocol/move/messages.h"
+#include "protocol/move/outcome.h"
+#include "protocol/move/timing.h"
+
+namespace ferry::protocol::move {
+
+class Source {
+ public:
+  struct Plan {
+    MoveId id;
+    Rank rank = 0;
+    Location from;
+    NodeId destination = 0;
+    std::vector<NodeId> witnesses;  // invited one after another, until one accepts
+  };
+
+  // Each action names the event that answers it. Those up to Copy may end in abort() instead.
+  struct Inspect {};  // on_inspected()
+  struct OpenPulse {  // on_pulse(), several times a second for as long as the destination lives
+    Seat destination;
+  };
+  struct OpenStreams {};  // on_streams_open()
+  struct Flush {};        // on_flushed()
+  struct Freeze {};       // on_frozen()
+  struct Copy {};         // on_copied()
+  struct Reinstate {};    // on_reinstated(): stop all of the above, and let the rank run on here
+  struct Relinquish {};   // kill the copy here
+  struct Locate {};       // on_located(), if the root of the tree can be reached
+  struct StopJob {};      // the rank may or may not have run at a destination that is lost
+  using Action = std::variant<Send, Inspect, OpenPulse, OpenStreams, Flush, Freeze, Copy, Reinstate,
+                              Relinquish, Locate, StopJob>;
+
+  Source(Plan plan, Timing timing, Instant now);
+
+  void on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now);
+  void on_pulse(Instant now) { heard_at_ = now; }
+  void on_streams_open(Instant now);
+  void on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now);
+  void on_frozen(Instant now);
+  void on_copied(Instant now);
+  void on_reinstated(Instant now);
+  void on_located(Epoch epoch, Instant now);
+  void receive(NodeId from, const ToSource& message, Instant now);
+  void tick(Instant now);
+
+  // A prepared move waits a while for proceed(), so that the ranks of a drain freeze together.
+  bool preparing() const { return step_ < Step::gathering; }
+  bool prepared() const { return step_ == Step::gathering; }
+  void proceed(Instant now);
+
+  // For any failure or change of mind. Once the vote has begun the move may commit all the same.
+  void abort(std::string reason, Remedy remedy, Instant now);
+
+  std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  Instant deadline() const;
+  MovePhase phase() const { return phase_; }
+  const Plan& plan() const { return plan_; }
+  bool done() const { return step_ == Step::done; }
+  const Outcome& outcome() const { return outcome_; }
+
+ private:
+  enum class Step : std::uint8_t {
+    inspecting,
+    booking,
+    preparing,
+    opening,
+    seating,
+    gathering,
+    flushing,
+    freezing,
+    copying,
+    voting,       // has consented
+    withdrawing,  // has consented, and wants the rank back
+    confirming,   // has given the rank up
+    reinstating,
+    done,
+  };
+
+  void hear_destination(const FromDestination& message, Instant now);
+  void hear_witness(NodeId from, const FromWitness& message, Instant now);
+  void invite_next_witness(Instant now);
+  void gather_if_seated(Instant now);
+  void consent_if_ready(Instant now);
+  void grant();
+  void withdraw(Instant now);
+  void reinstate(Instant now);
+  void relinquish(Instant now);
+  void confirm(Instant now);
+  void finish(Instant now);
+  void ask();
+  void give_up_waiting(Instant now);
+  Instant patience_ends() const;
+  bool in_doubt() const { return step_ == Step::voting || step_ == Step::withdrawing; }
+  bool expects_pulse() const { return step_ >= Step::booking && step_ <= Step::copying; }
+  void enter(Step step, Instant now);
+  void enter(MovePhase phase, Instant now);
+  void close();
+  void tell_destination(ToDestination message);
+  void tell_witness(NodeId node, ToWitness message);
+
+  Plan plan_;
+  Timing timing_;
+  Step step_ = Step::inspecting;
+  Instant step_began_;
+  MovePhase phase_ = MovePhase::prepare;
+  Instant phase_began_;
+  Instant heard_at_;
+  std::optional<Instant> flush_began_;
+  Retry retry_;
+  std::optional<Prepare> request_;
+  std::optional<Seat> destination_;
+  std::size_t witnesses_tried_ = 0;
+  std::optional<NodeId> invited_;
+  Instant invitation_ends_ = never;
+  std::optional<SeatedWitness> witness_;
+  bool copied_ = false;
+  bool ready_ = false;
+  bool granted_ = false;
+  Outcome outcome_;
+  std::vector<Action> actions_;
+};
+
+// What a node says about a move that it has no Source for: if it led that move, it is over.
+std::optional<Send> answer_stray(Incarnation self, NodeId from, MoveId move,
+                                 const ToSource& message);
+
+}  // namespace ferry::protocol::move

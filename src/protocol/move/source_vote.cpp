@@ -1,0 +1,112 @@
+// The source's part in the vote. It takes the rank back only if it never consented, or the
+// destination has conceded, or neither voter can ever grant the commit. It gives the rank up only
+// on the destination's word, because a destination that holds a grant may still concede.
+#include "protocol/move/source.h"
+
+namespace ferry::protocol::move {
+
+void Source::consent_if_ready(Instant now) {
+  if (step_ != Step::copying || !copied_ || !ready_) return;
+  enter(Step::voting, now);
+  enter(MovePhase::commit, now);
+  ask();
+  retry_.start(now);
+}
+
+void Source::grant() {
+  if (step_ != Step::voting) return;
+  granted_ = true;
+  tell_destination(Grant{plan_.id});
+}
+
+void Source::abort(std::string reason, Remedy remedy, Instant now) {
+  if (step_ > Step::voting) return;
+  outcome_.reason = std::move(reason);
+  outcome_.remedy = remedy;
+  const bool may_commit = step_ == Step::voting && (granted_ || witness_);
+  may_commit ? withdraw(now) : reinstate(now);
+}
+
+void Source::withdraw(Instant now) {
+  enter(Step::withdrawing, now);
+  ask();
+  retry_.start(now);
+}
+
+void Source::hear_witness(NodeId from, const FromWitness& message, Instant now) {
+  ++outcome_.control_messages;
+  const bool seated = witness_ && witness_->node == from && witness_->seat == message.seat;
+  if (step_ < Step::voting) {
+    if (message.standing == Standing::resigned && (seated || from == invited_)) {
+      witness_.reset();
+      invited_ = from;
+      invite_next_witness(now);
+    } else if (message.standing == Standing::open && from == invited_) {
+      witness_ = SeatedWitness{from, message.seat};
+      invited_.reset();
+      invitation_ends_ = never;
+      gather_if_seated(now);
+    }
+  } else if (seated && step_ == Step::withdrawing) {
+    if (message.standing == Standing::committed) relinquish(now);
+    if (message.standing == Standing::conceded) reinstate(now);
+    if (message.standing == Standing::abort_granted && !granted_) reinstate(now);
+  }
+}
+
+// Only this move can have raised the epoch. The job is stopped on the root's answer alone, since a
+// source that is cut off from it cannot know that anything is wrong.
+void Source::on_located(Epoch epoch, Instant now) {
+  if (epoch > plan_.from.epoch) return confirm(now);
+  if (step_ == Step::withdrawing && now >= step_began_ + timing_.node_timeout) {
+    actions_.emplace_back(StopJob{});
+  }
+}
+
+void Source::reinstate(Instant now) {
+  if (step_ > Step::withdrawing) return;
+  outcome_.ending = flush_began_ ? Ending::aborted : Ending::refused;
+  outcome_.last_phase = phase_;
+  enter(Step::reinstating, now);
+  if (flush_began_) enter(MovePhase::resume, now);
+  close();
+  actions_.emplace_back(Reinstate{});
+}
+
+void Source::on_reinstated(Instant now) {
+  if (step_ == Step::reinstating) finish(now);
+}
+
+void Source::relinquish(Instant now) {
+  if (!in_doubt()) return;
+  outcome_.ending = Ending::committed;
+  outcome_.reason.clear();
+  outcome_.remedy = Remedy::none;
+  outcome_.epoch = plan_.from.epoch + 1;
+  outcome_.last_phase = MovePhase::resume;
+  enter(Step::confirming, now);
+  enter(MovePhase::resume, now);
+  retry_.start(now + timing_.silence);  // the destination repeats itself, so this is a last resort
+  actions_.emplace_back(Relinquish{});
+}
+
+void Source::confirm(Instant now) {
+  relinquish(now);
+  if (step_ != Step::confirming) return;
+  close();
+  finish(now);
+}
+
+void Source::close() {
+  if (request_) tell_destination(Close{});
+  if (witness_) tell_witness(witness_->node, Close{});
+  if (invited_) tell_witness(*invited_, Close{});
+}
+
+void Source::finish(Instant now) {
+  enter(Step::done, now);
+  enter(phase_, now);
+  if (flush_began_) outcome_.frozen = now - *flush_began_;
+}
+
+}  // namespace ferry::protocol::move

@@ -1,0 +1,53 @@
+// The third voter, for all the moves that one node witnesses. It grants the first thing it is
+// asked, commit or abort, and carries the result to a source that cannot hear its destination.
+//
+// It keeps one vote for each rank at most, so a lost Close costs nothing that grows.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "protocol/move/messages.h"
+#include "protocol/move/timing.h"
+
+namespace ferry::protocol::move {
+
+class Witness {
+ public:
+  Witness(Incarnation incarnation, Timing timing)
+      : incarnation_(incarnation), timing_(timing), retry_(timing.retry) {}
+
+  void receive(NodeId from, MoveId move, const ToWitness& message);
+  void tick(Instant now);
+
+  // Takes no new votes and asks the sources to find another witness. It is soon idle.
+  void retire(Instant now);
+  void rejoin();
+  bool idle() const { return votes_.empty(); }
+
+  std::vector<Send> take_actions() { return std::exchange(actions_, {}); }
+  Instant deadline() const { return idle() ? never : std::min(retry_.due(), forget_at_); }
+
+ private:
+  struct Vote {
+    NodeId source = 0;
+    Invite subject;
+    Seat seat;
+    Standing standing = Standing::open;
+  };
+
+  void accept(NodeId source, MoveId move, const Invite& invite);
+  Vote* find(MoveId move, Seat voter);
+  void resign();
+  void tell_source(MoveId move, const Vote& vote, Standing standing);
+
+  Incarnation incarnation_;
+  Timing timing_;
+  std::uint64_t seats_issued_ = 0;
+  std::map<MoveId, Vote> votes_;
+  Retry retry_;
+  Instant forget_at_ = never;  // unless retired
+  std::vector<Send> actions_;
+};
+
+}  // namespace ferry::protocol::move
