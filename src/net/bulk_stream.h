@@ -1,6 +1,7 @@
 // Encrypted streams between two agents, for worker threads that move a rank's state.
 #pragma once
 
+#include "base/stream.h"
 #include "net/tls.h"
 
 namespace ferry::net {

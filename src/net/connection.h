@@ -33,8 +33,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t queued_bytes() const { return queued_bytes_; }
 
  private:
+  void read_soon();
   void read_messages();
-  bool deliver_messages();
+  bool deliver_messages(const std::shared_ptr<Connection>& self);
   void write_queue();
   void break_off(Error error);
 

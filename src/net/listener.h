@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/stream.h"
 #include "net/connection.h"
 
 namespace ferry::net {

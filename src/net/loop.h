@@ -12,7 +12,7 @@ using Task = std::function<void()>;
 
 class Loop {
  public:
-  Loop();
+  Loop();  // from here on the process ignores SIGPIPE
   ~Loop();
 
   void run();  // until stop()
@@ -46,13 +46,14 @@ class Timer {
 };
 
 // Waits on a descriptor that it does not own, and that must outlive it. One Watch a descriptor.
-// Regular files and /dev/null cannot be watched.
+// It makes the descriptor non-blocking. Regular files and /dev/null cannot be watched.
 class Watch {
  public:
   Watch(Loop& loop, int fd);
   ~Watch();
 
-  // Once each, as soon as the descriptor is ready, which it may be already.
+  // Once each, as soon as the descriptor is ready, which it may be already. A newer task
+  // replaces one that still waits.
   void when_readable(Task task);
   void when_writable(Task task);
 

@@ -1,8 +1,8 @@
 // Messages to any node of the job, by its number.
 //
-// Connections open on demand and close when idle, so a process holds only those it uses. Delivery
-// is best effort: when a connection breaks, messages may be lost or overtake each other, and it is
-// for the protocols to repeat themselves.
+// Connections open on demand and close after 20 idle seconds, so a process holds only those it
+// uses. Delivery is best effort: when a connection breaks, messages may be lost or overtake each
+// other, and it is for the protocols to repeat themselves.
 #pragma once
 
 #include <map>
@@ -45,6 +45,8 @@ class Mesh {
   struct Peer;
   void send_bytes(NodeId to, Topic topic, Bytes message);
   void dial(NodeId node, Peer& peer);
+  Peer& use(NodeId node);
+  void serve(NodeId node, Peer& peer, Connection& connection);
   void deliver(NodeId from, Topic topic, ByteView message);
   void drop(NodeId node, const Connection* connection, const Error& error);
   void report_trouble(NodeId node, const Error& error);

@@ -3,21 +3,12 @@
 
 #include <optional>
 
-#include "base/stream.h"
 #include "net/key.h"
 #include "net/socket.h"
 
 struct ssl_st;
 
 namespace ferry::net {
-
-// Who is calling, and what for: the first thing said on every connection.
-struct Introduction {
-  enum class Role : std::uint8_t { node, command, stream };
-  Role role = Role::command;
-  NodeId node = 0;           // the caller, unless it is a command
-  std::uint64_t ticket = 0;  // which transfer a stream belongs to
-};
 
 // Never blocks. A count of zero means that the socket is not ready.
 class TlsSocket {
@@ -41,7 +32,7 @@ class TlsSocket {
   struct Free {
     void operator()(ssl_st* session) const;
   };
-  TlsSocket(Fd socket, void* secrets);
+  TlsSocket(Fd socket, bool as_server, void* secrets);
   Result<Wait> explain(int outcome);
 
   Fd socket_;

@@ -1,0 +1,118 @@
+#include "net/connection.h"
+
+#include "base/check.h"
+#include "net/handshake.h"
+
+namespace ferry::net {
+namespace {
+
+constexpr std::size_t queued_bytes_max = 64 * mebibyte;
+constexpr std::size_t tls_record_bytes = 16 * kibibyte;
+constexpr int records_in_one_turn = 16;  // then other connections have theirs
+constexpr Duration silence_max = 6s;
+
+struct Header {
+  std::uint32_t message_bytes = 0;
+  Topic topic{};
+};
+constexpr std::size_t header_bytes = 5;
+
+}  // namespace
+
+Connection::Connection(Loop& loop, TlsSocket socket)
+    : loop_(loop), socket_(std::move(socket)), watch_(loop, socket_.fd()) {
+  fail_when_silent(socket_.fd(), silence_max);
+}
+
+void Connection::start(OnMessage on_message, OnBroken on_broken) {
+  on_message_ = std::move(on_message);
+  on_broken_ = std::move(on_broken);
+  read_soon();
+}
+
+// Not by the watch: TLS may hold input that it has already taken from the socket.
+void Connection::read_soon() {
+  loop_.post([weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->read_messages();
+  });
+}
+
+void Connection::read_messages() {
+  const auto self = shared_from_this();
+  std::array<std::byte, tls_record_bytes> record;
+  for (int turn = 0; turn < records_in_one_turn; ++turn) {
+    if (broken_) return;
+    const auto count = socket_.read(record);
+    if (!count) return break_off(count.error());
+    if (*count == 0) return watch_.when_readable([this] { read_messages(); });
+    input_.insert(input_.end(), record.begin(), record.begin() + static_cast<long>(*count));
+    if (!deliver_messages(self)) return;
+  }
+  read_soon();
+}
+
+// False once reading should stop, as it does when a handler has let go of the connection.
+bool Connection::deliver_messages(const std::shared_ptr<Connection>& self) {
+  ByteView rest = input_;
+  while (rest.size() >= header_bytes) {
+    const Header header = *decode<Header>(rest.first(header_bytes));
+    if (header.message_bytes > message_bytes_max) {
+      break_off({fmt::format("received a message of {} bytes", header.message_bytes)});
+      return false;
+    }
+    if (rest.size() < header_bytes + header.message_bytes) break;
+    const OnMessage handle = on_message_;  // which may replace itself
+    handle(header.topic, rest.subspan(header_bytes, header.message_bytes));
+    if (self.use_count() == 1) return false;
+    rest = rest.subspan(header_bytes + header.message_bytes);
+  }
+  if (rest.size() < input_.size()) input_ = Bytes(rest.begin(), rest.end());
+  return true;
+}
+
+void Connection::send_bytes(Topic topic, ByteView message) {
+  FERRY_CHECK(message.size() <= message_bytes_max);
+  if (broken_) return;
+  if (queued_bytes_ > queued_bytes_max) return break_off({"the other end has stopped reading"});
+  Bytes& frame =
+      queue_.emplace_back(encode(Header{static_cast<std::uint32_t>(message.size()), topic}));
+  frame.insert(frame.end(), message.begin(), message.end());
+  queued_bytes_ += frame.size();
+  if (queue_.size() == 1) write_queue();
+}
+
+void Connection::write_queue() {
+  while (!queue_.empty()) {
+    const auto count = socket_.write(ByteView(queue_.front()).subspan(front_bytes_written_));
+    // Reading finds the same fault, but only after the last words that the other end sent.
+    if (!count) return;
+    if (*count == 0) return watch_.when_writable([this] { write_queue(); });
+    queued_bytes_ -= *count;
+    front_bytes_written_ += *count;
+    if (front_bytes_written_ < queue_.front().size()) continue;
+    queue_.pop_front();
+    front_bytes_written_ = 0;
+  }
+}
+
+void Connection::break_off(Error error) {
+  broken_ = true;
+  queue_.clear();
+  queued_bytes_ = 0;
+  loop_.post([weak = weak_from_this(), error = std::move(error)] {
+    const auto self = weak.lock();
+    if (self && self->on_broken_) std::exchange(self->on_broken_, nullptr)(error);
+  });
+}
+
+Pending dial_agent(Loop& loop, const Address& address, const Credentials& credentials,
+                   Duration timeout,
+                   std::function<void(Result<std::shared_ptr<Connection>>)> done) {
+  return call(loop, address, credentials, {.role = Introduction::Role::command}, timeout,
+              [&loop, done = std::move(done)](Result<TlsSocket> socket) {
+                if (!socket) return done(tl::unexpected(socket.error()));
+                done(std::make_shared<Connection>(loop, std::move(*socket)));
+              });
+}
+
+}  // namespace ferry::net

@@ -1,0 +1,133 @@
+#include "net/listener.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "net/bulk_stream.h"
+#include "net/handshake.h"
+
+namespace ferry::net {
+namespace {
+
+constexpr Duration visit_max = 20s;
+constexpr int accepts_in_one_turn = 16;
+
+// Strangers must never use up the descriptors that the job needs.
+std::size_t visitors_max() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(limit.rlim_cur / 4, 512);
+}
+
+}  // namespace
+
+// A connection that has proved nothing yet.
+class Listener::Visitor {
+ public:
+  Visitor(Listener& listener, std::uint64_t number, Fd socket)
+      : listener_(listener),
+        number_(number),
+        socket_(std::move(socket)),
+        watch_(std::in_place, listener.loop_, socket_.get()),
+        doorkeeper_{listener.root_key_},
+        timer_(listener.loop_) {
+    timer_.after(visit_max, [this] { leave(); });
+    watch_->when_readable([this] { sort(); });
+  }
+
+  bool has_spoken() const { return !watch_ || hello_bytes_ > 0; }
+
+ private:
+  void sort() {
+    std::byte first{};
+    const ssize_t count = recv(socket_.get(), &first, 1, MSG_PEEK);
+    if (count < 0 && errno == EAGAIN) return watch_->when_readable([this] { sort(); });
+    if (count <= 0) return (void)leave();
+    if (first == link_hello_mark) return read_hello();
+    watch_.reset();
+    handshake_.emplace(listener_.loop_, TlsSocket::server(std::move(socket_), &doorkeeper_),
+                       Introduction{}, [this](Result<Introduced> outcome) {
+                         const auto self = leave();
+                         if (outcome) admit(std::move(*outcome));
+                       });
+  }
+
+  void read_hello() {
+    const ssize_t count =
+        recv(socket_.get(), hello_.data() + hello_bytes_, hello_.size() - hello_bytes_, 0);
+    if (count == 0 || (count < 0 && errno != EAGAIN)) return (void)leave();
+    hello_bytes_ += std::max<ssize_t>(count, 0);
+    if (hello_bytes_ < hello_.size()) return watch_->when_readable([this] { read_hello(); });
+    const auto self = leave();
+    watch_.reset();
+    listener_.handlers_.on_link(std::move(socket_), hello_);
+  }
+
+  void admit(Introduced caller) {
+    const Handlers& handlers = listener_.handlers_;
+    const Introduction& who = caller.other;
+    if (who.role == Introduction::Role::stream) {
+      return handlers.on_stream(doorkeeper_.job, who.node, who.ticket,
+                                make_stream(std::move(caller.socket)));
+    }
+    auto connection = std::make_shared<Connection>(listener_.loop_, std::move(caller.socket));
+    if (who.role == Introduction::Role::node) {
+      return handlers.on_node(doorkeeper_.job, who.node, std::move(connection));
+    }
+    handlers.on_command(doorkeeper_.job, std::move(connection));
+  }
+
+  // The visitor lives on only as long as the result is kept.
+  std::unique_ptr<Visitor> leave() {
+    return std::move(listener_.visitors_.extract(number_).mapped());
+  }
+
+  Listener& listener_;
+  std::uint64_t number_;
+  Fd socket_;
+  std::optional<Watch> watch_;
+  TlsSocket::Doorkeeper doorkeeper_;
+  std::optional<Handshake> handshake_;
+  std::array<std::byte, link_hello_bytes> hello_{};
+  std::size_t hello_bytes_ = 0;
+  Timer timer_;
+};
+
+Listener::Listener(Loop& loop, Fd socket, Key root_key, Handlers handlers)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      watch_(loop, socket_.get()),
+      retry_(loop),
+      root_key_(root_key),
+      handlers_(std::move(handlers)) {
+  watch_.when_readable([this] { accept_visitors(); });
+}
+
+Listener::~Listener() = default;
+
+void Listener::accept_visitors() {
+  for (int turn = 0; turn < accepts_in_one_turn; ++turn) {
+    auto socket = accept_from(socket_.get());
+    if (!socket && socket.error().error_number == EAGAIN) break;
+    // Out of descriptors, most likely: the listener stays readable, so waiting on it would spin.
+    if (!socket) return retry_.after(10ms, [this] { accept_visitors(); });
+    make_room();
+    ++arrivals_;
+    visitors_[arrivals_] = std::make_unique<Visitor>(*this, arrivals_, std::move(*socket));
+  }
+  watch_.when_readable([this] { accept_visitors(); });
+}
+
+// The job's own callers speak at once and finish within a few round trips. So the one to go is the
+// oldest that is silent, from the older half; the newest may not have had the time.
+void Listener::make_room() {
+  if (visitors_.size() < visitors_max()) return;
+  const auto middle = std::next(visitors_.begin(), static_cast<long>(visitors_.size() / 2));
+  const auto silent = std::find_if(visitors_.begin(), middle,
+                                   [](const auto& entry) { return !entry.second->has_spoken(); });
+  visitors_.erase(silent != middle ? silent : visitors_.begin());
+}
+
+}  // namespace ferry::net

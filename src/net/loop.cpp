@@ -1,0 +1,123 @@
+#include "net/loop.h"
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+#include <asio/steady_timer.hpp>
+#include <csignal>
+
+#include "net/loop_state.h"
+
+namespace ferry::net {
+
+Loop::Loop() : state_(std::make_unique<State>()) {
+  // OpenSSL writes without MSG_NOSIGNAL, and a peer's death must never be ours.
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+Loop::~Loop() = default;
+
+void Loop::run() {
+  const auto even_when_idle = asio::make_work_guard(state_->context);
+  state_->context.run();
+  state_->context.restart();
+}
+
+void Loop::stop() {
+  state_->context.stop();
+}
+
+void Loop::post(Task task) {
+  asio::post(state_->context, std::move(task));
+}
+
+struct Timer::State {
+  asio::steady_timer timer;
+  std::uint64_t setting = 0;  // asio cannot recall a wait that has already expired
+};
+
+Timer::Timer(Loop& loop) : state_(new State{asio::steady_timer(loop.state().context)}) {}
+
+Timer::~Timer() = default;
+
+void Timer::after(Duration delay, Task task) {
+  at(Clock::now() + delay, std::move(task));
+}
+
+void Timer::at(Instant instant, Task task) {
+  state_->timer.expires_at(instant);
+  state_->timer.async_wait([weak = std::weak_ptr(state_), setting = ++state_->setting,
+                            task = std::move(task)](asio::error_code) {
+    if (!weak.expired() && weak.lock()->setting == setting) task();
+  });
+}
+
+void Timer::every(Duration period, Task task) {
+  after(period, [this, period, task = std::move(task)] {
+    every(period, task);
+    task();
+  });
+}
+
+void Timer::cancel() {
+  ++state_->setting;
+  state_->timer.cancel();
+}
+
+struct Watch::State {
+  using Descriptor = asio::posix::stream_descriptor;
+
+  // A second request before the first is served replaces it, so waits never pile up.
+  static void wait(const std::shared_ptr<State>& state, Descriptor::wait_type type,
+                   Task State::* slot, Task task) {
+    if (std::exchange((*state).*slot, std::move(task))) return;
+    state->descriptor.async_wait(type, [weak = std::weak_ptr(state), slot](asio::error_code) {
+      if (weak.expired()) return;
+      const Task ready = std::exchange((*weak.lock()).*slot, nullptr);
+      ready();
+    });
+  }
+
+  Descriptor descriptor;
+  Task on_readable;
+  Task on_writable;
+};
+
+Watch::Watch(Loop& loop, int fd) : state_(new State{State::Descriptor(loop.state().context, fd)}) {}
+
+Watch::~Watch() {
+  state_->descriptor.release();
+}
+
+void Watch::when_readable(Task task) {
+  State::wait(state_, State::Descriptor::wait_read, &State::on_readable, std::move(task));
+}
+
+void Watch::when_writable(Task task) {
+  State::wait(state_, State::Descriptor::wait_write, &State::on_writable, std::move(task));
+}
+
+struct Signals::State {
+  static void wait(const std::shared_ptr<State>& state) {
+    state->set.async_wait([weak = std::weak_ptr(state)](asio::error_code error, int number) {
+      if (error || weak.expired()) return;
+      wait(weak.lock());
+      const auto callback = weak.lock()->handle;
+      callback(number);
+    });
+  }
+
+  asio::signal_set set;
+  std::function<void(int)> handle;
+};
+
+Signals::Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle)
+    : state_(new State{asio::signal_set(loop.state().context), std::move(handle)}) {
+  for (const int number : numbers) state_->set.add(number);
+  State::wait(state_);
+}
+
+Signals::~Signals() = default;
+
+}  // namespace ferry::net

@@ -1,0 +1,141 @@
+#include "net/mesh.h"
+
+#include "base/log.h"
+#include "net/handshake.h"
+
+namespace ferry::net {
+namespace {
+
+constexpr Duration dial_timeout = 8s;
+constexpr Duration idle_max = 20s;
+constexpr Duration sweep_period = 5s;
+constexpr std::size_t backlog_bytes_max = 2 * message_bytes_max;
+
+}  // namespace
+
+// When two nodes dial each other at once both connections stay, and each node writes to one.
+struct Mesh::Peer {
+  std::shared_ptr<Connection> dialed;
+  std::shared_ptr<Connection> adopted;
+  Connection* sender = nullptr;
+  Pending dialing;
+  std::vector<std::pair<Topic, Bytes>> backlog;  // until there is a sender
+  std::size_t backlog_bytes = 0;
+  Instant last_used = Clock::now();
+};
+
+Mesh::Mesh(Loop& loop, Credentials credentials, NodeId self, std::vector<Address> addresses)
+    : loop_(loop),
+      credentials_(credentials),
+      self_(self),
+      addresses_(std::move(addresses)),
+      sweep_(loop) {
+  sweep_.every(sweep_period, [this] { close_idle_connections(); });
+}
+
+Mesh::~Mesh() = default;
+
+void Mesh::on_trouble(std::function<void(NodeId, const Error&)> handle) {
+  trouble_handlers_.push_back(std::move(handle));
+}
+
+void Mesh::send_bytes(NodeId to, Topic topic, Bytes message) {
+  if (to == self_) {
+    return loop_.post([weak = std::weak_ptr(alive_), topic, message = std::move(message)] {
+      if (Mesh* mesh = weak.expired() ? nullptr : *weak.lock()) {
+        mesh->deliver(mesh->self_, topic, message);
+      }
+    });
+  }
+  if (to >= addresses_.size() && !connected_to(to)) return;
+  Peer& peer = use(to);
+  if (peer.sender != nullptr) return peer.sender->send_bytes(topic, message);
+  if (peer.backlog_bytes > backlog_bytes_max) return;
+  peer.backlog_bytes += message.size();
+  peer.backlog.emplace_back(topic, std::move(message));
+  if (!peer.dialing) dial(to, peer);
+}
+
+Mesh::Peer& Mesh::use(NodeId node) {
+  auto& peer = peers_[node];
+  if (!peer) peer = std::make_unique<Peer>();
+  peer->last_used = Clock::now();
+  return *peer;
+}
+
+void Mesh::dial(NodeId node, Peer& peer) {
+  peer.dialing = call(loop_, addresses_[node], credentials_, {Introduction::Role::node, self_},
+                      dial_timeout, [this, node, &peer](Result<TlsSocket> socket) {
+                        peer.dialing.reset();
+                        if (!socket) return drop(node, nullptr, socket.error());
+                        peer.dialed = std::make_shared<Connection>(loop_, std::move(*socket));
+                        serve(node, peer, *peer.dialed);
+                      });
+}
+
+void Mesh::adopt(NodeId caller, std::shared_ptr<Connection> connection) {
+  if (caller == self_ || (caller >= addresses_.size() && caller != launcher_node)) return;
+  Peer& peer = use(caller);
+  // A caller dials again only when it has given up on its last connection.
+  if (peer.sender == peer.adopted.get()) peer.sender = nullptr;
+  peer.adopted = std::move(connection);
+  serve(caller, peer, *peer.adopted);
+}
+
+void Mesh::serve(NodeId node, Peer& peer, Connection& connection) {
+  connection.start(
+      [this, node](Topic topic, ByteView message) {
+        use(node);
+        deliver(node, topic, message);
+      },
+      [this, node, &connection](const Error& error) { drop(node, &connection, error); });
+  if (peer.sender == nullptr) peer.sender = &connection;
+  for (const auto& [topic, message] : std::exchange(peer.backlog, {})) {
+    peer.sender->send_bytes(topic, message);
+  }
+  peer.backlog_bytes = 0;
+}
+
+void Mesh::deliver(NodeId from, Topic topic, ByteView message) {
+  const auto subscriber = subscribers_.find(topic);
+  if (subscriber != subscribers_.end()) subscriber->second(from, message);
+}
+
+void Mesh::drop(NodeId node, const Connection* connection, const Error& error) {
+  Peer& peer = *peers_.at(node);
+  const bool was_sender = peer.sender == connection;
+  const bool was_in_use = Clock::now() - peer.last_used < idle_max / 2;
+  if (peer.dialed.get() == connection) peer.dialed.reset();
+  if (peer.adopted.get() == connection) peer.adopted.reset();
+  if (was_sender) peer.sender = peer.dialed ? peer.dialed.get() : peer.adopted.get();
+  if (peer.sender == nullptr && !peer.dialing) peers_.erase(node);
+  if (was_sender && was_in_use) report_trouble(node, error);
+}
+
+void Mesh::report_trouble(NodeId node, const Error& error) {
+  debug("mesh: node {}: {}", node, error.message);
+  const std::weak_ptr alive = alive_;
+  for (const auto& handle : std::vector(trouble_handlers_)) {
+    if (!alive.expired()) handle(node, error);
+  }
+}
+
+void Mesh::close_idle_connections() {
+  std::erase_if(peers_, [now = Clock::now()](const auto& entry) {
+    return now - entry.second->last_used > idle_max;
+  });
+}
+
+bool Mesh::connected_to(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second->sender != nullptr;
+}
+
+std::size_t Mesh::queued_bytes(NodeId to) const {
+  const auto found = peers_.find(to);
+  if (found == peers_.end()) return 0;
+  const Peer& peer = *found->second;
+  return peer.sender != nullptr ? peer.sender->queued_bytes() : peer.backlog_bytes;
+}
+
+}  // namespace ferry::net

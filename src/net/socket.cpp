@@ -1,0 +1,171 @@
+#include "net/socket.h"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <asio/ip/tcp.hpp>
+#include <charconv>
+#include <optional>
+
+#include "base/check.h"
+#include "net/loop_state.h"
+
+namespace ferry::net {
+namespace {
+
+using Endpoint = asio::ip::tcp::endpoint;
+using Resolver = asio::ip::tcp::resolver;
+
+void set_option(int socket, int level, int name, int value) {
+  // These only tune, and fail only on a socket that is already broken or is not TCP.
+  (void)setsockopt(socket, level, name, &value, sizeof value);
+}
+
+Result<Fd> make_socket(const Endpoint& endpoint) {
+  Fd made(socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!made) return fail_errno("cannot make a socket");
+  set_option(made.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  return made;
+}
+
+// IPv4 first, so that both ends of a name with several addresses pick the same one.
+Result<Endpoint> choose(const Address& address, asio::error_code error,
+                        const Resolver::results_type& found) {
+  if (error || found.empty()) return fail("cannot resolve {}: {}", address.host, error.message());
+  const auto is_v4 = [](const auto& entry) { return entry.endpoint().address().is_v4(); };
+  const auto first_v4 = std::find_if(found.begin(), found.end(), is_v4);
+  return (first_v4 != found.end() ? first_v4 : found.begin())->endpoint();
+}
+
+class Connecting : public std::enable_shared_from_this<Connecting> {
+ public:
+  Connecting(Loop& loop, Address address, std::function<void(Result<Fd>)> done)
+      : loop_(loop), address_(std::move(address)), done_(std::move(done)), timer_(loop) {}
+
+  void start(Duration timeout) {
+    timer_.after(timeout, [this] { finish(failure(ETIMEDOUT)); });
+    asio::error_code not_numeric;
+    const auto numeric = asio::ip::make_address(address_.host, not_numeric);
+    if (!not_numeric) return connect_or_fail(Endpoint(numeric, address_.port));
+    resolver_.emplace(loop_.state().context);
+    resolver_->async_resolve(
+        address_.host, std::to_string(address_.port), Resolver::numeric_service,
+        [weak = weak_from_this()](asio::error_code error, const Resolver::results_type& found) {
+          const auto self = weak.lock();
+          if (self && self->done_) self->connect_or_fail(choose(self->address_, error, found));
+        });
+  }
+
+ private:
+  void connect_or_fail(const Result<Endpoint>& endpoint) {
+    const auto begun = endpoint.and_then([this](const Endpoint& to) { return begin(to); });
+    if (!begun) timer_.after(0s, [this, error = begun.error()] { finish(tl::unexpected(error)); });
+  }
+
+  Result<> begin(const Endpoint& endpoint) {
+    socket_ = FERRY_TRY(make_socket(endpoint));
+    if (connect(socket_.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+      return failure(errno);
+    }
+    watch_.emplace(loop_, socket_.get());
+    watch_->when_writable([this] { conclude(); });
+    return {};
+  }
+
+  void conclude() {
+    int error = 0;
+    socklen_t size = sizeof error;
+    if (getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
+    if (error != 0) return finish(failure(error));
+    finish(std::move(socket_));
+  }
+
+  tl::unexpected<Error> failure(int error_number) const {
+    errno = error_number;
+    return fail_errno("cannot connect to {}", to_string(address_));
+  }
+
+  void finish(Result<Fd> outcome) {
+    timer_.cancel();
+    watch_.reset();
+    socket_.reset();
+    std::exchange(done_, nullptr)(std::move(outcome));
+  }
+
+  Loop& loop_;
+  Address address_;
+  std::function<void(Result<Fd>)> done_;
+  Timer timer_;
+  std::optional<Resolver> resolver_;
+  Fd socket_;
+  std::optional<Watch> watch_;
+};
+
+}  // namespace
+
+Result<Address> parse_address(std::string_view host_and_port) {
+  const std::size_t colon = host_and_port.rfind(':');
+  std::string_view host = host_and_port.substr(0, colon);
+  const std::string_view digits = host_and_port.substr(colon + 1);
+  std::uint16_t port = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
+  if (colon == std::string_view::npos || error != std::errc() || end != digits.end()) {
+    return fail("expected HOST:PORT with a port below 65536, found '{}'", host_and_port);
+  }
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return Address{host.empty() ? "0.0.0.0" : std::string(host), port};
+}
+
+std::string to_string(const Address& address) {
+  if (address.host.find(':') != std::string::npos) {
+    return fmt::format("[{}]:{}", address.host, address.port);
+  }
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+Result<Fd> listen_on(const Address& address) {
+  asio::io_context context;
+  asio::error_code error;
+  const auto found = Resolver(context).resolve(address.host, std::to_string(address.port),
+                                               Resolver::numeric_service, error);
+  const Endpoint endpoint = FERRY_TRY(choose(address, error, found));
+  Fd listener = FERRY_TRY(make_socket(endpoint));
+  set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (bind(listener.get(), endpoint.data(), endpoint.size()) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0) {
+    return fail_errno("cannot listen on {}", to_string(address));
+  }
+  return listener;
+}
+
+std::uint16_t local_port(int socket) {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  const int outcome = getsockname(socket, endpoint.data(), &size);
+  FERRY_CHECK(outcome == 0);
+  return endpoint.port();
+}
+
+Result<Fd> accept_from(int listener) {
+  Fd accepted(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!accepted) return fail_errno("cannot accept a connection");
+  set_option(accepted.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  return accepted;
+}
+
+Pending connect_to(Loop& loop, const Address& address, Duration timeout,
+                   std::function<void(Result<Fd>)> done) {
+  auto connecting = std::make_shared<Connecting>(loop, address, std::move(done));
+  connecting->start(timeout);
+  return connecting;
+}
+
+void fail_when_silent(int socket, Duration silence) {
+  const int probe_seconds = std::max(1, static_cast<int>(silence / 2s));
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence / 1ms));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, probe_seconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+}  // namespace ferry::net

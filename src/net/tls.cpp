@@ -1,0 +1,121 @@
+#include "net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <charconv>
+
+#include "base/check.h"
+
+namespace ferry::net {
+namespace {
+
+// The identity that goes with the key is the job's id, which is no secret.
+constexpr std::string_view identity_prefix = "ferry-job-";
+
+unsigned copy_key(const Key& key, unsigned char* out, unsigned capacity) {
+  FERRY_CHECK(key.bytes().size() <= capacity);
+  std::memcpy(out, key.bytes().data(), key.bytes().size());
+  return key.bytes().size();
+}
+
+unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned identity_capacity,
+                   unsigned char* key, unsigned key_capacity) {
+  const auto& credentials = *static_cast<const Credentials*>(SSL_get_app_data(session));
+  *fmt::format_to_n(identity, identity_capacity - 1, "{}{}", identity_prefix, credentials.job).out =
+      '\0';
+  return copy_key(credentials.key, key, key_capacity);
+}
+
+unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsigned key_capacity) {
+  auto& doorkeeper = *static_cast<TlsSocket::Doorkeeper*>(SSL_get_app_data(session));
+  const std::string_view text = identity != nullptr ? identity : "";
+  if (!text.starts_with(identity_prefix)) return 0;
+  std::from_chars(text.begin() + identity_prefix.size(), text.end(), doorkeeper.job);
+  return copy_key(doorkeeper.root_key.for_job(doorkeeper.job), key, key_capacity);
+}
+
+SSL_CTX* make_context() {
+  // A worker thread may still be in OpenSSL when the process exits.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  FERRY_CHECK(context != nullptr);
+  const bool configured = SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                          SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                          SSL_CTX_set_num_tickets(context, 0) == 1;
+  FERRY_CHECK(configured);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // messages carry their lengths
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_psk_client_callback(context, offer_key);
+  SSL_CTX_set_psk_server_callback(context, find_key);
+  return context;
+}
+
+tl::unexpected<Error> wrong_key() {
+  return tl::unexpected(Error{"the two ends do not have the same key", EACCES});
+}
+
+}  // namespace
+
+void TlsSocket::Free::operator()(ssl_st* session) const {
+  SSL_free(session);
+}
+
+TlsSocket::TlsSocket(Fd socket, bool as_server, void* secrets) : socket_(std::move(socket)) {
+  static SSL_CTX* const context = make_context();
+  session_.reset(SSL_new(context));
+  const bool made = session_ && SSL_set_fd(session_.get(), fd()) == 1;
+  FERRY_CHECK(made);
+  SSL_set_app_data(session_.get(), secrets);
+  as_server ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
+}
+
+TlsSocket TlsSocket::client(Fd socket, const Credentials* credentials) {
+  return {std::move(socket), false, const_cast<Credentials*>(credentials)};
+}
+
+TlsSocket TlsSocket::server(Fd socket, Doorkeeper* doorkeeper) {
+  return {std::move(socket), true, doorkeeper};
+}
+
+Result<TlsSocket::Wait> TlsSocket::shake_hands() {
+  const int outcome = SSL_do_handshake(session_.get());
+  if (outcome != 1) return explain(outcome);
+  // A server may answer with a certificate in place of the key, and that proves nothing.
+  if (SSL_session_reused(session_.get()) != 1) return wrong_key();
+  return Wait::none;
+}
+
+Result<std::size_t> TlsSocket::read(MutableByteView bytes) {
+  std::size_t count = 0;
+  if (SSL_read_ex(session_.get(), bytes.data(), bytes.size(), &count) != 1) FERRY_TRY(explain(0));
+  return count;
+}
+
+Result<std::size_t> TlsSocket::write(ByteView bytes) {
+  std::size_t count = 0;
+  if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &count) != 1) FERRY_TRY(explain(0));
+  return count;
+}
+
+Result<TlsSocket::Wait> TlsSocket::explain(int outcome) {
+  const int error_number = errno;
+  const int kind = SSL_get_error(session_.get(), outcome);
+  const unsigned long detail = ERR_get_error();
+  ERR_clear_error();
+  if (kind == SSL_ERROR_WANT_READ) return Wait::readable;
+  if (kind == SSL_ERROR_WANT_WRITE) return Wait::writable;
+  if (kind == SSL_ERROR_ZERO_RETURN) return fail("the other end closed the connection");
+  errno = error_number;
+  if (kind != SSL_ERROR_SSL) return fail_errno("the connection broke");
+  const int reason = ERR_GET_REASON(detail);
+  if (reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER || reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR) {
+    return wrong_key();
+  }
+  const char* text = ERR_reason_error_string(detail);
+  return fail("the connection is damaged or not ferry's ({})", text != nullptr ? text : "TLS");
+}
+
+}  // namespace ferry::net

@@ -1,0 +1,58 @@
+#include "unit/net/test_node.h"
+
+namespace ferry::net {
+namespace {
+
+struct MeshTest : testing::Test {
+  MeshTest() {
+    first.join(loop, key, 0, addresses);
+    second->join(loop, key, 1, addresses);
+  }
+
+  Loop loop;
+  Key key = Key::random();
+  TestNode first{loop, key};
+  std::optional<TestNode> second{std::in_place, loop, key};
+  std::vector<Address> addresses{{"localhost", first.address.port}, second->address};
+};
+
+TEST_F(MeshTest, KeepsOrderWhenBothDialAtOnce) {
+  std::vector<std::string> said;
+  for (std::size_t size = 0; size < 8 * mebibyte; size = 2 * size + 1) {
+    first.mesh->send(1, Topic::tree, said.emplace_back(size, 'x'));
+    second->mesh->send(0, Topic::tree, said.back());
+  }
+  run_until(loop, [&] { return first.heard.size() + second->heard.size() == 2 * said.size(); });
+  EXPECT_TRUE(first.heard == said && second->heard == said);
+  EXPECT_TRUE(first.troubles.empty());
+}
+
+TEST_F(MeshTest, DeliversToItselfLater) {
+  first.mesh->send(0, Topic::tree, std::string("me"));
+  EXPECT_TRUE(first.heard.empty());
+  run_until(loop, [&] { return first.heard.size() == 1; });
+}
+
+TEST_F(MeshTest, ReportsALostNodeAndFindsItAgain) {
+  first.mesh->send(1, Topic::tree, std::string("before"));
+  run_until(loop, [&] { return second->heard.size() == 1; });
+  second.reset();
+  run_until(loop, [&] { return first.troubles == std::vector<NodeId>{1}; });
+  second.emplace(loop, key, addresses[1].port);
+  second->join(loop, key, 1, addresses);
+  first.mesh->send(1, Topic::tree, std::string("after"));
+  run_until(loop, [&] { return second->heard == std::vector<std::string>{"after"}; });
+}
+
+TEST_F(MeshTest, ReachesTheLauncherOnceItHasCalled) {
+  TestNode launcher(loop, key);
+  launcher.join(loop, key, launcher_node, addresses);
+  first.mesh->send(launcher_node, Topic::tree, std::string("too early"));
+  launcher.mesh->send(0, Topic::tree, std::string("here"));
+  run_until(loop, [&] { return first.heard.size() == 1; });
+  first.mesh->send(launcher_node, Topic::tree, std::string("welcome"));
+  run_until(loop, [&] { return launcher.heard == std::vector<std::string>{"welcome"}; });
+}
+
+}  // namespace
+}  // namespace ferry::net
