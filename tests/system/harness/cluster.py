@@ -1,0 +1,88 @@
+"""Standing agents on a Network, and the faults that can befall them."""
+
+import secrets
+import signal
+
+from .network import Network
+from .paths import FERRY
+from .processes import family_of, is_alive, send_signal, wait_until
+
+PORT = 7600
+
+
+class Cluster:
+    """Nodes host0, host1, ... and a host called head for the launcher and the commands."""
+
+    def __init__(self, ferry, node_count, slots=16, agent_env=None, **network_options):
+        self.ferry = ferry
+        self.names = [f"host{index}" for index in range(node_count)]
+        self.network = Network([*self.names, "head"], **network_options)
+        self.agents = {}
+        self._agent_env = agent_env
+        self._key = ferry.root / "key"
+        self._key.write_text(secrets.token_hex(32))
+        ferry.give(self._key).chmod(0o600)
+        self._hostfile = ferry.root / "hostfile"
+        self._hostfile.write_text("".join(f"{name} slots={slots} port={PORT}\n"
+                                          for name in self.names))
+        self._publish_names()
+        for name in self.names:
+            self.start_agent(name)
+
+    def _publish_names(self):
+        hosts = self.ferry.root / "hosts"
+        hosts.write_text("127.0.0.1 localhost\n" + "".join(
+            f"{address} {name}\n" for name, address in self.network.addresses.items()))
+        for host in self.network.hosts.values():
+            host.shell(f"mount --bind {hosts} /etc/hosts")
+
+    def start_agent(self, name):
+        self.agents[name] = self.ferry.spawn(
+            FERRY, "agent", "--listen", f"0.0.0.0:{PORT}", "--key", self._key,
+            inside=self.network.inside(name), env=self._agent_env)
+        self.agents[name].wait_for(
+            lambda: self.network.hosts[name].shell(f"ss -Hltn sport = {PORT}"), f"{name} to listen")
+
+    def start(self, *arguments, on="head", **options):
+        """`ferry run` on all the nodes."""
+        return self.ferry.start("--launcher", "none", "--key", self._key, "--hostfile",
+                                self._hostfile, *arguments, inside=self.network.inside(on),
+                                **options)
+
+    def command(self, *arguments, on="head", **options):
+        return self.ferry.command(*arguments, inside=self.network.inside(on), **options)
+
+    def signal(self, name, number):
+        """To the node's agent and all that it started."""
+        if not self.agents[name].is_running():
+            return []
+        family = family_of(self.agents[name].pid)
+        send_signal(family, number)
+        return family
+
+    def kill(self, name):
+        family = self.signal(name, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_alive, family)), f"{name} to die")
+
+    def power_off(self, name):
+        """Unlike kill(), this tells no peer."""
+        self.network.isolate(name)
+        self.kill(name)
+
+    def restart(self, name):
+        self.kill(name)
+        self.start_agent(name)
+
+    def pause(self, name):
+        self.signal(name, signal.SIGSTOP)
+
+    def resume(self, name):
+        self.signal(name, signal.SIGCONT)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for name in self.agents:
+            self.kill(name)
+        self.network.close()

@@ -1,0 +1,136 @@
+"""The ferry command in a folder of its own."""
+
+import contextlib
+import functools
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .paths import FERRY
+from .processes import (PATIENCE_SECONDS, Running, family_of, processes_with, send_signal,
+                        wait_until)
+
+NOBODY = 65534
+AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+
+
+@functools.cache
+def _can_become_nobody():
+    return os.geteuid() == 0 and subprocess.call([*AS_NOBODY, "test", "-x", FERRY]) == 0
+
+
+class Job(Running):
+    """A `ferry run` in the background. `command` runs ferry's other commands beside it."""
+
+    def __init__(self, command, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.ferry = command
+
+    def status(self):
+        return self.ferry("status", "--json").ok().json()
+
+    def wait_running(self):
+        def running():
+            answer = self.ferry("status", "--json")
+            return answer.status == 0 and answer.json()["state"] == "running"
+        self.wait_for(running, "the job to run")
+        return self
+
+    def node(self, name):
+        return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def rank(self, number):
+        return next(rank for rank in self.status()["ranks"] if rank["rank"] == number)
+
+    def drain(self, *arguments):
+        return self.ferry("drain", "--json", *arguments).ok().json()
+
+    def move(self, ranks, to, *arguments):
+        return self.ferry("move", "--json", *ranks, "--to", to, *arguments).ok().json()
+
+    def kill_node(self, name):
+        send_signal(family_of(self.node(name)["pid"]), signal.SIGKILL)
+
+
+class Ferry:
+    """Root's tests run ferry as the user nobody, unless `privileged`: ferry must need no rights."""
+
+    def __init__(self, privileged=False):
+        self.unprivileged = not privileged and _can_become_nobody()
+        self.root = self.give(Path(tempfile.mkdtemp(prefix="ferry-test-")))
+        self.home, self.temporary, self.folder, self._logs = (
+            self.make_folder(self.root / name) for name in ("home", "tmp", "work", "logs"))
+        self.environment = {**os.environ, "FERRY_HOME": str(self.home), "HOME": str(self.folder),
+                            "TMPDIR": str(self.temporary), "FERRY_TEST": str(self.root),
+                            "PATH": "/usr/sbin:/usr/bin:/sbin:/bin", "OMP_NUM_THREADS": "1"}
+        self._owned = contextlib.ExitStack()
+        self._numbers = itertools.count()
+
+    def give(self, path):
+        """Makes a file the job's user's."""
+        if self.unprivileged:
+            os.chown(path, NOBODY, NOBODY)
+        return path
+
+    def make_folder(self, path):
+        path.mkdir(mode=0o700)
+        return self.give(path)
+
+    def own(self, resource):
+        return self._owned.enter_context(resource)
+
+    def spawn(self, *command, inside=(), env=None, cwd=None, kind=Running, **options):
+        """Any program, in the background. `inside` is a prefix that enters a host."""
+        # The folder is entered last: entering a host's mounts leaves it.
+        words = [*inside, *(AS_NOBODY if self.unprivileged else []),
+                 "env", f"--chdir={cwd or self.folder}", *command]
+        return kind(words, self._logs / str(next(self._numbers)),
+                    env={**self.environment, **(env or {})}, **options)
+
+    def execute(self, *command, input=None, timeout=PATIENCE_SECONDS, **options):
+        """Any program, to its end."""
+        with tempfile.TemporaryFile() as stdin:
+            stdin.write(input.encode() if isinstance(input, str) else input or b"")
+            stdin.seek(0)
+            return self.spawn(*command, stdin=stdin, **options).wait(timeout)
+
+    def command(self, *arguments, **options):
+        return self.execute(FERRY, *arguments, **options)
+
+    def run(self, *arguments, **options):
+        return self.command("run", *arguments, **options)
+
+    def start(self, *arguments, inside=(), **options):
+        kind = functools.partial(Job, functools.partial(self.command, inside=inside))
+        return self.spawn(FERRY, "run", *arguments, inside=inside, kind=kind, **options)
+
+    def mpirun(self, *arguments, **options):
+        """Open MPI's own launcher, for the results to compare with."""
+        return self.execute("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe",
+                            "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1",
+                            *arguments, **options)
+
+    def processes(self):
+        return processes_with("FERRY_TEST", self.root)
+
+    def wait_all_gone(self, timeout=60):
+        wait_until(lambda: not self.processes(), "every process of the job to end", timeout)
+
+    def close(self, check):
+        try:
+            self._owned.close()
+            if check:
+                self.wait_all_gone()
+        finally:
+            send_signal(self.processes(), signal.SIGKILL)
+            shutil.rmtree(self.root, ignore_errors=True)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, error_type, *_):
+        self.close(check=error_type is None)

@@ -1,0 +1,82 @@
+"""Hosts in network namespaces, joined by a bridge that leads nowhere else. Needs root."""
+
+import subprocess
+
+
+class _Namespace:
+    """Lives as long as its holder's standard input is open, so not even a crash leaves it behind."""
+
+    def __init__(self, host_name):
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "--mount", "--uts", "sh", "-c",
+             f"hostname {host_name} && ip link set lo up && echo && exec cat"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self._holder.stdout.readline(), "cannot make a namespace"
+        self.pid = self._holder.pid
+        self.inside = ["nsenter", f"--target={self.pid}", "--net", "--mount", "--uts"]
+
+    def shell(self, script):
+        return subprocess.run([*self.inside, "sh", "-ec", script], check=True, text=True,
+                              stdout=subprocess.PIPE).stdout
+
+    def close(self):
+        self._holder.kill()
+        self._holder.communicate()
+
+
+class Network:
+    """`rate` caps each host's link in both directions, in tc's words: "10gbit"."""
+
+    def __init__(self, names, rate=None, mtu=1500):
+        self._switch = _Namespace("switch")
+        self._switch.shell("ip link add lan up type bridge; nft add table bridge faults\n"
+                           "nft add chain bridge faults cuts "
+                           "'{ type filter hook forward priority 0; }'")
+        self.hosts = {name: _Namespace(name) for name in names}
+        self.addresses = {name: f"10.200.{index // 250}.{index % 250 + 1}"
+                          for index, name in enumerate(names)}
+        for name in names:
+            self._plug_in(name, rate, mtu)
+
+    def _plug_in(self, name, rate, mtu):
+        host = self.hosts[name]
+        self._switch.shell(f"ip link add dev {name} mtu {mtu} master lan up type veth "
+                           f"peer name eth0 mtu {mtu} netns {host.pid}")
+        host.shell(f"ip address add {self.addresses[name]}/16 dev eth0; ip link set eth0 up")
+        if rate:
+            cap = f"root tbf rate {rate} burst 1mb latency 5ms"
+            self._switch.shell(f"tc qdisc add dev {name} {cap}")
+            host.shell(f"tc qdisc add dev eth0 {cap}")
+
+    def inside(self, name):
+        """The prefix that runs a command on that host."""
+        return self.hosts[name].inside
+
+    def make_private(self, name, folder):
+        """From now on that host sees an empty folder of its own there."""
+        self.hosts[name].shell(f"mount -t tmpfs -o mode=777 private {folder}")
+
+    def cut(self, senders, receivers):
+        """Drops, silently and in this one direction, all that these send to those."""
+        self._switch.shell(f"nft add rule bridge faults cuts "
+                           f"ip saddr '{self._set(senders)}' ip daddr '{self._set(receivers)}' drop")
+
+    def isolate(self, name, hearing=False):
+        others = [other for other in self.hosts if other != name]
+        self.cut([name], others)
+        if not hearing:
+            self.cut(others, [name])
+
+    def lose_packets(self, percent):
+        self._switch.shell(f"nft add rule bridge faults cuts ether type ip "
+                           f"numgen random mod 100 '<' {percent} drop")
+
+    def heal(self):
+        self._switch.shell("nft flush chain bridge faults cuts")
+
+    def _set(self, names):
+        return "{" + ",".join(self.addresses[name] for name in names) + "}"
+
+    def close(self):
+        for namespace in (*self.hosts.values(), self._switch):
+            namespace.close()

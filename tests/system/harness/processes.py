@@ -1,0 +1,121 @@
+"""Starting processes, and waiting for things without ever waiting for ever."""
+
+import json
+import os
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+# Long enough for two busy cores. No test measures speed by it.
+PATIENCE_SECONDS = 180
+
+
+def wait_until(condition, what, timeout=PATIENCE_SECONDS):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + timeout
+    pause = 0.002
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(pause)
+        pause = min(1.5 * pause, 0.1)
+    return value
+
+
+def is_alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except OSError:
+        return False
+
+
+def send_signal(pids, number):
+    for pid in pids:
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError:
+            pass
+
+
+def _read_of_each_process(name):
+    for folder in Path("/proc").glob("[0-9]*"):
+        try:
+            yield int(folder.name), (folder / name).read_bytes()
+        except OSError:
+            pass
+
+
+def processes_with(variable, value):
+    entry = f"{variable}={value}".encode()
+    return [pid for pid, text in _read_of_each_process("environ") if entry in text.split(b"\0")]
+
+
+def family_of(pid):
+    """The process and all its descendants."""
+    children = {}
+    for child, text in _read_of_each_process("stat"):
+        children.setdefault(int(text.rpartition(b") ")[2].split()[1]), []).append(child)
+    family = [pid]
+    for member in family:
+        family += children.get(member, [])
+    return family
+
+
+@dataclass
+class Finished:
+    status: int
+    stdout: str
+    stderr: str
+
+    def ok(self):
+        assert self.status == 0, f"exit status {self.status}\n{self.stdout[-2000:]}\n{self.stderr}"
+        return self
+
+    def json(self):
+        return json.loads(self.stdout)
+
+    def lines(self):
+        """Sorted, since the lines of different ranks come in no fixed order."""
+        return sorted(self.stdout.splitlines())
+
+
+class Running:
+    """A process whose output goes to files, where it can be read at any time."""
+
+    def __init__(self, command, output_stem, stdin=subprocess.DEVNULL, **options):
+        self.command = [str(word) for word in command]
+        self._stdout, self._stderr = Path(f"{output_stem}.out"), Path(f"{output_stem}.err")
+        with self._stdout.open("w") as stdout, self._stderr.open("w") as stderr:
+            self.process = subprocess.Popen(self.command, stdin=stdin, stdout=stdout, stderr=stderr,
+                                            start_new_session=True, **options)
+        self.pid = self.process.pid
+
+    @property
+    def stdout(self):
+        return self._stdout.read_text(errors="replace")
+
+    @property
+    def stderr(self):
+        return self._stderr.read_text(errors="replace")
+
+    def is_running(self):
+        return self.process.poll() is None
+
+    def wait(self, timeout=PATIENCE_SECONDS):
+        try:
+            return Finished(self.process.wait(timeout), self.stdout, self.stderr)
+        except subprocess.TimeoutExpired:
+            raise AssertionError(f"{' '.join(self.command)} still runs after {timeout} s\n"
+                                 f"{self.stdout[-2000:]}\n{self.stderr}") from None
+
+    def wait_for(self, condition, what, timeout=PATIENCE_SECONDS):
+        """As wait_until, but gives up at once if the process ends first."""
+        def holds():
+            was_running = self.is_running()
+            value = condition()
+            assert value or was_running, f"ended before {what}: {self.wait()}"
+            return value
+        return wait_until(holds, what, timeout)
+
+    def wait_for_output(self, text, count=1):
+        self.wait_for(lambda: self.stdout.count(text) >= count, f"{count} of {text!r}")
