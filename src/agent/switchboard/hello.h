@@ -1,0 +1,34 @@
+// How a link proves the job's key. The caller signs its hello; the answer is signed over that
+// hello, which no other call shares, so neither can be reused.
+#pragma once
+
+#include <optional>
+
+#include "net/listener.h"
+#include "protocol/directory/messages.h"
+
+namespace ferry::agent {
+
+using Hello = std::array<std::byte, net::link_hello_bytes>;
+
+Hello seal_call(const net::Credentials& credentials, const protocol::directory::Call& call);
+
+// Nothing if the hello is forged, or of another job or version.
+std::optional<protocol::directory::Call> open_call(const net::Credentials& credentials,
+                                                   ByteView unchecked_hello);
+
+// What the called rank puts in its Welcome.
+net::Signature welcome_proof(const net::Key& key, const Hello& hello);
+
+Bytes seal_refusal(const net::Key& key, const Hello& hello,
+                   const protocol::directory::Refusal& refusal);
+
+// Frames may follow a Welcome, and are the rank's to read: so the answer says how much is missing.
+struct Incomplete {
+  std::size_t missing_bytes = 0;
+};
+struct Forged {};
+using Answer = std::variant<Incomplete, Forged, protocol::Welcome, protocol::directory::Refusal>;
+Answer open_answer(const net::Key& key, const Hello& hello, ByteView bytes_so_far);
+
+}  // namespace ferry::agent

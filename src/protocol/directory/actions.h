@@ -1,0 +1,59 @@
+// What the exchange wants done. Whoever drives it owns the sockets and knows them by these numbers.
+#pragma once
+
+#include <vector>
+
+#include "protocol/directory/messages.h"
+
+namespace ferry::protocol::directory {
+
+using Attempt = std::uint64_t;  // an outgoing connection: the serial of its Call
+using Ticket = std::uint64_t;   // an incoming connection, numbered by the driver
+
+// Connect to the callee's node and write the call.
+struct Place {
+  Call call;
+};
+
+// Close the connection, if it is still open.
+struct HangUp {
+  Attempt attempt = 0;
+};
+
+// Give the connection to the rank that dialled.
+struct HandOver {
+  Attempt attempt = 0;
+  Rank caller = 0;
+  Connected connected;
+};
+
+struct ReportFailure {
+  Rank caller = 0;
+  DialFailed failure;
+};
+
+// Give the connection to the rank that is called.
+struct Admit {
+  Ticket ticket = 0;
+  Call call;
+};
+
+// Write the refusal and close the connection.
+struct Refuse {
+  Ticket ticket = 0;
+  Refusal refusal;
+};
+
+struct Send {
+  NodeId to = 0;
+  Message message;
+};
+
+struct AskRoot {
+  Rank rank = 0;
+};
+
+using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot>;
+using Actions = std::vector<Action>;
+
+}  // namespace ferry::protocol::directory

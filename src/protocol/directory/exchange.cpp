@@ -1,0 +1,105 @@
+#include "protocol/directory/exchange.h"
+
+#include "base/overloaded.h"
+
+namespace ferry::protocol::directory {
+
+void Exchange::learn(const Sighting& sighting, Instant now) {
+  if (!locations_.learn(sighting)) return;
+  directory_.on_news(sighting.rank, now);
+  dialer_.on_news(sighting.rank, now);
+  reception_.reconsider(sighting.rank);
+}
+
+void Exchange::set_presence(Rank rank, Presence presence, Epoch epoch, Instant now) {
+  reception_.set_presence(rank, presence, epoch);
+  if (presence == Presence::exited) dialer_.drop_dials_of(rank, now);
+}
+
+// A Dial that crossed the Flush is dropped like those before it.
+void Exchange::dial(Rank caller, const Dial& dial, Instant now) {
+  const std::optional<Epoch> epoch = reception_.running_epoch(caller);
+  if (!epoch || dial.peer >= spec_.rank_count()) return;
+  peers_[caller].insert(dial.peer);
+  dialer_.dial({caller, {self_, *epoch}}, dial, now);
+}
+
+void Exchange::hold(Rank rank, Instant now) {
+  reception_.set_held(rank, true);
+  dialer_.drop_dials_of(rank, now);
+}
+
+void Exchange::departed(const Sighting& sighting, Instant now) {
+  learn(sighting, now);
+  reception_.set_presence(sighting.rank, Presence::absent, 0);
+  release(sighting.rank);
+  directory_.withdraw(sighting.rank);
+  peers_.erase(sighting.rank);
+}
+
+std::uint32_t Exchange::arrived(Rank rank, Epoch epoch, std::span<const Sighting> peers,
+                                Instant now) {
+  for (const Sighting& peer : peers) learn(peer, now);
+  learn({rank, {self_, epoch}}, now);
+  reception_.set_presence(rank, Presence::listening, epoch);
+  release(rank);
+  directory_.withdraw(rank);
+  return directory_.publish(rank, now);
+}
+
+std::vector<Sighting> Exchange::known_peers(Rank rank) const {
+  std::vector<Sighting> sightings;
+  const auto found = peers_.find(rank);
+  if (found == peers_.end()) return sightings;
+  for (const Rank peer : found->second) {
+    const Location location = locations_.of(peer);
+    if (location.epoch > 0) sightings.push_back({peer, location});  // the spec has the others
+  }
+  return sightings;
+}
+
+void Exchange::on_welcome(Attempt attempt, std::uint64_t received, Instant now) {
+  dialer_.on_welcome(attempt, received, now);
+}
+
+void Exchange::on_refusal(Attempt attempt, const Refusal& refusal, Instant now) {
+  const std::optional<Rank> callee = dialer_.callee_of(attempt);
+  if (!callee) return;
+  if (refusal.reason == Refusal::Reason::exited) return dialer_.on_exit(*callee, now);
+  learn({*callee, refusal.location}, now);  // if that is news, it has replaced the attempt
+  if (refusal.reason == Refusal::Reason::try_again) return dialer_.on_busy(attempt, now);
+  dialer_.on_miss(attempt, now);
+}
+
+void Exchange::on_call(Ticket ticket, const Call& call, Instant now) {
+  if (!locations_.in_job(call.caller) || !locations_.in_job(call.callee)) {
+    actions_.emplace_back(Refuse{ticket, {}});
+    return;
+  }
+  learn(call.caller, now);
+  dialer_.on_heard_from(call.caller.rank);
+  if (reception_.running_epoch(call.callee.rank)) peers_[call.callee.rank].insert(call.caller.rank);
+  reception_.on_call(ticket, call);
+}
+
+void Exchange::on_message(NodeId from, const Message& message, Instant now) {
+  std::visit(Overloaded{
+                 [&](const Publish& publish) {
+                   learn(publish.sighting, now);
+                   directory_.on_publish(from);
+                 },
+                 [&](const Lookup& lookup) {
+                   if (lookup.rank < spec_.rank_count()) directory_.on_lookup(from, lookup, now);
+                 },
+                 [&](const Found& found) { learn(found.sighting, now); },
+                 [&](const Retired&) { directory_.on_retired(from, now); },
+             },
+             message);
+}
+
+void Exchange::on_root_answer(const Sighting& sighting, bool exited, Instant now) {
+  if (exited) return dialer_.on_exit(sighting.rank, now);
+  learn(sighting, now);
+}
+
+}  // namespace ferry::protocol::directory

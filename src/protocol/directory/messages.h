@@ -1,0 +1,53 @@
+// What agents say to each other to find a rank, and at the start of a link to it.
+#pragma once
+
+#include <variant>
+
+#include "protocol/rank_messages.h"
+
+namespace ferry::protocol::directory {
+
+struct Sighting {
+  Rank rank = 0;
+  Location location;
+  bool operator==(const Sighting&) const = default;
+};
+
+// ---- On the mesh. Any of these may be lost.
+
+// From a rank's new host to its holders.
+struct Publish {
+  Sighting sighting;
+};
+
+// A holder answers when it knows better than the asker, which may be only after the next Publish.
+struct Lookup {
+  Rank rank = 0;
+  Epoch known_epoch = 0;
+};
+
+struct Found {
+  Sighting sighting;
+};
+
+// The sender is drained: use another holder.
+struct Retired {};
+
+using Message = std::variant<Publish, Lookup, Found, Retired>;
+
+// ---- On a new link.
+
+struct Call {
+  Sighting caller;
+  Sighting callee;  // as the caller believes
+  Greeting greeting;
+  std::uint64_t serial = 0;  // rises with each call of an agent, so no call can be used twice
+};
+
+struct Refusal {
+  enum class Reason : std::uint8_t { moved, not_here, exited, try_again };
+  Reason reason = Reason::not_here;
+  Location location;  // the newest that the called agent knows
+};
+
+}  // namespace ferry::protocol::directory
