@@ -1,38 +1,69 @@
-// Gives the channels of this node's ranks their links, wherever the peers run now.
+// Gives the channels of this node's ranks their links, wherever the peers run now. The decisions
+// are protocol::directory::Exchange's; the sockets, the key and the clock are here.
 #pragma once
 
 #include "agent/context.h"
 #include "agent/hosting/ranks.h"
+#include "agent/switchboard/outgoing_call.h"
 #include "agent/tree/tree.h"
+#include "protocol/directory/exchange.h"
 
 namespace ferry::agent {
 
 class Switchboard {
  public:
   Switchboard(Context& context, Ranks& ranks, Tree& tree);
-  ~Switchboard();
 
   void dial(Rank caller, const protocol::Dial& dial);
   void answer(Fd socket, ByteView unchecked_hello);
+  void on_rank_change(Rank rank);
 
   // Before Flush, and at the destination from the start of a move: drops the rank's own dials, and
-  // keeps calls to it waiting until one of the three below.
+  // keeps calls to it waiting until one of the three below. Call those in the same turn of the loop
+  // that sends Resume, because until then the rank's dials are ignored.
   void hold(Rank rank);
   void release(Rank rank);  // after Resume: the rank is here still, or will not come after all
   void departed(Rank rank, Location now);
 
   // After Resume at the destination. Publishes the new location and returns how many messages that
   // took. `peers` is what the source's known_peers() gave, so that no greeting needs a lookup.
-  struct Sighting {
-    Rank rank = 0;
-    Location location;
-  };
+  using Sighting = protocol::directory::Sighting;
   std::uint32_t arrived(Rank rank, std::span<const Sighting> peers);
-  std::vector<Sighting> known_peers(Rank rank) const;
+  std::vector<Sighting> known_peers(Rank rank) const { return exchange_.known_peers(rank); }
 
   // A drained node holds no shard of the directory.
   void retire();
-  void rejoin();
+  void rejoin() { exchange_.rejoin(); }
+
+ private:
+  struct IncomingCall {
+    Line line;
+    Hello hello;
+  };
+
+  void refresh(Rank rank);
+  void take_call(Line line, const Hello& hello, const protocol::directory::Call& call);
+  void on_progress(protocol::directory::Attempt attempt, const OutgoingCall::Progress& progress);
+
+  void act();
+  void perform(const protocol::directory::Place& place);
+  void perform(const protocol::directory::HangUp& hang_up);
+  void perform(const protocol::directory::HandOver& hand_over);
+  void perform(const protocol::directory::ReportFailure& report);
+  void perform(const protocol::directory::Admit& admit);
+  void perform(const protocol::directory::Refuse& refuse);
+  void perform(const protocol::directory::Send& send);
+  void perform(const protocol::directory::AskRoot& ask);
+
+  Context& context_;
+  Ranks& ranks_;
+  Tree& tree_;
+  protocol::directory::Exchange exchange_;
+  net::Timer timer_;
+  bool acting_ = false;
+  std::map<protocol::directory::Attempt, OutgoingCall> outgoing_;
+  std::map<protocol::directory::Ticket, IncomingCall> incoming_;
+  protocol::directory::Ticket last_ticket_ = 0;
 };
 
 }  // namespace ferry::agent

@@ -1,0 +1,182 @@
+#include "agent/switchboard/switchboard.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/overloaded.h"
+
+namespace ferry::agent {
+
+using namespace protocol::directory;
+
+namespace {
+
+Presence presence_of(const std::optional<protocol::RankReport>& report) {
+  if (!report) return Presence::absent;
+  if (report->exited) return Presence::exited;
+  return report->stage == protocol::RankStage::started ? Presence::starting : Presence::listening;
+}
+
+}  // namespace
+
+Switchboard::Switchboard(Context& context, Ranks& ranks, Tree& tree)
+    : context_(context),
+      ranks_(ranks),
+      tree_(tree),
+      exchange_(context.spec, context.self),
+      timer_(context.loop) {
+  context.mesh.subscribe<Message>(net::Topic::directory, [this](NodeId from, Message message) {
+    exchange_.on_message(from, message, Clock::now());
+    act();
+  });
+  context.mesh.on_trouble([this](NodeId node, const Error&) {
+    exchange_.on_trouble(node, Clock::now());
+    act();
+  });
+}
+
+void Switchboard::dial(Rank caller, const protocol::Dial& dial) {
+  refresh(caller);
+  exchange_.dial(caller, dial, Clock::now());
+  act();
+}
+
+void Switchboard::answer(Fd socket, ByteView unchecked_hello) {
+  const std::optional<Call> call = open_call(context_.credentials, unchecked_hello);
+  if (!call) return debug("switchboard: hung up on a call without this job's key");
+  take_call(make_remote_line(std::move(socket)), *decode<Hello>(unchecked_hello), *call);
+  act();
+}
+
+void Switchboard::take_call(Line line, const Hello& hello, const Call& call) {
+  refresh(call.callee.rank);
+  incoming_.emplace(++last_ticket_, IncomingCall{std::move(line), hello});
+  exchange_.on_call(last_ticket_, call, Clock::now());
+}
+
+void Switchboard::on_rank_change(Rank rank) {
+  refresh(rank);
+  act();
+}
+
+void Switchboard::refresh(Rank rank) {
+  const std::optional<protocol::RankReport> report = ranks_.find(rank);
+  exchange_.set_presence(rank, presence_of(report), report ? report->epoch : 0, Clock::now());
+}
+
+void Switchboard::hold(Rank rank) {
+  exchange_.hold(rank, Clock::now());
+  act();
+}
+
+void Switchboard::release(Rank rank) {
+  refresh(rank);
+  exchange_.release(rank);
+  act();
+}
+
+void Switchboard::departed(Rank rank, Location now) {
+  exchange_.departed({rank, now}, Clock::now());
+  act();
+}
+
+std::uint32_t Switchboard::arrived(Rank rank, std::span<const Sighting> peers) {
+  const std::optional<protocol::RankReport> report = ranks_.find(rank);
+  FERRY_CHECK(report.has_value());
+  const std::uint32_t messages = exchange_.arrived(rank, report->epoch, peers, Clock::now());
+  act();
+  return messages;
+}
+
+void Switchboard::retire() {
+  exchange_.retire();
+  act();
+}
+
+void Switchboard::on_progress(Attempt attempt, const OutgoingCall::Progress& progress) {
+  const Instant now = Clock::now();
+  std::visit(Overloaded{
+                 [&](OutgoingCall::Ringing) { exchange_.on_connected(attempt, now); },
+                 [&](OutgoingCall::Closed) { exchange_.on_closed(attempt, now); },
+                 [&](OutgoingCall::Missed) { exchange_.on_miss(attempt, now); },
+                 [&](const Refusal& refusal) { exchange_.on_refusal(attempt, refusal, now); },
+                 [&](const protocol::Welcome& welcome) {
+                   exchange_.on_welcome(attempt, welcome.received, now);
+                 },
+             },
+             progress);
+  act();
+}
+
+// An action may lead back here, and those it causes must not overtake the ones before them.
+void Switchboard::act() {
+  if (std::exchange(acting_, true)) return;
+  for (Actions actions; !(actions = exchange_.take_actions()).empty();) {
+    for (const Action& action : actions) std::visit([&](auto& kind) { perform(kind); }, action);
+  }
+  acting_ = false;
+  const Instant deadline = exchange_.deadline();
+  if (deadline == Instant::max()) return timer_.cancel();
+  timer_.at(deadline, [this] {
+    exchange_.on_time(Clock::now());
+    act();
+  });
+}
+
+void Switchboard::perform(const Place& place) {
+  const Call& call = place.call;
+  const NodeId node = call.callee.location.node;
+  debug("switchboard: rank {} calls rank {} on node {}", call.caller.rank, call.callee.rank, node);
+  const Hello hello = seal_call(context_.credentials, call);
+  const auto report = [this, attempt = call.serial](const OutgoingCall::Progress& progress) {
+    on_progress(attempt, progress);
+  };
+  OutgoingCall& outgoing =
+      outgoing_.try_emplace(call.serial, context_.loop, context_.credentials.key, hello, report)
+          .first->second;
+  if (node != context_.self) return outgoing.connect(context_.spec.nodes[node].address);
+
+  auto ends = make_local_line();
+  if (!ends) return exchange_.on_miss(call.serial, Clock::now());
+  outgoing.await_answer(std::move(ends->first));
+  exchange_.on_connected(call.serial, Clock::now());
+  take_call(std::move(ends->second), hello, call);
+}
+
+void Switchboard::perform(const HangUp& hang_up) {
+  outgoing_.erase(hang_up.attempt);
+}
+
+void Switchboard::perform(const HandOver& hand_over) {
+  Line line = outgoing_.extract(hand_over.attempt).mapped().take_line();
+  ranks_.tell(hand_over.caller, hand_over.connected, lend(std::move(line)));
+}
+
+void Switchboard::perform(const ReportFailure& report) {
+  ranks_.tell(report.caller, report.failure);
+}
+
+void Switchboard::perform(const Admit& admit) {
+  auto [line, hello] = std::move(incoming_.extract(admit.ticket).mapped());
+  const protocol::Incoming incoming{admit.call.caller.rank, admit.call.greeting,
+                                    welcome_proof(context_.credentials.key, hello)};
+  ranks_.tell(admit.call.callee.rank, incoming, lend(std::move(line)));
+}
+
+void Switchboard::perform(const Refuse& refuse) {
+  const auto [line, hello] = std::move(incoming_.extract(refuse.ticket).mapped());
+  write_at_once(line, seal_refusal(context_.credentials.key, hello, refuse.refusal));
+}
+
+void Switchboard::perform(const Send& send) {
+  context_.mesh.send(send.to, net::Topic::directory, send.message);
+}
+
+void Switchboard::perform(const AskRoot& ask) {
+  debug("switchboard: asking the root for rank {}", ask.rank);
+  tree_.locate(ask.rank, [this, rank = ask.rank](Tree::Whereabouts found) {
+    exchange_.on_root_answer({rank, found.location}, found.exited, Clock::now());
+    act();
+  });
+}
+
+}  // namespace ferry::agent
