@@ -39,7 +39,7 @@ class Encoder {
       put(static_cast<std::uint32_t>(value.size()));
       put_each(value);
     } else {
-      with_fields(value, [this](const auto&... fields) { (put(fields), ...); });
+      with_fields(value, [&](const auto&... fields) { (put(fields), ...); });
     }
   }
 
@@ -91,7 +91,7 @@ class Decoder {
     } else if constexpr (Sequence<T>) {
       get_sequence(value);
     } else {
-      with_fields(value, [this](auto&... fields) { (get(fields), ...); });
+      with_fields(value, [&](auto&... fields) { (get(fields), ...); });
     }
   }
 
