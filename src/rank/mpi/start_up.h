@@ -1,0 +1,24 @@
+// Watches MPI_Init. An MPI that misses ferry's launcher runs every rank as a job of its own, and one
+// that misses ferry's channels runs a job that cannot move; both do so without a word.
+#pragma once
+
+#include <string_view>
+
+namespace ferry::rank::mpi {
+
+void note_launcher_found();
+void note_channels_found();
+
+// Around the MPI library's own initialisation. The second stops the job if either was missed.
+void begin_start_up(std::string_view library_version);
+void end_start_up();
+
+// When MPI has finished with its launcher, and when it asks to stop the job. Before start-up has
+// ended, either means that it has given up.
+void leave_job();
+[[noreturn]] void abort_job(int exit_status);
+
+// For what ferry cannot do.
+[[noreturn]] void refuse(std::string_view reason);
+
+}  // namespace ferry::rank::mpi

@@ -1,0 +1,47 @@
+#include "rank/pmi/placement.h"
+
+#include <cstdlib>
+#include <numeric>
+
+#include "base/check.h"
+#include "protocol/mpi_variables.h"
+#include "rank/endpoint.h"
+
+namespace ferry::rank::pmi {
+namespace {
+
+std::vector<NodeId> expand_runs(char* text) {
+  std::vector<NodeId> nodes;
+  while (*text != '\0') {
+    const NodeId node = std::strtoul(text, &text, 10);
+    FERRY_CHECK(*text == '*');
+    nodes.insert(nodes.end(), std::strtoul(text + 1, &text, 10), node);
+    if (*text == ',') ++text;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+bool job_is_native() {
+  return std::getenv(protocol::native_placement_variable) != nullptr;
+}
+
+std::vector<NodeId> apparent_nodes() {
+  std::vector<NodeId> nodes(Endpoint::instance().size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  if (char* runs = std::getenv(protocol::native_placement_variable)) nodes = expand_runs(runs);
+  FERRY_CHECK(nodes.size() == Endpoint::instance().size());
+  return nodes;
+}
+
+std::vector<Rank> apparent_neighbours() {
+  const std::vector<NodeId> nodes = apparent_nodes();
+  std::vector<Rank> neighbours;
+  for (Rank rank = 0; rank < nodes.size(); ++rank) {
+    if (nodes[rank] == nodes[Endpoint::instance().rank()]) neighbours.push_back(rank);
+  }
+  return neighbours;
+}
+
+}  // namespace ferry::rank::pmi

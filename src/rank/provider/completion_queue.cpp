@@ -1,0 +1,131 @@
+#include "rank/provider/completion_queue.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "rank/provider/info.h"
+#include "rank/provider/object.h"
+
+namespace ferry::rank::provider {
+namespace {
+
+std::size_t entry_bytes_of(fi_cq_format format) {
+  switch (format) {
+    case FI_CQ_FORMAT_MSG:
+      return sizeof(fi_cq_msg_entry);
+    case FI_CQ_FORMAT_DATA:
+      return sizeof(fi_cq_data_entry);
+    case FI_CQ_FORMAT_TAGGED:
+      return sizeof(fi_cq_tagged_entry);
+    default:
+      return sizeof(fi_cq_entry);
+  }
+}
+
+std::uint64_t kind_of(const Label& label) {
+  return (label.tag & untagged_bit) != 0 ? FI_MSG : FI_TAGGED;
+}
+
+}  // namespace
+
+fi_cq_err_entry receive_entry(void* context, const Label& label, std::size_t bytes) {
+  return {.op_context = context,
+          .flags = FI_RECV | FI_REMOTE_CQ_DATA | kind_of(label),
+          .len = bytes,
+          .data = label.data,
+          .tag = label.tag & ~untagged_bit};
+}
+
+int CompletionQueue::open(fid_domain* /*domain*/, fi_cq_attr* attributes, fid_cq** cq,
+                          void* context) noexcept {
+  static fi_ops_cq operations = [] {
+    auto table = unsupported_operations<fi_ops_cq>();
+    table.read = [](fid_cq* self, void* entries, std::size_t count) noexcept {
+      return static_cast<CompletionQueue*>(self)->read(entries, count);
+    };
+    table.readerr = [](fid_cq* self, fi_cq_err_entry* entry, std::uint64_t) noexcept {
+      return static_cast<CompletionQueue*>(self)->read_error(*entry);
+    };
+    table.strerror = [](fid_cq*, int, const void*, char*, std::size_t) noexcept { return ""; };
+    return table;
+  }();
+  auto* queue = new CompletionQueue();
+  initialize(*queue, FI_CLASS_CQ, context);
+  queue->ops = &operations;
+  queue->entry_bytes_ = entry_bytes_of(attributes->format);
+  *cq = queue;
+  return 0;
+}
+
+void CompletionQueue::push(const fi_cq_err_entry& entry) {
+  const std::scoped_lock lock(mutex_);
+  backlog_.push_back(entry);
+  has_backlog_ = true;
+}
+
+void CompletionQueue::poll_into_backlog() {
+  std::array<Completion, batch_entries> batch;
+  for (const Completion& completion : std::span(batch.data(), endpoint_.poll(Lane::tagged, batch))) {
+    if (completion.context != nullptr) push(entry_for(completion));
+  }
+}
+
+ssize_t CompletionQueue::read(void* entries, std::size_t count) {
+  if (has_backlog_) return read_backlog(entries, count);
+  std::array<Completion, batch_entries> batch;
+  const std::span room(batch.data(), std::min(count, batch.size()));
+  ssize_t stored = 0;
+  for (const Completion& completion : room.first(endpoint_.poll(Lane::tagged, room))) {
+    if (completion.context == nullptr) continue;  // a send that asked for no completion
+    const fi_cq_err_entry entry = entry_for(completion);
+    if (entry.err != 0 || has_backlog_) {
+      push(entry);
+    } else {
+      store(entry, entries, stored++);
+    }
+  }
+  if (stored > 0) return stored;
+  return has_backlog_ ? read_backlog(entries, count) : -FI_EAGAIN;
+}
+
+ssize_t CompletionQueue::read_backlog(void* entries, std::size_t count) {
+  const std::scoped_lock lock(mutex_);
+  std::size_t stored = 0;
+  while (stored < count && !backlog_.empty() && backlog_.front().err == 0) {
+    store(backlog_.front(), entries, stored++);
+    backlog_.pop_front();
+  }
+  has_backlog_ = !backlog_.empty();
+  if (stored > 0) return static_cast<ssize_t>(stored);
+  return backlog_.empty() ? -FI_EAGAIN : -FI_EAVAIL;
+}
+
+ssize_t CompletionQueue::read_error(fi_cq_err_entry& entry) {
+  const std::scoped_lock lock(mutex_);
+  if (backlog_.empty() || backlog_.front().err == 0) return -FI_EAGAIN;
+  // The later fields differ between versions of libfabric.
+  std::memcpy(&entry, &backlog_.front(), offsetof(fi_cq_err_entry, err_data));
+  backlog_.pop_front();
+  has_backlog_ = !backlog_.empty();
+  return 1;
+}
+
+fi_cq_err_entry CompletionQueue::entry_for(const Completion& completion) {
+  if (completion.kind == Completion::Kind::sent) {
+    return {.op_context = completion.context, .flags = FI_SEND | kind_of(completion.label)};
+  }
+  const std::size_t bytes = std::min(completion.message_bytes, completion.buffer.size());
+  fi_cq_err_entry entry = receive_entry(completion.context, completion.label, bytes);
+  entry.buf = completion.buffer.data();
+  entry.olen = completion.message_bytes - bytes;
+  if (entry.olen > 0) entry.err = FI_ETRUNC;
+  if (completion.kind == Completion::Kind::cancelled) entry.err = FI_ECANCELED;
+  if (completion.context == &multi_receive_) multi_receive_.complete(entry);
+  return entry;
+}
+
+void CompletionQueue::store(const fi_cq_err_entry& entry, void* entries, std::size_t index) const {
+  std::memcpy(static_cast<std::byte*>(entries) + index * entry_bytes_, &entry, entry_bytes_);
+}
+
+}  // namespace ferry::rank::provider

@@ -1,0 +1,49 @@
+// Completions in libfabric's form. Most go straight from the endpoint to the reader; errors, and the
+// answers that the provider gives by itself, wait here.
+#pragma once
+
+#include <rdma/fi_domain.h>
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "rank/endpoint.h"
+#include "rank/provider/multi_receive.h"
+
+namespace ferry::rank::provider {
+
+// Every kind of entry is a prefix of this one.
+fi_cq_err_entry receive_entry(void* context, const Label& label, std::size_t bytes);
+
+class CompletionQueue : public fid_cq {
+ public:
+  using Handle = fid_cq;
+  static int open(fid_domain* domain, fi_cq_attr* attributes, fid_cq** cq, void* context) noexcept;
+
+  void push(const fi_cq_err_entry& entry);
+
+  // Makes progress for a caller that may never find the queue empty, and so never poll.
+  void poll_into_backlog();
+
+  MultiReceive& multi_receive() { return multi_receive_; }
+
+ private:
+  static constexpr std::size_t batch_entries = 16;
+
+  ssize_t read(void* entries, std::size_t count);
+  ssize_t read_backlog(void* entries, std::size_t count);
+  ssize_t read_error(fi_cq_err_entry& entry);
+  fi_cq_err_entry entry_for(const Completion& completion);
+  void store(const fi_cq_err_entry& entry, void* entries, std::size_t index) const;
+
+  Endpoint& endpoint_ = Endpoint::instance();
+  std::size_t entry_bytes_ = 0;
+  MultiReceive multi_receive_;
+
+  std::mutex mutex_;
+  std::deque<fi_cq_err_entry> backlog_;  // at most one for each operation that the caller has begun
+  std::atomic<bool> has_backlog_ = false;
+};
+
+}  // namespace ferry::rank::provider

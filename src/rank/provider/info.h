@@ -1,0 +1,17 @@
+// What the provider says it can do.
+#pragma once
+
+#include <rdma/fabric.h>
+
+#include <cstdint>
+
+namespace ferry::rank::provider {
+
+// Tags lack their top bit: it marks untagged messages, so that both kinds share one lane and a rank
+// that sleeps on that lane wakes for either.
+constexpr std::uint64_t untagged_bit = std::uint64_t{1} << 63;
+
+int get_info(std::uint32_t version, const char* node, const char* service, std::uint64_t flags,
+             const fi_info* hints, fi_info** info) noexcept;
+
+}  // namespace ferry::rank::provider

@@ -1,0 +1,104 @@
+#include "rank/provider/port.h"
+
+#include "rank/mpi/start_up.h"
+#include "rank/provider/info.h"
+#include "rank/provider/object.h"
+
+namespace ferry::rank::provider {
+namespace {
+
+// A second port would have the name of the first, and take its messages.
+std::atomic<bool> port_is_open = false;
+
+void*& claim_in(void* context) {
+  return static_cast<fi_context*>(context)->internal[0];
+}
+
+}  // namespace
+
+int Port::open(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** ep, void* context) noexcept {
+  if (port_is_open.exchange(true)) return -FI_EBUSY;
+  auto* port = new Port();
+  initialize(*port, FI_CLASS_EP, context);
+  connect_calls(*port);
+  mpi::note_channels_found();
+  *ep = port;
+  return 0;
+}
+
+Port::~Port() {
+  port_is_open = false;
+}
+
+int Port::bind(::fid* other, std::uint64_t flags) {
+  if (other->fclass == FI_CLASS_AV) addresses_ = &object_of<AddressVector>(other);
+  if (other->fclass == FI_CLASS_CQ) {
+    auto* queue = &object_of<CompletionQueue>(other);
+    if (queue_ != nullptr && queue_ != queue) return -FI_EINVAL;
+    queue_ = queue;
+    if ((flags & FI_TRANSMIT) != 0) selective_completion_ = (flags & FI_SELECTIVE_COMPLETION) != 0;
+  }
+  return 0;
+}
+
+ssize_t Port::send(const Send& operation) {
+  const Label label{addresses_->rank_at(operation.peer), operation.tag,
+                    static_cast<std::uint32_t>(operation.data)};
+  const bool silent = selective_completion_ && (operation.flags & FI_COMPLETION) == 0;
+  void* context = silent ? nullptr : operation.context;
+  if ((operation.flags & FI_INJECT) == 0) {
+    endpoint_.send(Lane::tagged, label, operation.buffer, context);
+    return 0;
+  }
+  if (operation.buffer.size() > Endpoint::inject_bytes_max) return -FI_EMSGSIZE;
+  endpoint_.inject(Lane::tagged, label, operation.buffer);
+  if (context != nullptr) queue_->push({.op_context = context, .flags = FI_SEND});
+  return 0;
+}
+
+ssize_t Port::receive(const Receive& operation) {
+  if ((operation.flags & FI_DISCARD) != 0) return -FI_EBADFLAGS;
+  const Pattern pattern{addresses_->rank_at(operation.peer), operation.tag,
+                        operation.ignored_tag_bits & ~untagged_bit};
+  if ((operation.flags & FI_PEEK) != 0) {
+    peek(pattern, operation);
+  } else if ((operation.flags & FI_CLAIM) != 0) {
+    endpoint_.receive_claimed(Lane::tagged, claim_in(operation.context), operation.buffer,
+                              operation.context);
+  } else if ((operation.flags & FI_MULTI_RECV) != 0) {
+    queue_->multi_receive().add(operation.buffer, operation.context);
+  } else {
+    endpoint_.receive(Lane::tagged, pattern, operation.buffer, operation.context);
+  }
+  return 0;
+}
+
+void Port::peek(const Pattern& pattern, const Receive& operation) {
+  const bool claim = (operation.flags & FI_CLAIM) != 0;
+  const std::optional<Sighting> sighting = endpoint_.peek(Lane::tagged, pattern, claim);
+  if (!sighting) {
+    queue_->poll_into_backlog();
+    queue_->push({.op_context = operation.context, .flags = FI_RECV | FI_TAGGED, .err = FI_ENOMSG});
+    return;
+  }
+  if (claim) claim_in(operation.context) = sighting->claim;
+  queue_->push(receive_entry(operation.context, sighting->label, sighting->message_bytes));
+}
+
+// Only a receive can be cancelled; anything else completes as it would have.
+ssize_t Port::cancel(void* context) {
+  if (endpoint_.cancel_receive(Lane::tagged, context)) return 0;
+  if (queue_->multi_receive().cancel(context)) {
+    queue_->push({.op_context = context, .flags = FI_RECV | FI_MSG, .err = FI_ECANCELED});
+  }
+  return 0;
+}
+
+int Port::set_option(int level, int name, const void* value, std::size_t bytes) {
+  if (level != FI_OPT_ENDPOINT || name != FI_OPT_MIN_MULTI_RECV) return -FI_ENOPROTOOPT;
+  if (bytes != sizeof(std::size_t) || queue_ == nullptr) return -FI_EINVAL;
+  queue_->multi_receive().set_minimum(*static_cast<const std::size_t*>(value));
+  return 0;
+}
+
+}  // namespace ferry::rank::provider

@@ -1,0 +1,74 @@
+// The provider's entry point, and the objects that exist only to open others.
+#include <rdma/providers/fi_prov.h>
+
+#include "protocol/mpi_variables.h"
+#include "rank/export.h"
+#include "rank/provider/info.h"
+#include "rank/provider/object.h"
+#include "rank/provider/port.h"
+
+namespace ferry::rank::provider {
+namespace {
+
+template <class Struct>
+struct Plain : Struct {
+  using Handle = Struct;
+};
+
+template <class Struct, class Operations>
+int open_plain(std::size_t kind, Operations& operations, Struct** handle, void* context) {
+  auto* object = new Plain<Struct>();
+  initialize(*object, kind, context);
+  object->ops = &operations;
+  *handle = object;
+  return 0;
+}
+
+// MPICH opens one to count remote memory operations, even where there are none to count.
+int open_counter(fid_domain*, fi_cntr_attr*, fid_cntr** counter, void* context) noexcept {
+  static fi_ops_cntr operations = [] {
+    auto table = unsupported_operations<fi_ops_cntr>();
+    table.read = table.readerr = [](fid_cntr*) { return std::uint64_t{0}; };
+    return table;
+  }();
+  return open_plain(FI_CLASS_CNTR, operations, counter, context);
+}
+
+int open_domain(fid_fabric*, fi_info*, fid_domain** domain, void* context) noexcept {
+  static fi_ops_mr no_registration = unsupported_operations<fi_ops_mr>();
+  static fi_ops_domain operations = [] {
+    auto table = unsupported_operations<fi_ops_domain>();
+    table.av_open = AddressVector::open;
+    table.cq_open = CompletionQueue::open;
+    table.endpoint = Port::open;
+    table.cntr_open = open_counter;
+    return table;
+  }();
+  const int status = open_plain(FI_CLASS_DOMAIN, operations, domain, context);
+  (*domain)->mr = &no_registration;
+  return status;
+}
+
+int open_fabric(fi_fabric_attr*, fid_fabric** fabric, void* context) noexcept {
+  static fi_ops_fabric operations = [] {
+    auto table = unsupported_operations<fi_ops_fabric>();
+    table.domain = open_domain;
+    return table;
+  }();
+  return open_plain(FI_CLASS_FABRIC, operations, fabric, context);
+}
+
+}  // namespace
+
+FERRY_EXPORT fi_provider* fi_prov_ini() {
+  // libfabric passes over a provider that is older than the version an MPI asks for. The calls that
+  // we serve are the same in all of them.
+  static fi_provider provider{.version = FI_VERSION(1, 0),
+                              .fi_version = FI_VERSION(2, 99),
+                              .name = protocol::provider_name,
+                              .getinfo = get_info,
+                              .fabric = open_fabric};
+  return &provider;
+}
+
+}  // namespace ferry::rank::provider
