@@ -1,8 +1,8 @@
 // MPI_Init and its kin, wrapped. Until a process calls one of them libferry.so does nothing, so the
 // scripts and children that inherit the preload are not disturbed. Fortran calls the PMPI names.
-#include <algorithm>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <string>
 #include <utility>
 

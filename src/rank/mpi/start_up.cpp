@@ -1,6 +1,7 @@
 #include "rank/mpi/start_up.h"
 
 #include <atomic>
+#include <cstdio>
 #include <cstdlib>
 
 #include "rank/endpoint.h"
@@ -19,15 +20,17 @@ void stop_if_ferry_was_missed() {
   const std::string* library = starting_library;
   if (library == nullptr) return;
   if (!launcher_found) {
-    refuse(fmt::format("the program's MPI ({}) did not find ferry as its launcher, so each rank "
-                       "would run as a job of its own; docs/mpi.md lists the MPIs that work",
-                       *library));
+    refuse(
+        fmt::format("the program's MPI ({}) did not find ferry as its launcher, so each rank "
+                    "would run as a job of its own; docs/mpi.md lists the MPIs that work",
+                    *library));
   }
   if (!channels_found && !pmi::job_is_native()) {
-    refuse(fmt::format("the program's MPI ({}) did not load ferry's provider, so its ranks could "
-                       "not move; use an MPI built with libfabric (docs/mpi.md), and no script "
-                       "that changes its FI_ or transport settings",
-                       *library));
+    refuse(
+        fmt::format("the program's MPI ({}) did not load ferry's provider, so its ranks could "
+                    "not move; use an MPI built with libfabric (docs/mpi.md), and no script "
+                    "that changes its FI_ or transport settings",
+                    *library));
   }
 }
 
@@ -43,6 +46,8 @@ void note_channels_found() {
 
 void begin_start_up(std::string_view library_version) {
   starting_library = new std::string(library_version);
+  // Programs are used to mpirun, which gives them a terminal.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   // Some libraries give up by calling exit().
   std::atexit(stop_if_ferry_was_missed);
 }

@@ -65,7 +65,8 @@ void CompletionQueue::push(const fi_cq_err_entry& entry) {
 
 void CompletionQueue::poll_into_backlog() {
   std::array<Completion, batch_entries> batch;
-  for (const Completion& completion : std::span(batch.data(), endpoint_.poll(Lane::tagged, batch))) {
+  for (const Completion& completion :
+       std::span(batch.data(), endpoint_.poll(Lane::tagged, batch))) {
     if (completion.context != nullptr) push(entry_for(completion));
   }
 }

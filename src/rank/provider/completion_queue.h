@@ -1,5 +1,5 @@
-// Completions in libfabric's form. Most go straight from the endpoint to the reader; errors, and the
-// answers that the provider gives by itself, wait here.
+// Completions in libfabric's form. Most go straight from the endpoint to the reader; errors, and
+// the answers that the provider gives by itself, wait here.
 #pragma once
 
 #include <rdma/fi_domain.h>

@@ -25,8 +25,8 @@ T* released_by_libfabric(const T& value) {
   return new (memory) T(value);
 }
 
-// libfabric also asks on behalf of its own layers, which want other kinds of endpoint. If we agreed,
-// MPI would get ferry wrapped in one of them.
+// libfabric also asks on behalf of its own layers, which want other kinds of endpoint. If we
+// agreed, MPI would get ferry wrapped in one of them.
 bool can_satisfy(const fi_info& hints) {
   const fi_ep_type type = hints.ep_attr != nullptr ? hints.ep_attr->type : FI_EP_UNSPEC;
   return (type == FI_EP_RDM || type == FI_EP_UNSPEC) && (hints.caps & ~capabilities) == 0;

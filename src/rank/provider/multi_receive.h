@@ -1,5 +1,5 @@
-// FI_MULTI_RECV: large buffers that untagged messages fill one after the other. One ordinary receive
-// is posted at a time, on the unused part of the oldest buffer.
+// FI_MULTI_RECV: large buffers that untagged messages fill one after the other. One ordinary
+// receive is posted at a time, on the unused part of the oldest buffer.
 #pragma once
 
 #include <rdma/fi_eq.h>

@@ -15,7 +15,8 @@ inline ssize_t not_supported() {
 }
 
 // libfabric calls through these tables without looking, so no entry may be null. A table is its
-// size followed by function pointers, and on the ABIs we run on any of them may ignore its arguments.
+// size followed by function pointers, and on the ABIs we run on any of them may ignore its
+// arguments.
 template <class Operations>
 Operations unsupported_operations() {
   std::array<ssize_t (*)(), sizeof(Operations) / sizeof(void*)> entries;
