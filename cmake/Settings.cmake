@@ -20,6 +20,8 @@ add_compile_options(
   "$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow;-Werror;-Wno-missing-field-initializers>")
 # GCC 12 takes every moved std::variant that can hold a string for uninitialised.
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
+# Clang warns of what libstdc++ 12 itself uses in its stable sorts.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-deprecated-declarations>)
 if(FERRY_SANITIZE)
   set(FERRY_SANITIZE_FLAGS -fsanitize=${FERRY_SANITIZE} -fno-sanitize-recover=all)
 endif()

@@ -57,7 +57,7 @@ class Encoder {
   template <class... Kinds>
   void put(const std::variant<Kinds...>& value) {
     put(static_cast<std::uint8_t>(value.index()));
-    std::visit([this](const auto& kind) { put(kind); }, value);
+    std::visit([&](const auto& kind) { put(kind); }, value);
   }
 
  private:
