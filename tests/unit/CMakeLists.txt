@@ -10,3 +10,6 @@ foreach(layer base protocol link net image rank agent cli)
     add_test(NAME ${layer} COMMAND ${layer}_test)
   endif()
 endforeach()
+
+# So that installed_file() finds ferry's parts from a test program too.
+file(CREATE_LINK ../lib ${CMAKE_BINARY_DIR}/tests/lib SYMBOLIC)

@@ -1,0 +1,102 @@
+#include "image/keeper/child.h"
+
+#include <fcntl.h>
+#include <linux/sched.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/codec.h"
+
+namespace ferry::image::keeper {
+namespace {
+
+// Like fork(), with a pid of our choice.
+Result<Child> fork_as(const std::optional<Identity>& identity) {
+  if (!identity) {
+    const pid_t pid = fork();
+    if (pid < 0) return fail_errno("cannot fork");
+    return Child{pid};
+  }
+  int pidfd = -1;
+  clone_args arguments{.flags = CLONE_PIDFD,
+                       .pidfd = reinterpret_cast<std::uintptr_t>(&pidfd),
+                       .exit_signal = SIGCHLD,
+                       .set_tid = reinterpret_cast<std::uintptr_t>(&identity->pid),
+                       .set_tid_size = 1};
+  const long pid = syscall(SYS_clone3, &arguments, sizeof arguments);
+  if (pid < 0) return fail_errno("cannot start a process with pid {}", identity->pid);
+  return Child{static_cast<int>(pid), Fd(pidfd)};
+}
+
+void bind_to(const std::vector<std::int32_t>& cpus) {
+  if (cpus.empty()) return;
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  sched_setaffinity(0, sizeof set, &set);  // a CPU that has gone offline costs only speed
+}
+
+// Leaves the tethers under their numbers, `complaints` above them, and nothing else open.
+Result<> place_tethers(const Orders& orders, std::vector<Fd>& tethers, Fd& complaints) {
+  const auto& numbers = orders.tether_numbers;
+  const int above = 1 + (numbers.empty() ? 2 : std::max(2, std::ranges::max(numbers)));
+  for (Fd& tether : tethers) tether.reset(fcntl(tether.get(), F_DUPFD_CLOEXEC, above));
+  complaints.reset(fcntl(complaints.get(), F_DUPFD_CLOEXEC, above));
+  for (std::size_t i = 0; i < tethers.size(); ++i) {
+    if (dup2(tethers[i].get(), numbers[i]) < 0) return fail_errno("cannot pass on a descriptor");
+  }
+  return {};
+}
+
+std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+Result<> execute(const Orders& orders) {
+  if (!orders.working_directory.empty() && chdir(orders.working_directory.c_str()) != 0) {
+    // Without the error number, which would pass for a missing program's.
+    return fail("cannot enter {}: {}", orders.working_directory, std::strerror(errno));
+  }
+  const sigset_t none{};
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  std::vector<char*> environment = pointers_to(orders.environment);
+  environ = environment.data();
+  execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
+  return fail_errno("cannot run {}", orders.arguments[0]);
+}
+
+Result<> become_child(const Orders& orders, std::vector<Fd>& tethers, Fd& complaints) {
+  setpgid(0, 0);
+  // The death of a namespace's init does this anyway.
+  if (!orders.identity) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  bind_to(orders.cpus);
+  FERRY_TRY(place_tethers(orders, tethers, complaints));
+  if (!orders.arguments.empty()) return execute(orders);
+  closefrom(1);
+  for (;;) pause();
+}
+
+}  // namespace
+
+Result<Child> start_child(const Orders& orders, std::vector<Fd> tethers) {
+  Pipe complaints = FERRY_TRY(make_pipe());
+  Child child = FERRY_TRY(fork_as(orders.identity));
+  if (child.pid == 0) {
+    const Error error = become_child(orders, tethers, complaints.write_end).error();
+    _exit(write_all(complaints.write_end.get(), encode(error)) ? 127 : 126);
+  }
+  complaints.write_end.reset();
+  const std::string complaint = FERRY_TRY(read_to_end(complaints.read_end.get()));
+  if (complaint.empty()) return child;
+  return tl::unexpected(FERRY_TRY(decode<Error>(as_bytes(complaint))));
+}
+
+}  // namespace ferry::image::keeper

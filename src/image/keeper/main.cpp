@@ -1,0 +1,151 @@
+// ferry-keeper: starts one process for a host, and leaves nothing of it behind, however the host
+// ends. It is a program of its own because a host has threads, and so cannot enter namespaces.
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <sstream>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "base/packet.h"
+#include "image/keeper/child.h"
+#include "image/keeper/namespaces.h"
+
+namespace ferry::image::keeper {
+namespace {
+
+// A host that has gone is noticed at the next read.
+template <class Message>
+void tell_host(const Message& message, std::span<const int> descriptors = {}) {
+  std::ignore = send_packet(host_socket, encode(message), descriptors);
+}
+
+class Keeper {
+ public:
+  Result<> run() {
+    std::vector<Fd> tethers = FERRY_TRY(take_orders());
+    if (!orders_.identity) {
+      prctl(PR_SET_CHILD_SUBREAPER, 1);
+    } else if (auto isolated = isolate(); !isolated) {
+      tell_host(Report{CannotIsolate{isolated.error()}});
+      return {};
+    }
+    const Child child = FERRY_TRY(start_child(orders_, std::move(tethers)));
+    child_ = child.pid;
+    const int pidfd = child.pidfd.get();
+    tell_host(Report{Started{child.pid}}, std::span(&pidfd, child.pidfd ? 1 : 0));
+    serve();
+    return {};
+  }
+
+  void clean_up() const {
+    do kill_children();
+    while (wait(nullptr) > 0);
+    for (const std::string& path : litter_) unlink(path.c_str());
+    if (orders_.scratch_folder.empty()) return;
+    const std::filesystem::path folder = orders_.scratch_folder;
+    std::error_code ignored;
+    std::filesystem::remove_all(folder, ignored);
+    rmdir(folder.parent_path().c_str());
+  }
+
+ private:
+  Result<std::vector<Fd>> take_orders() {
+    std::optional<Packet> packet = FERRY_TRY(receive_packet(host_socket));
+    if (!packet || packet->descriptors.empty()) return fail("the keeper got no orders");
+    std::vector<Fd>& descriptors = packet->descriptors;
+    const std::string text = FERRY_TRY(read_to_end(descriptors.front().get()));
+    orders_ = FERRY_TRY(decode<Orders>(as_bytes(text)));
+    descriptors.erase(descriptors.begin());
+    return std::move(descriptors);
+  }
+
+  // Goes on in a new process: the namespaces' init, and like this one a child of the host.
+  Result<> isolate() {
+    mount_point_ = FERRY_TRY(claim_mount_point(orders_.identity->scratch_path));
+    FERRY_TRY(make_namespaces(*orders_.identity));
+    Pipe turn = FERRY_TRY(make_pipe());
+    const long init = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
+    if (init < 0) return fail_errno("cannot start a namespace's init");
+    if (init > 0) {
+      tell_host(Report{Isolated{static_cast<int>(init)}});
+      _exit(0);
+    }
+    turn.write_end.reset();
+    FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
+    return furnish_namespaces(*orders_.identity, orders_.scratch_folder);
+  }
+
+  void serve() {
+    sigset_t child_signal{};
+    sigaddset(&child_signal, SIGCHLD);
+    const Fd deaths(signalfd(-1, &child_signal, SFD_NONBLOCK));
+    std::array<pollfd, 2> events{{{host_socket, POLLIN}, {deaths.get(), POLLIN}}};
+    for (;;) {
+      poll(events.data(), events.size(), -1);
+      if (events[0].revents != 0 && !obey()) return;
+      signalfd_siginfo death{};
+      if (read(deaths.get(), &death, sizeof death) > 0) reap();
+    }
+  }
+
+  Result<> obey() {
+    const Packet packet = *FERRY_TRY(receive_packet(host_socket));
+    std::visit(Overloaded{[&](const Signal& signal) { signal_child(signal.number); },
+                          [&](const Litter& litter) { litter_.push_back(litter.path); }},
+               FERRY_TRY(decode<Request>(packet.bytes)));
+    return {};
+  }
+
+  // The whole group, as a terminal would, so that it reaches a program under a wrapper script.
+  void signal_child(int number) const {
+    if (child_ != 0) kill(getpgid(child_) == child_ ? -child_ : child_, number);
+  }
+
+  void reap() {
+    int status = 0;
+    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (pid != child_) continue;
+      child_ = 0;
+      tell_host(status);
+    }
+  }
+
+  // Without namespaces, grandchildren become children as their parents die, and go in later rounds.
+  void kill_children() const {
+    if (getpid() == 1) {
+      kill(-1, SIGKILL);
+      return;
+    }
+    signal_child(SIGKILL);
+    std::istringstream children(read_file("/proc/thread-self/children").value_or(""));
+    for (pid_t pid = 0; children >> pid;) kill(pid, SIGKILL);
+  }
+
+  Orders orders_;
+  Fd mount_point_;
+  int child_ = 0;
+  std::vector<std::string> litter_;
+};
+
+}  // namespace
+}  // namespace ferry::image::keeper
+
+// The host has blocked every signal, and put /dev/null on the standard descriptors.
+int main() {
+  using namespace ferry::image::keeper;
+  closefrom(host_socket + 1);
+  fcntl(host_socket, F_SETFD, FD_CLOEXEC);
+  Keeper keeper;
+  const ferry::Result<> outcome = keeper.run();
+  if (!outcome) tell_host(Report{outcome.error()});
+  keeper.clean_up();
+  return outcome ? 0 : 1;
+}

@@ -1,0 +1,73 @@
+// What a host and a keeper say to each other, one packet each. The keeper is the parent of one
+// process and the init of its namespaces. It ends them all when the host's end of the socket
+// closes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace ferry::image::keeper {
+
+constexpr int host_socket = 3;
+
+// From the kernel's own clocks to the process's.
+struct ClockOffsets {
+  Duration monotonic{};
+  Duration boottime{};
+};
+
+// What namespaces keep the same for a process wherever it runs.
+struct Identity {
+  std::int32_t pid = 0;
+  std::string host_name;
+  std::string scratch_path;  // where the process sees its scratch folder
+  ClockOffsets clocks;
+};
+
+// Too long for a packet, so it comes in a memfd. The tethers' descriptors follow that.
+struct Orders {
+  std::optional<Identity> identity;    // none: no namespaces
+  std::vector<std::string> arguments;  // none: a blank process, which sleeps until it is traced
+  std::vector<std::string> environment;
+  std::string working_directory;
+  std::string scratch_folder;
+  std::vector<std::int32_t> tether_numbers;
+  std::vector<std::int32_t> cpus;
+};
+
+// ---- Later, from the host.
+
+struct Signal {
+  std::int32_t number = 0;
+};
+
+// A file to remove at the end, if it is still there.
+struct Litter {
+  std::string path;
+};
+
+using Request = std::variant<Signal, Litter>;
+
+// ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
+
+struct Isolated {
+  std::int32_t keeper_pid = 0;  // the init, which takes over from the keeper that was spawned
+};
+
+// In namespaces the pid means nothing to the host, so a pidfd comes with it.
+struct Started {
+  std::int32_t pid = 0;
+};
+
+struct CannotIsolate {
+  Error error;
+};
+
+using Report = std::variant<Isolated, Started, CannotIsolate, Error>;
+
+}  // namespace ferry::image::keeper

@@ -1,0 +1,173 @@
+#include "image/kept.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <future>
+#include <thread>
+
+#include "base/codec.h"
+#include "base/installation.h"
+#include "base/packet.h"
+
+namespace ferry::image {
+namespace {
+
+// How long dropping a process may hold up the host. A large or stuck one ends in the background.
+constexpr Duration patience = 50ms;
+
+// A folder of its own inside the berth's, since the last keeper there may still be cleaning up.
+Result<std::string> make_scratch_folder(const std::string& parent) {
+  const std::string base =
+      parent.empty() ? fmt::format("/tmp/ferry-scratch.{}", geteuid()) : parent;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    std::error_code ignored;
+    std::filesystem::create_directories(base, ignored);
+    std::string path = std::filesystem::absolute(base) / "XXXXXX";
+    if (mkdtemp(path.data()) != nullptr) return path;
+  }
+  return fail("cannot make a scratch folder in {}: {}", base, std::strerror(errno));
+}
+
+void reap(int pid) {
+  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
+}
+
+// The keeper removes the folder itself, unless it was killed.
+void bury(int keeper_pid, const std::filesystem::path& scratch_folder) {
+  if (keeper_pid != 0) reap(keeper_pid);
+  std::error_code ignored;
+  if (std::filesystem::remove_all(scratch_folder, ignored) > 0) {
+    rmdir(scratch_folder.parent_path().c_str());
+  }
+}
+
+Result<int> pid_behind(int pidfd) {
+  const std::string info = FERRY_TRY(read_file(fmt::format("/proc/self/fdinfo/{}", pidfd)));
+  const std::size_t label = info.find("\nPid:");
+  if (label == std::string::npos) return fail("the kernel does not name a pidfd's process");
+  return std::max(0, std::atoi(info.c_str() + label + 5));  // -1 if it has ended already
+}
+
+Error with_advice(const Error& error) {
+  return {fmt::format("{} (moves need Linux 5.6 and user namespaces: see sysctl "
+                      "user.max_user_namespaces and `ferry check`)",
+                      error.message),
+          no_namespaces_error};
+}
+
+}  // namespace
+
+std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers) {
+  std::vector<TetherMark> marks;
+  for (const auto& [number, descriptor] : tethers) {
+    struct stat status{};
+    fstat(descriptor.get(), &status);
+    const int access_mode = fcntl(descriptor.get(), F_GETFL) & O_ACCMODE;
+    marks.push_back({number, status.st_dev, status.st_ino, access_mode});
+  }
+  return marks;
+}
+
+Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& berth) {
+  auto kept = std::make_unique<Kept>();
+  kept->scratch_folder_ = FERRY_TRY(make_scratch_folder(berth.scratch_folder));
+  orders.scratch_folder = kept->scratch_folder_;
+  orders.cpus = berth.cpus;
+  for (const Tether& tether : berth.tethers) orders.tether_numbers.push_back(tether.number);
+  std::erase_if(orders.environment, [](const auto& entry) { return entry.starts_with("TMPDIR="); });
+  orders.environment.push_back(
+      "TMPDIR=" + (orders.identity ? orders.identity->scratch_path : orders.scratch_folder));
+  FERRY_TRY(kept->spawn());
+  FERRY_TRY(kept->send_orders(orders, berth));
+  FERRY_TRY(kept->await_start());
+  return kept;
+}
+
+Kept::~Kept() {
+  socket_.reset();
+  std::packaged_task<void(int, std::string)> burial(bury);
+  const std::future<void> buried = burial.get_future();
+  std::thread(std::move(burial), keeper_pid_, scratch_folder_).detach();
+  buried.wait_for(patience);
+}
+
+Result<> Kept::spawn() {
+  auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
+  socket_ = std::move(ours);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, theirs.get(), keeper::host_socket);
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_RDWR, 0);
+  }
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t all;
+  sigfillset(&all);
+  posix_spawnattr_setsigmask(&attributes, &all);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSID);
+  std::string path = installed_file("ferry-keeper");
+  // A blank process is a fork of the keeper. The kernel must not write to the rseq area of a C
+  // library that is no longer there.
+  std::string no_rseq = "GLIBC_TUNABLES=glibc.pthread.rseq=0";
+  const std::array<char*, 2> arguments{path.data()};
+  const std::array<char*, 2> environment{no_rseq.data()};
+  const int error = posix_spawn(&keeper_pid_, path.c_str(), &actions, &attributes, arguments.data(),
+                                environment.data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return fail("cannot run {}: {}", path, std::strerror(error));
+  return {};
+}
+
+Result<> Kept::send_orders(const keeper::Orders& orders, const Berth& berth) const {
+  const Fd text(memfd_create("orders", MFD_CLOEXEC));
+  FERRY_TRY(write_all(text.get(), encode(orders)));
+  lseek(text.get(), 0, SEEK_SET);
+  std::vector<int> descriptors{text.get()};
+  for (const Tether& tether : berth.tethers) descriptors.push_back(tether.descriptor.get());
+  FERRY_TRY(send_packet(socket(), as_bytes("orders"), descriptors));
+  return {};
+}
+
+Result<> Kept::await_start() {
+  auto packet = receive_packet(socket());
+  if (!packet) return fail("ferry-keeper ended before it started the process");
+  const auto report = FERRY_TRY(decode<keeper::Report>((*packet)->bytes));
+  if (const auto* error = std::get_if<Error>(&report)) return tl::unexpected(*error);
+  if (const auto* denied = std::get_if<keeper::CannotIsolate>(&report)) {
+    return tl::unexpected(with_advice(denied->error));
+  }
+  if (const auto* isolated = std::get_if<keeper::Isolated>(&report)) {
+    reap(std::exchange(keeper_pid_, isolated->keeper_pid));
+    return await_start();
+  }
+  pid_ = std::get<keeper::Started>(report).pid;
+  if ((*packet)->descriptors.empty()) return {};
+  pidfd_ = std::move((*packet)->descriptors.front());
+  pid_ = FERRY_TRY(pid_behind(pidfd()));
+  return {};
+}
+
+// The status stays in the socket, which so stays readable.
+std::optional<int> Kept::wait_status() const {
+  int status = 0;
+  const ssize_t size = recv(socket(), &status, sizeof status, MSG_PEEK | MSG_DONTWAIT);
+  if (size < 0 && errno == EAGAIN) return std::nullopt;
+  return size == sizeof status ? status : SIGKILL;  // the keeper's death takes the process along
+}
+
+void Kept::ask(const keeper::Request& request) const {
+  std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
+}
+
+}  // namespace ferry::image

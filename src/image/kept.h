@@ -1,0 +1,47 @@
+// The host's hold on a keeper and on the process that it keeps. Dropping it ends both.
+#pragma once
+
+#include <memory>
+
+#include "image/keeper/orders.h"
+#include "image/process.h"
+
+namespace ferry::image {
+
+// Tells the descriptors that lead to a tether from those that the program has redirected.
+struct TetherMark {
+  int number = 0;
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  int access_mode = 0;
+};
+std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers);
+
+class Kept {
+ public:
+  // Fills in the orders' scratch folder, CPUs and tethers from the berth.
+  static Result<std::unique_ptr<Kept>> start(keeper::Orders orders, const Berth& berth);
+  ~Kept();
+
+  int pid() const { return pid_; }
+  int pidfd() const { return pidfd_.get(); }  // only in namespaces
+  int socket() const { return socket_.get(); }
+  std::optional<int> wait_status() const;
+  void ask(const keeper::Request& request) const;
+
+ private:
+  Result<> spawn();
+  Result<> send_orders(const keeper::Orders& orders, const Berth& berth) const;
+  Result<> await_start();
+
+  Fd socket_;
+  Fd pidfd_;
+  int keeper_pid_ = 0;
+  int pid_ = 0;
+  std::string scratch_folder_;
+};
+
+// The error number of a start that failed only for want of namespaces. No system call has it.
+constexpr int no_namespaces_error = -1;
+
+}  // namespace ferry::image

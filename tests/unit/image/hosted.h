@@ -1,0 +1,71 @@
+// A process under test, with the host's ends of its tethers.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/random.h"
+#include "image/process.h"
+
+namespace ferry::image {
+
+constexpr int patience_milliseconds = 60'000;
+
+template <class T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+inline void await_readable(int descriptor) {
+  pollfd wanted{descriptor, POLLIN};
+  if (poll(&wanted, 1, patience_milliseconds) != 1) throw std::runtime_error("nothing came");
+}
+
+struct Hosted {
+  // The process gets a pipe to read, and one to write both its output and its errors to.
+  Berth make_berth() {
+    Pipe in = must(make_pipe());
+    Pipe out = must(make_pipe());
+    input = std::move(in.write_end);
+    output = std::move(out.read_end);
+    Berth berth{.scratch_folder = scratch_folder};
+    berth.tethers.push_back({0, std::move(in.read_end)});
+    berth.tethers.push_back({2, Fd(dup(out.write_end.get()))});
+    berth.tethers.push_back({1, std::move(out.write_end)});
+    return berth;
+  }
+
+  static Hosted start(Launch launch) {
+    Hosted hosted;
+    launch.environment.emplace_back("PATH=/usr/bin:/bin");
+    hosted.process = must(Process::start(launch, hosted.make_berth()));
+    return hosted;
+  }
+
+  static Hosted shell(const std::string& script) { return start({{"sh", "-c", script}}); }
+
+  std::string read_line() const {
+    std::string line;
+    for (char next = 0;; line += next) {
+      await_readable(output.get());
+      if (read(output.get(), &next, 1) != 1 || next == '\n') return line;
+    }
+  }
+
+  int wait() const {
+    await_readable(process->exit_notice());
+    return process->wait_status().value();
+  }
+
+  std::string scratch_folder = fmt::format("/tmp/ferry-test-{:x}", random_number());
+  Fd input;
+  Fd output;
+  std::unique_ptr<Process> process;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,58 @@
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "unit/image/hosted.h"
+
+namespace ferry::image {
+namespace {
+
+bool vanishes(const std::string& path) {
+  for (int waited = 0; waited < patience_milliseconds && std::filesystem::exists(path); ++waited) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return !std::filesystem::exists(path);
+}
+
+TEST(Process, ReportsItsExitStatus) {
+  const Hosted hosted = Hosted::shell("read line; exit $line");
+  EXPECT_FALSE(hosted.process->wait_status());
+  must(write_all(hosted.input.get(), as_bytes("7\n")));
+  EXPECT_EQ(hosted.wait(), W_EXITCODE(7, 0));
+}
+
+TEST(Process, TakesSignals) {
+  const Hosted hosted = Hosted::start({{"sleep", "1000"}});
+  hosted.process->send_signal(SIGTERM);
+  EXPECT_EQ(hosted.wait(), SIGTERM);
+}
+
+TEST(Process, MissingProgramGivesItsErrorNumber) {
+  const auto process = Process::start({{"/no/such/program"}}, Hosted().make_berth());
+  ASSERT_FALSE(process);
+  EXPECT_EQ(process.error().error_number, ENOENT);
+}
+
+TEST(Process, PidsFollowTheIndex) {
+  const Hosted first = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 0});
+  const Hosted last = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 900});
+  EXPECT_EQ(std::stoi(last.read_line()) - std::stoi(first.read_line()), 900);
+}
+
+class EitherWay : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Movable, EitherWay, testing::Bool());
+
+TEST_P(EitherWay, DroppingLeavesNoDescendantAndNoScratchFolder) {
+  const std::string script = "touch $TMPDIR/file && echo up; setsid sleep 1000 & sleep 1000";
+  Hosted hosted = Hosted::start({.arguments = {"sh", "-c", script}, .movable = GetParam()});
+  ASSERT_EQ(hosted.read_line(), "up");
+  const std::string entry = fmt::format("/proc/{}", hosted.process->pid());
+  EXPECT_EQ(must(read_file(entry + "/comm")), "sh\n");
+  hosted.process.reset();
+  EXPECT_EQ(hosted.read_line(), "");  // the end of the pipe, which every descendant held
+  EXPECT_TRUE(vanishes(entry));
+  EXPECT_TRUE(vanishes(hosted.scratch_folder));
+}
+
+}  // namespace
+}  // namespace ferry::image
