@@ -1,0 +1,136 @@
+#include "unit/protocol/directory/fixture.h"
+
+namespace ferry::protocol::directory {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+using Dialing = ExchangeTest;
+
+TEST_F(Dialing, APromptAnswerCostsNoLookup) {
+  const Call call = dial(remote_rank, 7);
+  EXPECT_EQ(call.callee.location, (Location{remote_node, 0}));
+  exchange.on_connected(call.serial, now);
+  EXPECT_THAT(wait(100ms), IsEmpty());
+  exchange.on_welcome(call.serial, 42, now);
+  const Connected connected = the<HandOver>().connected;
+  EXPECT_EQ(connected.generation, 7U);
+  EXPECT_EQ(connected.received, 42U);
+  EXPECT_EQ(exchange.deadline(), Instant::max());
+}
+
+TEST_F(Dialing, FollowsARedirectWithoutALookup) {
+  exchange.on_refusal(dial().serial, {Refusal::Reason::moved, {9, 1}}, now);
+  const Actions actions = exchange.take_actions();
+  EXPECT_EQ(only<Place>(actions).at(0).call.callee.location, (Location{9, 1}));
+  EXPECT_THAT(only<Send>(actions), IsEmpty());
+}
+
+TEST_F(Dialing, ASilentNodeStartsALookupWithTheHoldersAndThenTheRoot) {
+  dial();
+  const Actions first = wait(15ms);
+  EXPECT_THAT(receivers_of<Lookup>(first), SizeIs(3));
+  EXPECT_THAT(only<AskRoot>(first), IsEmpty());
+  EXPECT_THAT(only<HangUp>(first), IsEmpty());
+  EXPECT_THAT(only<AskRoot>(wait(25ms)), SizeIs(1));
+}
+
+TEST_F(Dialing, ACallParkedAtANodeThatDiesSilentlyRecovers) {
+  const Call parked = dial();
+  exchange.on_connected(parked.serial, now);
+  EXPECT_THAT(receivers_of<Lookup>(wait(1s)), SizeIs(3));
+  exchange.on_message(3, Found{{remote_rank, {9, 1}}}, now);
+  const Actions actions = exchange.take_actions();
+  EXPECT_EQ(only<HangUp>(actions).at(0).attempt, parked.serial);
+  EXPECT_EQ(only<Place>(actions).at(0).call.callee.location.node, 9U);
+
+  exchange.on_welcome(parked.serial, 0, now);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+}
+
+TEST_F(Dialing, ThePeersOwnCallRetargetsADial) {
+  dial();
+  exchange.on_call(1, {{remote_rank, {9, 1}}, {local_rank, {0, 0}}, {}, 1}, now);
+  EXPECT_EQ(the<Place>().call.callee.location, (Location{9, 1}));
+}
+
+TEST_F(Dialing, AnOlderLocationChangesNothing) {
+  exchange.on_message(3, Found{{remote_rank, {9, 2}}}, now);
+  dial();
+  exchange.on_message(4, Found{{remote_rank, {8, 1}}}, now);
+  exchange.on_root_answer({remote_rank, {remote_node, 0}}, false, now);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+  EXPECT_EQ(exchange.location_of(remote_rank), (Location{9, 2}));
+}
+
+TEST_F(Dialing, NeverGivesUpAndNeverFloods) {
+  dial();
+  wait(24h);
+  const Actions minute = wait(1min);
+  EXPECT_THAT(only<ReportFailure>(minute), IsEmpty());
+  EXPECT_THAT(only<Place>(minute).size(), testing::AllOf(testing::Ge(20U), testing::Le(30U)));
+  EXPECT_THAT(only<AskRoot>(minute), SizeIs(30));
+}
+
+TEST_F(Dialing, OneDeclineIsReportedAndRepeatedOnesStartALookup) {
+  exchange.on_closed(dial().serial, now);
+  const Actions first = exchange.take_actions();
+  EXPECT_FALSE(only<ReportFailure>(first).at(0).failure.peer_exited);
+  EXPECT_THAT(only<Send>(first), IsEmpty());
+
+  exchange.on_closed(dial(remote_rank, 2).serial, now);
+  exchange.dial(local_rank, {remote_rank, {3, 0}}, now);
+  const Actions third = exchange.take_actions();
+  EXPECT_THAT(receivers_of<Lookup>(third), SizeIs(3));
+  EXPECT_THAT(only<Place>(third), IsEmpty());
+  EXPECT_THAT(only<Place>(wait(5ms)), SizeIs(1));
+}
+
+TEST_F(Dialing, AnExitEndsTheDialWhoeverReportsIt) {
+  exchange.on_refusal(dial().serial, {Refusal::Reason::exited, {remote_node, 0}}, now);
+  EXPECT_TRUE(the<ReportFailure>().failure.peer_exited);
+  dial();
+  exchange.on_root_answer({remote_rank, {remote_node, 0}}, true, now);
+  EXPECT_TRUE(the<ReportFailure>().failure.peer_exited);
+  EXPECT_EQ(exchange.deadline(), Instant::max());
+}
+
+TEST_F(Dialing, ANewerDialReplacesTheOlder) {
+  const Call older = dial(remote_rank, 1);
+  const Call newer = dial(remote_rank, 2);
+  exchange.on_welcome(older.serial, 0, now);
+  exchange.on_welcome(newer.serial, 0, now);
+  EXPECT_EQ(the<HandOver>().connected.generation, 2U);
+}
+
+TEST_F(Dialing, HoldDropsTheRanksDialsAndThoseThatCrossTheFlush) {
+  const Call call = dial();
+  exchange.hold(local_rank, now);
+  EXPECT_EQ(the<HangUp>().attempt, call.serial);
+  exchange.dial(local_rank, {remote_rank, {2, 0}}, now);
+  exchange.release(local_rank);
+  EXPECT_THAT(wait(1min), IsEmpty());
+}
+
+TEST_F(Dialing, AnAllToAllOpensABoundedNumberOfConnectionsAtATime) {
+  for (Rank peer = 0; peer < spec.rank_count(); ++peer) exchange.dial(local_rank, {peer, {}}, now);
+  std::set<Rank> reached;
+  for (std::vector<Place> open; !(open = only<Place>(exchange.take_actions())).empty();) {
+    EXPECT_LE(open.size(), active_dials_max);
+    for (const Place& place : open) {
+      reached.insert(place.call.callee.rank);
+      exchange.on_welcome(place.call.serial, 0, now);
+    }
+  }
+  EXPECT_EQ(reached.size(), spec.rank_count());
+}
+
+TEST_F(Dialing, PeersOutOfReachDoNotStarveTheOthers) {
+  for (Rank peer = 0; peer <= active_dials_max; ++peer) exchange.dial(local_rank, {peer, {}}, now);
+  EXPECT_TRUE(std::ranges::any_of(only<Place>(wait(3s)), [](const Place& place) {
+    return place.call.callee.rank == active_dials_max;
+  }));
+}
+
+}  // namespace
+}  // namespace ferry::protocol::directory

@@ -1,0 +1,102 @@
+#include "protocol/directory/holders.h"
+#include "unit/protocol/directory/fixture.h"
+
+namespace ferry::protocol::directory {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+bool any_node(NodeId) {
+  return true;
+}
+
+TEST(Holders, ShareTheRanksEvenly) {
+  std::vector<int> shares(100);
+  for (Rank rank = 0; rank < 100'000; ++rank) {
+    for (const NodeId holder : holders_of(rank, shares.size(), any_node)) ++shares[holder];
+  }
+  EXPECT_GT(std::ranges::min(shares), 2700);
+  EXPECT_LT(std::ranges::max(shares), 3300);
+}
+
+TEST(Holders, ALostOneLeavesTheOthersInPlace) {
+  const std::vector<NodeId> before = holders_of(7, 100, any_node);
+  EXPECT_THAT(holders_of(7, 100, [&](NodeId node) { return node != before[0]; }),
+              ElementsAre(before[1], before[2], testing::Ne(before[0])));
+}
+
+class Publishing : public ExchangeTest {
+ protected:
+  std::vector<NodeId> arrive() {
+    EXPECT_EQ(exchange.arrived(remote_rank, 1, {}, now), holders_per_rank);
+    return receivers_of<Publish>(exchange.take_actions());
+  }
+};
+
+TEST_F(Publishing, AnArrivalIsToldToTheHoldersOnly) {
+  EXPECT_EQ(arrive(), holders_of(remote_rank, node_count, any_node));
+}
+
+TEST_F(Publishing, AHolderThatIsGoneOrRetiredIsReplaced) {
+  const std::vector<NodeId> holders = arrive();
+  exchange.on_trouble(holders[0], now);
+  EXPECT_THAT(holders, testing::Not(testing::Contains(the<Send>().to)));
+  exchange.on_message(holders[1], Retired{}, now);
+  EXPECT_THAT(holders, testing::Not(testing::Contains(the<Send>().to)));
+  exchange.on_trouble(holders[0], now);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+}
+
+TEST_F(Publishing, AHostThatIsCutOffDoesNotTryEveryNode) {
+  arrive();
+  for (NodeId node = 0; node < node_count; ++node) exchange.on_trouble(node, now);
+  EXPECT_LT(exchange.take_actions().size(), 12U);
+}
+
+TEST_F(Publishing, TheMoversPeersGoWithIt) {
+  exchange.on_message(3, Found{{remote_rank, {9, 4}}}, now);
+  exchange.on_message(3, Found{{50, {9, 1}}}, now);
+  dial(remote_rank);
+  Exchange destination(spec, 77);
+  destination.arrived(local_rank, 1, exchange.known_peers(local_rank), now);
+  EXPECT_EQ(destination.location_of(remote_rank), (Location{9, 4}));
+  EXPECT_EQ(destination.location_of(50).epoch, 0U);
+}
+
+using Holding = ExchangeTest;
+
+TEST_F(Holding, AnswersALookupThatOvertookThePublish) {
+  exchange.on_message(3, Lookup{remote_rank, 0}, now);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+  exchange.on_message(9, Publish{{remote_rank, {9, 1}}}, now + 1ms);
+  EXPECT_THAT(receivers_of<Found>(exchange.take_actions()), ElementsAre(3));
+  exchange.on_message(4, Lookup{remote_rank, 0}, now);
+  EXPECT_EQ(std::get<Found>(the<Send>().message).sighting.location, (Location{9, 1}));
+}
+
+TEST_F(Holding, ForgetsALookupThatIsNotRepeated) {
+  exchange.on_message(3, Lookup{remote_rank, 0}, now);
+  exchange.on_message(9, Publish{{remote_rank, {9, 1}}}, now + 1min);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+}
+
+TEST_F(Holding, ARetiredHolderSendsItsPublishersElsewhere) {
+  exchange.on_message(9, Publish{{remote_rank, {9, 1}}}, now);
+  exchange.retire();
+  exchange.on_message(8, Publish{{30, {8, 1}}}, now);
+  EXPECT_THAT(receivers_of<Retired>(exchange.take_actions()), ElementsAre(9, 8));
+  exchange.rejoin();
+  exchange.on_message(8, Publish{{31, {8, 1}}}, now);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+}
+
+TEST_F(Holding, IgnoresRanksAndNodesOutsideTheJob) {
+  exchange.on_message(3, Lookup{1'000'000, 0}, now);
+  exchange.on_message(3, Found{{remote_rank, {node_count, 1}}}, now);
+  EXPECT_THAT(exchange.take_actions(), IsEmpty());
+  EXPECT_EQ(exchange.location_of(remote_rank).node, remote_node);
+}
+
+}  // namespace
+}  // namespace ferry::protocol::directory
