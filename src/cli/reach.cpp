@@ -3,7 +3,7 @@
 #include <map>
 #include <numeric>
 
-#include "protocol/launch_messages.h"
+#include "agent/daemon/request.h"
 
 namespace ferry::cli {
 namespace {
@@ -24,13 +24,6 @@ class Search {
   }
 
  private:
-  struct Call {
-    explicit Call(net::Loop& loop) : deadline(loop) {}
-    net::Timer deadline;
-    net::Pending dial;
-    std::shared_ptr<net::Connection> connection;
-  };
-
   // Doubles the calls under way, so that a rack of silent nodes costs little time.
   void widen() {
     const std::size_t wanted = std::clamp<std::size_t>(2 * calls_.size(), 1, calls_max);
@@ -40,35 +33,22 @@ class Search {
   }
 
   void call(NodeId node) {
-    Call& call = calls_.try_emplace(node, loop_).first->second;
-    call.deadline.after(answer_timeout, [this, node] { give_up(node, {"it does not answer"}); });
-    call.dial = net::dial_agent(loop_, contact_.nodes.at(node).address, contact_.credentials,
-                                2 * answer_timeout, [this, node](auto connection) {
-                                  if (!connection) return give_up(node, connection.error());
-                                  knock(node, *connection);
-                                });
+    calls_[node] = agent::request(loop_, contact_.nodes.at(node).address, contact_.credentials,
+                                  protocol::Knock{}, answer_timeout,
+                                  [this, node](const auto& answer) { hear(node, answer); });
   }
 
-  void knock(NodeId node, std::shared_ptr<net::Connection> connection) {
-    calls_.at(node).connection = connection;
-    connection->start([this, node](net::Topic, ByteView reply) { hear(node, reply); },
-                      [this, node](const Error& error) { give_up(node, error); });
-    connection->send(net::Topic::launch, protocol::LaunchRequest(protocol::Knock{}));
-  }
-
-  void hear(NodeId node, ByteView bytes) {
-    const auto reply = decode<protocol::LaunchReply>(bytes);
-    const auto* serving = reply ? std::get_if<protocol::Serving>(&*reply) : nullptr;
-    const auto connection = calls_.at(node).connection;
-    connection->start([](net::Topic, ByteView) {}, [](const Error&) {});
-    if (serving == nullptr) return give_up(node, {"it runs another version of ferry"});
-    if (!serving->this_job) return give_up(node, {"its agent does not serve the job", ESRCH});
-    finish(Reached{node, connection});
+  void hear(NodeId node, const Result<agent::Response>& answer) {
+    if (!answer) return give_up(node, answer.error());
+    const auto* serving = std::get_if<protocol::Serving>(&answer->reply);
+    if (serving != nullptr && serving->this_job) return finish(Reached{node, answer->connection});
+    give_up(node, {"its agent does not serve the job", ESRCH});
   }
 
   void give_up(NodeId node, Error error) {
-    const bool gone = error.error_number == ECONNREFUSED || error.error_number == ESRCH;
-    gone_ += gone ? 1 : 0;
+    // Another key means that another job's agent has the port now.
+    const int number = error.error_number;
+    if (number == ECONNREFUSED || number == ESRCH || number == EACCES) ++gone_;
     if (complaint_.empty()) {
       complaint_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }
@@ -96,7 +76,7 @@ class Search {
   std::vector<NodeId> candidates_;
   OnReached done_;
   net::Timer next_call_;
-  std::map<NodeId, Call> calls_;
+  std::map<NodeId, net::Pending> calls_;
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
   std::string complaint_;  // about the first that failed

@@ -26,18 +26,32 @@ struct Program {
   std::string working_directory;
 };
 
+struct Binding {
+  enum class Unit : std::uint8_t { none, core, socket };
+  Unit unit = Unit::none;
+  std::uint32_t cores_per_rank = 1;
+};
+
 struct JobSpec {
   JobId id = 0;
   std::string name;
   std::vector<NodeSpec> nodes;
   std::vector<NodeId> first_nodes;  // for each rank, where it starts
   Program program;
+  Binding binding;
   bool native = false;
   Duration node_timeout = 60s;
   Duration unattended_timeout = 24h;  // how long an ended job keeps output that nobody has taken
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }
+
+  std::vector<Address> addresses() const {
+    std::vector<Address> all;
+    all.reserve(nodes.size());
+    for (const NodeSpec& node : nodes) all.push_back(node.address);
+    return all;
+  }
 };
 
 }  // namespace ferry::protocol

@@ -1,4 +1,8 @@
 // Topic::launch: handing a job to agents, and asking whether they serve it.
+//
+// A launch has two rounds over one tree of connections. Offers go down and reserve every agent, and
+// only when all have accepted does Start follow. A reservation ends with its connection, so a
+// launch that fails leaves nothing to undo, and no late or repeated message can start a rank twice.
 #pragma once
 
 #include <variant>
@@ -7,14 +11,37 @@
 
 namespace ferry::protocol {
 
-// Answered by Serving.
-struct Knock {};
+struct NodeRange {
+  NodeId first = 0;
+  NodeId end = 0;
+};
+
+// The receiver is the first node of the range, and passes the offer on to the others.
+// Answered by Accepted, once they all have, or by Declined.
+struct Offer {
+  std::string version;  // of ferry
+  JobSpec spec;
+  NodeRange nodes;
+  bool running = false;  // the job started long ago: join at once, with no ranks
+};
+
+struct Start {};
+struct Dismiss {};  // to an agent that was started for a job that will not run; Accepted
+struct Knock {};    // Serving
+struct AskSpec {};  // JobSpec
+
+struct Accepted {};
+
+struct Declined {
+  std::string reason;
+  bool free_soon = false;
+};
 
 struct Serving {
   bool this_job = false;
 };
 
-using LaunchRequest = std::variant<Knock>;
-using LaunchReply = std::variant<Serving>;
+using LaunchRequest = std::variant<Knock, Offer, Start, Dismiss, AskSpec>;
+using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec>;
 
 }  // namespace ferry::protocol

@@ -1,6 +1,8 @@
 // The ranks that this node hosts: the truth about where a rank runs.
 #pragma once
 
+#include <map>
+
 #include "agent/context.h"
 #include "agent/output/output.h"
 #include "image/process.h"
@@ -38,7 +40,12 @@ class Ranks {
 
   void signal_all(int number);
 
+  // After the verdict: a moment to end by themselves, then SIGTERM, then SIGKILL.
+  void end_all();
+  bool any_alive() const;
+
   // Shared, so that a move's worker thread can finish with a rank that has just ended.
+  // Null if the rank is not here or has exited.
   std::shared_ptr<image::Process> process(Rank rank);
 
   // Leaving: while held, signals for the rank are noted and not sent. take_held_signals() ends
@@ -50,6 +57,25 @@ class Ranks {
   // Arriving.
   Result<std::pair<image::Berth, Mooring>> make_berth(Rank rank);
   void adopt(protocol::RankReport report, std::unique_ptr<image::Process> process, Mooring mooring);
+
+ private:
+  struct Hosted;
+
+  Hosted* alive(Rank rank) const;
+  std::string describe(Rank rank) const;
+  Result<> start(Rank rank);
+  void hear(Rank rank, const protocol::FromRank& message);
+  void reap(Rank rank);
+  void signal_now(int number);
+  void pronounce(protocol::Verdict verdict);
+
+  Context& context_;
+  Output& output_;
+  Handlers handlers_;
+  std::map<Rank, std::unique_ptr<Hosted>> hosted_;
+  protocol::Binding binding_;
+  net::Timer next_signal_;
+  bool ending_ = false;
 };
 
 }  // namespace ferry::agent

@@ -1,0 +1,195 @@
+#include "agent/daemon/daemon.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/overloaded.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr Duration launch_timeout = 5min;
+constexpr Duration late_offer_window = 10s;
+constexpr std::size_t visitors_max = 256;
+
+bool is_sound(const protocol::Offer& offer) {
+  const NodeId node_count = offer.spec.node_count();
+  return offer.nodes.first < offer.nodes.end && offer.nodes.end <= node_count &&
+         !offer.spec.program.arguments.empty() &&
+         std::ranges::all_of(
+             offer.spec.first_nodes, [&](NodeId node) { return node < node_count; });
+}
+
+}  // namespace
+
+Daemon::Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure)
+    : loop_(loop),
+      root_key_(root_key),
+      tenure_(tenure),
+      idle_after_(loop),
+      listener_(loop, std::move(socket), root_key, listener_handlers()) {
+  if (tenure == Tenure::one_job) idle_after_.after(launch_timeout, [this] { become_idle(); });
+}
+
+void Daemon::shut_down(int signal_number) {
+  tenure_ = Tenure::one_job;
+  if (job_) return job_->quit(signal_number);
+  become_idle();
+}
+
+net::Listener::Handlers Daemon::listener_handlers() {
+  return {
+      .on_node =
+          [this](JobId id, NodeId caller, ConnectionPointer connection) {
+            if (Job* job = start_if_reserved(id)) job->adopt_node(caller, std::move(connection));
+          },
+      .on_command =
+          [this](JobId id, ConnectionPointer connection) {
+            if (Job* job = serving(id)) return job->adopt_command(std::move(connection));
+            receive_visitor(id, std::move(connection));
+          },
+      .on_stream =
+          [this](JobId id, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
+            if (Job* job = serving(id)) job->adopt_stream(caller, ticket, std::move(stream));
+          },
+      .on_link =
+          [this](Fd socket, ByteView hello) {
+            if (job_) job_->adopt_link(std::move(socket), hello);
+          },
+  };
+}
+
+Job* Daemon::serving(JobId job) {
+  return job_ && job_->spec().id == job ? job_.get() : nullptr;
+}
+
+// Nobody calls as a node of the job before the launcher has said Start, so such a call is as good
+// as the Start that it has overtaken.
+Job* Daemon::start_if_reserved(JobId job) {
+  if (reservation_ && reservation_->accepted && reservation_->offer.spec.id == job) {
+    reservation_->others->start();
+    protocol::Offer offer = std::move(reservation_->offer);
+    reservation_.reset();
+    serve(std::move(offer));
+  }
+  return serving(job);
+}
+
+void Daemon::receive_visitor(JobId job, ConnectionPointer connection) {
+  if (visitors_.size() == visitors_max) visitors_.pop_front();
+  const auto place = visitors_.insert(visitors_.end(), connection);
+  connection->start(
+      [this, job, place](net::Topic topic, ByteView bytes) {
+        auto request = decode<protocol::LaunchRequest>(bytes);
+        if (topic == net::Topic::launch && request) {
+          return hear_visitor(job, *place, std::move(*request));
+        }
+        visitors_.erase(place);
+      },
+      [this, place](const Error&) { visitors_.erase(place); });
+}
+
+void Daemon::hear_visitor(JobId id, ConnectionPointer connection, protocol::LaunchRequest request) {
+  const auto knock = [&](protocol::Knock) {
+    // The contact file that led the command here is written only when all have accepted.
+    Job* job = start_if_reserved(id);
+    reply(*connection, protocol::Serving{job != nullptr});
+    if (job == nullptr) return;
+    visitors_.remove(connection);
+    job->adopt_command(connection);
+  };
+  const auto dismiss = [&](protocol::Dismiss) {
+    reply(*connection, protocol::Accepted{});
+    if (!job_ && tenure_ == Tenure::one_job) become_idle();
+  };
+  std::visit(Overloaded{knock, dismiss,
+                        [&](protocol::Offer& offer) { consider(id, connection, std::move(offer)); },
+                        [&](auto&) { visitors_.remove(connection); }},
+             request);
+}
+
+void Daemon::consider(JobId job, ConnectionPointer connection, protocol::Offer offer) {
+  if (offer.spec.id != job || !is_sound(offer)) {
+    return reply(*connection, protocol::Declined{"an agent was sent a malformed job"});
+  }
+  if (auto objection = objection_to(offer)) {
+    const std::string& name = offer.spec.nodes[offer.nodes.first].name;
+    objection->reason = fmt::format("cannot use node {}: {}", name, objection->reason);
+    return reply(*connection, *objection);
+  }
+  if (offer.running) {
+    reply(*connection, protocol::Accepted{});
+    return serve(std::move(offer));
+  }
+  visitors_.remove(connection);
+  reserve(std::move(connection), std::move(offer));
+}
+
+std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& offer) const {
+  using protocol::Declined;
+  if (offer.version != FERRY_VERSION) {
+    return Declined{
+        fmt::format("its agent runs ferry {} and the launcher {}; install the same on both",
+                    FERRY_VERSION, offer.version)};
+  }
+  if (reservation_ && reservation_->offer.spec.id == offer.spec.id) {
+    const protocol::Offer& first = reservation_->offer;
+    return Declined{fmt::format("its agent is also that of node {}; list each agent once",
+                                first.spec.nodes[first.nodes.first].name)};
+  }
+  if (reservation_ || job_) {
+    const std::string& name = job_ ? job_->spec().name : reservation_->offer.spec.name;
+    return Declined{
+        fmt::format("its agent is busy with job {}, and serves one job at a time", name),
+        !job_ || job_->ending()};
+  }
+  if (offer.spec.id == last_job_ &&
+      (!offer.running || Clock::now() < last_job_ended_ + late_offer_window)) {
+    return Declined{"its agent has already served this job"};
+  }
+  return std::nullopt;
+}
+
+void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
+  const JobId job = offer.spec.id;
+  const protocol::NodeRange others{offer.nodes.first + 1, offer.nodes.end};
+  // All that the parent has left to say is Start.
+  parent->start([this, job](net::Topic, ByteView) { start_if_reserved(job); },
+                [this](const Error&) { become_idle(); });
+  reservation_ = Reservation{std::move(offer), std::move(parent)};
+  reservation_->others = std::make_unique<Offering>(
+      loop_, reservation_->offer.spec, net::Credentials{job, root_key_.for_job(job)}, others,
+      [this](const Result<>& outcome) { answer_parent(outcome); });
+  idle_after_.after(launch_timeout, [this] { become_idle(); });
+}
+
+void Daemon::answer_parent(const Result<>& outcome) {
+  reservation_->accepted = outcome.has_value();
+  if (outcome) return reply(*reservation_->parent, protocol::Accepted{});
+  reply(*reservation_->parent, protocol::Declined{outcome.error().message});
+  become_idle();
+}
+
+void Daemon::serve(protocol::Offer offer) {
+  idle_after_.cancel();
+  const net::Credentials credentials{offer.spec.id, root_key_.for_job(offer.spec.id)};
+  debug("{} job {} as node {}", offer.running ? "rejoining" : "starting", offer.spec.name,
+        offer.nodes.first);
+  // The job is dropped in a turn of its own, and not from within one of its parts.
+  job_ = std::make_unique<Job>(loop_, std::move(offer.spec), credentials, offer.nodes.first,
+                               [this] { idle_after_.after(0s, [this] { become_idle(); }); });
+  if (!offer.running) job_->start_first_ranks();
+}
+
+void Daemon::become_idle() {
+  idle_after_.cancel();
+  reservation_.reset();
+  if (job_) {
+    last_job_ = job_->spec().id;
+    last_job_ended_ = Clock::now();
+    job_.reset();
+  }
+  if (tenure_ == Tenure::one_job) loop_.stop();
+}
+
+}  // namespace ferry::agent

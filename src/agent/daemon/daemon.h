@@ -1,0 +1,57 @@
+// The agent between jobs, and its door during one: idle, then reserved by an offer, then serving.
+#pragma once
+
+#include "agent/daemon/job.h"
+#include "agent/daemon/offering.h"
+#include "net/listener.h"
+
+namespace ferry::agent {
+
+class Daemon {
+ public:
+  enum class Tenure : std::uint8_t {
+    standing,  // serves one job after another
+    one_job,   // stops the loop when that job is over, or does not come
+  };
+
+  Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure);
+
+  // Stops the loop, but first the job, if that has ranks here.
+  void shut_down(int signal_number);
+
+ private:
+  using ConnectionPointer = std::shared_ptr<net::Connection>;
+
+  struct Reservation {
+    protocol::Offer offer;
+    ConnectionPointer parent;
+    std::unique_ptr<Offering> others;
+    bool accepted = false;
+  };
+
+  net::Listener::Handlers listener_handlers();
+  Job* serving(JobId job);
+  Job* start_if_reserved(JobId job);
+
+  void receive_visitor(JobId job, ConnectionPointer connection);
+  void hear_visitor(JobId job, ConnectionPointer connection, protocol::LaunchRequest request);
+  void consider(JobId job, ConnectionPointer connection, protocol::Offer offer);
+  std::optional<protocol::Declined> objection_to(const protocol::Offer& offer) const;
+  void reserve(ConnectionPointer parent, protocol::Offer offer);
+  void answer_parent(const Result<>& outcome);
+  void serve(protocol::Offer offer);
+  void become_idle();
+
+  net::Loop& loop_;
+  net::Key root_key_;
+  Tenure tenure_;
+  std::list<ConnectionPointer> visitors_;  // commands of any job but the one that is served
+  std::optional<Reservation> reservation_;
+  std::unique_ptr<Job> job_;
+  JobId last_job_ = 0;
+  Instant last_job_ended_;
+  net::Timer idle_after_;
+  net::Listener listener_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,171 @@
+#include "agent/daemon/job.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/commands.h"
+#include "agent/contact.h"
+#include "agent/daemon/request.h"
+#include "agent/hosting/ranks.h"
+#include "agent/switchboard/switchboard.h"
+#include "agent/tree/tree.h"
+#include "base/log.h"
+#include "base/overloaded.h"
+#include "base/random.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr Duration contact_check_period = 10s;
+constexpr Duration invitation_timeout = 5s;
+
+}  // namespace
+
+struct Job::Parts {
+  Parts(net::Loop& loop, protocol::JobSpec job_spec, const net::Credentials& credentials,
+        NodeId self, net::Task over)
+      : spec(std::move(job_spec)),
+        on_over(std::move(over)),
+        mesh(loop, credentials, self, spec.addresses()),
+        context{loop, mesh, spec, credentials, self, random_number()},
+        tree(context, tree_handlers()),
+        output(context, tree),
+        ranks(context, output, rank_handlers()),
+        switchboard(context, ranks, tree),
+        contact_check(loop) {
+    output.on_settled([this] { leave_if_finished(); });
+    commands.subscribe<protocol::LaunchRequest>(
+        net::Topic::launch, [this](Caller caller, const protocol::LaunchRequest& request) {
+          if (const auto connection = caller.lock()) reply(*connection, answer(request));
+        });
+    publish_contact();
+    // On a shared file system, a node that was cut off may have given up and removed the file.
+    contact_check.every(contact_check_period, [this] { publish_contact(); });
+  }
+
+  Tree::Handlers tree_handlers() {
+    return {.own_report = [this] { return own_report(); },
+            .on_signal = [this](int number) { ranks.signal_all(number); },
+            .on_verdict = [this](const protocol::Verdict&) { end(); },
+            .on_absent = [this](NodeId node) { invite(node); }};
+  }
+
+  Ranks::Handlers rank_handlers() {
+    return {.on_message = [this](Rank rank, const auto& message) { route(rank, message); },
+            .on_change = [this](Rank rank) { note_change(rank); },
+            .on_verdict = [this](protocol::Verdict verdict) { tree.stop_job(std::move(verdict)); }};
+  }
+
+  protocol::NodeReport own_report() const {
+    protocol::NodeReport report{
+        .node = context.self, .incarnation = context.incarnation, .pid = getpid()};
+    report.ranks = ranks.reports();
+    return report;
+  }
+
+  void route(Rank rank, const protocol::FromRank& message) {
+    if (const auto* dial = std::get_if<protocol::Dial>(&message)) switchboard.dial(rank, *dial);
+  }
+
+  void note_change(Rank rank) {
+    switchboard.on_rank_change(rank);
+    tree.report_now();
+    leave_if_finished();
+  }
+
+  protocol::LaunchReply answer(const protocol::LaunchRequest& request) const {
+    if (std::holds_alternative<protocol::Knock>(request)) return protocol::Serving{true};
+    if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
+    return protocol::Declined{"its agent already serves this job"};
+  }
+
+  // If that node's agent has restarted, it comes back as an empty spare.
+  void invite(NodeId node) {
+    if (ending || invitations.contains(node)) return;
+    const protocol::Offer offer{FERRY_VERSION, spec, {node, node + 1}, true};
+    invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
+                                offer, invitation_timeout,
+                                [this, node](const Result<Response>&) { invitations.erase(node); });
+  }
+
+  void publish_contact() const {
+    const Result<> written = write_contact({spec.name, context.credentials, spec.nodes});
+    if (!written) debug("commands will not find the job here: {}", written.error().message);
+  }
+
+  void end() {
+    ending = true;
+    invitations.clear();
+    ranks.end_all();
+    leave_if_finished();
+  }
+
+  void leave_if_finished() {
+    if (!ending || leaving || ranks.any_alive() || !output.settled()) return;
+    leaving = true;
+    tree.leave([this] {
+      contact_check.cancel();
+      remove_contact(spec.id);
+      on_over();
+    });
+  }
+
+  const protocol::JobSpec spec;
+  net::Task on_over;
+  bool ending = false;
+  bool leaving = false;
+  net::Mesh mesh;
+  Context context;
+  Commands commands;
+  Tree tree;
+  Output output;
+  Ranks ranks;
+  Switchboard switchboard;
+  std::map<NodeId, net::Pending> invitations;
+  net::Timer contact_check;
+};
+
+Job::Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, NodeId self,
+         net::Task on_over)
+    : parts_(
+          std::make_unique<Parts>(loop, std::move(spec), credentials, self, std::move(on_over))) {}
+
+Job::~Job() = default;
+
+const protocol::JobSpec& Job::spec() const {
+  return parts_->spec;
+}
+
+bool Job::ending() const {
+  return parts_->ending;
+}
+
+void Job::start_first_ranks() {
+  parts_->ranks.start_first_ranks();
+}
+
+void Job::quit(int signal_number) {
+  if (parts_->ending) return;
+  if (parts_->ranks.reports().empty()) return parts_->on_over();
+  parts_->tree.stop_job(
+      {protocol::exit_stopped_by_ferry,
+       fmt::format("the agent of node {} got SIG{} while it hosted ranks; drain a node first",
+                   spec().nodes[parts_->context.self].name, sigabbrev_np(signal_number))});
+}
+
+void Job::adopt_node(NodeId caller, std::shared_ptr<net::Connection> connection) {
+  parts_->mesh.adopt(caller, std::move(connection));
+}
+
+void Job::adopt_command(std::shared_ptr<net::Connection> connection) {
+  parts_->commands.adopt(std::move(connection));
+}
+
+void Job::adopt_stream(NodeId /*caller*/, std::uint64_t /*ticket*/, std::unique_ptr<Stream>) {}
+
+void Job::adopt_link(Fd socket, ByteView unchecked_hello) {
+  parts_->switchboard.answer(std::move(socket), unchecked_hello);
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,34 @@
+// All the parts of an agent that serves a job, and the wiring between them.
+#pragma once
+
+#include "base/stream.h"
+#include "net/connection.h"
+
+namespace ferry::agent {
+
+class Job {
+ public:
+  // Once `on_over` has been called, the job has left nothing on this node and may be dropped.
+  Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, NodeId self,
+      net::Task on_over);
+  ~Job();
+
+  const protocol::JobSpec& spec() const;
+  bool ending() const;
+
+  void start_first_ranks();
+
+  // The agent has been told to exit. A node without ranks just leaves; any other stops the job.
+  void quit(int signal_number);
+
+  void adopt_node(NodeId caller, std::shared_ptr<net::Connection> connection);
+  void adopt_command(std::shared_ptr<net::Connection> connection);
+  void adopt_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream);
+  void adopt_link(Fd socket, ByteView unchecked_hello);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace ferry::agent

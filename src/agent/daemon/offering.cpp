@@ -1,0 +1,86 @@
+#include "agent/daemon/offering.h"
+
+#include <algorithm>
+
+namespace ferry::agent {
+namespace {
+
+constexpr std::uint32_t fan_out = 16;
+constexpr Duration patience = 10s;  // with an agent that is still clearing up after its last job
+constexpr Duration retry_delay = 50ms;
+
+// Longer for each level below, so that the error comes from next to the silent node and names it.
+Duration timeout_for(protocol::NodeRange nodes) {
+  Duration timeout = 15s;
+  for (std::uint32_t below = nodes.end - nodes.first - 1; below > 0; below /= fan_out) {
+    timeout += patience + 5s;
+  }
+  return timeout;
+}
+
+std::string advice_for(const Error& error) {
+  if (error.error_number == EACCES) return "; give ferry run and every agent the same --key file";
+  if (error.error_number == ECONNREFUSED) return "; no ferry agent listens there";
+  return "";
+}
+
+}  // namespace
+
+Offering::Offering(net::Loop& loop, const protocol::JobSpec& spec,
+                   const net::Credentials& credentials, protocol::NodeRange nodes,
+                   std::function<void(Result<>)> done)
+    : loop_(loop),
+      spec_(spec),
+      credentials_(credentials),
+      done_(std::move(done)),
+      patient_until_(Clock::now() + patience),
+      first_check_(loop) {
+  const std::uint32_t share = (nodes.end - nodes.first + fan_out - 1) / fan_out;
+  for (NodeId first = nodes.first; first < nodes.end; first += share) {
+    const protocol::NodeRange part{first, std::min(first + share, nodes.end)};
+    offer(branches_.emplace_back(loop, part));
+  }
+  first_check_.after(0s, [this] { finish_if_all_accepted(); });
+}
+
+void Offering::start() {
+  for (const Branch& branch : branches_) {
+    if (!branch.accepted) continue;
+    branch.accepted->send(net::Topic::launch, protocol::LaunchRequest(protocol::Start{}));
+  }
+}
+
+void Offering::offer(Branch& branch) {
+  branch.asking =
+      request(loop_, spec_.nodes[branch.nodes.first].address, credentials_,
+              protocol::Offer{FERRY_VERSION, spec_, branch.nodes}, timeout_for(branch.nodes),
+              [this, &branch](Result<Response> answer) { hear(branch, std::move(answer)); });
+}
+
+void Offering::hear(Branch& branch, Result<Response> answer) {
+  if (!answer) {
+    return finish(fail("cannot use node {}: {}{}", spec_.nodes[branch.nodes.first].name,
+                       answer.error().message, advice_for(answer.error())));
+  }
+  if (const auto* declined = std::get_if<protocol::Declined>(&answer->reply)) {
+    if (!declined->free_soon || Clock::now() > patient_until_) {
+      return finish(fail("{}", declined->reason));
+    }
+    return branch.retry.after(retry_delay, [this, &branch] { offer(branch); });
+  }
+  branch.accepted = answer->connection;
+  finish_if_all_accepted();
+}
+
+void Offering::finish_if_all_accepted() {
+  const auto accepted = [](const Branch& branch) { return branch.accepted != nullptr; };
+  if (std::ranges::all_of(branches_, accepted)) finish({});
+}
+
+void Offering::finish(Result<> outcome) {
+  first_check_.cancel();
+  if (!outcome) branches_.clear();
+  std::exchange(done_, nullptr)(std::move(outcome));
+}
+
+}  // namespace ferry::agent

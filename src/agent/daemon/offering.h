@@ -1,0 +1,42 @@
+// Offers a job to a range of nodes, through a few of them that each pass it on to a part.
+// Dropping it before start() frees them all.
+#pragma once
+
+#include <list>
+
+#include "agent/daemon/request.h"
+
+namespace ferry::agent {
+
+class Offering {
+ public:
+  // `done` is called once: when all have accepted, or with an error that names one that has not.
+  Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
+           protocol::NodeRange nodes, std::function<void(Result<>)> done);
+
+  void start();
+
+ private:
+  struct Branch {
+    Branch(net::Loop& loop, protocol::NodeRange range) : nodes(range), retry(loop) {}
+    protocol::NodeRange nodes;
+    net::Timer retry;
+    net::Pending asking;
+    std::shared_ptr<net::Connection> accepted;
+  };
+
+  void offer(Branch& branch);
+  void hear(Branch& branch, Result<Response> answer);
+  void finish_if_all_accepted();
+  void finish(Result<> outcome);
+
+  net::Loop& loop_;
+  const protocol::JobSpec& spec_;
+  net::Credentials credentials_;
+  std::function<void(Result<>)> done_;
+  Instant patient_until_;
+  net::Timer first_check_;
+  std::list<Branch> branches_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,24 @@
+// One launch request to one agent, on a connection of its own.
+#pragma once
+
+#include "net/connection.h"
+#include "protocol/launch_messages.h"
+
+namespace ferry::agent {
+
+struct Response {
+  protocol::LaunchReply reply;
+  std::shared_ptr<net::Connection> connection;  // with no handlers
+};
+
+// The timeout covers all of it, from the dial to the reply.
+[[nodiscard]] net::Pending request(net::Loop& loop, const net::Address& address,
+                                   const net::Credentials& credentials,
+                                   const protocol::LaunchRequest& message, Duration timeout,
+                                   std::function<void(Result<Response>)> done);
+
+inline void reply(net::Connection& connection, const protocol::LaunchReply& message) {
+  connection.send(net::Topic::launch, message);
+}
+
+}  // namespace ferry::agent

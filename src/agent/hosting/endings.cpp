@@ -1,0 +1,40 @@
+#include "agent/hosting/endings.h"
+
+#include <sys/wait.h>
+
+namespace ferry::agent {
+
+using protocol::Verdict;
+
+std::optional<Verdict> judge_exit(std::string_view who, protocol::RankStage stage,
+                                  int wait_status) {
+  if (WIFSIGNALED(wait_status)) {
+    const int number = WTERMSIG(wait_status);
+    return Verdict{128 + number,
+                   fmt::format("{} was killed by signal {} ({})", who, number, strsignal(number))};
+  }
+  if (const int status = WEXITSTATUS(wait_status); status != 0) {
+    return Verdict{status, fmt::format("{} exited with status {}", who, status)};
+  }
+  if (stage != protocol::RankStage::initialized) return std::nullopt;
+  return Verdict{1, fmt::format("{} exited without calling MPI_Finalize", who)};
+}
+
+Verdict judge_abort(std::string_view who, const protocol::Abort& abort) {
+  // An exit status has eight bits, and a failure must not wrap around to success.
+  const int low_bits = abort.exit_status & 0xff;
+  return {low_bits == 0 && abort.exit_status != 0 ? 1 : low_bits,
+          fmt::format("{} stopped the job: {}", who, abort.reason)};
+}
+
+Verdict judge_failed_start(std::string_view who, const Error& error) {
+  constexpr std::int32_t exit_not_executable = 126;
+  const int number = error.error_number;
+  const std::int32_t status = number == ENOENT || number == ENOTDIR ? protocol::exit_program_missing
+                              : number == EACCES || number == ENOEXEC
+                                  ? exit_not_executable
+                                  : protocol::exit_stopped_by_ferry;
+  return {status, fmt::format("{} did not start: {}", who, error.message)};
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,16 @@
+// What the end of one rank means for the job, with the exit statuses that mpirun gives.
+#pragma once
+
+#include "base/result.h"
+#include "protocol/rank_messages.h"
+#include "protocol/report.h"
+
+namespace ferry::agent {
+
+// `who` is as in "rank 3 on node n1". Nothing if the job goes on.
+std::optional<protocol::Verdict> judge_exit(std::string_view who, protocol::RankStage stage,
+                                            int wait_status);
+protocol::Verdict judge_abort(std::string_view who, const protocol::Abort& abort);
+protocol::Verdict judge_failed_start(std::string_view who, const Error& error);
+
+}  // namespace ferry::agent

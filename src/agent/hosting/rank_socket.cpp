@@ -1,0 +1,53 @@
+#include "agent/hosting/rank_socket.h"
+
+#include "base/codec.h"
+
+namespace ferry::agent {
+
+RankSocket::RankSocket(net::Loop& loop, Fd socket,
+                       std::function<void(protocol::FromRank)> on_message)
+    : socket_(std::move(socket)),
+      watch_(loop, socket_.get()),
+      retry_(loop),
+      on_message_(std::move(on_message)) {
+  set_nonblocking(socket_.get());
+  await_message();
+}
+
+void RankSocket::await_message() {
+  watch_.when_readable([this] {
+    auto message = take_message();
+    if (!closed_) await_message();
+    const auto handle = on_message_;
+    if (message) handle(std::move(*message));
+  });
+}
+
+std::optional<protocol::FromRank> RankSocket::take_message() {
+  auto packet = receive_packet(socket_.get());
+  // A rank that ends with packets unread causes this once, ahead of what it had sent.
+  if (!packet && packet.error().error_number == ECONNRESET) packet = receive_packet(socket_.get());
+  closed_ = !packet;
+  if (!packet || !*packet) return std::nullopt;
+  return decode<protocol::FromRank>((*packet)->bytes)
+      .value_or(protocol::Abort{1, "it wrote to the descriptor that belongs to ferry"});
+}
+
+void RankSocket::send(const protocol::ToRank& message, std::vector<Fd> descriptors) {
+  queue_.push_back({encode(message), std::move(descriptors)});
+  if (queue_.size() == 1) write_queue();
+}
+
+void RankSocket::write_queue() {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    std::vector<int> numbers;
+    for (const Fd& descriptor : queue_.front().descriptors) numbers.push_back(descriptor.get());
+    const Result<bool> sent = send_packet(socket_.get(), queue_.front().bytes, numbers);
+    if (sent == false) return watch_.when_writable([this] { write_queue(); });
+    if (sent || sent.error().error_number == EPIPE) continue;
+    // The kernel is short of memory, or this user has too many descriptors in flight.
+    return retry_.after(10ms, [this] { write_queue(); });
+  }
+}
+
+}  // namespace ferry::agent

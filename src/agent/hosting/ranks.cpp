@@ -1,0 +1,263 @@
+#include "agent/hosting/ranks.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "agent/contact.h"
+#include "agent/hosting/cpus.h"
+#include "agent/hosting/endings.h"
+#include "agent/hosting/rank_socket.h"
+#include "base/random.h"
+
+namespace ferry::agent {
+namespace {
+
+// Above those that shell scripts pick for themselves, and below any descriptor limit.
+constexpr int agent_socket_number = 100;
+
+// When all ranks fail alike, the first to do so must not cut short the one that says why.
+constexpr Duration grace_before_term = 500ms;
+constexpr Duration grace_before_kill = 2s;
+
+constexpr std::size_t held_signals_max = 64;
+
+std::string scratch_folder(const Context& context, Rank rank) {
+  const char* chosen = std::getenv("TMPDIR");
+  const bool usable = chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0;
+  // The random part tells a rank's visits to one machine apart.
+  return fmt::format("{}/ferry-{}-{}-{:08x}", usable ? chosen : "/tmp",
+                     format_job_id(context.spec.id), rank, random_number() >> 32);
+}
+
+// Only rank 0 has input.
+Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
+  if (rank != 0) return open_file("/dev/null", O_RDONLY);
+  Pipe pipe = FERRY_TRY(make_pipe());
+  pipes.input = std::move(pipe.write_end);
+  // Opened anew and not duplicated, so that making it non-blocking does not show in the rank.
+  pipes.unread_input = FERRY_TRY(
+      open_file(fmt::format("/proc/self/fd/{}", pipe.read_end.get()), O_RDONLY | O_NONBLOCK));
+  return std::move(pipe.read_end);
+}
+
+Result<Fd> make_output(Fd& agent_end) {
+  Pipe pipe = FERRY_TRY(make_pipe());
+  agent_end = std::move(pipe.read_end);
+  return std::move(pipe.write_end);
+}
+
+image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
+  image::Launch launch{.arguments = spec.program.arguments,
+                       .environment = spec.program.environment,
+                       .working_directory = spec.program.working_directory,
+                       .job = spec.id,
+                       .index = rank,
+                       .movable = !spec.native};
+  const auto set = [&](const char* name, std::uint32_t value) {
+    const std::string prefix = fmt::format("{}=", name);
+    std::erase_if(launch.environment, [&](const auto& entry) { return entry.starts_with(prefix); });
+    launch.environment.push_back(prefix + std::to_string(value));
+  };
+  set(protocol::rank_variable, rank);
+  set(protocol::size_variable, spec.rank_count());
+  set(protocol::agent_socket_variable, agent_socket_number);
+  return launch;
+}
+
+}  // namespace
+
+// Only the report is left of a rank that has ended.
+struct Ranks::Hosted {
+  protocol::RankReport report;
+  std::shared_ptr<void> cpus;
+  std::shared_ptr<image::Process> process;
+  std::optional<RankSocket> socket;
+  std::optional<net::Watch> exit_watch;
+  std::optional<std::vector<int>> held_signals;
+};
+
+Ranks::Ranks(Context& context, Output& output, Handlers handlers)
+    : context_(context),
+      output_(output),
+      handlers_(std::move(handlers)),
+      binding_(context.spec.binding),
+      next_signal_(context.loop) {}
+
+Ranks::~Ranks() = default;
+
+void Ranks::start_first_ranks() {
+  const std::vector<NodeId>& first_nodes = context_.spec.first_nodes;
+  const std::size_t count = std::ranges::count(first_nodes, context_.self);
+  if (binding_.unit != protocol::Binding::Unit::none &&
+      count * binding_.cores_per_rank > count_cores()) {
+    binding_ = {};
+  }
+  for (Rank rank = 0; rank < first_nodes.size() && !ending_; ++rank) {
+    if (first_nodes[rank] != context_.self) continue;
+    const Result<> started = start(rank);
+    if (!started) return pronounce(judge_failed_start(describe(rank), started.error()));
+  }
+}
+
+Result<> Ranks::start(Rank rank) {
+  auto [berth, mooring] = FERRY_TRY(make_berth(rank));
+  auto process =
+      FERRY_TRY(image::Process::start(launch_for(context_.spec, rank), std::move(berth)));
+  adopt({.rank = rank}, std::move(process), std::move(mooring));
+  return {};
+}
+
+Result<std::pair<image::Berth, Mooring>> Ranks::make_berth(Rank rank) {
+  auto [agent_end, rank_end] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
+  CpuClaim claim = claim_cpus(binding_, rank);
+  Mooring mooring{.socket = std::move(agent_end), .cpus = std::move(claim.token)};
+  image::Berth berth{.cpus = std::move(claim.cpus),
+                     .scratch_folder = scratch_folder(context_, rank)};
+  berth.tethers.push_back({STDIN_FILENO, FERRY_TRY(make_input(rank, mooring.pipes))});
+  berth.tethers.push_back({STDOUT_FILENO, FERRY_TRY(make_output(mooring.pipes.output))});
+  berth.tethers.push_back({STDERR_FILENO, FERRY_TRY(make_output(mooring.pipes.error))});
+  berth.tethers.push_back({agent_socket_number, std::move(rank_end)});
+  return std::pair(std::move(berth), std::move(mooring));
+}
+
+void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> process,
+                  Mooring mooring) {
+  const Rank rank = report.rank;
+  report.pid = process->pid();
+  Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>());
+  hosted.report = report;
+  hosted.cpus = std::move(mooring.cpus);
+  hosted.process = std::move(process);
+  hosted.socket.emplace(context_.loop, std::move(mooring.socket),
+                        [this, rank](const protocol::FromRank& message) { hear(rank, message); });
+  hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
+  hosted.exit_watch->when_readable([this, rank] { reap(rank); });
+  output_.attach(rank, std::move(mooring.pipes));
+  if (ending_) hosted.process->send_signal(SIGKILL);
+  handlers_.on_change(rank);
+}
+
+void Ranks::hear(Rank rank, const protocol::FromRank& message) {
+  const bool initialized = std::holds_alternative<protocol::Initialized>(message);
+  if (initialized || std::holds_alternative<protocol::Finalized>(message)) {
+    using Stage = protocol::RankStage;
+    hosted_.at(rank)->report.stage = initialized ? Stage::initialized : Stage::finalized;
+    handlers_.on_change(rank);
+  } else if (const auto* abort = std::get_if<protocol::Abort>(&message)) {
+    pronounce(judge_abort(describe(rank), *abort));
+  } else {
+    handlers_.on_message(rank, message);
+  }
+}
+
+void Ranks::reap(Rank rank) {
+  // Its last words decide what its end means, and whoever hears them may forget the rank.
+  while (Hosted* speaker = alive(rank)) {
+    const auto message = speaker->socket->take_message();
+    if (!message) break;
+    hear(rank, *message);
+  }
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr) return;
+  const std::optional<int> wait_status = hosted->process->wait_status();
+  if (!wait_status) return hosted->exit_watch->when_readable([this, rank] { reap(rank); });
+
+  protocol::RankReport report = hosted->report;
+  const auto verdict = judge_exit(describe(rank), report.stage, *wait_status);
+  report.exited = !verdict && !ending_;
+  if (verdict) pronounce(*verdict);
+  hosted_[rank] = std::make_unique<Hosted>();
+  hosted_[rank]->report = report;
+  output_.finish(rank);
+  handlers_.on_change(rank);
+}
+
+void Ranks::pronounce(protocol::Verdict verdict) {
+  if (ending_) return;
+  end_all();
+  handlers_.on_verdict(std::move(verdict));
+}
+
+void Ranks::end_all() {
+  if (std::exchange(ending_, true)) return;
+  next_signal_.after(grace_before_term, [this] {
+    signal_now(SIGTERM);
+    signal_now(SIGCONT);
+    next_signal_.after(grace_before_kill, [this] { signal_now(SIGKILL); });
+  });
+}
+
+void Ranks::signal_now(int number) {
+  for (const auto& [rank, hosted] : hosted_) {
+    if (hosted->process) hosted->process->send_signal(number);
+  }
+}
+
+void Ranks::signal_all(int number) {
+  for (const auto& [rank, hosted] : hosted_) {
+    if (!hosted->process) continue;
+    if (!hosted->held_signals) {
+      hosted->process->send_signal(number);
+    } else if (hosted->held_signals->size() < held_signals_max) {
+      hosted->held_signals->push_back(number);
+    }
+  }
+}
+
+void Ranks::hold_signals(Rank rank) {
+  Hosted* hosted = alive(rank);
+  if (hosted != nullptr && !hosted->held_signals) hosted->held_signals.emplace();
+}
+
+std::vector<int> Ranks::take_held_signals(Rank rank) {
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr) return {};
+  return std::exchange(hosted->held_signals, std::nullopt).value_or(std::vector<int>());
+}
+
+void Ranks::forget(Rank rank) {
+  // A worker thread may still share the process, so dropping it is not enough.
+  if (Hosted* hosted = alive(rank)) hosted->process->send_signal(SIGKILL);
+  if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
+}
+
+void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors) {
+  if (Hosted* hosted = alive(rank)) hosted->socket->send(message, std::move(descriptors));
+}
+
+std::vector<protocol::RankReport> Ranks::reports() const {
+  std::vector<protocol::RankReport> all;
+  all.reserve(hosted_.size());
+  for (const auto& [rank, hosted] : hosted_) all.push_back(hosted->report);
+  return all;
+}
+
+std::optional<protocol::RankReport> Ranks::find(Rank rank) const {
+  const auto found = hosted_.find(rank);
+  if (found == hosted_.end()) return std::nullopt;
+  return found->second->report;
+}
+
+std::shared_ptr<image::Process> Ranks::process(Rank rank) {
+  const Hosted* hosted = alive(rank);
+  return hosted != nullptr ? hosted->process : nullptr;
+}
+
+bool Ranks::any_alive() const {
+  return std::ranges::any_of(hosted_, [](const auto& entry) { return !!entry.second->process; });
+}
+
+Ranks::Hosted* Ranks::alive(Rank rank) const {
+  const auto found = hosted_.find(rank);
+  return found != hosted_.end() && found->second->process ? found->second.get() : nullptr;
+}
+
+std::string Ranks::describe(Rank rank) const {
+  return fmt::format("rank {} on node {}", rank, context_.spec.nodes[context_.self].name);
+}
+
+}  // namespace ferry::agent
