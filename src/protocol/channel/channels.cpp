@@ -1,0 +1,98 @@
+// The table of channels, and what the passing of time does to them.
+#include "protocol/channel/channels.h"
+
+#include <fmt/core.h>
+
+#include "base/check.h"
+
+namespace ferry::protocol::channel {
+
+Channels::Channels(Rank self, std::uint32_t size, Host& host, const Limits& limits,
+                   std::pmr::memory_resource& memory)
+    : self_(self), commons_{host, memory, limits}, by_peer_(size, &memory), live_(&memory) {
+  FERRY_CHECK(limits.eager_bytes <= eager_bytes_max && limits.chunk_bytes <= chunk_bytes_max);
+}
+
+Channels::~Channels() {
+  for (Channel* channel : by_peer_) {
+    if (channel != nullptr) by_peer_.get_allocator().delete_object(channel);
+  }
+}
+
+Channel& Channels::channel_to(Rank peer) {
+  FERRY_CHECK(peer < by_peer_.size() && peer != self_);
+  Channel*& channel = by_peer_[peer];
+  if (channel == nullptr) channel = by_peer_.get_allocator().new_object<Channel>(peer, commons_);
+  return *channel;
+}
+
+Channel& Channels::open_channel(Rank peer) {
+  Channel& channel = channel_to(peer);
+  FERRY_CHECK(channel.is_open());
+  return channel;
+}
+
+void Channels::keep_live(Channel& channel) {
+  if (!std::exchange(channel.live, true)) live_.push_back(&channel);
+}
+
+bool Channels::is_due(Instant instant) {
+  if (instant > now_) tick_by(instant);
+  return instant <= now_;
+}
+
+void Channels::tick(Instant now) {
+  now_ = now;
+  next_tick_ = never;
+  dials_waiting_ = false;
+  if (phase_ == Phase::flushing && is_due(flush_deadline_)) cut_off_late_peers();
+  for (Channel* channel : live_) {
+    if (channel->is_open()) tend_link(*channel);
+  }
+  for (Channel* channel : live_) consider_dialing(*channel);
+  std::erase_if(live_, [](Channel* channel) {
+    channel->live = channel->is_open() || channel->needs_link();
+    return !channel->live;
+  });
+}
+
+void Channels::tend_link(Channel& channel) {
+  const Limits& limits = commons_.limits;
+  if (std::exchange(channel.used, false)) channel.last_used = now_;
+  if (is_due(channel.link.acknowledge_at)) acknowledge(channel);
+  if (!channel.is_open()) return;
+  if (channel.at_rest() && is_due(channel.idle_since() + limits.close_idle_after)) {
+    close_link(channel);
+  } else {
+    tick_by(now_ + limits.active_for / 2);
+  }
+}
+
+bool Channels::settle() {
+  bool settled = phase_ == Phase::running;
+  for (Channel* channel : live_) {
+    if (channel->is_open()) acknowledge(*channel);
+    settled &= !channel->needs_link();
+  }
+  return settled;
+}
+
+void Channels::tell_agent(const FromRank& message) {
+  if (phase_ == Phase::flushed) {
+    after_resume_.push_back(message);
+  } else {
+    commons_.host.tell_agent(message);
+  }
+}
+
+// A peer that breaks the protocol may already have been given wrong data, or have given some.
+void Channels::stop_job(Channel& channel, std::string_view what) {
+  constexpr int stopped_by_ferry = 125;
+  tell_agent(Abort{stopped_by_ferry, fmt::format("rank {} sent {}", channel.peer, what)});
+  channel.dial_at = never;
+  channel.generation = UINT64_MAX;
+  if (channel.is_open()) close_link(channel);
+  set_state(channel, Channel::State::closed);
+}
+
+}  // namespace ferry::protocol::channel

@@ -1,0 +1,128 @@
+// Links. An end dials while it has frames that are not acknowledged, and at no other time but to
+// greet, so either end may close a link without a word.
+//
+// Every dial has a new generation, odd from the lower rank and even from the higher, and a rank
+// takes only a call above all it has dialed or taken. So both ends pick the same one of two dials
+// that cross, and a late or replayed call is turned away.
+#include <algorithm>
+
+#include "protocol/channel/channels.h"
+
+namespace ferry::protocol::channel {
+
+using State = Channel::State;
+
+void Channels::consider_dialing(Channel& channel) {
+  if (phase_ != Phase::running || channel.state != State::closed || !channel.needs_link()) return;
+  if (!is_due(channel.dial_at)) return;
+  dials_waiting_ = dials_waiting_ || dials_ >= commons_.limits.dials ||
+                   (links_ >= commons_.limits.links && !make_room_for_link(false));
+  if (dials_waiting_) return tick_by(now_ + commons_.limits.acknowledge_within);
+  dial(channel, 1);
+}
+
+void Channels::dial(Channel& channel, std::uint64_t rounds) {
+  channel.generation = 2 * (channel.generation / 2 + rounds) + (self_ < channel.peer ? 1 : 0);
+  set_state(channel, State::dialing);
+  commons_.host.tell_agent(Dial{channel.peer, {channel.generation, channel.received}});
+}
+
+std::optional<Welcome> Channels::on_incoming(const Incoming& incoming) {
+  if (phase_ != Phase::running || incoming.peer >= by_peer_.size() || incoming.peer == self_) {
+    return std::nullopt;
+  }
+  Channel& channel = channel_to(incoming.peer);
+  if (channel.state == State::peer_exited) return std::nullopt;
+  if (incoming.greeting.generation <= channel.generation) return std::nullopt;
+  channel.generation = incoming.greeting.generation;
+  if (channel.is_open()) close_link(channel);
+  if (!open_link(channel, incoming.greeting.received)) return std::nullopt;
+  return Welcome{incoming.proof, channel.received};
+}
+
+bool Channels::on_connected(const Connected& connected) {
+  Channel& channel = channel_to(connected.peer);
+  if (channel.state != State::dialing || connected.generation != channel.generation) return false;
+  return open_link(channel, connected.received);
+}
+
+void Channels::on_dial_failed(const DialFailed& failure) {
+  Channel& channel = channel_to(failure.peer);
+  if (channel.state != State::dialing || failure.generation != channel.generation) return;
+  if (!failure.peer_exited) {
+    set_state(channel, State::closed);
+    back_off(channel);
+    return consider_dialing(channel);
+  }
+  set_state(channel, State::peer_exited);
+  channel.owes_greeting = false;
+  channel.outbox.discard_all();
+  for (const auto& [sequence, offer] : channel.offers)
+    commons_.host.sent(offer.lane, offer.context);
+  channel.offers.clear();
+  if (channel.landing || !channel.pulls.empty()) {
+    stop_job(channel, "a message and exited before it was received");
+  }
+}
+
+void Channels::link_broke(Rank peer) {
+  Channel& channel = open_channel(peer);
+  back_off(channel);
+  close_link(channel);
+  consider_dialing(channel);
+}
+
+bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
+  if (!channel.outbox.restart_link(peer_received)) {
+    stop_job(channel, "a count of frames that cannot be true");
+    return false;
+  }
+  const Limits& limits = commons_.limits;
+  if (links_ >= limits.links) make_room_for_link(links_ >= limits.links + limits.links / 2);
+  set_state(channel, State::open);
+  channel.link.credit_earned = channel.link.credit_granted = limits.window_bytes;
+  channel.link.announced = channel.stamp();
+  channel.owes_greeting = false;
+  channel.dial_at = Instant::min();
+  channel.link.opened = now_;
+  keep_live(channel);
+  tick_by(now_ + limits.active_for / 2);
+  return true;
+}
+
+void Channels::close_link(Channel& channel) {
+  const bool peer_is_moving = channel.link.marker_read && !channel.owes_greeting;
+  if (peer_is_moving) channel.dial_at = now_ + commons_.limits.hold_for;
+  channel.link = {};
+  set_state(channel, State::closed);
+  commons_.host.close_link(channel.peer);
+  if (channel.needs_link()) tick_by(std::max(now_, channel.dial_at));
+  finish_flush_if_closed();
+}
+
+void Channels::set_state(Channel& channel, State state) {
+  links_ += (state == State::open) - (channel.state == State::open);
+  dials_ += (state == State::dialing) - (channel.state == State::dialing);
+  channel.state = state;
+}
+
+// The first failure after a frame has come through is retried at once.
+void Channels::back_off(Channel& channel) {
+  const Limits& limits = commons_.limits;
+  channel.dial_at = now_ + channel.backoff;
+  channel.backoff = std::clamp(2 * channel.backoff, limits.backoff_min, limits.backoff_max);
+}
+
+// Closes the link that has rested longest or, by force, a busy one if none rests.
+bool Channels::make_room_for_link(bool by_force) {
+  const auto worth = [](const Channel* channel) {
+    return std::tuple(!channel->is_open(), !channel->at_rest(), channel->used,
+                      channel->idle_since());
+  };
+  Channel& least = **std::ranges::min_element(live_, {}, worth);
+  if (!by_force && !least.at_rest()) return false;
+  close_link(least);
+  return true;
+}
+
+}  // namespace ferry::protocol::channel

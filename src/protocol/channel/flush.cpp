@@ -1,0 +1,74 @@
+// The flush. A rank that is about to move sends a marker on each link that is in use. The peer
+// answers with its own and holds its sends until the mover calls again. Markers that cross answer
+// each other, so no move waits for another.
+//
+// No message depends on any of this, for a closed link loses nothing. What the flush buys is that
+// nothing is sent twice, and that no peer searches for a rank that is not there yet.
+#include "protocol/channel/channels.h"
+
+namespace ferry::protocol::channel {
+namespace {
+
+// A greeting must outrank whatever a peer that was cut off has dialed in the meantime.
+constexpr std::uint64_t greeting_rounds = 1 << 16;
+
+}  // namespace
+
+void Channels::on_flush() {
+  if (phase_ != Phase::running) return;
+  flush_report_ = {};
+  for (Channel* channel : live_) {
+    if (channel->state == Channel::State::dialing) set_state(*channel, Channel::State::closed);
+    if (!channel->is_open()) continue;
+    const bool recent = channel->used || now_ - channel->last_used < commons_.limits.active_for;
+    if (!recent && channel->at_rest()) close_link(*channel);
+  }
+
+  phase_ = Phase::flushing;
+  flush_deadline_ = now_ + commons_.limits.flush_within;
+  tick_by(flush_deadline_);
+  flush_report_.channels = flush_report_.control_messages = static_cast<std::uint32_t>(links_);
+  for (Channel* channel : live_) {
+    if (!channel->is_open()) continue;
+    channel->owes_greeting = channel->link.marker_due = true;
+    pump(*channel);
+  }
+  finish_flush_if_closed();
+}
+
+void Channels::on_marker(Channel& channel) {
+  if (phase_ == Phase::flushing) ++flush_report_.control_messages;
+  channel.link.marker_read = channel.link.marker_due = true;
+}
+
+void Channels::close_if_markers_met(Channel& channel) {
+  if (channel.link.marker_written && channel.link.marker_read) close_link(channel);
+}
+
+void Channels::cut_off_late_peers() {
+  for (Channel* channel : live_) {
+    if (channel->is_open()) close_link(*channel);
+  }
+}
+
+void Channels::finish_flush_if_closed() {
+  if (phase_ != Phase::flushing || links_ > 0) return;
+  phase_ = Phase::flushed;
+  commons_.host.tell_agent(flush_report_);
+}
+
+void Channels::on_resume() {
+  if (phase_ == Phase::flushing) cut_off_late_peers();
+  phase_ = Phase::running;
+  Resumed report;
+  for (Channel* channel : live_) {
+    if (!channel->owes_greeting || channel->state != Channel::State::closed) continue;
+    dial(*channel, greeting_rounds);
+    ++report.channels_greeted;
+  }
+  commons_.host.tell_agent(report);
+  for (const FromRank& message : std::exchange(after_resume_, {})) tell_agent(message);
+  for (Channel* channel : live_) consider_dialing(*channel);
+}
+
+}  // namespace ferry::protocol::channel

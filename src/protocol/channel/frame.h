@@ -1,0 +1,56 @@
+// What two ranks write on a link: frames, each a fixed header and perhaps a payload.
+#pragma once
+
+#include "base/bytes.h"
+
+namespace ferry::protocol::channel {
+
+enum class FrameKind : std::uint8_t {
+  // Numbered, and kept by the sender until they are acknowledged.
+  message,  // a whole message
+  offer,    // a large message waits at the sender; `bytes` is its size
+  request,  // asks for the first `bytes` of the offer whose sequence number is `tag`
+  chunk,    // the next part of the oldest request that is not yet filled
+  // Not numbered: they mean something only on the link that carries them.
+  acknowledgement,
+  marker,  // the last frame of a link that is being flushed
+};
+
+constexpr std::uint8_t lane_count = 2;
+constexpr std::size_t eager_bytes_max = 256 * kibibyte;
+constexpr std::size_t chunk_bytes_max = 512 * kibibyte;
+
+// Small enough that a message of 16 bytes crosses a ring in one cache line.
+struct FrameHeader {
+  FrameKind kind : 8 = FrameKind::message;
+  std::uint64_t lane : 7 = 0;
+  std::uint64_t urgent : 1 = 0;  // the sender is waiting for the acknowledgement
+  std::uint64_t bytes : 48 = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t tag = 0;
+  std::uint32_t data = 0;
+
+  // Every frame also speaks for the opposite direction.
+  std::uint32_t credit = 0;    // all that was granted on this link, modulo 2^32
+  std::uint64_t received = 0;  // the sequence number expected next
+
+  bool numbered() const { return kind <= FrameKind::chunk; }
+
+  std::size_t payload_bytes() const {
+    return kind == FrameKind::message || kind == FrameKind::chunk ? bytes : 0;
+  }
+
+  // Roughly the memory that the frame may take at a receiver that did not expect it.
+  std::uint32_t credit_cost() const {
+    constexpr std::uint32_t bookkeeping_bytes = 256;
+    if (kind > FrameKind::offer) return 0;
+    return bookkeeping_bytes + static_cast<std::uint32_t>(payload_bytes());
+  }
+};
+static_assert(sizeof(FrameHeader) == 40);
+
+inline ByteView bytes_of(const FrameHeader& header) {
+  return std::as_bytes(std::span(&header, 1));
+}
+
+}  // namespace ferry::protocol::channel

@@ -1,0 +1,79 @@
+// What a rank's channels need from their surroundings, real or simulated.
+#pragma once
+
+#include <memory_resource>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "protocol/rank_messages.h"
+
+namespace ferry::protocol::channel {
+
+struct Envelope {
+  Rank peer = 0;  // the receiver on the way out, the sender on the way in
+  std::uint8_t lane = 0;
+  std::uint64_t tag = 0;
+  std::uint32_t data = 0;
+};
+
+// Where a message's bytes go. Those that do not fit are dropped.
+struct Landing {
+  MutableByteView buffer;
+  void* token = nullptr;
+};
+
+// No method may call back into Channels, except that offered() may call accept().
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // In order, and never lost. Links that were closed before must be gone when the agent hears it.
+  virtual void tell_agent(const FromRank& message) = 0;
+
+  // Returns how many bytes the link took. After a short count the channel waits for writable().
+  virtual std::size_t write(Rank peer, std::span<const ByteView> pieces) = 0;
+  virtual void close_link(Rank peer) = 0;
+
+  // Each message from a peer is announced once, in send order, by one of these two.
+  virtual Landing arriving(const Envelope& envelope, std::size_t bytes) = 0;
+  virtual void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) = 0;
+  virtual void landed(void* token) = 0;
+
+  // The buffer of a send() is the caller's again.
+  virtual void sent(std::uint8_t lane, void* context) = 0;
+
+  // Whether so many messages wait for the program that senders should get no more credit.
+  virtual bool crowded() const = 0;
+};
+
+// The same at all ranks of a job, except for the numbers of links.
+struct Limits {
+  std::uint32_t window_bytes = 1 * mebibyte;
+  std::size_t channel_copies_bytes = 16 * mebibyte;
+  std::size_t rank_copies_bytes = 32 * mebibyte;
+  std::size_t eager_bytes = 256 * kibibyte;  // at most eager_bytes_max
+  std::size_t chunk_bytes = 512 * kibibyte;  // at most chunk_bytes_max
+  std::size_t links = 256;                   // passed by at most half, for peers that call
+  std::size_t dials = 64;
+
+  Duration acknowledge_within = 20ms;
+  Duration flush_within = 100ms;
+  Duration active_for = 1s;  // a link used this recently gets a marker
+  Duration close_idle_after = 10s;
+  Duration hold_for = 60s;  // then a peer that has not greeted is dialed after all
+  Duration backoff_min = 2ms;
+  Duration backoff_max = 500ms;
+
+  std::uint64_t first_sequence = 0;  // tests start near where a narrower counter would wrap
+};
+
+// What all channels of a rank have in common.
+struct Commons {
+  Host& host;
+  std::pmr::memory_resource& memory;
+  Limits limits;
+  std::size_t copied_bytes = 0;
+  std::size_t lent_messages = 0;  // still in their senders' buffers, though they could be copied
+};
+
+}  // namespace ferry::protocol::channel

@@ -1,0 +1,162 @@
+#include "protocol/channel/outbox.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace ferry::protocol::channel {
+
+struct Outbox::Frame {
+  FrameHeader header;
+  const std::byte* payload = nullptr;
+  std::optional<void*> context;
+  Frame* next = nullptr;
+  bool copied = false;
+
+  bool lent() const { return header.kind == FrameKind::message && !copied; }
+  std::size_t wire_bytes() const { return sizeof header + header.payload_bytes(); }
+  std::size_t memory_bytes() const { return 2 * sizeof(Frame) + header.payload_bytes(); }
+
+  std::size_t list_from(std::size_t offset, std::span<ByteView> pieces) const {
+    std::size_t count = 0;
+    if (offset < sizeof header) pieces[count++] = bytes_of(header).subspan(offset);
+    const std::size_t skipped = offset - std::min(offset, sizeof header);
+    const ByteView rest = ByteView(payload, header.payload_bytes()).subspan(skipped);
+    if (!rest.empty()) pieces[count++] = rest;
+    return count;
+  }
+};
+
+Outbox::Outbox(Commons& commons)
+    : commons_(commons),
+      acknowledged_(commons.limits.first_sequence),
+      written_(acknowledged_),
+      written_ever_(acknowledged_),
+      pushed_(acknowledged_) {}
+
+Outbox::~Outbox() {
+  for (Frame* frame = oldest_; frame != nullptr; frame = frame->next) frame->context.reset();
+  discard_all();
+}
+
+std::uint64_t Outbox::push(FrameHeader header, ByteView payload, std::optional<void*> context) {
+  header.sequence = pushed_++;
+  auto* frame = new (commons_.memory.allocate(sizeof(Frame)))
+      Frame{.header = header, .payload = payload.data(), .context = context};
+  (empty() ? oldest_ : newest_->next) = frame;
+  newest_ = frame;
+  if (cursor_ == nullptr) cursor_ = frame;
+  if (lent_from_ == nullptr) lent_from_ = frame;
+  if (frame->lent()) ++commons_.lent_messages;
+  return header.sequence;
+}
+
+// A channel that holds nothing may always copy, so that peers that are away cannot stop the others.
+bool Outbox::has_room_for_copy() const {
+  return copied_bytes_ == 0 || (copied_bytes_ < commons_.limits.channel_copies_bytes &&
+                                commons_.copied_bytes < commons_.limits.rank_copies_bytes);
+}
+
+void Outbox::copy_newest() {
+  copy(*newest_);
+}
+
+bool Outbox::copy_oldest_lent() {
+  while (lent_from_ != nullptr && !lent_from_->lent()) lent_from_ = lent_from_->next;
+  if (lent_from_ == nullptr || !has_room_for_copy()) return false;
+  copy(*lent_from_);
+  return true;
+}
+
+void Outbox::copy(Frame& frame) {
+  if (const std::size_t bytes = frame.header.bytes; bytes > 0) {
+    void* const own = std::memcpy(commons_.memory.allocate(bytes), frame.payload, bytes);
+    frame.payload = static_cast<const std::byte*>(own);
+  }
+  give_back(frame);
+  frame.copied = true;
+  copied_bytes_ += frame.memory_bytes();
+  commons_.copied_bytes += frame.memory_bytes();
+}
+
+void Outbox::give_back(Frame& frame) {
+  if (frame.lent()) --commons_.lent_messages;
+  if (frame.context) commons_.host.sent(frame.header.lane, *frame.context);
+}
+
+void Outbox::drop_oldest() {
+  Frame* const frame = std::exchange(oldest_, oldest_->next);
+  if (lent_from_ == frame) lent_from_ = oldest_;
+  if (frame->copied) {
+    copied_bytes_ -= frame->memory_bytes();
+    commons_.copied_bytes -= frame->memory_bytes();
+    const std::size_t bytes = frame->header.bytes;
+    if (bytes > 0) commons_.memory.deallocate(const_cast<std::byte*>(frame->payload), bytes);
+  } else {
+    give_back(*frame);
+  }
+  commons_.memory.deallocate(frame, sizeof(Frame));
+  ++acknowledged_;
+}
+
+bool Outbox::acknowledge(Stamp stamp) {
+  if (stamp.received < acknowledged_ || stamp.received > written_) return false;
+  while (acknowledged_ < stamp.received) drop_oldest();
+  credit_granted_ = stamp.credit;
+  return true;
+}
+
+bool Outbox::restart_link(std::uint64_t received) {
+  written_ever_ = written_ = std::max(written_ever_, written_);
+  if (!acknowledge({received, commons_.limits.window_bytes})) return false;
+  written_ = received;
+  cursor_ = oldest_;
+  cursor_offset_ = 0;
+  credit_spent_ = 0;
+  return true;
+}
+
+void Outbox::discard_all() {
+  while (!empty()) drop_oldest();
+  cursor_ = nullptr;
+  cursor_offset_ = 0;
+}
+
+std::size_t Outbox::gather_rest_of_frame(std::span<ByteView> pieces) const {
+  return inside_frame() ? cursor_->list_from(cursor_offset_, pieces) : 0;
+}
+
+std::size_t Outbox::gather(Stamp stamp, std::span<ByteView> pieces) {
+  std::size_t count = gather_rest_of_frame(pieces);
+  std::int64_t credit = static_cast<std::int32_t>(credit_granted_ - credit_spent_);
+  Frame* frame = inside_frame() ? cursor_->next : cursor_;
+  for (; frame != nullptr && count + 2 <= pieces.size(); frame = frame->next) {
+    // The last frame may overdraw, so that no message is too large for the window.
+    if (credit <= 0 && frame->header.credit_cost() > 0) break;
+    credit -= frame->header.credit_cost();
+    frame->header.received = stamp.received;
+    frame->header.credit = stamp.credit;
+    count += frame->list_from(0, pieces.subspan(count));
+  }
+  return count;
+}
+
+bool Outbox::advance(std::size_t bytes_written) {
+  bool begun = false;
+  while (bytes_written > 0) {
+    if (!inside_frame()) {
+      begun = true;
+      credit_spent_ += cursor_->header.credit_cost();
+    }
+    const std::size_t step = std::min(bytes_written, cursor_->wire_bytes() - cursor_offset_);
+    bytes_written -= step;
+    cursor_offset_ += step;
+    if (cursor_offset_ < cursor_->wire_bytes()) break;
+    cursor_ = cursor_->next;
+    cursor_offset_ = 0;
+    ++written_;
+  }
+  return begun;
+}
+
+}  // namespace ferry::protocol::channel

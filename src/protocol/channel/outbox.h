@@ -1,0 +1,71 @@
+// One channel's numbered frames, from the send until the acknowledgement.
+//
+// A payload starts out in its sender's buffer. The buffer is given back when the payload has been
+// copied or acknowledged, whichever comes first.
+#pragma once
+
+#include <optional>
+
+#include "protocol/channel/frame.h"
+#include "protocol/channel/host.h"
+
+namespace ferry::protocol::channel {
+
+// What this end has to say about the opposite direction.
+struct Stamp {
+  std::uint64_t received = 0;
+  std::uint32_t credit = 0;
+  bool operator==(const Stamp&) const = default;
+};
+
+class Outbox {
+ public:
+  explicit Outbox(Commons& commons);
+  Outbox(const Outbox&) = delete;
+  ~Outbox();
+
+  bool empty() const { return oldest_ == nullptr; }
+  bool inside_frame() const { return cursor_offset_ > 0; }
+  std::size_t copied_bytes() const { return copied_bytes_; }
+
+  // Returns the sequence number. Host::sent() is called if there is a context.
+  std::uint64_t push(FrameHeader header, ByteView payload, std::optional<void*> context);
+
+  bool has_room_for_copy() const;
+  void copy_newest();
+  bool copy_oldest_lent();
+
+  // False if the peer claims what was never sent, or takes back what it claimed.
+  [[nodiscard]] bool acknowledge(Stamp stamp);
+  [[nodiscard]] bool restart_link(std::uint64_t received);
+  void discard_all();
+
+  // Lists what to write next, as far as the credit goes, and returns the number of pieces.
+  std::size_t gather(Stamp stamp, std::span<ByteView> pieces);
+  std::size_t gather_rest_of_frame(std::span<ByteView> pieces) const;
+
+  // Returns whether a frame was begun, so that the peer will see the stamp.
+  bool advance(std::size_t bytes_written);
+
+ private:
+  struct Frame;
+  void copy(Frame& frame);
+  void give_back(Frame& frame);
+  void drop_oldest();
+
+  Commons& commons_;
+  Frame* oldest_ = nullptr;
+  Frame* newest_ = nullptr;
+  Frame* lent_from_ = nullptr;  // no message before this one is still in its sender's buffer
+  Frame* cursor_ = nullptr;     // the first that is not wholly on the present link
+  std::size_t cursor_offset_ = 0;
+  std::size_t copied_bytes_ = 0;
+  std::uint64_t acknowledged_;
+  std::uint64_t written_;  // on the present link, or the last
+  std::uint64_t written_ever_;
+  std::uint64_t pushed_;
+  std::uint32_t credit_granted_ = 0;
+  std::uint32_t credit_spent_ = 0;
+};
+
+}  // namespace ferry::protocol::channel

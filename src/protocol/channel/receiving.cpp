@@ -1,0 +1,145 @@
+// Receiving. Whatever a link brings is taken at once, so a marker is never stuck behind messages
+// that the program has no use for yet. What holds a sender back is its credit.
+#include <cstring>
+
+#include "protocol/channel/channels.h"
+
+namespace ferry::protocol::channel {
+namespace {
+
+Envelope envelope_of(const Channel& channel, const FrameHeader& header) {
+  return {channel.peer, static_cast<std::uint8_t>(header.lane), header.tag, header.data};
+}
+
+MutableByteView room_of(const Channel& channel) {
+  const LinkState& link = channel.link;
+  if (!link.header_complete() || !channel.landing) return {};
+  const MutableByteView buffer = channel.landing->buffer;
+  const std::size_t end = std::min(buffer.size(), link.incoming.payload_bytes());
+  return buffer.first(end).subspan(std::min(end, link.payload_bytes_read));
+}
+
+ByteView read_payload(Channel& channel, ByteView bytes) {
+  LinkState& link = channel.link;
+  const std::size_t taken =
+      std::min(bytes.size(), link.incoming.payload_bytes() - link.payload_bytes_read);
+  const MutableByteView room = room_of(channel);
+  if (!room.empty()) std::memcpy(room.data(), bytes.data(), std::min(taken, room.size()));
+  link.payload_bytes_read += taken;
+  return bytes.subspan(taken);
+}
+
+}  // namespace
+
+void Channels::arrived(Rank peer, ByteView bytes) {
+  Channel& channel = open_channel(peer);
+  while (!bytes.empty() && channel.is_open()) {
+    bytes =
+        channel.link.header_complete() ? read_payload(channel, bytes) : read_header(channel, bytes);
+    end_frame_if_whole(channel);
+  }
+  if (channel.is_open()) pump(channel);
+}
+
+MutableByteView Channels::landing_room(Rank peer) {
+  return room_of(open_channel(peer));
+}
+
+void Channels::arrived_in_place(Rank peer, std::size_t bytes) {
+  Channel& channel = open_channel(peer);
+  channel.link.payload_bytes_read += bytes;
+  end_frame_if_whole(channel);
+  pump(channel);
+}
+
+ByteView Channels::read_header(Channel& channel, ByteView bytes) {
+  LinkState& link = channel.link;
+  const auto missing = std::as_writable_bytes(std::span(&link.incoming, 1))  //
+                           .subspan(link.header_bytes_read);
+  const std::size_t taken = std::min(bytes.size(), missing.size());
+  std::memcpy(missing.data(), bytes.data(), taken);
+  link.header_bytes_read += taken;
+  if (link.header_complete() && !begin_frame(channel)) stop_job(channel, "a malformed frame");
+  return bytes.subspan(taken);
+}
+
+// Returns whether the header makes sense.
+bool Channels::begin_frame(Channel& channel) {
+  const FrameHeader& header = channel.link.incoming;
+  if (channel.link.marker_read || header.lane >= lane_count) return false;
+  if (header.numbered() && header.sequence != channel.received) return false;
+  if (!channel.outbox.acknowledge({header.received, header.credit})) return false;
+  channel.backoff = {};
+  switch (header.kind) {
+    case FrameKind::message:
+      if (header.bytes > eager_bytes_max) return false;
+      if (channel.landing) return true;
+      channel.landing = commons_.host.arriving(envelope_of(channel, header), header.bytes);
+      return true;
+    case FrameKind::offer:
+      commons_.host.offered(envelope_of(channel, header), header.bytes, header.sequence);
+      return true;
+    case FrameKind::request:
+      return serve_request(channel, header);
+    case FrameKind::chunk:
+      return begin_chunk(channel, header);
+    case FrameKind::acknowledgement:
+    case FrameKind::marker:
+      return true;
+  }
+  return false;
+}
+
+void Channels::end_frame_if_whole(Channel& channel) {
+  LinkState& link = channel.link;
+  const FrameHeader& header = link.incoming;
+  if (!link.header_complete() || link.payload_bytes_read < header.payload_bytes()) return;
+  link.header_bytes_read = link.payload_bytes_read = 0;
+  if (header.kind == FrameKind::marker) return on_marker(channel);
+  if (!header.numbered()) return;
+  if (header.kind == FrameKind::message) commons_.host.landed(channel.landing->token);
+  if (header.kind == FrameKind::chunk) end_chunk(channel, header);
+  channel.landing.reset();
+  count_frame(channel);
+}
+
+// An acknowledgement rides on the next frame the other way. One is sent by itself only if the
+// sender is about to be held up, or if no such frame comes.
+void Channels::count_frame(Channel& channel) {
+  LinkState& link = channel.link;
+  ++channel.received;
+  channel.used = true;
+
+  link.credit_earned += link.incoming.credit_cost();
+  if (commons_.host.crowded()) {
+    withholding_ = true;
+  } else {
+    link.credit_granted = link.credit_earned;
+  }
+
+  link.unannounced_bytes += link.incoming.credit_cost();
+  bulk_unacknowledged_ |= link.holds_up_memory();
+  link.acknowledge_now |= link.incoming.urgent || link.credit_granted - link.announced.credit >=
+                                                      commons_.limits.window_bytes / 2;
+  link.acknowledge_at = std::min(link.acknowledge_at, now_ + commons_.limits.acknowledge_within);
+  tick_by(link.acknowledge_at);
+}
+
+void Channels::acknowledge(Channel& channel) {
+  channel.link.acknowledge_at = never;
+  if (channel.link.announced == channel.stamp()) return;
+  channel.link.acknowledge_now = true;
+  pump(channel);
+}
+
+void Channels::release_credit() {
+  if (!std::exchange(withholding_, false)) return;
+  for (Channel* channel : live_) {
+    LinkState& link = channel->link;
+    if (!channel->is_open() || link.credit_granted == link.credit_earned) continue;
+    link.credit_granted = link.credit_earned;
+    acknowledge(*channel);
+  }
+}
+
+}  // namespace ferry::protocol::channel

@@ -1,0 +1,59 @@
+// Large messages: an offer, a request once a receive has matched it, and then chunks, straight from
+// the sender's buffer into the receiver's. A broken link costs at most one chunk.
+#include "protocol/channel/channels.h"
+
+namespace ferry::protocol::channel {
+
+void Channels::offer(Channel& channel, FrameHeader header, ByteView message, void* context) {
+  header.kind = FrameKind::offer;
+  const std::uint64_t sequence = channel.outbox.push(header, {}, std::nullopt);
+  channel.offers.emplace(sequence, Offer{message, static_cast<std::uint8_t>(header.lane), context});
+  post(channel);
+}
+
+void Channels::accept(Rank peer, std::uint64_t offer, Landing landing) {
+  Channel& channel = channel_to(peer);
+  if (channel.state == Channel::State::peer_exited) {
+    return stop_job(channel, "a message and exited before it was received");
+  }
+  channel.pulls.push_back({offer, landing});
+  channel.outbox.push({.kind = FrameKind::request, .bytes = landing.buffer.size(), .tag = offer},
+                      {}, std::nullopt);
+  post(channel);
+}
+
+bool Channels::serve_request(Channel& channel, const FrameHeader& request) {
+  const auto entry = channel.offers.extract(request.tag);
+  if (!entry || request.bytes > entry.mapped().message.size()) return false;
+  const Offer& offer = entry.mapped();
+  ByteView rest = offer.message.first(request.bytes);
+  do {
+    const ByteView chunk = rest.first(std::min(rest.size(), commons_.limits.chunk_bytes));
+    rest = rest.subspan(chunk.size());
+    const FrameHeader header{.kind = FrameKind::chunk,
+                             .lane = offer.lane,
+                             .urgent = rest.empty(),
+                             .bytes = chunk.size(),
+                             .tag = request.tag};
+    channel.outbox.push(header, chunk, rest.empty() ? std::optional(offer.context) : std::nullopt);
+  } while (!rest.empty());
+  return true;
+}
+
+bool Channels::begin_chunk(Channel& channel, const FrameHeader& chunk) {
+  if (channel.pulls.empty()) return false;
+  const Pull& pull = channel.pulls.front();
+  if (chunk.tag != pull.offer || chunk.bytes > pull.landing.buffer.size()) return false;
+  channel.landing = pull.landing;
+  return true;
+}
+
+void Channels::end_chunk(Channel& channel, const FrameHeader& chunk) {
+  Landing& landing = channel.pulls.front().landing;
+  landing.buffer = landing.buffer.subspan(chunk.bytes);
+  if (!landing.buffer.empty()) return;
+  commons_.host.landed(landing.token);
+  channel.pulls.pop_front();
+}
+
+}  // namespace ferry::protocol::channel

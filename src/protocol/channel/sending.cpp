@@ -1,0 +1,127 @@
+// Sending. A message goes to the link straight from its sender's buffer. The copy that a resend
+// would need is made afterwards: at once if it is small, otherwise only if the program turns out to
+// wait for the buffer before the acknowledgement comes.
+#include "base/check.h"
+#include "protocol/channel/channels.h"
+
+namespace ferry::protocol::channel {
+namespace {
+
+constexpr std::size_t copy_at_once_bytes_max = 4 * kibibyte;
+
+FrameHeader header_for(const Envelope& envelope, ByteView message) {
+  return {
+      .lane = envelope.lane, .bytes = message.size(), .tag = envelope.tag, .data = envelope.data};
+}
+
+void note_announced(Channel& channel) {
+  LinkState& link = channel.link;
+  link.announced = channel.stamp();
+  link.unannounced_bytes = 0;
+  link.acknowledge_at = never;
+  link.acknowledge_now = false;
+}
+
+}  // namespace
+
+void Channels::send(const Envelope& envelope, ByteView message, void* context) {
+  Channel& channel = channel_to(envelope.peer);
+  if (channel.state == Channel::State::peer_exited)
+    return commons_.host.sent(envelope.lane, context);
+  FrameHeader header = header_for(envelope, message);
+  if (message.size() > commons_.limits.eager_bytes) return offer(channel, header, message, context);
+
+  const bool may_copy = channel.outbox.has_room_for_copy();
+  header.urgent = !may_copy;
+  channel.outbox.push(header, message, context);
+  post(channel);
+  if (may_copy && message.size() <= copy_at_once_bytes_max) channel.outbox.copy_newest();
+}
+
+bool Channels::try_inject(const Envelope& envelope, ByteView message) {
+  FERRY_CHECK(message.size() <= commons_.limits.eager_bytes);
+  Channel& channel = channel_to(envelope.peer);
+  if (channel.state == Channel::State::peer_exited) return true;
+  if (!channel.outbox.has_room_for_copy()) return false;
+  FrameHeader header = header_for(envelope, message);
+  header.urgent = commons_.copied_bytes >= commons_.limits.rank_copies_bytes;
+  channel.outbox.push(header, message, std::nullopt);
+  post(channel);
+  channel.outbox.copy_newest();
+  return true;
+}
+
+bool Channels::use_idle_time() {
+  if (commons_.lent_messages > 0) {
+    for (Channel* channel : live_) {
+      if (channel->outbox.copy_oldest_lent()) return true;
+    }
+  }
+  if (!std::exchange(bulk_unacknowledged_, false)) return false;
+  for (Channel* channel : live_) {
+    if (channel->is_open() && channel->link.holds_up_memory()) acknowledge(*channel);
+  }
+  return true;
+}
+
+void Channels::writable(Rank peer) {
+  Channel& channel = open_channel(peer);
+  channel.link.writable = true;
+  pump(channel);
+}
+
+// A frame has joined the outbox.
+void Channels::post(Channel& channel) {
+  channel.used = true;
+  if (channel.is_open()) return pump(channel);
+  keep_live(channel);
+  consider_dialing(channel);
+}
+
+void Channels::pump(Channel& channel) {
+  LinkState& link = channel.link;
+  while (link.writable && !link.marker_written) {
+    if (link.signal_bytes_left > 0) {
+      write_signal(channel);
+    } else if (!write_frames(channel) && !begin_signal(channel)) {
+      break;
+    }
+  }
+  if (link.marker_written) close_if_markers_met(channel);
+}
+
+// Returns whether there was anything to write.
+bool Channels::write_frames(Channel& channel) {
+  Outbox& outbox = channel.outbox;
+  const std::size_t count = channel.link.marker_due ? outbox.gather_rest_of_frame(pieces_)
+                                                    : outbox.gather(channel.stamp(), pieces_);
+  if (count == 0) return false;
+  const auto pieces = std::span(pieces_).first(count);
+  std::size_t bytes = 0;
+  for (const ByteView piece : pieces) bytes += piece.size();
+  const std::size_t written = commons_.host.write(channel.peer, pieces);
+  channel.link.writable = written == bytes;
+  if (outbox.advance(written)) note_announced(channel);
+  return true;
+}
+
+bool Channels::begin_signal(Channel& channel) {
+  LinkState& link = channel.link;
+  if (!link.marker_due && !link.acknowledge_now) return false;
+  link.signal = {.kind = link.marker_due ? FrameKind::marker : FrameKind::acknowledgement,
+                 .credit = link.credit_granted,
+                 .received = channel.received};
+  link.signal_bytes_left = sizeof link.signal;
+  note_announced(channel);
+  return true;
+}
+
+void Channels::write_signal(Channel& channel) {
+  LinkState& link = channel.link;
+  const ByteView rest = bytes_of(link.signal).last(link.signal_bytes_left);
+  link.signal_bytes_left -= commons_.host.write(channel.peer, {&rest, 1});
+  link.writable = link.signal_bytes_left == 0;
+  link.marker_written = link.writable && link.signal.kind == FrameKind::marker;
+}
+
+}  // namespace ferry::protocol::channel
