@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -25,6 +26,12 @@ Result<std::size_t> read_some(int fd, MutableByteView bytes) {
     if (count >= 0) return static_cast<std::size_t>(count);
     if (!wait_to_retry(fd, POLLIN)) return fail_errno("cannot read");
   }
+}
+
+rlimit descriptor_limits() {
+  rlimit limits{};
+  getrlimit(RLIMIT_NOFILE, &limits);
+  return limits;
 }
 
 }  // namespace
@@ -57,6 +64,22 @@ Result<std::pair<Fd, Fd>> make_socket_pair(int type) {
 void set_nonblocking(int fd) {
   const int outcome = fcntl(fd, F_SETFL, fcntl(fd, F_GETFL) | O_NONBLOCK);
   FERRY_CHECK(outcome == 0);
+}
+
+void raise_descriptor_limit() {
+  first_descriptor_limit();
+  set_descriptor_limit(RLIM_INFINITY);
+}
+
+std::uint64_t first_descriptor_limit() {
+  static const rlim_t first = descriptor_limits().rlim_cur;
+  return first;
+}
+
+void set_descriptor_limit(std::uint64_t limit) {
+  rlimit limits = descriptor_limits();
+  limits.rlim_cur = std::min(limit, limits.rlim_max);
+  setrlimit(RLIMIT_NOFILE, &limits);
 }
 
 Result<> write_all(int fd, ByteView bytes) {

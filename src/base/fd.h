@@ -41,6 +41,12 @@ Result<std::pair<Fd, Fd>> make_socket_pair(int type);
 
 void set_nonblocking(int fd);
 
+// Lifts the soft limit on open descriptors to the hard one. Programs that this process starts
+// should get the limit that it had at first, since select() fails on numbers above 1,023.
+void raise_descriptor_limit();
+std::uint64_t first_descriptor_limit();
+void set_descriptor_limit(std::uint64_t limit);
+
 // These wait as long as it takes, also on a non-blocking descriptor.
 Result<> write_all(int fd, ByteView bytes);
 Result<> read_exactly(int fd, MutableByteView bytes);

@@ -103,14 +103,19 @@ std::string list(const std::vector<Contact>& contacts) {
   return text;
 }
 
-}  // namespace
-
-Result<Contact> find_job(const std::string& name) {
+std::vector<Contact> contacts_named(const std::string& name) {
   std::vector<Contact> contacts = agent::read_contacts();
   std::erase_if(contacts, [&](const Contact& contact) {
     return !name.empty() && name != contact.name &&
            name != agent::format_job_id(contact.credentials.job);
   });
+  return contacts;
+}
+
+}  // namespace
+
+Result<Contact> find_job(const std::string& name) {
+  std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() > 1) std::erase_if(contacts, is_over);
   if (contacts.size() == 1) return contacts.front();
   if (contacts.size() > 1) return fail("several jobs run; pick one with --job: {}", list(contacts));
@@ -118,8 +123,8 @@ Result<Contact> find_job(const std::string& name) {
               agent::ferry_home());
 }
 
-std::vector<Contact> running_jobs() {
-  std::vector<Contact> contacts = agent::read_contacts();
+std::vector<Contact> running_jobs(const std::string& name) {
+  std::vector<Contact> contacts = contacts_named(name);
   std::erase_if(contacts, is_over);
   return contacts;
 }

@@ -13,7 +13,7 @@ using agent::Contact;
 Result<Contact> find_job(const std::string& name);
 
 // Those that are not known to be over. Stale contact files are cleared.
-std::vector<Contact> running_jobs();
+std::vector<Contact> running_jobs(const std::string& name = "");
 
 // A connection to an agent that serves the job. Call start() on it to set the handlers.
 struct Reached {

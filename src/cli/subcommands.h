@@ -3,4 +3,9 @@
 
 #include "cli/command_line.h"
 
-namespace ferry::cli {}  // namespace ferry::cli
+namespace ferry::cli {
+
+Action declare_run(Syntax& syntax);
+Action declare_agent(Syntax& syntax);
+
+}  // namespace ferry::cli

@@ -38,7 +38,8 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch, Berth bert
   state->cpus = berth.cpus;
   keeper::Orders orders{.arguments = launch.arguments,
                         .environment = launch.environment,
-                        .working_directory = launch.working_directory};
+                        .working_directory = launch.working_directory,
+                        .descriptor_limit = first_descriptor_limit()};
   if (launch.movable) {
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;

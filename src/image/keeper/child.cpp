@@ -65,6 +65,7 @@ Result<> execute(const Orders& orders) {
     // Without the error number, which would pass for a missing program's.
     return fail("cannot enter {}: {}", orders.working_directory, std::strerror(errno));
   }
+  set_descriptor_limit(orders.descriptor_limit);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);

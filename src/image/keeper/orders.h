@@ -38,6 +38,7 @@ struct Orders {
   std::string scratch_folder;
   std::vector<std::int32_t> tether_numbers;
   std::vector<std::int32_t> cpus;
+  std::uint64_t descriptor_limit = 0;  // for a program
 };
 
 // ---- Later, from the host.

@@ -1,0 +1,84 @@
+// ferry agent: the daemon of one node.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "agent/contact.h"
+#include "agent/daemon/daemon.h"
+#include "cli/launch/launchers.h"
+#include "cli/subcommands.h"
+
+namespace ferry::cli {
+namespace {
+
+struct Options {
+  std::string listen = fmt::format("0.0.0.0:{}", default_agent_port);
+  std::string key_file;
+  std::string name;
+  bool one_job = false;
+  bool background = false;
+};
+
+Result<net::Key> read_key(const std::string& file) {
+  if (file != "-") return agent::load_root_key(file);
+  Bytes digits(net::Key().to_hex().size());
+  if (!read_exactly(STDIN_FILENO, digits)) {
+    return fail("expected a key of {} hex digits on standard input", digits.size());
+  }
+  return net::Key::from_hex(as_text(digits));
+}
+
+// Fails if whoever started this agent has gone, and then no job will come.
+Result<> announce(const Options& options, std::uint16_t port) {
+  const char* slurm_name = std::getenv("SLURMD_NODENAME");
+  const std::string name =
+      options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
+  const std::string line = fmt::format("{} {} {}\n", agent_announcement, name, port);
+  FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(line)));
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  dup2(nothing.get(), STDIN_FILENO);
+  dup2(nothing.get(), STDOUT_FILENO);
+  return {};
+}
+
+Result<int> serve(const Options& options) {
+  auto address = net::parse_address(options.listen);
+  if (!address) return give_up(exit_bad_usage, address.error());
+  const net::Key root_key = FERRY_TRY(read_key(options.key_file));
+  Fd socket = FERRY_TRY(net::listen_on(*address));
+  address->port = net::local_port(socket.get());
+  if (options.one_job) {
+    FERRY_TRY(announce(options, address->port));
+  } else {
+    say("agent listening on {}", net::to_string(*address));
+  }
+  if (options.background && daemon(1, 0) != 0) return fail_errno("cannot go into the background");
+  raise_descriptor_limit();
+
+  using Tenure = agent::Daemon::Tenure;
+  net::Loop loop;
+  agent::Daemon node(loop, std::move(socket), root_key,
+                     options.one_job ? Tenure::one_job : Tenure::standing);
+  const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
+  // Batch systems send these to every process of a job, and they are meant for the program.
+  const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2, SIGHUP}, [](int) {});
+  loop.run();
+  return 0;
+}
+
+}  // namespace
+
+Action declare_agent(Syntax& syntax) {
+  const auto options = std::make_shared<Options>();
+  syntax.option("--listen", "HOST:PORT", options->listen, "Where to listen (default 0.0.0.0:7600)");
+  syntax.option(
+      "--key", "FILE", options->key_file,
+      "The key shared with 'ferry run'; - reads standard input (default $FERRY_HOME/key)");
+  syntax.flag("--background", options->background, "Return once it listens, and go on as a daemon");
+  syntax.flag("--one-job", options->one_job, "For launchers: print the port, serve one job, exit");
+  syntax.option("--name", "NAME", options->name, "For launchers: the name to print with the port");
+  return [options] { return serve(*options); };
+}
+
+}  // namespace ferry::cli

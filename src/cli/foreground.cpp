@@ -1,0 +1,64 @@
+#include "cli/foreground.h"
+
+#include <csignal>
+
+#include "agent/contact.h"
+#include "base/log.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr Duration time_to_pass_a_signal_on = 200ms;
+
+// timeout(1) and batch systems send one signal twice, to the process and to its group.
+constexpr Duration same_interrupt_within = 1s;
+
+}  // namespace
+
+protocol::Verdict verdict_of_signal(int number) {
+  return {128 + number, fmt::format("the job was stopped by SIG{}", sigabbrev_np(number))};
+}
+
+Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
+                       const net::Credentials& credentials, Console::Options options)
+    : loop_(loop),
+      job_(spec.id),
+      mesh_(loop, credentials, launcher_node, spec.addresses()),
+      console_(loop, mesh_, spec, options,
+               [this](const protocol::Verdict& verdict) {
+                 verdict_ = verdict;
+                 agent::remove_contact(job_);
+                 loop_.stop();
+               }),
+      suspension_(loop) {}
+
+int Foreground::follow() {
+  while (!verdict_) loop_.run();
+  if (!verdict_->reason.empty()) say("{}", verdict_->reason);
+  return verdict_->exit_status;
+}
+
+// SIGHUP is not among them: a terminal that goes away takes only the launcher with it.
+net::Signals Foreground::catch_signals(net::Loop& loop, std::function<void(int)> handle) {
+  return {loop, {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT}, std::move(handle)};
+}
+
+void Foreground::take_signal(int number) {
+  if (number == SIGINT || number == SIGTERM) return interrupt(number);
+  // The kernel drops SIGTSTP for a process that no shell looks after, as a rank is.
+  console_.signal(number == SIGTSTP ? SIGSTOP : number);
+  if (number == SIGTSTP) suspension_.after(time_to_pass_a_signal_on, [] { raise(SIGSTOP); });
+  if (number == SIGCONT) suspension_.cancel();
+}
+
+void Foreground::interrupt(int number) {
+  if (!interrupted_) {
+    interrupted_ = Clock::now();
+    console_.stop_job(verdict_of_signal(number));
+  } else if (!verdict_ && Clock::now() > *interrupted_ + same_interrupt_within) {
+    verdict_ = {128 + number, "stopped waiting for the job to end"};
+    loop_.stop();
+  }
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,36 @@
+// A running job in the foreground of a terminal or a script: its output, its signals and its end.
+#pragma once
+
+#include "cli/console/console.h"
+
+namespace ferry::cli {
+
+class Foreground {
+ public:
+  Foreground(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
+             Console::Options options);
+
+  // Runs the loop until the job has ended, says why it has, and yields its exit status.
+  int follow();
+
+  // Those that a job in the foreground answers to; pass them to take_signal().
+  static net::Signals catch_signals(net::Loop& loop, std::function<void(int)> handle);
+  void take_signal(int number);
+
+  Console& console() { return console_; }
+
+ private:
+  void interrupt(int number);
+
+  net::Loop& loop_;
+  JobId job_;
+  net::Mesh mesh_;
+  Console console_;
+  net::Timer suspension_;
+  std::optional<Instant> interrupted_;
+  std::optional<protocol::Verdict> verdict_;
+};
+
+protocol::Verdict verdict_of_signal(int number);
+
+}  // namespace ferry::cli

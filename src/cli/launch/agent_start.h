@@ -1,0 +1,37 @@
+// One command that starts agents, from its start until they have all said where they listen.
+#pragma once
+
+#include "base/fd.h"
+#include "cli/launch/launchers.h"
+#include "net/key.h"
+#include "net/loop.h"
+
+namespace ferry::cli {
+
+class AgentStart {
+ public:
+  // Fills in the ports of the command's nodes. `done` may destroy this.
+  AgentStart(net::Loop& loop, const AgentCommand& command, std::vector<protocol::NodeSpec>& nodes,
+             std::function<void(Result<>)> done);
+
+  // An agent's and an overseer's standard error is `log`.
+  Result<pid_t> run(const net::Key& root_key, int log);
+
+ private:
+  void read_output();
+  void take_line(std::string_view line);
+  std::vector<std::string> silent_nodes() const;
+  void give_up(std::string_view why);
+
+  net::Loop& loop_;
+  const AgentCommand& command_;
+  std::vector<protocol::NodeSpec>& nodes_;
+  std::function<void(Result<>)> done_;
+  Fd output_;
+  std::optional<net::Watch> watch_;
+  net::Timer deadline_;
+  std::string unfinished_line_;
+  std::string last_remark_;  // any other line: a login's banner, or why ssh failed
+};
+
+}  // namespace ferry::cli

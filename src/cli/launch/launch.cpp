@@ -1,0 +1,53 @@
+#include "cli/launch/launch.h"
+
+#include "agent/contact.h"
+#include "agent/daemon/offering.h"
+
+namespace ferry::cli {
+
+Launch::Launch(net::Loop& loop, Plan plan)
+    : loop_(loop),
+      spec_(std::move(plan.spec)),
+      credentials_{spec_.id, plan.root_key.for_job(spec_.id)},
+      agents_(loop, std::move(plan.agent_commands), spec_.nodes, plan.root_key) {}
+
+Result<> Launch::start() {
+  Result<> started = start_agents_and_ranks();
+  if (started) return {};
+  agents_.dismiss(spec_.id, [this] { on_step_done()({}); });
+  (void)await_step();
+  return started;
+}
+
+Result<> Launch::start_agents_and_ranks() {
+  agents_.start(on_step_done());
+  FERRY_TRY(await_step());
+  agent::Offering offering(loop_, spec_, credentials_, {0, spec_.node_count()}, on_step_done());
+  FERRY_TRY(await_step());
+  FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
+  offering.start();
+  return {};
+}
+
+void Launch::cancel(Error why) {
+  on_step_done()(tl::unexpected(std::move(why)));
+}
+
+void Launch::await_agents() {
+  agents_.await_exit([this] { on_step_done()({}); });
+  (void)await_step();
+}
+
+std::function<void(Result<>)> Launch::on_step_done() {
+  return [this](Result<> outcome) {
+    step_outcome_ = std::move(outcome);
+    loop_.stop();
+  };
+}
+
+Result<> Launch::await_step() {
+  while (!step_outcome_) loop_.run();
+  return *std::exchange(step_outcome_, std::nullopt);
+}
+
+}  // namespace ferry::cli

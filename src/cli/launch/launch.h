@@ -1,0 +1,37 @@
+// Brings a planned job up on all its nodes, or on none.
+#pragma once
+
+#include "cli/launch/own_agents.h"
+#include "cli/launch/plan.h"
+
+namespace ferry::cli {
+
+// Each call runs the loop until it is done.
+class Launch {
+ public:
+  Launch(net::Loop& loop, Plan plan);
+
+  // After an error nothing is left running.
+  Result<> start();
+  void cancel(Error why);  // from a handler, during start()
+
+  // Once the job has ended.
+  void await_agents();
+
+  const protocol::JobSpec& spec() const { return spec_; }
+  const net::Credentials& credentials() const { return credentials_; }
+  OwnAgents& agents() { return agents_; }
+
+ private:
+  Result<> start_agents_and_ranks();
+  std::function<void(Result<>)> on_step_done();
+  Result<> await_step();
+
+  net::Loop& loop_;
+  protocol::JobSpec spec_;
+  net::Credentials credentials_;
+  OwnAgents agents_;
+  std::optional<Result<>> step_outcome_;
+};
+
+}  // namespace ferry::cli

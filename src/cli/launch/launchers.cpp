@@ -1,0 +1,95 @@
+#include "cli/launch/launchers.h"
+
+#include <sys/utsname.h>
+
+#include <algorithm>
+
+#include "agent/contact.h"
+#include "base/installation.h"
+#include "base/text.h"
+
+namespace ferry::cli {
+namespace {
+
+std::string own_host_name() {
+  utsname names{};
+  uname(&names);
+  return names.nodename;
+}
+
+bool is_loopback(const Host& host) {
+  return host.address.host == "localhost" || host.address.host == "127.0.0.1";
+}
+
+std::string quoted_for_shell(std::string_view word) {
+  std::string text = "'";
+  for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return text + "'";
+}
+
+// The agent goes into the background and ssh ends, so a running job hangs on no ssh connection.
+std::vector<std::string> ssh_arguments(const Host& host, std::string_view ssh) {
+  std::vector<std::string> arguments;
+  for (const std::string_view word : split(ssh, " ")) arguments.emplace_back(word);
+  // After the user's options, since ssh heeds the first value that it is given.
+  arguments.insert(arguments.end(), {"-xT", "-oBatchMode=yes", "-oConnectTimeout=20"});
+  arguments.push_back(host.user.empty() ? host.address.host : host.user + "@" + host.address.host);
+  std::string remote = "exec env";
+  if (std::getenv("FERRY_HOME") != nullptr) {
+    remote += " FERRY_HOME=" + quoted_for_shell(agent::ferry_home());
+  }
+  for (const std::string& word : agent_arguments("0.0.0.0", host.name)) {
+    remote += " " + quoted_for_shell(word);
+  }
+  arguments.push_back(remote + " --background");
+  return arguments;
+}
+
+}  // namespace
+
+std::vector<std::string> agent_arguments(std::string_view listen_host, std::string_view name) {
+  std::vector<std::string> arguments = {
+      own_executable(), "agent", "--listen", fmt::format("{}:0", listen_host),
+      "--key",          "-",     "--one-job"};
+  if (!name.empty()) arguments.insert(arguments.end(), {"--name", std::string(name)});
+  return arguments;
+}
+
+std::vector<Host> stand_in_hosts(std::uint32_t count) {
+  std::vector<Host> hosts;
+  hosts.reserve(count);
+  for (NodeId node = 0; node < count; ++node) {
+    hosts.push_back({.name = fmt::format("local{}", node), .address = {"127.0.0.1"}});
+  }
+  return hosts;
+}
+
+std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts) {
+  std::vector<AgentCommand> commands;
+  for (NodeId node = 0; node < hosts.size(); ++node) {
+    const Host& host = hosts[node];
+    commands.push_back(
+        {AgentCommand::Kind::agent, agent_arguments(host.address.host, host.name), {node}});
+  }
+  return commands;
+}
+
+std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, std::string_view ssh) {
+  const bool all_loopback = std::ranges::all_of(hosts, is_loopback);
+  std::vector<AgentCommand> commands;
+  for (NodeId node = 0; node < hosts.size(); ++node) {
+    Host& host = hosts[node];
+    // To the other nodes, "localhost" would mean themselves.
+    if (is_loopback(host) && !all_loopback) host.address.host = own_host_name();
+    if (all_loopback || host.address.host == own_host_name()) {
+      const char* listen_host = all_loopback ? "127.0.0.1" : "0.0.0.0";
+      commands.push_back(
+          {AgentCommand::Kind::agent, agent_arguments(listen_host, host.name), {node}});
+    } else {
+      commands.push_back({AgentCommand::Kind::messenger, ssh_arguments(host, ssh), {node}});
+    }
+  }
+  return commands;
+}
+
+}  // namespace ferry::cli

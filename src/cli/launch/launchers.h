@@ -1,0 +1,33 @@
+// The commands that start a job's agents. Each reads the root key on its standard input, and each
+// agent that it starts prints one line: agent_announcement, its node's name and its port.
+#pragma once
+
+#include <span>
+
+#include "cli/launch/hosts.h"
+
+namespace ferry::cli {
+
+constexpr std::string_view agent_announcement = "ferry-agent-listens";
+
+struct AgentCommand {
+  enum class Kind : std::uint8_t {
+    agent,      // the process is the agent
+    overseer,   // it lives as long as its agents do
+    messenger,  // it ends once its agent is up
+  };
+  Kind kind = Kind::agent;
+  std::vector<std::string> arguments;
+  std::vector<NodeId> nodes;
+};
+
+std::vector<Host> stand_in_hosts(std::uint32_t count);
+std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts);
+
+// `ssh` is the program and options of the user's choice.
+std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, std::string_view ssh);
+
+// What follows the launcher's own words. Without a name, the agent takes Slurm's for its node.
+std::vector<std::string> agent_arguments(std::string_view listen_host, std::string_view name);
+
+}  // namespace ferry::cli

@@ -1,0 +1,148 @@
+#include "cli/launch/own_agents.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/daemon/request.h"
+
+namespace ferry::cli {
+namespace {
+
+// Bounds this process's children and descriptors, and what a login server has to take at once.
+constexpr std::size_t at_once_max = 64;
+constexpr Duration dismissal_timeout = 3s;
+constexpr Duration exit_timeout = 5s;
+
+}  // namespace
+
+OwnAgents::OwnAgents(net::Loop& loop, std::vector<AgentCommand> commands,
+                     std::vector<protocol::NodeSpec>& nodes, const net::Key& root_key)
+    : loop_(loop),
+      commands_(std::move(commands)),
+      nodes_(nodes),
+      root_key_(root_key),
+      timer_(loop),
+      child_signals_(loop, {SIGCHLD}, [this](int) { reap(); }) {}
+
+void OwnAgents::start(std::function<void(Result<>)> done) {
+  on_started_ = std::move(done);
+  timer_.after(0s, [this] {
+    const Result<> opened = open_log();
+    opened ? start_more() : finish_starting(opened);
+  });
+}
+
+void OwnAgents::start_more() {
+  while (commands_run_ < commands_.size() && starting_.size() < at_once_max) {
+    if (const Result<> started = start_next(); !started) return finish_starting(started);
+  }
+  if (starting_.empty()) finish_starting({});
+}
+
+Result<> OwnAgents::start_next() {
+  const std::size_t index = commands_run_++;
+  const auto done = [this, index](Result<> outcome) {
+    starting_.erase(index);
+    outcome ? start_more() : finish_starting(std::move(outcome));
+  };
+  AgentStart& start =
+      starting_.try_emplace(index, loop_, commands_[index], nodes_, done).first->second;
+  const pid_t pid = FERRY_TRY(start.run(root_key_, log_.write_end.get()));
+  children_[pid] = &commands_[index];
+  return {};
+}
+
+void OwnAgents::finish_starting(Result<> outcome) {
+  if (on_started_) std::exchange(on_started_, nullptr)(std::move(outcome));
+}
+
+Result<> OwnAgents::open_log() {
+  log_ = FERRY_TRY(make_pipe());
+  log_watch_.emplace(loop_, log_.read_end.get());
+  log_watch_->when_readable([this] { relay_log(); });
+  return {};
+}
+
+void OwnAgents::relay_log() {
+  Bytes text(64 * kibibyte);  // all that the pipe holds, so that no line is cut
+  text.resize(std::max<ssize_t>(read(log_.read_end.get(), text.data(), text.size()), 0));
+  (void)write_all(STDERR_FILENO, text);
+  log_watch_->when_readable([this] { relay_log(); });
+}
+
+void OwnAgents::on_death(std::function<void(NodeId)> handle) {
+  on_death_ = std::move(handle);
+  reap();
+}
+
+void OwnAgents::reap() {
+  std::erase_if(children_, [this](const auto& child) {
+    const auto& [pid, command] = child;
+    if (waitpid(pid, nullptr, WNOHANG) == 0) return false;
+    if (command->kind == AgentCommand::Kind::agent) dead_.push_back(command->nodes.front());
+    return true;
+  });
+  if (on_death_) {
+    for (const NodeId node : std::exchange(dead_, {})) on_death_(node);
+  }
+  finish_if_all_gone();
+}
+
+void OwnAgents::dismiss(JobId job, net::Task done) {
+  commands_run_ = commands_.size();
+  // Those that are still on their way are heard out, or they would wait for a job in vain.
+  const bool starting = std::ranges::any_of(starting_, [this](const auto& start) {
+    return commands_[start.first].kind == AgentCommand::Kind::messenger;
+  });
+  const auto dismiss_all = [=, this] {
+    starting_.clear();
+    for (const AgentCommand& command : commands_) {
+      const NodeId node = command.nodes.front();
+      const bool is_child = command.kind != AgentCommand::Kind::messenger;
+      if (!is_child && nodes_[node].address.port != 0) undismissed_.push_back(node);
+    }
+    signal_children(SIGTERM);
+    await_exit(done);
+    dismiss_more(job);
+  };
+  timer_.after(starting ? dismissal_timeout : 0s, dismiss_all);
+  on_started_ = [=, this](const Result<>&) {
+    if (starting_.empty()) timer_.after(0s, dismiss_all);
+  };
+}
+
+void OwnAgents::dismiss_more(JobId job) {
+  for (; !undismissed_.empty() && dismissals_.size() < at_once_max; undismissed_.pop_back()) {
+    const NodeId node = undismissed_.back();
+    dismissals_[node] = agent::request(loop_, nodes_[node].address, {job, root_key_.for_job(job)},
+                                       protocol::Dismiss{}, dismissal_timeout,
+                                       [this, job, node](const Result<agent::Response>&) {
+                                         dismissals_.erase(node);
+                                         dismiss_more(job);
+                                       });
+  }
+  finish_if_all_gone();
+}
+
+void OwnAgents::await_exit(net::Task done) {
+  on_death_ = nullptr;
+  on_all_gone_ = std::move(done);
+  timer_.after(0s, [this] {
+    timer_.after(exit_timeout, [this] { signal_children(SIGKILL); });
+    reap();
+  });
+}
+
+void OwnAgents::signal_children(int number) {
+  for (const auto& [pid, command] : children_) kill(pid, number);
+}
+
+void OwnAgents::finish_if_all_gone() {
+  if (!on_all_gone_ || !children_.empty() || !dismissals_.empty()) return;
+  if (log_watch_) relay_log();
+  std::exchange(on_all_gone_, nullptr)();
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,140 @@
+#include "cli/launch/plan.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "agent/contact.h"
+#include "agent/hosting/cpus.h"
+#include "base/fd.h"
+#include "base/random.h"
+#include "base/text.h"
+#include "cli/mpi/variables.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr std::uint32_t stand_ins_max = 10'000;
+
+enum class Launcher : std::uint8_t { stand_in, ssh, none };
+
+bool names_hosts(const RunOptions& options) {
+  return !options.host_file.empty() || !options.host_lists.empty();
+}
+
+Result<Launcher> choose_launcher(const RunOptions& options) {
+  if (options.stand_ins) {
+    if (!names_hosts(options) && options.launcher.empty()) return Launcher::stand_in;
+    return fail("--local makes its own nodes: drop it, or --host, --hostfile and --launcher");
+  }
+  if (names_hosts(options)) return options.launcher == "none" ? Launcher::none : Launcher::ssh;
+  if (options.launcher.empty()) return Launcher::stand_in;
+  return fail("--launcher {} needs --host or --hostfile", options.launcher);
+}
+
+Result<std::vector<Host>> named_hosts(const RunOptions& options, Ports ports) {
+  if (options.host_file.empty()) {
+    auto hosts = parse_host_list(fmt::to_string(fmt::join(options.host_lists, ",")), ports);
+    if (!hosts) return fail("bad --host: {}", hosts.error().message);
+    return hosts;
+  }
+  if (!options.host_lists.empty()) return fail("give either --host or --hostfile, not both");
+  auto hosts = read_file(options.host_file).and_then([&](const std::string& text) {
+    return parse_host_file(text, ports);
+  });
+  if (!hosts) return fail("bad host file {}: {}", options.host_file, hosts.error().message);
+  return hosts;
+}
+
+Result<std::vector<Host>> find_hosts(const RunOptions& options, Launcher launcher) {
+  if (launcher != Launcher::stand_in) {
+    return named_hosts(options, launcher == Launcher::none ? Ports::allowed : Ports::none);
+  }
+  const std::uint32_t count = options.stand_ins.value_or(1);
+  if (count > 0 && count <= stand_ins_max) return stand_in_hosts(count);
+  return fail("--local takes from 1 to {} nodes, not {}", stand_ins_max, count);
+}
+
+std::vector<AgentCommand> agent_commands(const RunOptions& options, Launcher launcher,
+                                         std::span<Host> hosts) {
+  if (launcher == Launcher::none) return {};
+  if (launcher == Launcher::stand_in) return stand_in_commands(hosts);
+  const char* usual_ssh = std::getenv("FERRY_SSH");
+  if (!options.ssh.empty()) return ssh_commands(hosts, options.ssh);
+  return ssh_commands(hosts, usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh");
+}
+
+Result<net::Key> choose_root_key(const RunOptions& options, Launcher launcher) {
+  if (launcher == Launcher::none) return agent::load_root_key(options.key_file);
+  if (options.key_file.empty()) return net::Key::random();
+  return net::Key::load(options.key_file);
+}
+
+Result<protocol::Program> describe_program(const RunOptions& options) {
+  std::vector<std::string> assignments;
+  for (char** entry = environ; *entry != nullptr; ++entry) assignments.emplace_back(*entry);
+  // "-x NAME" asks for what happens anyway, and falls out for having no '='.
+  assignments.insert(assignments.end(), options.exports.begin(), options.exports.end());
+  mpi::Variables variables(assignments);
+
+  std::error_code error;
+  std::filesystem::path folder = std::filesystem::current_path(error);
+  if (error) return fail("the working directory is gone: {}", error.message());
+  if (!options.working_directory.empty()) {
+    folder /= options.working_directory;
+    variables.require("PWD", folder);
+  }
+  return protocol::Program{options.command, variables.assignments(), folder};
+}
+
+// As mpirun has it, except that a rank with several threads gets a core for each.
+protocol::Binding choose_binding(const RunOptions& options, const protocol::JobSpec& spec,
+                                 Launcher launcher) {
+  using Unit = protocol::Binding::Unit;
+  const mpi::Variables variables(spec.program.environment);
+  const auto threads = parse_number<std::uint32_t>(variables.find("OMP_NUM_THREADS").value_or(""));
+  const std::uint32_t cores = std::max(options.cores_per_rank.value_or(threads.value_or(1)), 1U);
+  const std::uint64_t cores_in_all = std::uint64_t{cores} * spec.rank_count();
+  if (options.bind_to == "none") return {};
+  if (launcher == Launcher::stand_in && cores_in_all > agent::count_cores()) return {};
+  const bool usually_core = spec.rank_count() <= 2 || options.cores_per_rank;
+  const bool to_core = options.bind_to.empty() ? usually_core : options.bind_to == "core";
+  return {to_core ? Unit::core : Unit::socket, cores};
+}
+
+Result<protocol::JobSpec> describe_job(const RunOptions& options, std::span<const Host> hosts) {
+  Layout layout = FERRY_TRY(lay_out(hosts, options.layout));
+  protocol::JobSpec spec{.id = random_number(),
+                         .name = options.job_name,
+                         .nodes = std::move(layout.nodes),
+                         .first_nodes = std::move(layout.first_nodes),
+                         .program = FERRY_TRY(describe_program(options)),
+                         .native = options.native};
+  if (spec.name.empty()) spec.name = std::filesystem::path(options.command[0]).filename();
+  if (options.node_timeout_seconds) {
+    spec.node_timeout = FERRY_TRY(checked_seconds("--node-timeout", *options.node_timeout_seconds));
+  }
+  return spec;
+}
+
+}  // namespace
+
+Result<Duration> checked_seconds(std::string_view option, double seconds) {
+  constexpr double seconds_max = 1e9;
+  if (seconds > 0 && seconds <= seconds_max) return from_seconds(seconds);
+  return fail("{} takes a positive number of seconds, not {}", option, seconds);
+}
+
+Result<Plan> make_plan(const RunOptions& options) {
+  const Launcher launcher = FERRY_TRY(choose_launcher(options));
+  std::vector<Host> hosts = FERRY_TRY(find_hosts(options, launcher));
+  for (Host& host : hosts) host.slots = host.slots ? host.slots : options.slots;
+  Plan plan{.agent_commands = agent_commands(options, launcher, hosts)};
+  plan.spec = FERRY_TRY(describe_job(options, hosts));
+  plan.spec.binding = choose_binding(options, plan.spec, launcher);
+  plan.root_key = FERRY_TRY(choose_root_key(options, launcher));
+  return plan;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,121 @@
+// ferry run: starts a job and stays with it to its end.
+#include <csignal>
+
+#include "cli/foreground.h"
+#include "cli/launch/launch.h"
+#include "cli/mpi/environment.h"
+#include "cli/reach.h"
+#include "cli/subcommands.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr int exit_timed_out = 110;  // as mpirun's
+
+struct Options {
+  RunOptions job;
+  Console::Options console;
+  std::string input = "0";
+  std::optional<double> timeout_seconds;
+};
+
+void declare_nodes(Syntax& syntax, RunOptions& job) {
+  syntax.option("--local", "K", job.stand_ins, "Run on K stand-in nodes on this machine");
+  syntax.option("-f,--hostfile,--machinefile", "FILE", job.host_file,
+                "The nodes, in lines such as 'n1 slots=4', 'n1:4' or 'n[1-8]'");
+  syntax.option("-H,--host,--hosts", "LIST", job.host_lists, "The nodes, as in n1:4,n[2-8]:4");
+  syntax.choice("--launcher", {"ssh", "none"}, job.launcher,
+                "How agents start; with none, 'ferry agent' already runs on each node");
+  syntax.option("--ssh", "COMMAND", job.ssh, "The ssh to use, with options (default $FERRY_SSH)");
+  syntax.option("--key", "FILE", job.key_file,
+                "The key of agents that already run (default $FERRY_HOME/key)");
+  syntax.option("--spares", "M", job.layout.spares, "The last M nodes start empty");
+  syntax.option("--slots", "N", job.slots,
+                "Slots of each node that states none (default no limit)");
+  syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
+                "How long a node with ranks may be silent before the job stops (default 60)");
+}
+
+void declare_ranks(Syntax& syntax, RunOptions& job) {
+  syntax.option("-n,--np", "N", job.layout.ranks, "Ranks, in equal blocks (default one a slot)");
+  syntax.option("-N,--ppn,--npernode", "N", job.layout.ranks_per_node, "Ranks on each node");
+  syntax.flag("--oversubscribe", job.layout.oversubscribe, "Let nodes take more ranks than slots");
+  syntax.choice("--bind-to", {"core", "socket", "none"}, job.bind_to,
+                "Default core for up to two ranks, else socket; none if cores are short");
+  syntax.option("--cpus-per-rank", "N", job.cores_per_rank,
+                "Cores for each rank (default $OMP_NUM_THREADS, or 1)");
+  syntax.option("-x", "NAME[=VALUE]", job.exports, "Set a variable; ranks inherit all others");
+  syntax.option("--wdir", "FOLDER", job.working_directory, "The ranks' working directory");
+  syntax.flag("--native", job.native, "Use MPI's own transports, with no migration");
+}
+
+Result<Plan> plan_job(const Options& options) {
+  const std::string& name = options.job.job_name;
+  if (!name.empty() && !running_jobs(name).empty()) {
+    return fail("a job named {} is running; give this one another name", name);
+  }
+  if (options.timeout_seconds) FERRY_TRY(checked_seconds("--timeout", *options.timeout_seconds));
+  return make_plan(options.job);
+}
+
+int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& foreground) {
+  Console& console = foreground.console();
+  launch.agents().on_death([&](NodeId node) { console.agent_died(node); });
+  net::Timer time_limit(loop);
+  if (const auto seconds = options.timeout_seconds) {
+    time_limit.after(from_seconds(*seconds), [&console, seconds] {
+      console.stop_job({exit_timed_out, fmt::format("the job ran out of its {:g} s", *seconds)});
+    });
+  }
+  const int exit_status = foreground.follow();
+  launch.await_agents();
+  return exit_status;
+}
+
+int launch_and_follow(const Options& options, Plan plan) {
+  net::Loop loop;
+  Launch launch(loop, std::move(plan));
+  std::optional<Foreground> foreground;
+  int failure_status = protocol::exit_stopped_by_ferry;
+  const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {
+    if (foreground) return foreground->take_signal(number);
+    if (number != SIGINT && number != SIGTERM) return;
+    const protocol::Verdict verdict = verdict_of_signal(number);
+    if (std::exchange(failure_status, verdict.exit_status) == protocol::exit_stopped_by_ferry) {
+      launch.cancel({verdict.reason});
+    }
+  });
+  if (const Result<> started = launch.start(); !started) {
+    return give_up(failure_status, started.error());
+  }
+  foreground.emplace(loop, launch.spec(), launch.credentials(), options.console);
+  return follow(loop, options, launch, *foreground);
+}
+
+int run(Options& options) {
+  options.console.feed_input = options.input == "0";
+  Result<Plan> plan = plan_job(options);
+  if (!plan) return give_up(exit_bad_usage, plan.error());
+  auto environment = mpi::rank_environment(plan->spec);
+  if (!environment) return give_up(protocol::exit_stopped_by_ferry, environment.error());
+  plan->spec.program.environment = std::move(*environment);
+  return launch_and_follow(options, std::move(*plan));
+}
+
+}  // namespace
+
+Action declare_run(Syntax& syntax) {
+  const auto options = std::make_shared<Options>();
+  declare_ranks(syntax, options->job);
+  declare_nodes(syntax, options->job);
+  syntax.option("--job", "NAME", options->job.job_name,
+                "The job's name for the other commands (default the program's)");
+  syntax.flag("-l,--tag-output", options->console.tag_output, "Begin each line with its rank");
+  syntax.choice("--stdin", {"0", "none"}, options->input, "The rank that reads standard input");
+  syntax.option("--timeout", "SECONDS", options->timeout_seconds,
+                "Stop the job after this long, with exit status 110");
+  syntax.command(options->job.command);
+  return [options] { return run(*options); };
+}
+
+}  // namespace ferry::cli
