@@ -24,4 +24,10 @@ inline std::string_view as_text(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+inline std::size_t total_bytes(std::span<const ByteView> pieces) {
+  std::size_t bytes = 0;
+  for (const ByteView piece : pieces) bytes += piece.size();
+  return bytes;
+}
+
 }  // namespace ferry

@@ -31,6 +31,7 @@ std::vector<Fd> detach(const msghdr& header) {
                           (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int));
   std::vector<Fd> descriptors;
   for (const int number : numbers) descriptors.emplace_back(number);
+  if ((header.msg_flags & MSG_CTRUNC) != 0) descriptors.clear();
   return descriptors;
 }
 

@@ -12,7 +12,7 @@ constexpr std::size_t packet_descriptors_max = 16;
 
 struct Packet {
   Bytes bytes;
-  std::vector<Fd> descriptors;  // fewer than were sent if the receiver's table was full
+  std::vector<Fd> descriptors;  // none if the receiver's table was full
 };
 
 // False if the socket is non-blocking and full.

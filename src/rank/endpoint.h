@@ -11,7 +11,7 @@
 namespace ferry::rank {
 
 // Each lane has its own matching and its own completions.
-enum class Lane : std::uint8_t { tagged, untagged, pmi };
+enum class Lane : std::uint8_t { tagged, pmi };
 
 constexpr Rank any_rank = 0xffff'ffff;
 
@@ -43,6 +43,8 @@ struct Sighting {
   void* claim = nullptr;
 };
 
+class Engine;
+
 class Endpoint {
  public:
   // Joins the job on the first call, and stays for the life of the process. Stops the process with
@@ -60,6 +62,9 @@ class Endpoint {
   static constexpr std::size_t inject_bytes_max = 4 * kibibyte;
   void inject(Lane lane, const Label& label, ByteView message);
 
+  // The same, but false, with nothing sent, where that would wait or the message is too large.
+  [[nodiscard]] bool try_inject(Lane lane, const Label& label, ByteView message);
+
   void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
   bool cancel_receive(Lane lane, void* context);
 
@@ -74,6 +79,10 @@ class Endpoint {
   // Waits until every peer has all that was sent to it, then tells the agent.
   void finalize();
   [[noreturn]] void abort_job(int exit_status, std::string_view reason);
+
+ private:
+  explicit Endpoint(Engine& engine) : engine_(engine) {}
+  Engine& engine_;
 };
 
 }  // namespace ferry::rank

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "protocol/report.h"
 
 namespace ferry::protocol::channel {
 
@@ -87,8 +88,7 @@ void Channels::tell_agent(const FromRank& message) {
 
 // A peer that breaks the protocol may already have been given wrong data, or have given some.
 void Channels::stop_job(Channel& channel, std::string_view what) {
-  constexpr int stopped_by_ferry = 125;
-  tell_agent(Abort{stopped_by_ferry, fmt::format("rank {} sent {}", channel.peer, what)});
+  tell_agent(Abort{exit_stopped_by_ferry, fmt::format("rank {} sent {}", channel.peer, what)});
   channel.dial_at = never;
   channel.generation = UINT64_MAX;
   if (channel.is_open()) close_link(channel);

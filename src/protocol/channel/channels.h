@@ -33,7 +33,7 @@ class Channels {
   // The buffer is the channel's until Host::sent().
   void send(const Envelope& envelope, ByteView message, void* context);
 
-  // Copies the message. False, with nothing sent, while the copies are at their cap.
+  // Copies the message. False, with nothing sent, if it is large or the copies are at their cap.
   [[nodiscard]] bool try_inject(const Envelope& envelope, ByteView message);
 
   // Fetches as much of an offered message as the landing's buffer holds, which is at most all.
@@ -51,6 +51,7 @@ class Channels {
 
   // Passes a message on, but not before Resume if the rank is flushed.
   void tell_agent(const FromRank& message);
+  bool is_flushed() const { return phase_ == Phase::flushed; }
 
   // ---- From the agent.
 

@@ -1,7 +1,6 @@
 // Sending. A message goes to the link straight from its sender's buffer. The copy that a resend
 // would need is made afterwards: at once if it is small, otherwise only if the program turns out to
 // wait for the buffer before the acknowledgement comes.
-#include "base/check.h"
 #include "protocol/channel/channels.h"
 
 namespace ferry::protocol::channel {
@@ -39,7 +38,7 @@ void Channels::send(const Envelope& envelope, ByteView message, void* context) {
 }
 
 bool Channels::try_inject(const Envelope& envelope, ByteView message) {
-  FERRY_CHECK(message.size() <= commons_.limits.eager_bytes);
+  if (message.size() > commons_.limits.eager_bytes) return false;
   Channel& channel = channel_to(envelope.peer);
   if (channel.state == Channel::State::peer_exited) return true;
   if (!channel.outbox.has_room_for_copy()) return false;
@@ -97,10 +96,8 @@ bool Channels::write_frames(Channel& channel) {
                                                     : outbox.gather(channel.stamp(), pieces_);
   if (count == 0) return false;
   const auto pieces = std::span(pieces_).first(count);
-  std::size_t bytes = 0;
-  for (const ByteView piece : pieces) bytes += piece.size();
   const std::size_t written = commons_.host.write(channel.peer, pieces);
-  channel.link.writable = written == bytes;
+  channel.link.writable = written == total_bytes(pieces);
   if (outbox.advance(written)) note_announced(channel);
   return true;
 }

@@ -1,0 +1,114 @@
+// The process's one Engine, and its part in the start and the end of the process.
+#include "rank/endpoint.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdlib>
+
+#include "base/text.h"
+#include "rank/engine/engine.h"
+
+namespace ferry::rank {
+namespace {
+
+pid_t own_pid = 0;  // a child that the program forks has another, and no part in the job
+std::atomic<bool> finalized = false;
+
+std::uint32_t number_from_environment(const char* name) {
+  const char* const text = std::getenv(name);
+  const auto number = parse_number<std::uint32_t>(text != nullptr ? text : "");
+  if (!number) stop_process(fmt::format("{} is not set; start this program with ferry run", name));
+  return *number;
+}
+
+Fd agent_socket() {
+  const auto number = static_cast<int>(number_from_environment(protocol::agent_socket_variable));
+  if (fcntl(number, F_GETFD) < 0) {
+    stop_process(fmt::format(
+        "descriptor {} should lead to ferry's agent but is closed; a rank can start MPI only once, "
+        "and a wrapper must pass its descriptors on",
+        number));
+  }
+  return Fd(number);
+}
+
+// A failed rank ends the job, so only a clean exit has reason to wait for its messages.
+void linger_at_exit(int status, void* argument) {
+  Engine& engine = *static_cast<Engine*>(argument);
+  if (status == 0 && !finalized && getpid() == own_pid && engine.is_usable()) engine.linger();
+}
+
+Engine& join_job() {
+  const Rank rank = number_from_environment(protocol::rank_variable);
+  const std::uint32_t size = number_from_environment(protocol::size_variable);
+  auto* const engine = new Engine(rank, size, agent_socket(), {.links = links_that_fit()});
+  own_pid = getpid();
+  on_exit(linger_at_exit, engine);
+  return *engine;
+}
+
+}  // namespace
+
+Endpoint& Endpoint::instance() {
+  static Endpoint endpoint(join_job());
+  return endpoint;
+}
+
+Rank Endpoint::rank() const {
+  return engine_.rank();
+}
+
+std::uint32_t Endpoint::size() const {
+  return engine_.size();
+}
+
+void Endpoint::send(Lane lane, const Label& label, ByteView message, void* context) {
+  engine_.send(lane, label, message, context);
+}
+
+void Endpoint::inject(Lane lane, const Label& label, ByteView message) {
+  engine_.inject(lane, label, message);
+}
+
+bool Endpoint::try_inject(Lane lane, const Label& label, ByteView message) {
+  return engine_.try_inject(lane, label, message);
+}
+
+void Endpoint::receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context) {
+  engine_.receive(lane, pattern, buffer, context);
+}
+
+bool Endpoint::cancel_receive(Lane lane, void* context) {
+  return engine_.cancel_receive(lane, context);
+}
+
+std::optional<Sighting> Endpoint::peek(Lane lane, const Pattern& pattern, bool claim) {
+  return engine_.peek(lane, pattern, claim);
+}
+
+void Endpoint::receive_claimed(Lane /*lane*/, void* claim, MutableByteView buffer, void* context) {
+  engine_.receive_claimed(claim, buffer, context);
+}
+
+std::size_t Endpoint::poll(Lane lane, std::span<Completion> completions) {
+  return engine_.poll(lane, completions);
+}
+
+void Endpoint::finalize() {
+  engine_.linger();
+  if (!finalized.exchange(true)) engine_.report(protocol::Finalized{});
+}
+
+void Endpoint::abort_job(int exit_status, std::string_view reason) {
+  if (getpid() == own_pid && engine_.is_usable()) {
+    engine_.report(
+        protocol::Abort{exit_status, std::string(reason.substr(0, packet_bytes_max / 2))});
+    // The agent ends the job. Leaving first would make this look like a crash.
+    std::this_thread::sleep_for(10s);
+  }
+  _exit(exit_status);
+}
+
+}  // namespace ferry::rank

@@ -1,0 +1,38 @@
+#include "rank/engine/bell.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/check.h"
+
+namespace ferry::rank {
+
+Bell::Bell() : event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  FERRY_CHECK(event_);
+}
+
+void Bell::start_ringing() {
+  ringing_ = true;
+  eventfd_write(event_.get(), 1);
+}
+
+void Bell::sleep(std::unique_lock<std::mutex>& lock, Instant until, pollfd first, pollfd second) {
+  constexpr std::int64_t per_second = Duration(1s).count();
+  const std::int64_t nanoseconds = std::max(until - Clock::now(), Duration::zero()).count();
+  const timespec timeout{nanoseconds / per_second, nanoseconds % per_second};
+  std::array entries{pollfd{.fd = event_.get(), .events = POLLIN}, first, second};
+
+  ++sleepers_;
+  lock.unlock();
+  ppoll(entries.data(), entries.size(), until == Instant::max() ? nullptr : &timeout, nullptr);
+  lock.lock();
+
+  // It rings on until the last sleeper is up.
+  eventfd_t rings = 0;
+  if (--sleepers_ == 0 && std::exchange(ringing_, false)) eventfd_read(event_.get(), &rings);
+}
+
+}  // namespace ferry::rank

@@ -1,0 +1,34 @@
+// How one thread ends the sleep of others. Except while they sleep, all hold the same lock.
+#pragma once
+
+#include <poll.h>
+
+#include <mutex>
+
+#include "base/fd.h"
+#include "base/time.h"
+
+namespace ferry::rank {
+
+class Bell {
+ public:
+  Bell();
+
+  bool has_sleepers() const { return sleepers_ > 0; }
+  void ring() {
+    if (has_sleepers() && !ringing_) start_ringing();
+  }
+
+  // Without the lock, until the bell rings, one of the others is ready, or the time is up.
+  void sleep(std::unique_lock<std::mutex>& lock, Instant until, pollfd first,
+             pollfd second = {.fd = -1});
+
+ private:
+  void start_ringing();
+
+  Fd event_;
+  unsigned sleepers_ = 0;
+  bool ringing_ = false;
+};
+
+}  // namespace ferry::rank

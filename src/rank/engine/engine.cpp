@@ -1,0 +1,137 @@
+#include "rank/engine/engine.h"
+
+namespace ferry::rank {
+namespace {
+
+using protocol::channel::Envelope;
+
+Envelope envelope_of(Lane lane, const Label& label) {
+  return {label.peer, static_cast<std::uint8_t>(lane), label.tag, label.data};
+}
+
+Label label_of(const Envelope& envelope) {
+  return {envelope.peer, envelope.tag, envelope.data};
+}
+
+}  // namespace
+
+Engine::Engine(Rank rank, std::uint32_t size, Fd agent_socket,
+               const protocol::channel::Limits& limits)
+    : rank_(rank),
+      size_(size),
+      channels_(rank, size, *this, limits, heap_),
+      mailbox_(channels_, heap_),
+      links_(channels_, size),
+      agent_(std::move(agent_socket)) {
+  channels_.tick(Clock::now());
+  channels_.tell_agent(protocol::Initialized{});
+  carry_out();
+  start_service();
+}
+
+Engine::~Engine() {
+  Lock lock(mutex_);
+  stopping_ = true;
+  service_bell_.ring();
+  lock.unlock();
+  service_.join();
+}
+
+void Engine::send(Lane lane, const Label& label, ByteView message, void* context) {
+  const Lock lock(mutex_);
+  if (label.peer == rank_) {
+    mailbox_.send_to_self(lane, label, message, context);
+  } else {
+    channels_.send(envelope_of(lane, label), message, context);
+  }
+  end_busy_call();
+}
+
+void Engine::inject(Lane lane, const Label& label, ByteView message) {
+  Lock lock(mutex_);
+  wait_until(lock, [&] { return copy_out(lane, label, message); });
+}
+
+bool Engine::try_inject(Lane lane, const Label& label, ByteView message) {
+  const Lock lock(mutex_);
+  if (!copy_out(lane, label, message)) return false;
+  end_busy_call();
+  return true;
+}
+
+bool Engine::copy_out(Lane lane, const Label& label, ByteView message) {
+  if (label.peer != rank_) return channels_.try_inject(envelope_of(lane, label), message);
+  if (message.size() > protocol::channel::eager_bytes_max) return false;
+  mailbox_.inject_to_self(lane, label, message);
+  return true;
+}
+
+void Engine::receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context) {
+  const Lock lock(mutex_);
+  mailbox_.receive(lane, pattern, buffer, context);
+  end_busy_call();
+}
+
+bool Engine::cancel_receive(Lane lane, void* context) {
+  const Lock lock(mutex_);
+  const bool cancelled = mailbox_.cancel_receive(lane, context);
+  end_busy_call();
+  return cancelled;
+}
+
+std::optional<Sighting> Engine::peek(Lane lane, const Pattern& pattern, bool claim) {
+  const Lock lock(mutex_);
+  const std::optional<Sighting> sighting = mailbox_.peek(lane, pattern, claim);
+  if (sighting) end_busy_call();
+  return sighting;
+}
+
+void Engine::receive_claimed(void* claim, MutableByteView buffer, void* context) {
+  const Lock lock(mutex_);
+  mailbox_.receive_claimed(claim, buffer, context);
+  end_busy_call();
+}
+
+void Engine::linger() {
+  Lock lock(mutex_);
+  wait_until(lock, [this] { return channels_.settle(); });
+}
+
+void Engine::report(const protocol::FromRank& message) {
+  Lock lock(mutex_);
+  channels_.tell_agent(message);
+  wait_until(lock, [this] { return !channels_.is_flushed() && agent_.all_sent(); });
+}
+
+bool Engine::is_usable() {
+  for (int attempt = 0; attempt < 1000; ++attempt) {
+    if (const Lock lock{mutex_, std::try_to_lock}) return true;
+    std::this_thread::sleep_for(1ms);
+  }
+  return false;
+}
+
+std::size_t Engine::write(Rank peer, std::span<const ByteView> pieces) {
+  return links_.write(peer, pieces);
+}
+
+Engine::Landing Engine::arriving(const Envelope& envelope, std::size_t bytes) {
+  return mailbox_.arriving(Lane{envelope.lane}, label_of(envelope), bytes);
+}
+
+void Engine::offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) {
+  mailbox_.offered(Lane{envelope.lane}, label_of(envelope), bytes, offer);
+}
+
+void Engine::sent(std::uint8_t lane, void* context) {
+  mailbox_.sent(Lane{lane}, context);
+}
+
+// The actions that had to wait until the channels were done. In this order, because Flushed
+// promises that no link is left.
+void Engine::carry_out() {
+  links_.release_closed();
+  if (!agent_.all_sent()) agent_.send_queued();
+}
+
+}  // namespace ferry::rank

@@ -1,0 +1,103 @@
+// What stands behind an Endpoint: channels, links and mailbox under one lock, run by whichever
+// thread is there.
+//
+//   engine.cpp   the program's calls
+//   waiting.cpp  polling, and what a thread does while nothing comes
+//   service.cpp  the thread that talks to the agent, and stands in while the program computes
+#pragma once
+
+#include <thread>
+
+#include "rank/engine/agent_line.h"
+#include "rank/engine/bell.h"
+#include "rank/engine/heap.h"
+#include "rank/engine/links.h"
+#include "rank/engine/mailbox.h"
+
+namespace ferry::rank {
+
+class Engine final : protocol::channel::Host {
+ public:
+  Engine(Rank rank, std::uint32_t size, Fd agent_socket, const protocol::channel::Limits& limits);
+  ~Engine() override;
+
+  // As in Endpoint.
+  Rank rank() const { return rank_; }
+  std::uint32_t size() const { return size_; }
+  void send(Lane lane, const Label& label, ByteView message, void* context);
+  void inject(Lane lane, const Label& label, ByteView message);
+  bool try_inject(Lane lane, const Label& label, ByteView message);
+  void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
+  bool cancel_receive(Lane lane, void* context);
+  std::optional<Sighting> peek(Lane lane, const Pattern& pattern, bool claim);
+  void receive_claimed(void* claim, MutableByteView buffer, void* context);
+  std::size_t poll(Lane lane, std::span<Completion> completions);
+
+  // Waits until no peer needs anything from this rank.
+  void linger();
+
+  // Waits until the message is with the agent, which during a move is only after it.
+  void report(const protocol::FromRank& message);
+
+  // False if a call seems never to end, as when a signal handler has interrupted it for good.
+  bool is_usable();
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  using Envelope = protocol::channel::Envelope;
+  using Landing = protocol::channel::Landing;
+
+  // engine.cpp
+  void tell_agent(const protocol::FromRank& message) override { agent_.queue(message); }
+  std::size_t write(Rank peer, std::span<const ByteView> pieces) override;
+  void close_link(Rank peer) override { links_.close(peer); }
+  Landing arriving(const Envelope& envelope, std::size_t bytes) override;
+  void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) override;
+  void landed(void* token) override { mailbox_.landed(token); }
+  void sent(std::uint8_t lane, void* context) override;
+  bool crowded() const override { return mailbox_.crowded(); }
+  bool copy_out(Lane lane, const Label& label, ByteView message);
+  void carry_out();
+
+  // waiting.cpp
+  bool progress();
+  void end_call();
+  void end_busy_call();
+  void wait_a_little(Lock& lock);
+  void rest(Lock& lock);
+  template <class Condition>
+  void wait_until(Lock& lock, Condition is_over) {
+    while (!is_over()) progress() ? end_busy_call() : wait_a_little(lock);
+    end_busy_call();
+  }
+
+  // service.cpp
+  void start_service();
+  void serve();
+  bool answer_agent();
+  void relieve_senders();
+  void sleep_in_service(Lock& lock, bool program_is_here);
+
+  const Rank rank_;
+  const std::uint32_t size_;
+  std::mutex mutex_;
+  Heap heap_;
+  protocol::channel::Channels channels_;
+  Mailbox mailbox_;
+  Links links_;
+  AgentLine agent_;
+
+  Bell program_bell_;
+  unsigned calls_since_progress_ = 0;
+  bool just_delivered_ = false;
+
+  Bell service_bell_;
+  Instant service_wakes_at_ = Instant::min();
+  bool service_watches_links_ = false;
+  bool program_called_ = false;  // since the service thread last looked
+  std::size_t unexpected_bytes_seen_ = 0;
+  bool stopping_ = false;
+  std::thread service_;
+};
+
+}  // namespace ferry::rank

@@ -1,0 +1,36 @@
+// The memory for messages and their bookkeeping. It is kept apart from the program's heap, whose
+// layout would otherwise depend on when messages arrive. For one thread at a time.
+#pragma once
+
+#include <array>
+
+#include "base/bytes.h"
+#include "rank/engine/chain.h"
+
+namespace ferry::rank {
+
+// Blocks of one size come from one slab. Empty slabs go back to the kernel, but for a few, so that
+// a burst does not weigh on every later move.
+class Heap final : public std::pmr::memory_resource {
+ public:
+  static constexpr std::size_t spare_bytes_max = 8 * mebibyte;
+
+  Heap() = default;
+  ~Heap() override;
+  std::size_t mapped_bytes() const { return mapped_bytes_; }
+
+ private:
+  struct Slab;
+  void* do_allocate(std::size_t bytes, std::size_t alignment) override;
+  void do_deallocate(void* block, std::size_t bytes, std::size_t alignment) override;
+  bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+  void map_slab(Chain<Slab>& list, std::size_t block_bytes);
+  void unmap_oldest_spare();
+
+  std::array<Chain<Slab>, 256> with_room_;  // by size class
+  Chain<Slab> spares_;
+  std::size_t spare_bytes_ = 0;
+  std::size_t mapped_bytes_ = 0;
+};
+
+}  // namespace ferry::rank

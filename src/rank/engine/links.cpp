@@ -1,0 +1,166 @@
+#include "rank/engine/links.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/select.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/log.h"
+
+namespace ferry::rank {
+namespace {
+
+// Neighbours get rings that hold a whole halo. The many links of an all-to-all get small ones.
+constexpr std::size_t large_rings_max = 32;
+constexpr std::size_t large_ring_bytes = 256 * kibibyte;
+constexpr std::size_t small_ring_bytes = 16 * kibibyte;
+
+// Leaves most of the numbers that select() can handle to the program, where the limit allows.
+Fd out_of_the_way(Fd socket) {
+  if (socket.get() < FD_SETSIZE / 4 || socket.get() >= FD_SETSIZE) return socket;
+  Fd moved(fcntl(socket.get(), F_DUPFD_CLOEXEC, FD_SETSIZE));
+  return moved ? std::move(moved) : std::move(socket);
+}
+
+}  // namespace
+
+std::size_t links_that_fit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<std::size_t>(limit.rlim_cur / 3, 4, 4096);
+}
+
+class Links::Slot final : public link::Sink {
+ public:
+  Slot(protocol::channel::Channels& channels, Rank peer_rank, std::unique_ptr<link::Link> made)
+      : peer(peer_rank), link(std::move(made)), in_memory(link->in_memory()), channels_(channels) {}
+
+  void take(ByteView bytes) override {
+    if (!closed) channels_.arrived(peer, bytes);
+  }
+  MutableByteView room() override {
+    return closed ? MutableByteView() : channels_.landing_room(peer);
+  }
+  void filled(std::size_t bytes) override { channels_.arrived_in_place(peer, bytes); }
+
+  const Rank peer;
+  const std::unique_ptr<link::Link> link;
+  const bool in_memory;
+  std::uint32_t watched_events = EPOLLIN;
+  bool signalled = false;
+  bool full = false;
+  bool closed = false;
+
+ private:
+  protocol::channel::Channels& channels_;
+};
+
+Links::Links(protocol::channel::Channels& channels, std::uint32_t size)
+    : channels_(channels), epoll_(epoll_create1(EPOLL_CLOEXEC)), by_peer_(size) {
+  FERRY_CHECK(epoll_);
+}
+
+Links::~Links() = default;
+
+Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors,
+                                                     bool called) const {
+  if (descriptors.empty()) return fail("no descriptor is free");
+  Fd socket = out_of_the_way(std::move(descriptors[0]));
+  if (descriptors.size() == 1) return link::make_tcp_link(std::move(socket));
+  const int memory = descriptors[1].get();
+  const bool large = slots_.size() - tcp_links_ < large_rings_max;
+  if (called) FERRY_TRY(link::size_rings(memory, large ? large_ring_bytes : small_ring_bytes));
+  return link::make_ring_link(std::move(socket), memory, called);
+}
+
+void Links::add(Rank peer, std::vector<Fd> descriptors,
+                const std::optional<protocol::Welcome>& welcome) {
+  auto made = make_link(std::move(descriptors), welcome.has_value());
+  if (!made) debug("no link to rank {}: {}", peer, made.error().message);
+  if (!made || (welcome && !(*made)->write_preface(encode(*welcome)))) {
+    return channels_.link_broke(peer);
+  }
+  Slot& slot = *slots_.emplace_back(std::make_unique<Slot>(channels_, peer, std::move(*made)));
+  by_peer_[peer] = &slot;
+  tcp_links_ += slot.in_memory ? 0 : 1;
+  epoll_event event{.events = slot.watched_events, .data = {.ptr = &slot}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, slot.link->socket(), &event) != 0) {
+    return channels_.link_broke(peer);
+  }
+  channels_.writable(peer);
+}
+
+std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
+  Slot& slot = *by_peer_[peer];
+  const std::size_t written = slot.link->write(pieces);
+  slot.full = written < total_bytes(pieces);
+  return written;
+}
+
+void Links::close(Rank peer) {
+  Slot* const slot = std::exchange(by_peer_[peer], nullptr);
+  if (slot != nullptr) any_closed_ = slot->closed = true;
+}
+
+void Links::erase_closed() {
+  any_closed_ = false;
+  std::erase_if(slots_, [this](const std::unique_ptr<Slot>& slot) {
+    if (!slot->closed) return false;
+    // Closing would not do this while another process has a copy of the socket.
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, slot->link->socket(), nullptr);
+    tcp_links_ -= slot->in_memory ? 0 : 1;
+    return true;
+  });
+}
+
+bool Links::progress() {
+  // To ask a lone socket directly saves a system call for each message.
+  const bool read_blindly = tcp_links_ <= 1;
+  if (!read_blindly || ++polls_without_epoll_ > polls_without_epoll_max) note_signalled_sockets();
+  bool any = false;
+  for (const auto& slot : slots_) any |= !slot->closed && serve(*slot, read_blindly);
+  return any;
+}
+
+void Links::note_signalled_sockets() {
+  polls_without_epoll_ = 0;
+  std::array<epoll_event, 64> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
+    static_cast<Slot*>(event.data.ptr)->signalled = true;
+  }
+}
+
+bool Links::serve(Slot& slot, bool read_blindly) {
+  const bool signalled = std::exchange(slot.signalled, false);
+  const link::Intake intake = signalled || slot.in_memory || read_blindly
+                                  ? slot.link->read(slot, signalled)
+                                  : link::Intake::nothing;
+  if (intake == link::Intake::ended && !slot.closed) channels_.link_broke(slot.peer);
+  if (slot.closed || !slot.full || !slot.link->has_room()) return intake != link::Intake::nothing;
+  slot.full = false;
+  watch(slot, EPOLLIN);
+  channels_.writable(slot.peer);
+  return true;
+}
+
+bool Links::arm() {
+  look_at_all_sockets_next();
+  return std::ranges::all_of(slots_, [this](const std::unique_ptr<Slot>& slot) {
+    const std::uint32_t events = slot->link->arm(slot->full);
+    if (events != 0) watch(*slot, events);
+    return events != 0;
+  });
+}
+
+void Links::watch(Slot& slot, std::uint32_t events) {
+  if (std::exchange(slot.watched_events, events) == events) return;
+  epoll_event event{.events = events, .data = {.ptr = &slot}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, slot.link->socket(), &event);
+}
+
+}  // namespace ferry::rank

@@ -1,0 +1,56 @@
+// A rank's open links: makes them from the agent's descriptors, and feeds them to the channels.
+#pragma once
+
+#include "link/link.h"
+#include "protocol/channel/channels.h"
+
+namespace ferry::rank {
+
+// How many links fit this process's limit on descriptors and still leave most to the program.
+std::size_t links_that_fit();
+
+class Links {
+ public:
+  Links(protocol::channel::Channels& channels, std::uint32_t size);
+  ~Links();
+
+  // For a link that the channels have taken. Only the rank that was called has a Welcome.
+  void add(Rank peer, std::vector<Fd> descriptors, const std::optional<protocol::Welcome>& welcome);
+
+  std::size_t write(Rank peer, std::span<const ByteView> pieces);
+
+  // A link may be closed while it is being read, so it is released only later.
+  void close(Rank peer);
+  void release_closed() {
+    if (any_closed_) erase_closed();
+  }
+
+  // Reads and writes what can be, and returns whether there was any.
+  bool progress();
+
+  // Before a sleep on signal(). False if there is no need to sleep.
+  bool arm();
+  int signal() const { return epoll_.get(); }
+  void look_at_all_sockets_next() { polls_without_epoll_ = polls_without_epoll_max; }
+
+ private:
+  // The sockets of rings say nothing that is urgent to a rank that is awake.
+  static constexpr unsigned polls_without_epoll_max = 256;
+
+  class Slot;
+  Result<std::unique_ptr<link::Link>> make_link(std::vector<Fd> descriptors, bool called) const;
+  void note_signalled_sockets();
+  bool serve(Slot& slot, bool read_blindly);
+  void watch(Slot& slot, std::uint32_t events);
+  void erase_closed();
+
+  protocol::channel::Channels& channels_;
+  Fd epoll_;
+  std::vector<std::unique_ptr<Slot>> slots_;
+  std::vector<Slot*> by_peer_;
+  std::size_t tcp_links_ = 0;
+  unsigned polls_without_epoll_ = 0;
+  bool any_closed_ = false;
+};
+
+}  // namespace ferry::rank

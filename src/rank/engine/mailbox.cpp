@@ -1,0 +1,154 @@
+#include "rank/engine/mailbox.h"
+
+#include <algorithm>
+
+namespace ferry::rank {
+namespace {
+
+using Body = Unexpected::Body;
+
+std::byte* body_after(Unexpected& message) {
+  return reinterpret_cast<std::byte*>(&message + 1);
+}
+
+std::size_t memory_bytes(Body body, std::size_t message_bytes) {
+  return sizeof(Unexpected) + (body == Body::follows ? message_bytes : 0);
+}
+
+Mailbox::Landing bind(Receive& receive, const Label& label, std::size_t bytes) {
+  receive.label = label;
+  receive.message_bytes = bytes;
+  return {receive.buffer.first(std::min(bytes, receive.buffer.size())),
+          static_cast<Target*>(&receive)};
+}
+
+void fill(const Mailbox::Landing& landing, const std::byte* source) {
+  std::copy_n(source, landing.buffer.size(), landing.buffer.data());
+}
+
+}  // namespace
+
+Mailbox::Mailbox(protocol::channel::Channels& channels, std::pmr::memory_resource& memory)
+    : channels_(channels), memory_(memory), lanes_{Queues(memory), Queues(memory)} {}
+
+void Mailbox::receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context) {
+  Queues& queues = queues_of(lane);
+  Receive& receive = new_receive(lane, pattern, buffer, context);
+  Unexpected* const message = queues.unexpected.find(pattern);
+  if (message == nullptr) return queues.receives.add(receive);
+  queues.unexpected.remove(*message);
+  deliver(*message, receive);
+}
+
+bool Mailbox::cancel_receive(Lane lane, void* context) {
+  Receive* const receive = queues_of(lane).receives.take_by_context(context);
+  if (receive != nullptr) complete(*receive, Completion::Kind::cancelled);
+  return receive != nullptr;
+}
+
+std::optional<Sighting> Mailbox::peek(Lane lane, const Pattern& pattern, bool claim) {
+  UnexpectedQueue& unexpected = queues_of(lane).unexpected;
+  Unexpected* const message = unexpected.find(pattern);
+  if (message == nullptr) return std::nullopt;
+  if (claim) unexpected.remove(*message);
+  return Sighting{message->label, message->message_bytes, claim ? message : nullptr};
+}
+
+void Mailbox::receive_claimed(void* claim, MutableByteView buffer, void* context) {
+  Unexpected& message = *static_cast<Unexpected*>(claim);
+  deliver(message, new_receive(message.lane, {}, buffer, context));
+}
+
+void Mailbox::send_to_self(Lane lane, const Label& label, ByteView message, void* context) {
+  if (message.size() <= protocol::channel::eager_bytes_max) {
+    inject_to_self(lane, label, message);
+    return sent(lane, context);
+  }
+  Unexpected& waiting = new_unexpected(lane, label, message.size(), Body::at_own_sender);
+  waiting.own_buffer = message.data();
+  waiting.own_context = context;
+  match_or_queue(waiting);
+}
+
+void Mailbox::inject_to_self(Lane lane, const Label& label, ByteView message) {
+  const Landing landing = arriving(lane, label, message.size());
+  fill(landing, message.data());
+  landed(landing.token);
+}
+
+std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completions) {
+  auto& waiting = queues_of(lane).completions;
+  std::size_t count = 0;
+  for (; count < completions.size() && !waiting.empty(); waiting.pop_front()) {
+    completions[count++] = waiting.front();
+  }
+  return count;
+}
+
+Mailbox::Landing Mailbox::arriving(Lane lane, const Label& label, std::size_t bytes) {
+  if (Receive* receive = queues_of(lane).receives.take_match(label)) {
+    return bind(*receive, label, bytes);
+  }
+  Unexpected& message = new_unexpected(lane, label, bytes, Body::follows);
+  return {{body_after(message), bytes}, static_cast<Target*>(&message)};
+}
+
+// An unexpected message joins its queue only now that it is whole. Order is kept all the same,
+// because nothing else comes from its sender in the meantime.
+void Mailbox::landed(void* token) {
+  Target& target = *static_cast<Target*>(token);
+  if (target.is_receive) return complete(static_cast<Receive&>(target), Completion::Kind::received);
+  match_or_queue(static_cast<Unexpected&>(target));
+}
+
+void Mailbox::offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer) {
+  Unexpected& message = new_unexpected(lane, label, bytes, Body::at_peer);
+  message.offer = offer;
+  match_or_queue(message);
+}
+
+void Mailbox::sent(Lane lane, void* context) {
+  queues_of(lane).completions.push_back({.context = context, .kind = Completion::Kind::sent});
+}
+
+Receive& Mailbox::new_receive(Lane lane, const Pattern& pattern, MutableByteView buffer,
+                              void* context) {
+  return *new (memory_.allocate(sizeof(Receive)))
+      Receive{{.lane = lane, .is_receive = true}, pattern, buffer, context};
+}
+
+Unexpected& Mailbox::new_unexpected(Lane lane, const Label& label, std::size_t bytes, Body body) {
+  unexpected_bytes_ += memory_bytes(body, bytes);
+  return *new (memory_.allocate(memory_bytes(body, bytes)))
+      Unexpected{{.lane = lane, .label = label, .message_bytes = bytes}, body};
+}
+
+void Mailbox::match_or_queue(Unexpected& message) {
+  Queues& queues = queues_of(message.lane);
+  Receive* const receive = queues.receives.take_match(message.label);
+  if (receive == nullptr) return queues.unexpected.add(message);
+  deliver(message, *receive);
+}
+
+void Mailbox::deliver(Unexpected& message, Receive& receive) {
+  const Landing landing = bind(receive, message.label, message.message_bytes);
+  if (message.body == Body::at_peer) {
+    channels_.accept(message.label.peer, message.offer, landing);
+  } else {
+    fill(landing, message.body == Body::follows ? body_after(message) : message.own_buffer);
+    complete(receive, Completion::Kind::received);
+  }
+  if (message.body == Body::at_own_sender) sent(message.lane, message.own_context);
+  const std::size_t bytes = memory_bytes(message.body, message.message_bytes);
+  unexpected_bytes_ -= bytes;
+  memory_.deallocate(&message, bytes);
+}
+
+void Mailbox::complete(Receive& receive, Completion::Kind kind) {
+  queues_of(receive.lane)
+      .completions.push_back(
+          {receive.context, kind, receive.label, receive.message_bytes, receive.buffer});
+  memory_.deallocate(&receive, sizeof receive);
+}
+
+}  // namespace ferry::rank

@@ -1,0 +1,61 @@
+// Where messages meet receives, and where completions wait for the program.
+#pragma once
+
+#include <deque>
+
+#include "protocol/channel/channels.h"
+#include "rank/engine/matching.h"
+
+namespace ferry::rank {
+
+class Mailbox {
+ public:
+  using Landing = protocol::channel::Landing;
+
+  // Beyond this much in unexpected messages, senders wait until the program needs them to go on.
+  static constexpr std::size_t crowded_bytes = 32 * mebibyte;
+
+  Mailbox(protocol::channel::Channels& channels, std::pmr::memory_resource& memory);
+
+  // ---- From the program, as in Endpoint.
+  void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
+  bool cancel_receive(Lane lane, void* context);
+  std::optional<Sighting> peek(Lane lane, const Pattern& pattern, bool claim);
+  void receive_claimed(void* claim, MutableByteView buffer, void* context);
+  void send_to_self(Lane lane, const Label& label, ByteView message, void* context);
+  void inject_to_self(Lane lane, const Label& label, ByteView message);
+  std::size_t take_completions(Lane lane, std::span<Completion> completions);
+
+  // ---- From the channels, as in their Host.
+  Landing arriving(Lane lane, const Label& label, std::size_t bytes);
+  void landed(void* token);
+  void offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer);
+  void sent(Lane lane, void* context);
+
+  std::size_t unexpected_bytes() const { return unexpected_bytes_; }
+  bool crowded() const { return unexpected_bytes_ > crowded_bytes; }
+
+ private:
+  struct Queues {
+    explicit Queues(std::pmr::memory_resource& memory)
+        : receives(memory), unexpected(memory), completions(&memory) {}
+    ReceiveQueue receives;
+    UnexpectedQueue unexpected;
+    std::pmr::deque<Completion> completions;
+  };
+
+  Queues& queues_of(Lane lane) { return lanes_[static_cast<std::size_t>(lane)]; }
+  Receive& new_receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
+  Unexpected& new_unexpected(Lane lane, const Label& label, std::size_t bytes,
+                             Unexpected::Body body);
+  void match_or_queue(Unexpected& message);
+  void deliver(Unexpected& message, Receive& receive);
+  void complete(Receive& receive, Completion::Kind kind);
+
+  protocol::channel::Channels& channels_;
+  std::pmr::memory_resource& memory_;
+  std::array<Queues, protocol::channel::lane_count> lanes_;
+  std::size_t unexpected_bytes_ = 0;
+};
+
+}  // namespace ferry::rank

@@ -1,0 +1,99 @@
+// MPI's matching rule: a message takes the oldest receive that fits it, and a receive the oldest
+// message. Both take constant time however long the queues are, wildcards included, because
+// patterns come in few shapes and each shape has a hash table of its own.
+#pragma once
+
+#include <list>
+
+#include "rank/endpoint.h"
+#include "rank/engine/chain.h"
+
+namespace ferry::rank {
+
+// Which parts of a label a pattern looks at.
+struct Shape {
+  explicit Shape(const Pattern& pattern)
+      : any_source(pattern.source == any_rank), ignored_tag_bits(pattern.ignored_tag_bits) {}
+  bool operator==(const Shape&) const = default;
+  std::uint64_t key(Rank source, std::uint64_t tag) const;
+
+  bool any_source;
+  std::uint64_t ignored_tag_bits;
+};
+
+// What a channel's bytes are on their way into.
+struct Target {
+  Lane lane = Lane::tagged;
+  bool is_receive = false;
+  Label label;
+  std::size_t message_bytes = 0;
+};
+
+struct Receive : Target {
+  Pattern pattern;
+  MutableByteView buffer;
+  void* context = nullptr;
+
+  std::uint64_t serial = 0;
+  KeyedQueues<Receive>* table = nullptr;
+  KeyedQueues<Receive>::Place by_pattern{this};
+  KeyedQueues<Receive>::Place by_context{this};
+};
+
+// A message that came before its receive.
+struct Unexpected : Target {
+  enum class Body : std::uint8_t { follows, at_peer, at_own_sender };
+  Body body = Body::follows;
+  std::uint64_t offer = 0;                // at_peer
+  const std::byte* own_buffer = nullptr;  // at_own_sender
+  void* own_context = nullptr;
+
+  struct IndexEntry;
+  Chain<Unexpected> by_arrival{this};
+  IndexEntry* entries = nullptr;
+};
+
+class ReceiveQueue {
+ public:
+  explicit ReceiveQueue(std::pmr::memory_resource& memory)
+      : tables_(&memory), by_context_(memory) {}
+
+  void add(Receive& receive);
+  Receive* take_match(const Label& label);
+  Receive* take_by_context(void* context);
+
+ private:
+  struct Table {
+    Shape shape;
+    KeyedQueues<Receive> receives;
+  };
+  Receive* take(Receive* receive);
+
+  std::pmr::list<Table> tables_;
+  KeyedQueues<Receive> by_context_;
+  std::uint64_t added_ = 0;
+};
+
+// A short queue is searched. A long one gets an index for each shape that is asked for.
+class UnexpectedQueue {
+ public:
+  explicit UnexpectedQueue(std::pmr::memory_resource& memory) : indexes_(&memory) {}
+
+  void add(Unexpected& message);
+  Unexpected* find(const Pattern& pattern);
+  void remove(Unexpected& message);
+
+ private:
+  struct Index {
+    Shape shape;
+    KeyedQueues<Unexpected> messages;
+  };
+  Index& index_for(Shape shape);
+  void enter(Index& index, Unexpected& message);
+
+  Chain<Unexpected> arrivals_;
+  std::size_t size_ = 0;
+  std::pmr::list<Index> indexes_;
+};
+
+}  // namespace ferry::rank

@@ -1,0 +1,40 @@
+// What a thread does after it has polled in vain: spin on, let others run, or sleep. It is told the
+// time, and looks at it only once in a round of polls.
+#pragma once
+
+#include "base/time.h"
+
+namespace ferry::rank {
+
+class Patience {
+ public:
+  enum class Advice : std::uint8_t { spin, yield, sleep };
+
+  static constexpr unsigned polls_in_round = 32;
+
+  // Waking costs tens of microseconds, which is then under a hundredth of the wait.
+  static constexpr Duration spin_for = 10ms;
+
+  // Something happened, so the wait is over.
+  void reset() { vain_polls_ = 0; }
+
+  // Returns how many there were in a row.
+  std::uint64_t count_vain_poll() { return ++vain_polls_; }
+
+  // At the end of each round.
+  Advice advise(Instant now);
+  void yielded(Instant now);
+  void slept(Instant now) { round_began_ = now; }
+
+  // MPI may be waiting for something that does not come through ferry, so no sleep is for good.
+  Instant wake_at() const;
+
+ private:
+  std::uint64_t vain_polls_ = 0;
+  Instant wait_began_;
+  Instant round_began_;
+  Instant core_shared_until_;
+  Duration core_shared_for_{};
+};
+
+}  // namespace ferry::rank

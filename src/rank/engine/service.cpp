@@ -1,0 +1,90 @@
+// The service thread. It always listens to the agent. It listens to the links only while the
+// program is away computing: otherwise every message would wake it, on the program's own core.
+#include <pthread.h>
+
+#include <csignal>
+
+#include "base/overloaded.h"
+#include "rank/engine/engine.h"
+
+namespace ferry::rank {
+namespace {
+
+// How often it looks whether the program still polls, or still sleeps in a poll. Both are well
+// within the time that a peer has to answer a marker.
+constexpr Duration look_at_busy_program_every = 10ms;
+constexpr Duration look_at_sleeping_program_every = 40ms;
+
+}  // namespace
+
+// The thread inherits a full mask, so that the program's signals stay with the program's threads.
+void Engine::start_service() {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  service_ = std::thread([this] { serve(); });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  pthread_setname_np(service_.native_handle(), "ferry");
+}
+
+void Engine::serve() {
+  Lock lock(mutex_);
+  while (!stopping_) {
+    channels_.tick(Clock::now());
+    const bool program_is_here = std::exchange(program_called_, false);
+    if (program_is_here) relieve_senders();
+    const bool called = answer_agent();
+    if (service_watches_links_) links_.look_at_all_sockets_next();
+    if (progress() || called) program_bell_.ring();
+    carry_out();
+    sleep_in_service(lock, program_is_here || program_bell_.has_sleepers());
+  }
+}
+
+bool Engine::answer_agent() {
+  using namespace protocol;
+  bool any = false;
+  while (std::optional<AgentLine::Call> call = agent_.receive()) {
+    const auto on_incoming = [&](const Incoming& incoming) {
+      const std::optional<Welcome> welcome = channels_.on_incoming(incoming);
+      if (welcome) links_.add(incoming.peer, std::move(call->descriptors), welcome);
+    };
+    const auto on_connected = [&](const Connected& connected) {
+      if (!channels_.on_connected(connected)) return;
+      links_.add(connected.peer, std::move(call->descriptors), std::nullopt);
+    };
+    std::visit(
+        Overloaded{on_incoming, on_connected,
+                   [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
+                   [&](Flush) { channels_.on_flush(); }, [&](Resume) { channels_.on_resume(); }},
+        call->message);
+    links_.release_closed();
+    any = true;
+  }
+  return any;
+}
+
+// A program that keeps calling MPI and takes none of its waiting messages needs a later one, even
+// if it is too busy ever to poll in vain.
+void Engine::relieve_senders() {
+  const std::size_t before = std::exchange(unexpected_bytes_seen_, mailbox_.unexpected_bytes());
+  if (before == unexpected_bytes_seen_) channels_.release_credit();
+}
+
+void Engine::sleep_in_service(Lock& lock, bool program_is_here) {
+  service_watches_links_ = !program_is_here;
+  if (service_watches_links_ && !links_.arm()) {
+    service_wakes_at_ = Clock::now();
+  } else if (service_watches_links_) {
+    service_wakes_at_ = channels_.next_tick();
+  } else {
+    const Duration pause =
+        program_bell_.has_sleepers() ? look_at_sleeping_program_every : look_at_busy_program_every;
+    service_wakes_at_ = std::min(channels_.next_tick(), Clock::now() + pause);
+  }
+  service_bell_.sleep(lock, service_wakes_at_, agent_.wait_entry(),
+                      {.fd = service_watches_links_ ? links_.signal() : -1, .events = POLLIN});
+}
+
+}  // namespace ferry::rank

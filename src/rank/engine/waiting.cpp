@@ -1,0 +1,88 @@
+// Polling. A thread that polls does the links' work itself, so a message wakes no other thread.
+#include <sched.h>
+
+#include "rank/engine/engine.h"
+#include "rank/engine/patience.h"
+#include "rank/mpi/call_site.h"
+
+namespace ferry::rank {
+namespace {
+
+// A program whose calls all complete at once never has to poll, but its credit comes by polling.
+constexpr unsigned calls_without_progress_max = 64;
+
+// MPI polls once more after each completion. Only beyond that is the program really waiting.
+constexpr std::uint64_t vain_polls_until_idle = 2;
+constexpr std::uint64_t vain_polls_until_stuck = 16;
+
+constinit thread_local Patience patience;
+
+}  // namespace
+
+std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
+  Lock lock(mutex_);
+  std::size_t count = mailbox_.take_completions(lane, completions);
+  if (count == 0) {
+    // That one more poll stands between a message and the program, and would find nothing.
+    if (std::exchange(just_delivered_, false)) return 0;
+    if (!progress()) {
+      wait_a_little(lock);
+      return 0;
+    }
+    count = mailbox_.take_completions(lane, completions);
+    just_delivered_ = count > 0;
+  }
+  end_busy_call();
+  return count;
+}
+
+bool Engine::progress() {
+  calls_since_progress_ = 0;
+  if (channels_.withholds_credit() && !mailbox_.crowded()) channels_.release_credit();
+  return links_.progress();
+}
+
+void Engine::end_call() {
+  program_called_ = true;
+  carry_out();
+  if (service_watches_links_ || channels_.next_tick() < service_wakes_at_ || !agent_.all_sent()) {
+    service_bell_.ring();
+  }
+}
+
+// After a call that changed something, which another thread may be asleep waiting for.
+void Engine::end_busy_call() {
+  if (++calls_since_progress_ > calls_without_progress_max) progress();
+  patience.reset();
+  program_bell_.ring();
+  end_call();
+}
+
+void Engine::wait_a_little(Lock& lock) {
+  const std::uint64_t vain_polls = patience.count_vain_poll();
+  if (vain_polls >= vain_polls_until_idle && channels_.use_idle_time()) {
+    program_bell_.ring();
+    return end_call();
+  }
+  // What the program waits for may be queued behind messages that it has no use for yet.
+  if (vain_polls >= vain_polls_until_stuck) channels_.release_credit();
+  end_call();
+  if (vain_polls % Patience::polls_in_round == 0) rest(lock);
+}
+
+void Engine::rest(Lock& lock) {
+  const Patience::Advice advice = patience.advise(Clock::now());
+  if (advice == Patience::Advice::spin) return;
+  if (advice == Patience::Advice::yield || mpi::inside_call_that_must_not_block()) {
+    lock.unlock();
+    sched_yield();
+    patience.yielded(Clock::now());
+    lock.lock();
+  } else if (links_.arm()) {
+    program_bell_.sleep(lock, patience.wake_at(), {.fd = links_.signal(), .events = POLLIN});
+    links_.look_at_all_sockets_next();
+    patience.slept(Clock::now());
+  }
+}
+
+}  // namespace ferry::rank

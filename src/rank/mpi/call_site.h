@@ -1,0 +1,9 @@
+// MPI polls in the same way whether the program waits or only tests. The stack tells them apart.
+#pragma once
+
+namespace ferry::rank::mpi {
+
+// Whether this thread is inside MPI_Test, MPI_Iprobe or the like. Takes a few microseconds.
+bool inside_call_that_must_not_block();
+
+}  // namespace ferry::rank::mpi
