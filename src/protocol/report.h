@@ -23,6 +23,7 @@ struct RankReport {
   std::int32_t pid = 0;  // as the node's shell sees it
   RankStage stage = RankStage::started;
   bool exited = false;  // with status 0; any other end stops the job
+  bool operator==(const RankReport&) const = default;
 };
 
 // Source and destination both report a move, so that either can name its phase if the other dies.
@@ -31,6 +32,7 @@ struct MoveReport {
   NodeId source = 0;
   NodeId destination = 0;
   MovePhase phase = MovePhase::prepare;
+  bool operator==(const MoveReport&) const = default;
 };
 
 enum class Cordon : std::uint8_t { open, draining, drained };
@@ -44,6 +46,7 @@ struct NodeReport {
   std::uint64_t free_memory_bytes = 0;
   std::vector<RankReport> ranks;
   std::vector<MoveReport> moves;
+  bool operator==(const NodeReport&) const = default;
 };
 
 // The last that was heard of a node.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "agent/context.h"
+#include "agent/output/input_pipe.h"
+#include "agent/output/output_pipe.h"
 #include "agent/tree/tree.h"
 
 namespace ferry::agent {
@@ -19,7 +21,7 @@ class Output {
   Output(Context& context, Tree& tree);
   ~Output();
 
-  // For an arriving rank, after unpack().
+  // For an arriving rank, after unpack(). One that has exited has no pipes.
   void attach(Rank rank, StandardPipes pipes);
 
   // The rank has ended: reads what is left in its pipes and sends even an unfinished last line.
@@ -35,6 +37,45 @@ class Output {
   void resume(Rank rank);
   void forget(Rank rank);
   Result<> unpack(Rank rank, ByteView packed);  // has no effect until attach(); forget() undoes it
+
+ private:
+  // pack() cannot fail; the destination refuses what could not be packed.
+  struct Packed {
+    std::array<OutputPipe::Packed, 2> outputs;
+    protocol::output::Inlet inlet;
+    std::string error;
+  };
+  struct Streams {
+    std::array<std::unique_ptr<OutputPipe>, 2> outputs;  // standard output, standard error
+    bool finished = false;
+    bool frozen = false;
+    bool empty() const { return outputs[0]->empty() && outputs[1]->empty(); }
+  };
+
+  void receive(NodeId from, protocol::output::Message message);
+  void send(NodeId to, const protocol::output::Message& message);
+  void send_up(const protocol::output::Message& message);
+  void take(const protocol::output::Receipt& receipt);
+  void pump(Rank rank);
+  void pump_all();
+  void send_lines(protocol::output::Outlet& outlet);
+  void ask_for_input();
+  void tick();
+  void reroute();
+  void give_up();
+  void check_settled();
+
+  Context& context_;
+  Tree& tree_;
+  std::map<Rank, Streams> ranks_;
+  std::map<Rank, Packed> unpacked_;
+  std::unique_ptr<InputPipe> input_;
+  net::Task on_settled_;
+  net::Timer tick_;
+  net::Timer notice_;
+  std::uint64_t ticks_ = 0;
+  bool was_settled_ = true;
+  bool given_up_ = false;
 };
 
 }  // namespace ferry::agent

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "agent/context.h"
-#include "protocol/report.h"
+#include "agent/tree/membership.h"
 
 namespace ferry::agent {
 
@@ -16,7 +16,6 @@ class Tree {
   };
 
   Tree(Context& context, Handlers handlers);
-  ~Tree();
 
   // own_report() is read at every heartbeat; this sends it at once.
   void report_now();
@@ -27,7 +26,7 @@ class Tree {
   // other node needs this one any more, or has been waited for long enough.
   void leave(net::Task done);
 
-  // What the root knows of each node, by number. Two messages, repeated until it is answered.
+  // What the root knows of each node, by number. The question is repeated until it is answered.
   void survey(std::function<void(std::vector<protocol::NodeView>)> done);
 
   // What the root knows of one rank. The answer may never come; ask again.
@@ -41,6 +40,45 @@ class Tree {
   // the root, and the root has heard that it is drained. rejoin() undoes it.
   void retire(net::Task done);
   void rejoin();
+
+  // A question to the root, or a report sent at once, takes twice this many messages.
+  std::size_t hops_to_root() const { return membership_->hops_to_root(); }
+
+  // A rank that is held gets no signals. Whoever runs it next passes the log from when it was put on
+  // hold to catch_up(), before it counts among the ranks there, and sends it those that it missed.
+  using SignalLog = protocol::tree::SignalLog;
+  const SignalLog& signals() const { return membership_->facts().signals; }
+  std::vector<int> catch_up(const SignalLog& seen);
+
+  // For `ferry status`: has every node report first. If the root does not answer in time, this
+  // node's own knowledge has to do.
+  void take_stock(std::function<void(const protocol::tree::Overview&, bool from_root)> done);
+
+  // For Output.
+  struct OutputHooks {
+    std::function<bool(Rank)> owes;  // whether the launcher still lacks output of that rank
+    net::Task on_reroute;            // what was on the way to the launcher may be lost
+    net::Task on_dismissal;          // nobody will take any more
+  };
+  void hook(OutputHooks hooks) { output_ = std::move(hooks); }
+  std::optional<NodeId> toward_launcher() const { return membership_->toward_launcher(); }
+
+ private:
+  using Member = protocol::tree::Member;
+  using OnAnswer = std::function<void(const protocol::tree::Answer::Content&)>;
+
+  protocol::tree::Record sample() const;
+  void handle(const protocol::tree::Action& action);
+  std::uint64_t ask(const protocol::tree::Question::Subject& subject, OnAnswer on_answer);
+
+  Context& context_;
+  Handlers handlers_;
+  OutputHooks output_;
+  std::map<std::uint64_t, OnAnswer> questions_;
+  net::Task on_left_;
+  std::vector<net::Task> on_retired_;
+  net::Timer report_;
+  Membership membership_;
 };
 
 }  // namespace ferry::agent

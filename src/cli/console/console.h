@@ -14,6 +14,7 @@ class Console {
   struct Options {
     bool tag_output = false;
     bool feed_input = true;  // otherwise rank 0 reads the end of its input at once
+    Incarnation predecessor = 0;  // the last launcher that the job has had
   };
 
   // `mesh` belongs to launcher_node; its topics `tree` and `output` are taken here, and the others
@@ -31,6 +32,10 @@ class Console {
 
   // The caller saw that agent's process end, which spares the job the wait for the node timeout.
   void agent_died(NodeId node);
+
+  // After `on_end`: whether the job may live on. Then the launcher has lost touch with it, has been
+  // replaced, or cannot write its output.
+  bool lost_touch() const;
 
  private:
   struct State;

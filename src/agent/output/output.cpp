@@ -1,0 +1,212 @@
+#include "agent/output/output.h"
+
+#include "base/log.h"
+#include "base/overloaded.h"
+
+namespace ferry::agent {
+
+namespace output = protocol::output;
+
+namespace {
+
+// Heartbeats queue behind this much at most.
+constexpr std::size_t relay_queue_bytes_max = 4 * mebibyte;
+constexpr std::size_t node_window_bytes = mebibyte;
+constexpr std::uint64_t input_request_ticks = 1s / output::tick_period;
+
+}  // namespace
+
+Output::Output(Context& context, Tree& tree)
+    : context_(context), tree_(tree), tick_(context.loop), notice_(context.loop) {
+  context.mesh.subscribe<output::Message>(
+      net::Topic::output,
+      [this](NodeId from, output::Message message) { receive(from, std::move(message)); });
+  tree.hook({.owes = [this](Rank rank) { return ranks_.contains(rank); },
+             .on_reroute = [this] { reroute(); },
+             .on_dismissal = [this] { give_up(); }});
+  tick_.every(output::tick_period, [this] { tick(); });
+}
+
+Output::~Output() {
+  tree_.hook({});
+}
+
+void Output::attach(Rank rank, StandardPipes pipes) {
+  Packed packed = std::move(unpacked_[rank]);
+  unpacked_.erase(rank);
+  Streams& streams = ranks_[rank] = {.finished = !pipes.output};
+  for (const bool is_error : {false, true}) {
+    streams.outputs[is_error] = std::make_unique<OutputPipe>(
+        context_.loop, output::StreamId{rank, is_error}, packed.outputs[is_error],
+        std::move(is_error ? pipes.error : pipes.output), [this, rank] { pump(rank); });
+  }
+  if (pipes.input) {
+    input_ = std::make_unique<InputPipe>(context_.loop, std::move(packed.inlet),
+                                         std::move(pipes.input), std::move(pipes.unread_input),
+                                         [this] { ask_for_input(); });
+  }
+  pump(rank);
+}
+
+void Output::finish(Rank rank) {
+  const auto streams = ranks_.find(rank);
+  if (streams == ranks_.end()) return;
+  if (rank == 0) input_.reset();
+  streams->second.finished = true;
+  for (const auto& pipe : streams->second.outputs) pipe->close();
+  pump(rank);
+}
+
+bool Output::settled() const {
+  return given_up_ ||
+         std::ranges::all_of(ranks_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void Output::on_settled(net::Task task) {
+  on_settled_ = std::move(task);
+}
+
+Bytes Output::pack(Rank rank) {
+  Packed packed;
+  if (const auto streams = ranks_.find(rank); streams != ranks_.end()) {
+    streams->second.frozen = true;
+    packed.outputs = {streams->second.outputs[0]->freeze(), streams->second.outputs[1]->freeze()};
+  }
+  if (rank == 0 && input_) {
+    auto inlet = input_->freeze();
+    inlet ? void(packed.inlet = std::move(*inlet)) : void(packed.error = inlet.error().message);
+  }
+  return encode(packed);
+}
+
+void Output::resume(Rank rank) {
+  const auto streams = ranks_.find(rank);
+  if (streams == ranks_.end()) return;
+  streams->second.frozen = false;
+  for (const auto& pipe : streams->second.outputs) pipe->thaw();
+  if (rank == 0 && input_) input_->thaw();
+  pump(rank);
+}
+
+void Output::forget(Rank rank) {
+  if (rank == 0) input_.reset();
+  ranks_.erase(rank);
+  unpacked_.erase(rank);
+  check_settled();
+}
+
+Result<> Output::unpack(Rank rank, ByteView packed) {
+  Packed unpacked = FERRY_TRY(decode<Packed>(packed));
+  if (!unpacked.error.empty()) return fail("{}", unpacked.error);
+  unpacked_[rank] = std::move(unpacked);
+  return {};
+}
+
+void Output::receive(NodeId from, output::Message message) {
+  output::Route& route = std::visit([](auto& kind) -> auto& { return kind.route; }, message);
+  const auto* receipt = std::get_if<output::Receipt>(&message);
+  const auto* input = std::get_if<output::Input>(&message);
+  if (receipt == nullptr && input == nullptr) {
+    route.push_back(from);
+    if (route.size() < protocol::tree::route_hops_max) send_up(message);
+  } else if (!route.empty()) {
+    const NodeId next = route.back();
+    route.pop_back();
+    send(next, message);
+  } else if (receipt != nullptr) {
+    take(*receipt);
+  } else if (input_) {
+    input_->take(*input);
+  }
+}
+
+void Output::send(NodeId to, const output::Message& message) {
+  if (context_.mesh.queued_bytes(to) > relay_queue_bytes_max) return;
+  context_.mesh.send(to, net::Topic::output, message);
+}
+
+void Output::send_up(const output::Message& message) {
+  if (const auto next = tree_.toward_launcher()) send(*next, message);
+}
+
+void Output::take(const output::Receipt& receipt) {
+  const auto streams = ranks_.find(receipt.stream.rank);
+  if (streams == ranks_.end()) return;
+  streams->second.outputs[receipt.stream.is_error]->outlet().take(receipt);
+  pump(receipt.stream.rank);
+}
+
+void Output::pump(Rank rank) {
+  Streams& streams = ranks_.at(rank);
+  const bool attended = tree_.toward_launcher().has_value();
+  for (const auto& pipe : streams.outputs) {
+    pipe->refill(attended);
+    if (attended) send_lines(pipe->outlet());
+  }
+  if (streams.finished && streams.empty()) {
+    ranks_.erase(rank);
+    tree_.report_now();
+  }
+  check_settled();
+}
+
+void Output::pump_all() {
+  for (auto place = ranks_.begin(); place != ranks_.end();) pump((place++)->first);
+}
+
+// Each stream may have one chunk under way whatever the others have, so none can starve.
+void Output::send_lines(output::Outlet& outlet) {
+  std::size_t in_flight = 0;
+  for (const auto& [rank, streams] : ranks_) {
+    for (const auto& pipe : streams.outputs) in_flight += pipe->outlet().bytes_in_flight();
+  }
+  while (in_flight < node_window_bytes || outlet.bytes_in_flight() == 0) {
+    auto chunk = outlet.next_chunk();
+    if (!chunk) return;
+    in_flight += chunk->bytes.size();
+    send_up(std::move(*chunk));
+  }
+}
+
+void Output::ask_for_input() {
+  if (const auto request = input_ ? input_->request() : std::nullopt) send_up(*request);
+}
+
+void Output::tick() {
+  if (!tree_.toward_launcher()) return;
+  if (++ticks_ % input_request_ticks == 0) ask_for_input();
+  if (settled()) return;
+  for (const auto& [rank, streams] : ranks_) {
+    for (const auto& pipe : streams.outputs) {
+      if (const auto poll = pipe->outlet().tick(streams.frozen)) send_up(*poll);
+    }
+  }
+  pump_all();
+}
+
+void Output::reroute() {
+  for (const auto& [rank, streams] : ranks_) {
+    for (const auto& pipe : streams.outputs) pipe->outlet().rewind();
+  }
+  pump_all();
+  ask_for_input();
+}
+
+void Output::give_up() {
+  if (!settled()) {
+    say("node {} drops output that no launcher has taken",
+        context_.spec.nodes[context_.self].name);
+    was_settled_ = false;
+  }
+  given_up_ = true;
+  check_settled();
+}
+
+void Output::check_settled() {
+  if (std::exchange(was_settled_, settled()) || !was_settled_) return;
+  notice_.after(0s, [this] {
+    if (on_settled_ && settled()) on_settled_();
+  });
+}
+
+}  // namespace ferry::agent

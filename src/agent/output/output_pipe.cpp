@@ -1,0 +1,71 @@
+#include "agent/output/output_pipe.h"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+namespace ferry::agent {
+
+using protocol::output::chunk_bytes_max;
+
+OutputPipe::OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed,
+                       Fd pipe, net::Task on_read)
+    : outlet_(stream, packed.offset), pipe_(std::move(pipe)), on_read_(std::move(on_read)) {
+  spool_.append(packed.bytes);
+  if (!pipe_) return;
+  set_nonblocking(pipe_.get());
+  watch_.emplace(loop, pipe_.get());
+}
+
+void OutputPipe::refill(bool attended) {
+  attended_ = attended;
+  const Bytes bytes = spool_.peek(outlet_.room());
+  outlet_.append(bytes);
+  spool_.drop(bytes.size());
+  if (!pipe_ && spool_.size() == 0) outlet_.flush();
+  if (!pipe_ || frozen_ || !has_room() || std::exchange(watching_, true)) return;
+  watch_->when_readable([this] { on_readable(); });
+}
+
+// A spool that is being emptied takes no more, or a fast writer would keep it full for ever.
+bool OutputPipe::has_room() const {
+  return attended_ ? spool_.size() == 0 : !spool_.full();
+}
+
+void OutputPipe::on_readable() {
+  watching_ = false;
+  if (frozen_ || !has_room()) return;
+  read_at_most(chunk_bytes_max);
+  const net::Task on_read = on_read_;
+  on_read();
+}
+
+void OutputPipe::read_at_most(std::size_t bytes_max) {
+  Bytes bytes(bytes_max);
+  const ssize_t count = read(pipe_.get(), bytes.data(), bytes.size());
+  if (count > 0) return spool_.append(ByteView(bytes).first(count));
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  watch_.reset();
+  pipe_.reset();
+}
+
+// And no more, since a child that the rank left behind may write for ever.
+void OutputPipe::read_what_is_there() {
+  int count = 0;
+  if (pipe_ && ioctl(pipe_.get(), FIONREAD, &count) == 0 && count > 0) read_at_most(count);
+}
+
+OutputPipe::Packed OutputPipe::freeze() {
+  frozen_ = true;
+  read_what_is_there();
+  Packed packed{outlet_.acknowledged(), spool_.peek(spool_.size())};
+  packed.bytes.insert(packed.bytes.begin(), outlet_.kept().begin(), outlet_.kept().end());
+  return packed;
+}
+
+void OutputPipe::close() {
+  read_what_is_there();
+  watch_.reset();
+  pipe_.reset();
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,49 @@
+// One output stream of one rank: from its pipe, through the spool if need be, into its outlet.
+#pragma once
+
+#include "agent/output/spool.h"
+#include "net/loop.h"
+#include "protocol/output/outlet.h"
+
+namespace ferry::agent {
+
+class OutputPipe {
+ public:
+  // All that the launcher has not acknowledged.
+  struct Packed {
+    std::uint64_t offset = 0;
+    Bytes bytes;
+  };
+
+  // `pipe` is empty for a rank that has exited.
+  OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed, Fd pipe,
+             net::Task on_read);
+
+  // Fills the outlet, and reads on if there is room. A slow launcher slows the rank down, but
+  // without a launcher the rank goes on into the spool.
+  void refill(bool attended);
+
+  Packed freeze();
+  void thaw() { frozen_ = false; }
+  void close();
+
+  protocol::output::Outlet& outlet() { return outlet_; }
+  bool empty() const { return outlet_.kept().empty() && spool_.size() == 0; }
+
+ private:
+  bool has_room() const;
+  void on_readable();
+  void read_at_most(std::size_t bytes_max);
+  void read_what_is_there();
+
+  protocol::output::Outlet outlet_;
+  Spool spool_;
+  Fd pipe_;
+  std::optional<net::Watch> watch_;
+  net::Task on_read_;
+  bool attended_ = false;
+  bool watching_ = false;
+  bool frozen_ = false;
+};
+
+}  // namespace ferry::agent

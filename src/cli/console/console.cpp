@@ -1,0 +1,183 @@
+#include "cli/console/console.h"
+
+#include <csignal>
+
+#include "agent/tree/membership.h"
+#include "cli/console/terminal.h"
+#include "protocol/output/input.h"
+#include "protocol/output/outlet.h"
+
+namespace ferry::cli {
+
+namespace output = protocol::output;
+namespace tree = protocol::tree;
+using protocol::Verdict;
+
+namespace {
+
+// The time breaks the tie between two launchers that have the same predecessor.
+Incarnation next_incarnation(Incarnation predecessor) {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<Incarnation>(predecessor + 1, now.count());
+}
+
+}  // namespace
+
+struct Console::State {
+  State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobSpec& job_spec, Options options,
+        std::function<void(const Verdict&)> end_handler);
+
+  void handle(const tree::Action& action);
+  void receive(NodeId from, output::Message message);
+  template <class Message>
+  void send_back(Message message);
+  void print();
+  void on_written(const Result<>& outcome);
+  void feed();
+  void conclude();
+  void leave(const std::string& reason);
+
+  net::Mesh& mesh;
+  const protocol::JobSpec spec;
+  const Incarnation incarnation;
+  std::function<void(const Verdict&)> on_end;
+  output::Printer printer;
+  output::Feeder feeder;
+  Errands writer;
+  Errands reader;
+  net::Timer retry;
+  agent::Membership membership;
+  bool reading = false;
+  bool released = false;
+  bool lost_touch = false;
+  std::shared_ptr<void> alive = std::make_shared<bool>();  // the mesh keeps its subscribers
+};
+
+Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobSpec& job_spec,
+                      Options options, std::function<void(const Verdict&)> end_handler)
+    : mesh(job_mesh),
+      spec(job_spec),
+      incarnation(next_incarnation(options.predecessor)),
+      on_end(std::move(end_handler)),
+      printer(options.tag_output),
+      feeder(incarnation),
+      writer(loop),
+      reader(loop),
+      retry(loop),
+      membership(loop, mesh, spec, {launcher_node, incarnation}, {},
+                 [this](const tree::Action& action) { handle(action); }) {
+  if (!options.feed_input) feeder.offer({});
+  mesh.subscribe<output::Message>(
+      net::Topic::output, [this, weak = std::weak_ptr(alive)](NodeId from, output::Message message) {
+        if (!weak.expired() && on_end) receive(from, std::move(message));
+      });
+}
+
+void Console::State::handle(const tree::Action& action) {
+  if (std::holds_alternative<tree::Superseded>(action)) {
+    leave("another launcher has taken the job over");
+  } else if (std::holds_alternative<tree::Released>(action)) {
+    released = true;
+    print();
+  }
+}
+
+void Console::State::receive(NodeId from, output::Message message) {
+  // Before its root has answered, this launcher cannot know that it is still the job's own.
+  if (!membership->is_attached_to(from)) return;
+  if (auto* chunk = std::get_if<output::Chunk>(&message)) {
+    if (chunk->stream.rank >= spec.rank_count()) return;
+    chunk->route.push_back(from);
+    if (auto receipt = printer.take(std::move(*chunk))) send_back(std::move(*receipt));
+    print();
+  } else if (auto* wanted = std::get_if<output::InputWanted>(&message)) {
+    wanted->route.push_back(from);
+    feeder.take(std::move(*wanted));
+    feed();
+  }
+}
+
+template <class Message>
+void Console::State::send_back(Message message) {
+  const NodeId next = message.route.back();
+  message.route.pop_back();
+  mesh.send(next, net::Topic::output, output::Message(std::move(message)));
+}
+
+void Console::State::print() {
+  auto texts = printer.next_batch(Clock::now());
+  if (!texts.empty()) {
+    writer.run([this, texts = std::move(texts)]() -> net::Task {
+      return [this, outcome = write_to_terminal(texts)] { on_written(outcome); };
+    });
+  } else if (!printer.empty()) {
+    retry.after(output::tick_period, [this] { print(); });
+  } else if (released) {
+    conclude();
+  }
+}
+
+// A reader that has had enough ends the job, as in any pipeline. A full disk or a lost terminal
+// ends only the launcher, and the output waits for the next.
+void Console::State::on_written(const Result<>& outcome) {
+  if (!outcome && outcome.error().error_number != EPIPE) {
+    return leave(fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
+                             outcome.error().message));
+  }
+  if (!outcome) {
+    membership.apply([](tree::Member& member, Instant now) {
+      member.stop_job({128 + SIGPIPE, "the reader of the job's output has gone"}, now);
+    });
+  }
+  for (auto& receipt : printer.written(Clock::now())) send_back(std::move(receipt));
+  print();
+}
+
+void Console::State::feed() {
+  if (auto input = feeder.next_input()) send_back(std::move(*input));
+  if (!feeder.is_hungry() || std::exchange(reading, true)) return;
+  reader.run([this]() -> net::Task {
+    return [this, bytes = read_from_terminal()] {
+      reading = false;
+      feeder.offer(bytes);
+      feed();
+    };
+  });
+}
+
+void Console::State::conclude() {
+  const tree::Ending ending = *membership->facts().ending;
+  lost_touch = !ending.binding;
+  if (const auto done = std::exchange(on_end, {})) done(ending.verdict);
+}
+
+void Console::State::leave(const std::string& reason) {
+  lost_touch = true;
+  if (const auto done = std::exchange(on_end, {})) done({protocol::exit_stopped_by_ferry, reason});
+}
+
+Console::Console(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec, Options options,
+                 std::function<void(const Verdict&)> on_end)
+    : state_(std::make_unique<State>(loop, mesh, spec, options, std::move(on_end))) {}
+
+Console::~Console() = default;
+
+void Console::signal(int number) {
+  state_->membership.apply([&](tree::Member& member, Instant now) { member.signal(number, now); });
+}
+
+void Console::stop_job(Verdict verdict) {
+  state_->membership.apply(
+      [&](tree::Member& member, Instant now) { member.stop_job(verdict, now); });
+}
+
+void Console::agent_died(NodeId node) {
+  state_->membership.apply(
+      [&](tree::Member& member, Instant now) { member.agent_died(node, now); });
+}
+
+bool Console::lost_touch() const {
+  return state_->lost_touch;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,53 @@
+// The standard streams on their way between a rank's agent and the launcher. Only those two keep
+// count. The relays in between pass a message on, or drop it when they are full.
+#pragma once
+
+#include "base/bytes.h"
+#include "protocol/tree/messages.h"
+
+namespace ferry::protocol::output {
+
+using tree::Route;
+
+constexpr std::size_t chunk_bytes_max = 64 * kibibyte;
+
+struct StreamId {
+  Rank rank = 0;
+  bool is_error = false;
+  auto operator<=>(const StreamId&) const = default;
+};
+
+// Offsets count a stream's bytes from the start of the job. A chunk without bytes asks for a receipt.
+struct Chunk {
+  Route route;
+  StreamId stream;
+  std::uint64_t acknowledged = 0;  // where a new launcher takes the stream up
+  std::uint64_t offset = 0;
+  Bytes bytes;
+  bool line_continues = false;  // it ends in a line too long for one chunk
+};
+
+struct Receipt {
+  Route route;
+  StreamId stream;
+  std::uint64_t written = 0;
+  std::optional<std::uint64_t> resend_from;
+};
+
+// Rank 0's agent has this much of that launcher's input, and room for more.
+struct InputWanted {
+  Route route;
+  Incarnation launcher = 0;
+  std::uint64_t received = 0;
+};
+
+struct Input {
+  Route route;
+  Incarnation launcher = 0;
+  std::uint64_t offset = 0;
+  Bytes bytes;  // none at the end of the input
+};
+
+using Message = std::variant<Chunk, Receipt, InputWanted, Input>;
+
+}  // namespace ferry::protocol::output

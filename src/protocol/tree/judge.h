@@ -1,0 +1,59 @@
+// What the root concludes from its table. A judge lives for one term as root and starts its clocks
+// anew, so that nobody is condemned for the time in which nobody was listening.
+#pragma once
+
+#include "protocol/tree/ledger.h"
+#include "protocol/tree/timing.h"
+
+namespace ferry::protocol::tree {
+
+class Judge {
+ public:
+  Judge(const JobSpec& spec, const Table& table, Instant now);
+
+  void update(Instant now);
+  void note_deaths(const std::vector<Identity>& dead);
+  const Ledger& ledger() const { return ledger_; }
+  Duration term() const { return now_ - since_; }
+
+  // Success, or the error of a rank that exited without MPI_Init while others wait for it.
+  std::optional<Verdict> verdict_on_exits() const;
+
+  // The longest time for which any rank has been missing, if its node was ever heard of.
+  Duration longest_missing(bool launched) const;
+
+  // Whether every missing rank's host is known to be dead, and no other node could have the rank
+  // unseen. That is only as true as the table is fresh.
+  bool loss_is_certain() const;
+  Verdict verdict_on_loss() const;
+
+  // Whether a node is out of touch that may only be changing its parent.
+  bool expects_anyone() const;
+
+  // After the verdict: whether any node has yet to finish, or is still worth waiting for.
+  bool awaits_anyone() const;
+  std::optional<Verdict> verdict_on_lost_output() const;
+
+  // Whether a host of ranks went out of touch between these times.
+  bool lost_host_between(Instant earliest, Instant latest) const;
+
+  Duration silence_of(NodeId node) const;
+  std::vector<NodeId> elders() const;
+
+ private:
+  bool is_dead(Identity identity) const;
+  bool is_dead(NodeId node) const;
+  bool is_expected(NodeId node) const;
+  Instant lost_at(const Table::Row* row) const;
+  std::string describe_loss(NodeId node, const std::vector<Rank>& ranks) const;
+
+  const JobSpec& spec_;
+  const Table& table_;
+  Timing timing_;
+  Ledger ledger_;
+  Instant since_;
+  Instant now_;
+  std::map<NodeId, Incarnation> deaths_;
+};
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,73 @@
+#include "protocol/tree/ledger.h"
+
+#include <utility>
+
+namespace ferry::protocol::tree {
+
+Ledger::Ledger(const JobSpec& spec, Instant now, bool trust_rumours)
+    : node_count_(spec.node_count()), trust_rumours_(trust_rumours) {
+  for (const NodeId node : spec.first_nodes) {
+    entries_.push_back({.view = {.location = {node, 0}}, .missing_since = now});
+  }
+}
+
+void Ledger::update(const Table& table, Instant now) {
+  if (std::exchange(sequence_, table.sequence()) == table.sequence()) return;
+  for (Entry& entry : entries_) {
+    if (entry.view.accounted) entry.missing_since = now;
+    if (entry.moving) entry.move_ended = now;
+    entry.view.accounted = entry.view.exited;
+    entry.moving = entry.claimed = false;
+  }
+  for (const auto& [identity, row] : table.rows()) enter_ranks(row);
+  for (const auto& [identity, row] : table.rows()) enter_moves(row);
+  accounted_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.accounted; });
+}
+
+bool Ledger::present(const Table::Row& row) const {
+  return row.record.in_touch || (trust_rumours_ && row.rumoured);
+}
+
+void Ledger::enter_ranks(const Table::Row& row) {
+  const NodeReport& report = row.record.report;
+  for (const RankReport& rank : report.ranks) {
+    if (rank.rank >= entries_.size()) continue;
+    Entry& entry = entries_[rank.rank];
+    if (rank.epoch < entry.view.location.epoch) continue;
+    if (rank.epoch > entry.view.location.epoch) entry.move.reset();
+    const bool exited = rank.exited || entry.view.exited;
+    entry.view = {{report.node, rank.epoch}, rank.pid, rank.stage, exited, exited || present(row)};
+    entry.host = report.incarnation;
+  }
+}
+
+void Ledger::enter_moves(const Table::Row& row) {
+  for (const MoveReport& move : row.record.report.moves) {
+    if (move.rank >= entries_.size() || std::max(move.source, move.destination) >= node_count_) {
+      continue;
+    }
+    Entry& entry = entries_[move.rank];
+    // A dead node's last report tells of its moves for ever.
+    const bool from_host = row.record.report.incarnation == entry.host;
+    if (!present(row) && !from_host) continue;
+
+    const bool goes_on = entry.move && entry.move->destination == move.destination &&
+                         (entry.moving || !entry.view.accounted);
+    if (!goes_on || move.phase > entry.move->phase) entry.move = move;
+    entry.moving = true;
+    entry.claimed |= !from_host && move.phase >= MovePhase::commit;
+  }
+}
+
+Overview Ledger::overview(const Table& table) const {
+  Overview overview;
+  for (NodeId node = 0; node < node_count_; ++node) {
+    const Table::Row* row = table.latest_life(node);
+    overview.nodes.push_back(row != nullptr ? NodeView{row->record.report, present(*row)}
+                                            : NodeView{.report = {.node = node}});
+  }
+  for (const Entry& entry : entries_) overview.ranks.push_back(entry.view);
+  return overview;
+}
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,45 @@
+// The table turned round: for each rank, where it runs and since when nobody has answered for it.
+#pragma once
+
+#include "protocol/job_spec.h"
+#include "protocol/tree/table.h"
+
+namespace ferry::protocol::tree {
+
+class Ledger {
+ public:
+  struct Entry {
+    RankView view;
+    std::optional<Incarnation> host;  // nothing until the rank has been reported
+    Instant missing_since;            // while it is not accounted for
+    std::optional<MoveReport> move;   // the last that it was seen in, as far as that got
+    Instant move_ended;
+    bool moving = false;
+    bool claimed = false;  // a destination in touch may be about to run it
+  };
+
+  // With `trust_rumours`, for a member that is not the root but has heard from it.
+  Ledger(const JobSpec& spec, Instant now, bool trust_rumours = false);
+
+  void update(const Table& table, Instant now);
+
+  const std::vector<Entry>& entries() const { return entries_; }
+  std::uint32_t accounted() const { return accounted_; }
+  bool complete() const { return accounted_ == entries_.size(); }
+
+  // One view a node, and one a rank.
+  Overview overview(const Table& table) const;
+
+ private:
+  bool present(const Table::Row& row) const;
+  void enter_ranks(const Table::Row& row);
+  void enter_moves(const Table::Row& row);
+
+  std::uint32_t node_count_;
+  bool trust_rumours_;
+  std::vector<Entry> entries_;
+  std::uint32_t accounted_ = 0;
+  std::uint64_t sequence_ = 0;
+};
+
+}  // namespace ferry::protocol::tree

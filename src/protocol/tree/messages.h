@@ -1,0 +1,150 @@
+// What the members of the tree say to each other. Any message may be lost, late or repeated.
+#pragma once
+
+#include <variant>
+
+#include "protocol/report.h"
+#include "protocol/tree/signal_log.h"
+
+namespace ferry::protocol::tree {
+
+// One life of one agent.
+struct Identity {
+  NodeId node = 0;
+  Incarnation incarnation = 0;
+  auto operator<=>(const Identity&) const = default;
+};
+
+// A report as the tree passes it on.
+struct Record {
+  NodeReport report;
+  std::uint64_t version = 0;
+  bool owes_output = false;  // of ranks that have exited
+  bool finished = false;     // has acted on the verdict, and only relays now
+  bool in_touch = false;     // as the sender sees it
+
+  Identity identity() const { return {report.node, report.incarnation}; }
+  bool operator==(const Record&) const = default;
+};
+
+// The records that the sender's table changed between two of its sequence numbers.
+struct Changes {
+  std::uint64_t after = 0;
+  std::uint64_t through = 0;
+  std::vector<Record> records;
+};
+
+struct Ending {
+  Verdict verdict;
+  // False if nodes without ranks have merely given up on the rest. That never stops a rank.
+  bool binding = true;
+};
+
+// What only ever grows, and so spreads both up and down.
+struct Facts {
+  SignalLog signals;
+  Incarnation launcher = 0;  // the latest; each has a higher number than the one it takes over from
+  bool launched = false;     // the nodes have all been in touch, or been waited for
+  std::optional<Ending> ending;
+};
+
+// What the root tells everyone.
+struct Bulletin {
+  std::vector<NodeId> path;    // from the root to the sender
+  std::vector<NodeId> elders;  // the lowest nodes in service: an orphan's best bets
+  std::uint32_t ranks_accounted = 0;
+  std::uint64_t roll_call = 0;  // when this changes, every node reports at once
+  bool attended = false;        // a launcher hangs on the root
+  bool dismissed = false;       // the job is over, and everyone may go
+};
+
+// From child to parent. The first one attaches the child.
+struct Heartbeat {
+  Incarnation incarnation = 0;
+  bool retired = false;
+  bool urgent = false;  // pass the changes on at once
+  Changes changes;
+  std::uint64_t history_received = 0;
+  std::uint64_t roll_call = 0;  // the last that the whole subtree has answered
+  Facts facts;
+  std::vector<Identity> dead;  // from the launcher; incarnation 0 if it never heard of one
+};
+
+// Answers each heartbeat, and comes unasked when there is news.
+struct Reply {
+  Incarnation child = 0;
+  Incarnation parent = 0;
+  std::uint64_t received = 0;
+  Bulletin bulletin;
+  Facts facts;
+  Changes history;  // the root's own table, for those most likely to succeed it
+};
+
+struct Redirect {
+  std::optional<NodeId> to;
+};
+
+// The child has another parent now, or has been dismissed.
+struct Goodbye {};
+
+// Looks for a parent. A node whose own root is higher than the sender's probes back.
+struct Probe {
+  NodeId root = 0;
+};
+
+struct Offer {
+  std::vector<NodeId> path;
+  std::uint32_t ranks_accounted = 0;
+};
+
+// ---- Questions to the root.
+
+struct Survey {
+  bool with_roll_call = false;
+};
+struct Locate {
+  Rank rank = 0;
+};
+struct Confirm {  // that this report has arrived
+  Identity reporter;
+  std::uint64_t version = 0;
+};
+
+struct RankView {
+  Location location;
+  std::int32_t pid = 0;
+  RankStage stage = RankStage::started;
+  bool exited = false;
+  bool accounted = false;  // it has exited, or its host is in touch
+};
+
+struct Overview {
+  std::vector<NodeView> nodes;  // incarnation 0 for one that was never heard of
+  std::vector<RankView> ranks;
+  Facts facts;
+  NodeId root = 0;
+  bool attended = false;
+};
+struct Confirmed {};
+
+// The nodes that a message has come through, which is the way back. Relays remember nothing.
+using Route = std::vector<NodeId>;
+constexpr std::size_t route_hops_max = 256;
+
+struct Question {
+  using Subject = std::variant<Survey, Locate, Confirm>;
+  Route route;
+  std::uint64_t id = 0;
+  Subject subject;
+};
+
+struct Answer {
+  using Content = std::variant<Overview, RankView, Confirmed>;
+  Route route;
+  std::uint64_t id = 0;
+  Content content;
+};
+
+using Message = std::variant<Heartbeat, Reply, Redirect, Goodbye, Probe, Offer, Question, Answer>;
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,30 @@
+// The signals that were sent to the job. They are counted, so that hearing of one twice is harmless
+// and missing a message loses none.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+namespace ferry::protocol::tree {
+
+struct SignalLog {
+  static constexpr std::size_t kept_max = 256;
+
+  std::uint64_t count = 0;
+  std::vector<std::uint8_t> latest;
+
+  void append(int number) {
+    if (latest.size() >= kept_max) latest.erase(latest.begin());
+    latest.push_back(static_cast<std::uint8_t>(number));
+    ++count;
+  }
+
+  // Those after the first `seen`.
+  std::vector<int> since(std::uint64_t seen) const {
+    const auto unseen = std::min<std::uint64_t>(count - std::min(seen, count), latest.size());
+    return {latest.end() - static_cast<std::ptrdiff_t>(unseen), latest.end()};
+  }
+};
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,96 @@
+#include "protocol/tree/table.h"
+
+#include <tuple>
+
+namespace ferry::protocol::tree {
+
+bool Table::take(NodeId voucher, const Changes& changes, Instant now) {
+  bool touch_changed = false;
+  for (const Record& record : changes.records) {
+    touch_changed |= vouch(learn(record, now), voucher, record.in_touch, now);
+  }
+  return touch_changed;
+}
+
+bool Table::withdraw(NodeId voucher, Instant now) {
+  bool touch_changed = false;
+  for (auto& [identity, row] : rows_) touch_changed |= vouch(row, voucher, false, now);
+  return touch_changed;
+}
+
+void Table::take_history(const Changes& history, Instant now) {
+  for (const Record& record : history.records) learn(record, now).rumoured = record.in_touch;
+}
+
+Table::Row& Table::learn(const Record& record, Instant now) {
+  const auto [place, is_new] = rows_.try_emplace(record.identity(), Row{.lost_at = now});
+  Row& row = place->second;
+  if (is_new || record.version > row.record.version) {
+    row.record = record;
+    row.record.in_touch = !row.vouchers.empty();
+    row.stamp = ++sequence_;
+  }
+  return row;
+}
+
+bool Table::vouch(Row& row, NodeId voucher, bool in_touch, Instant now) {
+  std::erase(row.vouchers, voucher);
+  if (in_touch) row.vouchers.push_back(voucher);
+  if (row.record.in_touch == !row.vouchers.empty()) return false;
+  row.record.in_touch = !row.vouchers.empty();
+  row.rumoured = false;
+  row.lost_at = now;
+  row.stamp = ++sequence_;
+  return true;
+}
+
+void Table::prune(Instant limit) {
+  std::erase_if(rows_, [&](const auto& entry) {
+    const Row& row = entry.second;
+    return !row.record.in_touch && row.record.report.ranks.empty() && row.lost_at < limit &&
+           latest_life(entry.first.node) != &row;
+  });
+}
+
+Changes Table::changes_after(std::uint64_t sequence) const {
+  Changes changes{.after = sequence, .through = sequence_};
+  if (sequence == sequence_) return changes;
+  for (const auto& [identity, row] : rows_) {
+    if (row.stamp > sequence) changes.records.push_back(row.record);
+  }
+  return changes;
+}
+
+const Table::Row* Table::find(Identity identity) const {
+  const auto place = rows_.find(identity);
+  return place == rows_.end() ? nullptr : &place->second;
+}
+
+const Table::Row* Table::latest_life(NodeId node) const {
+  const auto liveliness = [](const Row& row) {
+    return std::tuple(row.record.in_touch, row.rumoured, row.lost_at);
+  };
+  const Row* latest = nullptr;
+  for (auto place = rows_.lower_bound({node, 0}); place != rows_.end(); ++place) {
+    if (place->first.node != node) break;
+    if (latest == nullptr || liveliness(place->second) > liveliness(*latest)) {
+      latest = &place->second;
+    }
+  }
+  return latest;
+}
+
+bool Table::in_touch(NodeId node) const {
+  const Row* row = latest_life(node);
+  return row != nullptr && row->record.in_touch;
+}
+
+bool Table::hosts_ranks() const {
+  return std::ranges::any_of(rows_, [](const auto& entry) {
+    const Record& record = entry.second.record;
+    const bool runs = !std::ranges::all_of(record.report.ranks, &RankReport::exited);
+    return record.in_touch && (runs || !record.report.moves.empty());
+  });
+}
+
+}  // namespace ferry::protocol::tree
