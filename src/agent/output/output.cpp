@@ -41,9 +41,9 @@ void Output::attach(Rank rank, StandardPipes pipes) {
         std::move(is_error ? pipes.error : pipes.output), [this, rank] { pump(rank); });
   }
   if (pipes.input) {
-    input_ = std::make_unique<InputPipe>(context_.loop, std::move(packed.inlet),
-                                         std::move(pipes.input), std::move(pipes.unread_input),
-                                         [this] { ask_for_input(); });
+    input_ =
+        std::make_unique<InputPipe>(context_.loop, std::move(packed.inlet), std::move(pipes.input),
+                                    std::move(pipes.unread_input), [this] { ask_for_input(); });
   }
   pump(rank);
 }
@@ -194,8 +194,7 @@ void Output::reroute() {
 
 void Output::give_up() {
   if (!settled()) {
-    say("node {} drops output that no launcher has taken",
-        context_.spec.nodes[context_.self].name);
+    say("node {} drops output that no launcher has taken", context_.spec.nodes[context_.self].name);
     was_settled_ = false;
   }
   given_up_ = true;

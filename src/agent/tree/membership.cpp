@@ -13,10 +13,11 @@ Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec
       tick_(loop),
       dispatch_(loop) {
   const std::weak_ptr alive = alive_;
-  mesh.subscribe<tree::Message>(net::Topic::tree, [this, alive](NodeId from, tree::Message message) {
-    if (alive.expired()) return;
-    apply([&](Member& member, Instant now) { member.receive(from, message, now); });
-  });
+  mesh.subscribe<tree::Message>(
+      net::Topic::tree, [this, alive](NodeId from, tree::Message message) {
+        if (alive.expired()) return;
+        apply([&](Member& member, Instant now) { member.receive(from, message, now); });
+      });
   mesh.on_trouble([this, alive](NodeId node, const Error&) {
     if (!alive.expired()) apply([&](Member& member, Instant now) { member.trouble(node, now); });
   });

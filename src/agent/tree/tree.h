@@ -44,8 +44,9 @@ class Tree {
   // A question to the root, or a report sent at once, takes twice this many messages.
   std::size_t hops_to_root() const { return membership_->hops_to_root(); }
 
-  // A rank that is held gets no signals. Whoever runs it next passes the log from when it was put on
-  // hold to catch_up(), before it counts among the ranks there, and sends it those that it missed.
+  // A rank that is held gets no signals. Whoever runs it next passes the log from when it was put
+  // on hold to catch_up(), before it counts among the ranks there, and sends it those that it
+  // missed.
   using SignalLog = protocol::tree::SignalLog;
   const SignalLog& signals() const { return membership_->facts().signals; }
   std::vector<int> catch_up(const SignalLog& seen);

@@ -67,10 +67,10 @@ Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobS
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
                  [this](const tree::Action& action) { handle(action); }) {
   if (!options.feed_input) feeder.offer({});
-  mesh.subscribe<output::Message>(
-      net::Topic::output, [this, weak = std::weak_ptr(alive)](NodeId from, output::Message message) {
-        if (!weak.expired() && on_end) receive(from, std::move(message));
-      });
+  mesh.subscribe<output::Message>(net::Topic::output, [this, weak = std::weak_ptr(alive)](
+                                                          NodeId from, output::Message message) {
+    if (!weak.expired() && on_end) receive(from, std::move(message));
+  });
 }
 
 void Console::State::handle(const tree::Action& action) {
@@ -121,8 +121,9 @@ void Console::State::print() {
 // ends only the launcher, and the output waits for the next.
 void Console::State::on_written(const Result<>& outcome) {
   if (!outcome && outcome.error().error_number != EPIPE) {
-    return leave(fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
-                             outcome.error().message));
+    return leave(
+        fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
+                    outcome.error().message));
   }
   if (!outcome) {
     membership.apply([](tree::Member& member, Instant now) {

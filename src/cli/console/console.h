@@ -13,7 +13,7 @@ class Console {
  public:
   struct Options {
     bool tag_output = false;
-    bool feed_input = true;  // otherwise rank 0 reads the end of its input at once
+    bool feed_input = true;       // otherwise rank 0 reads the end of its input at once
     Incarnation predecessor = 0;  // the last launcher that the job has had
   };
 

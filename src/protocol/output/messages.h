@@ -17,7 +17,8 @@ struct StreamId {
   auto operator<=>(const StreamId&) const = default;
 };
 
-// Offsets count a stream's bytes from the start of the job. A chunk without bytes asks for a receipt.
+// Offsets count a stream's bytes from the start of the job. A chunk without bytes asks for a
+// receipt.
 struct Chunk {
   Route route;
   StreamId stream;

@@ -57,7 +57,8 @@ std::vector<Printer::Text> Printer::next_batch(Instant now) {
   if (overdue && std::ranges::none_of(queue_, continues_line)) line_continues_ = false;
 
   for (std::size_t bytes = 0; bytes < chunk_bytes_max;) {
-    const auto next = line_continues_ ? std::ranges::find_if(queue_, continues_line) : queue_.begin();
+    const auto next =
+        line_continues_ ? std::ranges::find_if(queue_, continues_line) : queue_.begin();
     if (next == queue_.end()) break;
     print(*next, texts);
     batch_[next->stream] = next->offset + next->bytes.size();

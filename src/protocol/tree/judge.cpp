@@ -48,10 +48,10 @@ std::optional<Verdict> Judge::verdict_on_exits() const {
       entries, [](const auto& e) { return e.view.exited && e.view.stage == RankStage::started; });
   const auto waits = [](const auto& e) { return e.view.stage == RankStage::initialized; };
   if (deserter == entries.end() || std::ranges::none_of(entries, waits)) return std::nullopt;
-  return Verdict{1, fmt::format("rank {} on {} exited without calling MPI_Init, in which other "
-                                "ranks wait for it",
-                                deserter - entries.begin(),
-                                spec_.nodes[deserter->view.location.node].name)};
+  return Verdict{
+      1, fmt::format("rank {} on {} exited without calling MPI_Init, in which other "
+                     "ranks wait for it",
+                     deserter - entries.begin(), spec_.nodes[deserter->view.location.node].name)};
 }
 
 Duration Judge::longest_missing(bool launched) const {

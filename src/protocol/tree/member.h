@@ -1,8 +1,8 @@
 // One member of the tree: an agent, or the launcher. Events and the time go in, actions come out.
 //
 // A member attaches to any node that leads to a root with a lower number than its own. With no
-// parent it is a root itself: there is no election, because a root does nothing rash, and trees that
-// meet merge. A retired agent and the launcher are only ever leaves, the launcher on the root.
+// parent it is a root itself: there is no election, because a root does nothing rash, and trees
+// that meet merge. A retired agent and the launcher are only ever leaves, the launcher on the root.
 //
 // member.cpp       events, and what spreads both ways     as_root.cpp    verdicts
 // as_child.cpp     heartbeats to the parent               search.cpp     finding a parent
@@ -28,8 +28,8 @@ struct Signalled {
 struct Ended {  // once: end the ranks, then call finish()
   Verdict verdict;
 };
-struct Dismissed {};  // once: nobody will take any more output
-struct Released {};   // once, last: the member may go
+struct Dismissed {};   // once: nobody will take any more output
+struct Released {};    // once, last: the member may go
 struct Superseded {};  // another launcher has taken over
 struct Absent {
   NodeId node = 0;
