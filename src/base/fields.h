@@ -9,7 +9,9 @@ namespace detail {
 
 struct AnyField {
   template <class T>
-  operator T() const;
+  operator T() const {
+    __builtin_unreachable();  // only ever named, but clang wants a body for local types
+  }
 };
 
 template <class T, class... Fields>
