@@ -5,6 +5,7 @@
 #include "cli/launch/launch.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
+#include "cli/slurm/node_watch.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -17,6 +18,7 @@ struct Options {
   Console::Options console;
   std::string input = "0";
   std::optional<double> timeout_seconds;
+  bool hand_back = false;
 };
 
 void declare_nodes(Syntax& syntax, RunOptions& job) {
@@ -24,7 +26,7 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
   syntax.option("-f,--hostfile,--machinefile", "FILE", job.host_file,
                 "The nodes, in lines such as 'n1 slots=4', 'n1:4' or 'n[1-8]'");
   syntax.option("-H,--host,--hosts", "LIST", job.host_lists, "The nodes, as in n1:4,n[2-8]:4");
-  syntax.choice("--launcher", {"ssh", "none"}, job.launcher,
+  syntax.choice("--launcher", {"ssh", "slurm", "none"}, job.launcher,
                 "How agents start; with none, 'ferry agent' already runs on each node");
   syntax.option("--ssh", "COMMAND", job.ssh, "The ssh to use, with options (default $FERRY_SSH)");
   syntax.option("--key", "FILE", job.key_file,
@@ -67,7 +69,12 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
       console.stop_job({exit_timed_out, fmt::format("the job ran out of its {:g} s", *seconds)});
     });
   }
+  std::optional<slurm::NodeWatch> node_watch;
+  if (launch.launcher() == Launcher::slurm) {
+    node_watch.emplace(loop, launch.spec(), options.hand_back);
+  }
   const int exit_status = foreground.follow();
+  node_watch.reset();
   launch.await_agents();
   return exit_status;
 }
@@ -114,6 +121,8 @@ Action declare_run(Syntax& syntax) {
   syntax.choice("--stdin", {"0", "none"}, options->input, "The rank that reads standard input");
   syntax.option("--timeout", "SECONDS", options->timeout_seconds,
                 "Stop the job after this long, with exit status 110");
+  syntax.flag("--hand-back", options->hand_back,
+              "Under Slurm, give up each node that was emptied for its DRAIN or FAIL state");
   syntax.command(options->job.command);
   return [options] { return run(*options); };
 }

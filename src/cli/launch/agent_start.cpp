@@ -39,7 +39,7 @@ void AgentStart::read_output() {
   std::array<char, line_bytes_max> block;
   const ssize_t count = read(output_.get(), block.data(), block.size());
   if (count == 0) {
-    return give_up(last_remark_.empty() ? command_.arguments[0] + " ended early" : last_remark_);
+    return give_up(last_remark_.empty() ? "the command for it ended early" : last_remark_);
   }
   for (const char letter : std::span(block).first(std::max<ssize_t>(count, 0))) {
     if (letter == '\n') {

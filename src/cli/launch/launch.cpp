@@ -7,6 +7,7 @@ namespace ferry::cli {
 
 Launch::Launch(net::Loop& loop, Plan plan)
     : loop_(loop),
+      launcher_(plan.launcher),
       spec_(std::move(plan.spec)),
       credentials_{spec_.id, plan.root_key.for_job(spec_.id)},
       agents_(loop, std::move(plan.agent_commands), spec_.nodes, plan.root_key) {}

@@ -18,6 +18,7 @@ class Launch {
   // Once the job has ended.
   void await_agents();
 
+  Launcher launcher() const { return launcher_; }
   const protocol::JobSpec& spec() const { return spec_; }
   const net::Credentials& credentials() const { return credentials_; }
   OwnAgents& agents() { return agents_; }
@@ -28,6 +29,7 @@ class Launch {
   Result<> await_step();
 
   net::Loop& loop_;
+  Launcher launcher_;
   protocol::JobSpec spec_;
   net::Credentials credentials_;
   OwnAgents agents_;

@@ -11,13 +11,12 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "cli/mpi/variables.h"
+#include "cli/slurm/allocation.h"
 
 namespace ferry::cli {
 namespace {
 
 constexpr std::uint32_t stand_ins_max = 10'000;
-
-enum class Launcher : std::uint8_t { stand_in, ssh, none };
 
 bool names_hosts(const RunOptions& options) {
   return !options.host_file.empty() || !options.host_lists.empty();
@@ -28,7 +27,12 @@ Result<Launcher> choose_launcher(const RunOptions& options) {
     if (!names_hosts(options) && options.launcher.empty()) return Launcher::stand_in;
     return fail("--local makes its own nodes: drop it, or --host, --hostfile and --launcher");
   }
-  if (names_hosts(options)) return options.launcher == "none" ? Launcher::none : Launcher::ssh;
+  if (options.launcher == "slurm" || (options.launcher.empty() && slurm::in_allocation())) {
+    if (slurm::in_allocation()) return Launcher::slurm;
+    return fail("--launcher slurm needs an allocation; run ferry under sbatch or salloc");
+  }
+  if (names_hosts(options) || slurm::in_allocation())
+    return options.launcher == "none" ? Launcher::none : Launcher::ssh;
   if (options.launcher.empty()) return Launcher::stand_in;
   return fail("--launcher {} needs --host or --hostfile", options.launcher);
 }
@@ -49,7 +53,9 @@ Result<std::vector<Host>> named_hosts(const RunOptions& options, Ports ports) {
 
 Result<std::vector<Host>> find_hosts(const RunOptions& options, Launcher launcher) {
   if (launcher != Launcher::stand_in) {
-    return named_hosts(options, launcher == Launcher::none ? Ports::allowed : Ports::none);
+    const Ports ports = launcher == Launcher::none ? Ports::allowed : Ports::none;
+    if (names_hosts(options)) return named_hosts(options, ports);
+    return slurm::allocated_hosts(ports);
   }
   const std::uint32_t count = options.stand_ins.value_or(1);
   if (count > 0 && count <= stand_ins_max) return stand_in_hosts(count);
@@ -60,6 +66,7 @@ std::vector<AgentCommand> agent_commands(const RunOptions& options, Launcher lau
                                          std::span<Host> hosts) {
   if (launcher == Launcher::none) return {};
   if (launcher == Launcher::stand_in) return stand_in_commands(hosts);
+  if (launcher == Launcher::slurm) return {slurm::srun_command(hosts)};
   const char* usual_ssh = std::getenv("FERRY_SSH");
   if (!options.ssh.empty()) return ssh_commands(hosts, options.ssh);
   return ssh_commands(hosts, usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh");
@@ -130,7 +137,7 @@ Result<Plan> make_plan(const RunOptions& options) {
   const Launcher launcher = FERRY_TRY(choose_launcher(options));
   std::vector<Host> hosts = FERRY_TRY(find_hosts(options, launcher));
   for (Host& host : hosts) host.slots = host.slots ? host.slots : options.slots;
-  Plan plan{.agent_commands = agent_commands(options, launcher, hosts)};
+  Plan plan{.launcher = launcher, .agent_commands = agent_commands(options, launcher, hosts)};
   plan.spec = FERRY_TRY(describe_job(options, hosts));
   plan.spec.binding = choose_binding(options, plan.spec, launcher);
   plan.root_key = FERRY_TRY(choose_root_key(options, launcher));

@@ -26,7 +26,10 @@ struct RunOptions {
   bool native = false;
 };
 
+enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };
+
 struct Plan {
+  Launcher launcher = Launcher::stand_in;
   protocol::JobSpec spec;  // without the ports of agents that are yet to start
   net::Key root_key;
   std::vector<AgentCommand> agent_commands;

@@ -1,3 +1,4 @@
+// Running other programs.
 #pragma once
 
 #include <sys/types.h>
@@ -5,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "net/socket.h"
 
 namespace ferry::cli {
 
@@ -18,5 +19,10 @@ struct StandardDescriptors {
 // In a session of its own, so that neither the terminal's signals nor the death of this process
 // group reach it, and with no descriptor but these three.
 Result<pid_t> spawn(std::vector<std::string> arguments, StandardDescriptors descriptors);
+
+// Runs a program to its end and yields all that it printed, which is also the error if it fails.
+// Dropping the work kills the program.
+[[nodiscard]] net::Pending run_program(net::Loop& loop, std::vector<std::string> arguments,
+                                       std::function<void(Result<std::string>)> done);
 
 }  // namespace ferry::cli

@@ -1,0 +1,120 @@
+#include "cli/slurm/allocation.h"
+
+#include <numeric>
+
+#include "base/hostlist.h"
+#include "base/text.h"
+#include "cli/launch/spawn.h"
+
+namespace ferry::cli::slurm {
+namespace {
+
+constexpr Duration sinfo_timeout = 20s;
+
+// Nothing if the variable is missing, or stale because the allocation has shrunk.
+std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t node_count) {
+  auto counts = expand_counts(variable(name));
+  return counts && counts->size() == node_count ? *counts : std::vector<std::uint32_t>();
+}
+
+// A node's name in Slurm need not be one that resolves. Without an answer it has to be.
+std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names) {
+  net::Loop loop;
+  std::string output;
+  const net::Pending sinfo = run_program(loop, sinfo_arguments(names, "%o"), [&](auto outcome) {
+    output = outcome.value_or("");
+    loop.stop();
+  });
+  net::Timer deadline(loop);
+  deadline.after(sinfo_timeout, [&] { loop.stop(); });
+  loop.run();
+  return parse_sinfo(output);
+}
+
+}  // namespace
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+bool in_allocation() {
+  return !variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty();
+}
+
+Result<std::vector<std::uint32_t>> expand_counts(std::string_view text) {
+  std::vector<std::uint32_t> counts;
+  for (const std::string_view run : split(text, ",")) {
+    const std::vector<std::string_view> numbers = split(run, "(x)");
+    const auto count = parse_number<std::uint32_t>(numbers.empty() ? "" : numbers[0]);
+    const auto repeats = parse_number<std::uint32_t>(numbers.size() > 1 ? numbers[1] : "1");
+    if (!count || !repeats || counts.size() + *repeats > hostlist_entries_max) {
+      return fail("expected counts such as 72(x2),36, found '{}'", text);
+    }
+    counts.insert(counts.end(), *repeats, *count);
+  }
+  return counts;
+}
+
+Result<std::vector<Host>> allocated_hosts(Ports ports) {
+  auto hosts = parse_host_list(variable("SLURM_JOB_NODELIST"), ports);
+  if (!hosts) return fail("bad SLURM_JOB_NODELIST: {}", hosts.error().message);
+  const auto tasks = count_for_each_node("SLURM_TASKS_PER_NODE", hosts->size());
+  const auto cpus = count_for_each_node("SLURM_JOB_CPUS_PER_NODE", hosts->size());
+  const auto cpus_per_task =
+      std::max(parse_number<std::uint32_t>(variable("SLURM_CPUS_PER_TASK")).value_or(1), 1U);
+  for (std::size_t node = 0; node < hosts->size(); ++node) {
+    Host& host = (*hosts)[node];
+    if (!tasks.empty()) host.usual_ranks = tasks[node];
+    if (!cpus.empty())
+      host.slots = std::max(cpus[node] / cpus_per_task, host.usual_ranks.value_or(1));
+  }
+  return hosts;
+}
+
+AgentCommand srun_command(std::span<Host> hosts) {
+  std::vector<std::string> names;
+  for (const Host& host : hosts) names.push_back(host.name);
+  const auto addresses = look_up_addresses(names);
+  for (Host& host : hosts) {
+    if (addresses.contains(host.name)) host.address.host = addresses.at(host.name);
+  }
+  AgentCommand command{AgentCommand::Kind::overseer, {"env"}, std::vector<NodeId>(hosts.size())};
+  std::iota(command.nodes.begin(), command.nodes.end(), 0);
+  // They describe the ranks. srun would take them for the agent, and confine it to one rank's CPUs.
+  for (const char* name : {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"}) {
+    command.arguments.push_back(fmt::format("--unset={}", name));
+  }
+  command.arguments.insert(
+      command.arguments.end(),
+      {"srun", "--job-name=ferry", "--nodelist=" + compress_hostlist(names),
+       fmt::format("--nodes={}", names.size()), fmt::format("--ntasks={}", names.size()),
+       "--ntasks-per-node=1", "--cpu-bind=none", "--overlap", "--mpi=none", "--export=ALL",
+       "--input=all",
+       // The step must outlast any one of its nodes and agents.
+       "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  for (std::string& word : agent_arguments("0.0.0.0", ""))
+    command.arguments.push_back(std::move(word));
+  return command;
+}
+
+std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
+                                         std::string_view field) {
+  return {"sinfo",
+          "--all",
+          "--noheader",
+          "--Node",
+          "--nodes=" + compress_hostlist(nodes),
+          fmt::format("--format=%N {}", field)};
+}
+
+std::map<std::string, std::string> parse_sinfo(std::string_view output) {
+  std::map<std::string, std::string> fields;
+  for (const std::string_view line : split(output, "\n")) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() == 2) fields.emplace(words[0], words[1]);
+  }
+  return fields;
+}
+
+}  // namespace ferry::cli::slurm

@@ -1,0 +1,134 @@
+#include "cli/slurm/node_watch.h"
+
+#include <algorithm>
+
+#include "agent/contact.h"
+#include "base/hostlist.h"
+#include "base/installation.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "cli/launch/spawn.h"
+#include "cli/slurm/allocation.h"
+
+namespace ferry::cli::slurm {
+namespace {
+
+// One small request to the controller for the whole job.
+constexpr Duration poll_period = 5s;
+constexpr Duration retry_delay = 60s;
+
+bool is_wanted_back(std::string_view state) {
+  return state.starts_with("drain") || state.starts_with("fail");
+}
+
+bool is_in_service(std::string_view state) {
+  return state == "allocated" || state == "mixed";
+}
+
+void relay(const Result<std::string>& output) {
+  const std::string text = output ? *output : output.error().message;
+  for (std::string_view line : split(text, "\n")) {
+    constexpr std::string_view prefix = "ferry: ";
+    say("{}", line.starts_with(prefix) ? line.substr(prefix.size()) : line);
+  }
+}
+
+}  // namespace
+
+NodeWatch::NodeWatch(net::Loop& loop, const protocol::JobSpec& spec, bool hand_back)
+    : loop_(loop), job_(spec.id), hand_back_(hand_back), next_poll_(loop) {
+  for (const protocol::NodeSpec& node : spec.nodes) nodes_.push_back(node.name);
+  next_poll_.after(poll_period, [this] { poll(); });
+}
+
+void NodeWatch::poll() {
+  run(sinfo_arguments(nodes_, "%T"), [this](const Result<std::string>& output) {
+    react(parse_sinfo(output.value_or("")));
+    next_poll_.after(poll_period, [this] { poll(); });
+  });
+}
+
+void NodeWatch::react(const std::map<std::string, std::string>& states) {
+  Names wanted;
+  Names resumed;
+  for (const auto& [node, state] : states) {
+    if (Clock::now() < busy_until_[node]) continue;
+    if (is_wanted_back(state) && !drained_.contains(node)) wanted.push_back(node);
+    if (is_in_service(state) && drained_.contains(node)) resumed.push_back(node);
+  }
+  if (!wanted.empty()) drain(wanted);
+  if (!resumed.empty()) undrain(resumed);
+}
+
+void NodeWatch::drain(const Names& nodes) {
+  say("Slurm wants {} back, so its ranks move away", compress_hostlist(nodes));
+  for (const std::string& node : nodes) busy_until_[node] = Instant::max();
+  run(ferry_arguments("drain", nodes), [this, nodes](const Result<std::string>& output) {
+    relay(output);
+    for (const std::string& node : nodes)
+      busy_until_[node] = Clock::now() + (output ? 0s : retry_delay);
+    if (!output) return say("trying again in {:g} s", to_seconds(retry_delay));
+    drained_.insert(nodes.begin(), nodes.end());
+    if (hand_back_) hand_back(nodes);
+  });
+}
+
+void NodeWatch::undrain(const Names& nodes) {
+  for (const std::string& node : nodes) busy_until_[node] = Clock::now() + retry_delay;
+  run(ferry_arguments("undrain", nodes), [this, nodes](const Result<std::string>& output) {
+    relay(output);
+    if (!output) return;
+    for (const std::string& node : nodes) {
+      drained_.erase(node);
+      busy_until_.erase(node);
+    }
+  });
+}
+
+void NodeWatch::hand_back(const Names& nodes) {
+  Names given = nodes;
+  if (const std::string own = variable("SLURMD_NODENAME"); std::erase(given, own) > 0) {
+    say("{} stays in the allocation, since Slurm ends a job that loses its batch script", own);
+  }
+  if (given.empty()) return;
+  // The allocation may have nodes that this job does not use, and may have lost some.
+  const Names squeue = {"squeue", "--noheader", "--format=%N",
+                        "--jobs=" + variable("SLURM_JOB_ID")};
+  run(squeue, [this, given](const Result<std::string>& output) {
+    Result<Names> kept = output.and_then(expand_hostlist);
+    if (!kept)
+      return say("cannot hand {} back: {}", compress_hostlist(given), kept.error().message);
+    for (const std::string& node : given) std::erase(*kept, node);
+    shrink_to(*kept, given);
+  });
+}
+
+void NodeWatch::shrink_to(const Names& kept, const Names& given) {
+  const std::string job = variable("SLURM_JOB_ID");
+  // scontrol leaves two scripts in its working directory, if it can write there.
+  const Names scontrol = {"env",    "--chdir=/proc", "scontrol",
+                          "update", "JobId=" + job,  "NodeList=" + compress_hostlist(kept)};
+  run(scontrol, [this, given](const Result<std::string>& output) {
+    const std::string list = compress_hostlist(given);
+    if (!output) return say("cannot hand {} back: {}", list, output.error().message);
+    for (const std::string& node : given) std::erase(nodes_, node);
+    say("handed {} back to Slurm", list);
+  });
+}
+
+void NodeWatch::run(Names arguments, std::function<void(Result<std::string>)> done) {
+  const std::uint64_t number = programs_run_++;
+  programs_[number] =
+      run_program(loop_, std::move(arguments), [=, this](Result<std::string> output) {
+        programs_.erase(number);
+        done(std::move(output));
+      });
+}
+
+NodeWatch::Names NodeWatch::ferry_arguments(const char* command, const Names& nodes) const {
+  Names arguments = {own_executable(), command, "--job", agent::format_job_id(job_)};
+  arguments.insert(arguments.end(), nodes.begin(), nodes.end());
+  return arguments;
+}
+
+}  // namespace ferry::cli::slurm
