@@ -4,6 +4,7 @@
 
 #include "agent/contact.h"
 #include "base/log.h"
+#include "base/random.h"
 
 namespace ferry::cli {
 namespace {
@@ -30,7 +31,12 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                  agent::remove_contact(job_);
                  loop_.stop();
                }),
-      suspension_(loop) {}
+      witness_(loop, mesh_, random_number()),
+      suspension_(loop) {
+  mesh_.subscribe<protocol::move::Message>(
+      net::Topic::move,
+      [this](NodeId from, const auto& message) { witness_.receive(from, message); });
+}
 
 int Foreground::follow() {
   while (!verdict_) loop_.run();

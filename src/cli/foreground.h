@@ -1,6 +1,7 @@
 // A running job in the foreground of a terminal or a script: its output, its signals and its end.
 #pragma once
 
+#include "agent/moves/witness_post.h"
 #include "cli/console/console.h"
 
 namespace ferry::cli {
@@ -26,6 +27,7 @@ class Foreground {
   JobId job_;
   net::Mesh mesh_;
   Console console_;
+  agent::WitnessPost witness_;
   net::Timer suspension_;
   std::optional<Instant> interrupted_;
   std::optional<protocol::Verdict> verdict_;

@@ -4,6 +4,9 @@ int main(int count, char** arguments) {
   using namespace ferry::cli;
   const std::vector<Subcommand> subcommands = {
       {"run", "Run a job", declare_run},
+      {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
+      {"undrain", "Let drained nodes take ranks again", declare_undrain},
+      {"move", "Move ranks to a node", declare_move},
       {"agent", "Serve jobs on this node", declare_agent},
   };
   return run_command_line(subcommands, {arguments + 1, arguments + count});

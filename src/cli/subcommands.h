@@ -6,6 +6,9 @@
 namespace ferry::cli {
 
 Action declare_run(Syntax& syntax);
+Action declare_drain(Syntax& syntax);
+Action declare_undrain(Syntax& syntax);
+Action declare_move(Syntax& syntax);
 Action declare_agent(Syntax& syntax);
 
 }  // namespace ferry::cli

@@ -141,6 +141,13 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   handlers_.on_change(rank);
 }
 
+void Ranks::inherit(const protocol::RankReport& exited) {
+  hosted_[exited.rank] = std::make_unique<Hosted>();
+  hosted_[exited.rank]->report = exited;
+  output_.attach(exited.rank, {});
+  handlers_.on_change(exited.rank);
+}
+
 void Ranks::hear(Rank rank, const protocol::FromRank& message) {
   const bool initialized = std::holds_alternative<protocol::Initialized>(message);
   if (initialized || std::holds_alternative<protocol::Finalized>(message)) {

@@ -57,6 +57,7 @@ class Ranks {
   // Arriving.
   Result<std::pair<image::Berth, Mooring>> make_berth(Rank rank);
   void adopt(protocol::RankReport report, std::unique_ptr<image::Process> process, Mooring mooring);
+  void inherit(const protocol::RankReport& exited);
 
  private:
   struct Hosted;

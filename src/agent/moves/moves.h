@@ -1,9 +1,7 @@
 // Drains and moves, in each of a node's three parts: source, destination and witness.
 #pragma once
 
-#include "agent/commands.h"
-#include "agent/switchboard/switchboard.h"
-#include "base/stream.h"
+#include "agent/moves/errand.h"
 
 namespace ferry::agent {
 
@@ -11,7 +9,12 @@ class Moves {
  public:
   Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, Switchboard& switchboard,
         Commands& commands);
-  ~Moves();
+
+  // Starts a drain, or joins the one under way. `caller` may be empty.
+  void drain(const move::Terms& terms, Caller caller);
+
+  // After the job's verdict: moves give up, and no rank comes or goes.
+  void end();
 
   void on_rank_message(Rank rank, const protocol::FromRank& message);
   void on_rank_change(Rank rank);
@@ -19,6 +22,32 @@ class Moves {
 
   // Fills in the cordon, the free slots and memory, and the moves under way.
   void describe(protocol::NodeReport& report) const;
+
+ private:
+  void receive(NodeId from, const move::Message& message);
+  void receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message);
+  void receive_as_destination(NodeId from, move::MoveId id, const move::ToDestination& message);
+
+  void obey(Caller caller, const move::Order& order);
+  void obey(Caller caller, const move::SurveyOrder&);
+  void obey(Caller caller, const move::CordonOrder&);
+  void obey(Caller caller, const move::UndrainOrder&);
+  void obey(Caller caller, const move::DrainOrder& order);
+  void obey(Caller caller, const move::MoveOrder& order);
+  std::string find_objection(const move::Order& order) const;
+  void cordon();
+  void answer_when_root_knows(Caller caller, Instant limit);
+  void advance();
+
+  Site site_;
+  Bookings bookings_;
+  WitnessPost witness_;
+  std::map<move::MoveId, Incoming> incoming_;
+  std::list<Inheritance> inheritances_;
+  Handover handover_;
+  std::list<Errand> errands_;
+  bool ended_ = false;
+  net::Timer advance_;
 };
 
 }  // namespace ferry::agent

@@ -49,6 +49,7 @@ class Destination {
   Instant deadline() const { return std::min(retry_.due(), patience_ends()); }
   MovePhase phase() const { return phase_; }
   const Plan& plan() const { return plan_; }
+  const std::optional<SeatedWitness>& witness() const { return witness_; }
   bool settled() const { return step_ >= Step::running; }  // it only waits to be heard
   bool done() const { return step_ == Step::done; }
 

@@ -52,9 +52,7 @@ struct Grant {
 struct Withdraw {};
 
 // To the witness too. The source needs nothing more, and the move may be forgotten.
-struct Close {
-  std::vector<std::int32_t> late_signals;  // for the rank; they came during the vote
-};
+struct Close {};
 
 using ToDestination = std::variant<Prepare, Consent, Grant, Withdraw, Close>;
 

@@ -13,7 +13,14 @@ enum class Ending : std::uint8_t {
   committed,
   aborted,  // the rank runs on at the source
   refused,  // likewise, and it was never disturbed
+  planned,  // a dry run found nothing in the way
 };
+
+constexpr std::string_view name_of(Ending ending) {
+  constexpr std::array<std::string_view, 4> names = {"committed", "aborted", "refused", "planned"};
+  const auto index = static_cast<std::size_t>(ending);
+  return index < names.size() ? names[index] : "unknown";
+}
 
 // What might help after an attempt that failed.
 enum class Remedy : std::uint8_t { none, try_elsewhere, try_later };

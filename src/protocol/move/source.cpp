@@ -38,7 +38,11 @@ void Source::on_streams_open(Instant now) {
 }
 
 void Source::gather_if_seated(Instant now) {
-  if (step_ == Step::seating && !invited_) enter(Step::gathering, now);
+  if (step_ != Step::seating || invited_) return;
+  enter(Step::gathering, now);
+  if (!plan_.dry_run) return;
+  reinstate(now);
+  outcome_.ending = Ending::planned;
 }
 
 void Source::proceed(Instant now) {
@@ -179,10 +183,7 @@ void Source::ask() {
     tell_destination(Withdraw{});
     if (witness_) tell_witness(witness_->node, RequestAbort{witness_->seat});
   }
-  if (step_ == Step::withdrawing || step_ == Step::confirming) {
-    outcome_.control_messages += 2;
-    actions_.emplace_back(Locate{});
-  }
+  if (step_ == Step::withdrawing || step_ == Step::confirming) actions_.emplace_back(Locate{});
 }
 
 void Source::enter(Step step, Instant now) {

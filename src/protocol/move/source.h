@@ -20,6 +20,7 @@ class Source {
     Location from;
     NodeId destination = 0;
     std::vector<NodeId> witnesses;  // invited one after another, until one accepts
+    bool dry_run = false;           // stop when it is prepared
   };
 
   // Each action names the event that answers it. Those up to Copy may end in abort() instead.
@@ -63,6 +64,7 @@ class Source {
   Instant deadline() const;
   MovePhase phase() const { return phase_; }
   const Plan& plan() const { return plan_; }
+  const std::optional<SeatedWitness>& witness() const { return witness_; }
   bool done() const { return step_ == Step::done; }
   const Outcome& outcome() const { return outcome_; }
 

@@ -1,0 +1,120 @@
+#include "agent/moves/bequest.h"
+
+#include "net/bulk_stream.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr Duration dial_timeout = 2s;
+constexpr Duration parley_timeout = 30s;
+constexpr Duration pause_after_failure = 200ms;
+
+// Only nodes that run ranks, since a spare must stay free to fail.
+std::vector<NodeId> find_heirs(const std::vector<protocol::NodeView>& nodes, NodeId self) {
+  std::vector<NodeId> heirs;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const auto& [report, in_touch] = nodes[node];
+    const bool busy = !std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
+    if (node != self && in_touch && busy && report.cordon == protocol::Cordon::open) {
+      heirs.push_back(node);
+    }
+  }
+  return heirs;
+}
+
+}  // namespace
+
+Parley::Parley(net::Loop& loop, std::unique_ptr<Stream> stream)
+    : stream_(std::move(stream)), deadline_(loop), worker_(loop) {
+  deadline_.after(parley_timeout, [this] { stream_->cancel(); });
+}
+
+void Parley::run(std::function<Result<>(Stream&)> work, std::function<void(Result<>)> done) {
+  worker_.run([stream = stream_, work = std::move(work)] { return work(*stream); },
+              std::move(done));
+}
+
+Bequest::Bequest(Site& site, Rank rank, std::uint32_t attempt)
+    : site_(site), rank_(rank), pause_(site.context.loop) {
+  site.tree.survey([alive = std::weak_ptr(alive_), attempt](const auto& nodes) {
+    if (const auto self = alive.lock()) (*self)->choose_heir(nodes, attempt);
+  });
+}
+
+Bequest::~Bequest() {
+  if (packed_) site_.output.resume(rank_);
+}
+
+void Bequest::choose_heir(const std::vector<protocol::NodeView>& nodes, std::uint32_t attempt) {
+  const Context& context = site_.context;
+  const std::vector<NodeId> heirs = find_heirs(nodes, context.self);
+  if (heirs.empty()) return finish(false);
+  const NodeId heir = heirs[(context.self + attempt) % heirs.size()];
+  dial_ = net::open_stream(context.loop, context.spec.nodes.at(heir).address, context.credentials,
+                           context.self, bequest_ticket, dial_timeout, [this](auto stream) {
+                             stream ? send(std::move(*stream)) : finish(false);
+                           });
+}
+
+void Bequest::send(std::unique_ptr<Stream> stream) {
+  Remains remains{*site_.ranks.find(rank_), site_.output.pack(rank_)};
+  remains.report.epoch += 1;
+  packed_ = true;
+  parley_.emplace(site_.context.loop, std::move(stream));
+  parley_->run(
+      [remains = std::move(remains)](Stream& heir) -> Result<> {
+        FERRY_TRY(write_parcel(heir, remains));
+        if (FERRY_TRY(read_parcel<bool>(heir))) return {};
+        return fail("the heir declined");
+      },
+      [this](const Result<>& result) { finish(result.has_value()); });
+}
+
+void Bequest::finish(bool accepted) {
+  if (accepted) {
+    packed_ = false;
+    site_.output.forget(rank_);
+    site_.ranks.forget(rank_);
+  }
+  pause_.after(accepted ? 0s : pause_after_failure, [this] {
+    finished_ = true;
+    site_.on_change();
+  });
+}
+
+Inheritance::Inheritance(Site& site, std::unique_ptr<Stream> stream)
+    : site_(site), parley_(site.context.loop, std::move(stream)) {
+  const auto remains = std::make_shared<Remains>();
+  parley_.run(
+      [remains](Stream& testator) -> Result<> {
+        *remains = FERRY_TRY(read_parcel<Remains>(testator));
+        return {};
+      },
+      [this, remains](const Result<>& received) {
+        parley_.run(
+            [accepted = received && accept(*remains)](Stream& testator) -> Result<> {
+              FERRY_TRY(write_parcel(testator, accepted));
+              std::byte none{};
+              return testator.read({&none, 1});  // hanging up first could lose the answer
+            },
+            [this](const Result<>&) { finish(); });
+      });
+}
+
+bool Inheritance::accept(Remains& remains) {
+  const Rank rank = remains.report.rank;
+  if (site_.cordon != protocol::Cordon::open || rank >= site_.context.spec.rank_count()) {
+    return false;
+  }
+  if (const auto known = site_.ranks.find(rank)) return known->exited;
+  if (!site_.output.unpack(rank, remains.output)) return false;
+  site_.ranks.inherit(remains.report);
+  return true;
+}
+
+void Inheritance::finish() {
+  finished_ = true;
+  site_.on_change();
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,46 @@
+#include "agent/moves/bookings.h"
+
+#include "agent/moves/memory.h"
+
+namespace ferry::agent {
+
+std::optional<move::Conceded> Bookings::book(Rank rank, std::uint64_t memory_bytes,
+                                             std::shared_ptr<const Meter> received) {
+  const protocol::NodeSpec& node = site_.context.spec.nodes[site_.context.self];
+  const auto refuse = [&](const std::string& why, bool passing = false) {
+    return move::Conceded{node.name + " " + why, passing};
+  };
+  if (site_.cordon != protocol::Cordon::open) {
+    return refuse(fmt::format("is drained or draining; `ferry undrain {}` opens it", node.name));
+  }
+  if (site_.ranks.find(rank) || bookings_.contains(rank)) {
+    return refuse("is still busy with an earlier move of the rank", true);
+  }
+  if (free_slots() == 0) {
+    return refuse(fmt::format("has no room: no slot of its {} is free", node.slots));
+  }
+  if (const std::uint64_t free = free_memory_bytes(); free < memory_bytes) {
+    return refuse(fmt::format("has too little memory: the rank needs {} MiB, and {} MiB are free",
+                              memory_bytes / mebibyte, free / mebibyte));
+  }
+  bookings_[rank] = {memory_bytes, std::move(received)};
+  return std::nullopt;
+}
+
+std::uint32_t Bookings::free_slots() const {
+  const std::size_t running =
+      std::ranges::count(site_.ranks.reports(), false, &protocol::RankReport::exited);
+  const std::size_t slots = site_.context.spec.nodes[site_.context.self].slots;
+  return slots - std::min(slots, running + bookings_.size());
+}
+
+std::uint64_t Bookings::free_memory_bytes() const {
+  std::uint64_t free = available_memory_bytes();
+  for (const auto& [rank, booking] : bookings_) {
+    const std::uint64_t arrived = std::min(booking.memory_bytes, booking.received->bytes.load());
+    free -= std::min(free, booking.memory_bytes - arrived);
+  }
+  return free;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,275 @@
+#include "agent/moves/errand.h"
+
+#include "agent/moves/memory.h"
+#include "base/hostlist.h"
+#include "base/log.h"
+#include "protocol/move/placement.h"
+
+namespace ferry::agent {
+namespace {
+
+using move::Ending;
+using move::Remedy;
+
+constexpr Duration tick_interval = 200ms;
+constexpr std::uint32_t attempts_max = 24;
+constexpr std::uint32_t aborts_max = 4;  // each has stalled the job
+
+// A survey can be a heartbeat old, and a node that has just started may be missing from it.
+constexpr std::uint32_t surveys_without_room_max = 6;
+
+constexpr Duration exit_patience = 5s;
+
+}  // namespace
+
+void answer(const Caller& caller, const move::Answer& answer) {
+  if (const auto connection = caller.lock()) connection->send(net::Topic::drain, answer);
+}
+
+Errand::Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* handover,
+               move::Terms terms)
+    : site_(site),
+      ranks_(std::move(ranks)),
+      handover_(handover),
+      terms_(terms),
+      deadline_(site.context.loop),
+      tick_(site.context.loop) {
+  amend(terms);
+  tick_.every(tick_interval, [this] {
+    report_progress();
+    site_.on_change();
+  });
+}
+
+void Errand::add_caller(Caller caller) {
+  std::erase_if(callers_, [](const Caller& old) { return old.expired(); });
+  callers_.push_back(std::move(caller));
+}
+
+void Errand::amend(const move::Terms& terms) {
+  if (!terms.only.empty()) terms_.only = terms.only;
+  if (terms.bytes_per_second > 0) terms_.bytes_per_second = terms.bytes_per_second;
+  if (!terms.timeout) return;
+  deadline_.after(*terms.timeout, [this, seconds = to_seconds(*terms.timeout)] {
+    call_off(fmt::format("timed out after {:g} s", seconds));
+  });
+}
+
+void Errand::call_off(const std::string& reason) {
+  if (called_off()) return;
+  called_off_ = reason;
+  surveying_.reset();
+  for (Outgoing& outgoing : moves_) outgoing.abort(reason, Remedy::none);
+  site_.on_change();
+}
+
+bool Errand::advance() {
+  collect_outcomes();
+  if (!called_off()) {
+    if (!surveying_ && !startable().empty()) survey();
+    freeze_together();
+  }
+  if (!moves_.empty()) {
+    obstacle_.clear();
+    return false;
+  }
+  if (!called_off()) obstacle_ = find_obstacle();
+  if (!called_off() && !obstacle_.empty()) return false;
+  complete();
+  return true;
+}
+
+void Errand::collect_outcomes() {
+  moves_.remove_if([this](const Outgoing& outgoing) {
+    if (outgoing.finished()) note(outgoing.outcome());
+    return outgoing.finished();
+  });
+}
+
+void Errand::note(move::Outcome outcome) {
+  Record& record = records_[outcome.rank];
+  record.attempts += 1;
+  record.aborts += outcome.ending == Ending::aborted ? 1 : 0;
+  record.last_reason = outcome.reason;
+  if (outcome.remedy == Remedy::try_elsewhere) record.shunned.insert(outcome.destination);
+  if (outcome.remedy == Remedy::try_later) record.next_attempt = Clock::now() + tick_interval;
+  const bool nowhere_else = !terms_.only.empty() && !named_but_untried(outcome.rank);
+  if (outcome.remedy == Remedy::none || nowhere_else || record.attempts >= attempts_max ||
+      record.aborts >= aborts_max) {
+    record.closed_at = Clock::now();
+  }
+  debug("move of rank {} to {} ended in its {} phase: {}", outcome.rank,
+        site_.name_of(outcome.destination), name_of(outcome.last_phase), outcome.reason);
+  outcome.cause = terms_.cause;
+  outcome.control_messages += std::exchange(uncharged_messages_, 0);
+  outcomes_.push_back(std::move(outcome));
+}
+
+// The source as its own destination stands for none.
+void Errand::refuse(Rank rank, std::string reason) {
+  note({.rank = rank,
+        .source = site_.context.self,
+        .destination = site_.context.self,
+        .epoch = site_.ranks.find(rank)->epoch,
+        .reason = std::move(reason)});
+}
+
+// The ranks of the order that run here.
+std::vector<Rank> Errand::wanted() const {
+  std::vector<Rank> ranks;
+  for (const protocol::RankReport& report : site_.ranks.reports()) {
+    if (report.exited || (ranks_ && std::ranges::count(*ranks_, report.rank) == 0)) continue;
+    ranks.push_back(report.rank);
+  }
+  return ranks;
+}
+
+std::vector<Rank> Errand::remaining() const {
+  std::vector<Rank> ranks = wanted();
+  std::erase_if(
+      ranks, [this](Rank rank) { return records_.contains(rank) && records_.at(rank).closed_at; });
+  return ranks;
+}
+
+std::vector<Rank> Errand::startable() const {
+  std::vector<Rank> ranks = remaining();
+  std::erase_if(ranks, [this](Rank rank) {
+    return site_.leaving.contains(rank) ||
+           site_.ranks.find(rank)->stage == protocol::RankStage::started ||
+           (records_.contains(rank) && Clock::now() < records_.at(rank).next_attempt);
+  });
+  return ranks;
+}
+
+void Errand::survey() {
+  surveying_ = std::make_shared<Errand*>(this);
+  site_.tree.survey([asker = std::weak_ptr(surveying_)](const auto& nodes) {
+    if (const auto errand = asker.lock()) (*errand)->start_moves(nodes);
+  });
+}
+
+void Errand::start_moves(const std::vector<protocol::NodeView>& nodes) {
+  surveying_.reset();
+  uncharged_messages_ += site_.messages_to_root();
+  site_.on_change();
+  const NodeId self = site_.context.self;
+  if (nodes.size() != site_.context.spec.node_count()) return;
+  std::vector<move::Traveller> travellers;
+  for (const Rank rank : startable()) {
+    const int pid = site_.ranks.find(rank)->pid;
+    travellers.push_back({rank, private_memory_bytes(pid), records_[rank].shunned});
+  }
+  const auto destinations = move::place(travellers, self, nodes, terms_.only);
+  for (move::Traveller& traveller : travellers) traveller.memory_bytes = 0;
+  const auto slots = move::place(travellers, self, nodes, terms_.only);
+
+  for (std::size_t index = 0; index < travellers.size(); ++index) {
+    const Rank rank = travellers[index].rank;
+    const auto destination = destinations[index] ? destinations[index] : named_but_untried(rank);
+    if (!destination) {
+      lack_room(rank, slots[index].has_value());
+      continue;
+    }
+    moves_.emplace_back(site_,
+                        move::Source::Plan{site_.issue_seat(),
+                                           rank,
+                                           {self, site_.ranks.find(rank)->epoch},
+                                           *destination,
+                                           move::choose_witnesses(rank, self, *destination, nodes),
+                                           terms_.dry_run});
+  }
+}
+
+// A node that the user named is asked even if the survey speaks against it, and gives its reason.
+std::optional<NodeId> Errand::named_but_untried(Rank rank) const {
+  for (const NodeId node : terms_.only) {
+    if (!records_.at(rank).shunned.contains(node)) return node;
+  }
+  return std::nullopt;
+}
+
+void Errand::lack_room(Rank rank, bool has_slot) {
+  Record& record = records_[rank];
+  record.next_attempt = Clock::now() + tick_interval;
+  if (++record.surveys_without_room < surveys_without_room_max) return;
+  if (record.attempts > 0) {
+    record.closed_at = Clock::now();
+  } else if (has_slot) {
+    refuse(rank, fmt::format("too little memory: no node with a free slot has the {} MiB it needs",
+                             private_memory_bytes(site_.ranks.find(rank)->pid) / mebibyte));
+  } else {
+    refuse(rank,
+           "no room: no other node has a free slot; undrain one, or start with more --spares");
+  }
+}
+
+void Errand::freeze_together() {
+  const auto preparing = [](const Outgoing& outgoing) { return outgoing.machine().preparing(); };
+  if (surveying_ || std::ranges::any_of(moves_, preparing)) return;
+  for (Outgoing& outgoing : moves_) {
+    if (outgoing.machine().prepared() && outgoing.at_rest()) outgoing.proceed();
+  }
+}
+
+// With no move of its own under way: what the errand still waits for, if anything.
+std::string Errand::find_obstacle() {
+  if (surveying_) return "the root of the job to answer";
+  for (const Rank rank : remaining()) {
+    if (site_.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
+    const bool starting = site_.ranks.find(rank)->stage == protocol::RankStage::started;
+    return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
+  }
+  if (!is_drain()) return "";
+  for (const Rank rank : wanted()) {
+    if (may_be_exiting(rank)) return fmt::format("rank {} to exit", rank);
+  }
+  return find_failure().empty() ? handover_->advance() : "";
+}
+
+// Its move has failed, but that is no failure of the drain if the rank was on its way out.
+bool Errand::may_be_exiting(Rank rank) const {
+  const Duration since = Clock::now() - *records_.at(rank).closed_at;
+  const protocol::RankReport report = *site_.ranks.find(rank);
+  if (report.stage == protocol::RankStage::finalized && since < tick_interval) return true;
+  return since < exit_patience && private_memory_bytes(report.pid) == 0;
+}
+
+std::string Errand::find_failure() const {
+  std::vector<Rank> stuck;
+  for (const auto& [rank, record] : records_) {
+    if (!record.last_reason.empty() && site_.hosts(rank)) stuck.push_back(rank);
+  }
+  std::ranges::copy(remaining(), std::back_inserter(stuck));
+  for (const move::Outcome& outcome : outcomes_) {
+    if (outcome.ending != Ending::committed || outcome.arrived()) continue;
+    return fmt::format("rank {}: {}", outcome.rank, outcome.reason);
+  }
+  if (stuck.empty()) return "";
+  const bool one = std::ranges::count(stuck, stuck.front()) == std::ssize(stuck);
+  return fmt::format("{} {} still {} on {}", one ? "rank" : "ranks", compress_ranges(stuck),
+                     one ? "runs" : "run", site_.name_of(site_.context.self));
+}
+
+void Errand::report_progress() {
+  move::Progress progress{.waiting_for = obstacle_};
+  for (const Outgoing& outgoing : moves_) progress.moves.push_back(outgoing.progress());
+  for (const Caller& caller : callers_) answer(caller, progress);
+}
+
+void Errand::complete() {
+  move::Completion completion{find_failure(), outcomes_};
+  if (called_off() && (is_drain() || !completion.failure.empty())) {
+    completion.failure =
+        fmt::format("{}{}{}", called_off_, obstacle_.empty() ? "" : ", waiting for " + obstacle_,
+                    completion.failure.empty() ? "" : "; " + completion.failure);
+  }
+  for (const Rank rank : ranks_.value_or(std::vector<Rank>())) {
+    const bool left = std::ranges::any_of(outcomes_, [&](const move::Outcome& outcome) {
+      return outcome.rank == rank && outcome.ending == Ending::committed;
+    });
+    if (!left && !site_.hosts(rank)) completion.elsewhere.push_back(rank);
+  }
+  for (const Caller& caller : callers_) answer(caller, completion);
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,50 @@
+// Lets a test stop a move at a precise moment. Off unless FERRY_HOLD_POINTS names a folder.
+//
+// Creating the file POINT there arms that point once. The first move to reach it renames the file
+// to POINT.held, with its parties in it as JSON, and stands still until that file is removed. Its
+// own timeouts stand still too; the other end's do not, but the pulse goes on.
+//
+//   source.PHASE         before each phase; source.commit is before the consent is sent
+//   source.grant         before its grant is sent
+//   destination.prepare  before the booking
+//   destination.copy     before it reads anything (it has no step in flush or freeze)
+//   destination.commit   with the whole process, before it says that it is ready
+//   destination.request  with the consent, before it asks for grants
+//   destination.resume   with a grant, before it tells anyone or runs the rank
+//   destination.running  with the rank running, before it confirms that
+#pragma once
+
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+
+#include "net/loop.h"
+
+namespace ferry::agent {
+
+class HoldPoint {
+ public:
+  explicit HoldPoint(net::Loop& loop) : poll_(loop) {}
+
+  // False, with no call to either function, unless the point is armed.
+  bool hold(std::string_view point, const std::function<std::string()>& describe, net::Task go_on) {
+    static const char* const folder = std::getenv("FERRY_HOLD_POINTS");
+    if (folder == nullptr || point.empty()) return false;
+    const std::string armed = std::filesystem::path(folder) / point;
+    const std::string claimed = armed + ".claimed";
+    const std::string held = armed + ".held";
+    if (std::rename(armed.c_str(), claimed.c_str()) != 0) return false;
+    std::ofstream(claimed) << describe();
+    std::rename(claimed.c_str(), held.c_str());
+    poll_.every(5ms, [this, held, go_on] {
+      if (std::error_code ignored; std::filesystem::exists(held, ignored)) return;
+      poll_.after(0s, go_on);
+    });
+    return true;
+  }
+
+ private:
+  net::Timer poll_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,77 @@
+// A rank that is coming to this node: carries out what its move::Destination decides.
+#pragma once
+
+#include "agent/moves/bookings.h"
+#include "agent/moves/driver.h"
+#include "agent/moves/luggage.h"
+#include "agent/moves/pulse.h"
+#include "image/transfer.h"
+#include "protocol/move/destination.h"
+
+namespace ferry::agent {
+
+class Incoming final : public Driver<move::Destination> {
+ public:
+  Incoming(Site& site, Bookings& bookings, NodeId source, move::MoveId id, move::Prepare request);
+  ~Incoming() override;
+
+  void receive(NodeId from, const move::ToDestination& message);
+  void concede(std::string reason);
+  void on_resumed(const protocol::Resumed& resumed);
+
+  // Takes the stream if the ticket is this move's.
+  void offer_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>& stream);
+
+  bool finished() const { return machine().done() && at_rest(); }
+  Rank rank() const { return request_.rank; }
+  protocol::MoveReport report() const;
+
+ private:
+  using Destination = move::Destination;
+
+  // What the worker's thread uses, as in Outgoing.
+  struct Cargo {
+    image::Berth berth;
+    std::unique_ptr<image::Arrival> arrival;
+    std::array<std::unique_ptr<Stream>, state_streams> streams;
+    Luggage luggage;
+    std::unique_ptr<image::Process> process;
+  };
+
+  void perform(Action& action) override;
+  void on_rest() override;
+  std::string_view hold_point_before(const Action& action) const override;
+  std::string describe_parties() const override;
+
+  void act(const move::Send& send);
+  void act(Destination::Book);
+  void act(Destination::GetReady);
+  void act(Destination::Receive);
+  void act(Destination::Run);
+  void act(Destination::Discard);
+  void act(Destination::StopJob);
+
+  void hear_pulse(const Result<protocol::MovePhase>& beat);
+  void unpack(const Result<>& received);
+  void adopt();
+  void confirm();
+  void cancel_streams();
+  void stop_job(std::string_view why);
+
+  Site& site_;
+  Bookings& bookings_;
+  move::Prepare request_;
+  std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
+  std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
+  Mooring mooring_;
+  std::optional<Pulse> pulse_;
+  protocol::MovePhase source_phase_ = protocol::MovePhase::prepare;
+  bool booked_ = false;
+  bool unpacked_ = false;
+  bool adopted_ = false;
+  std::uint32_t control_messages_ = 0;
+  net::Timer timer_;
+  Worker worker_;
+};
+
+}  // namespace ferry::agent

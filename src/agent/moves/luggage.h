@@ -1,0 +1,42 @@
+// What an agent keeps for a rank, and sends after it on a stream.
+#pragma once
+
+#include "agent/switchboard/switchboard.h"
+#include "base/stream.h"
+
+namespace ferry::agent {
+
+struct Luggage {
+  protocol::RankStage stage = protocol::RankStage::initialized;
+  Bytes output;
+  std::vector<Switchboard::Sighting> peers;
+  Tree::SignalLog signals_seen;  // by the rank; its next host sends it the job's later ones
+};
+
+// All that is left of a rank that has exited.
+struct Remains {
+  protocol::RankReport report;
+  Bytes output;
+};
+
+constexpr std::uint64_t parcel_bytes_max = gibibyte;
+
+template <class T>
+Result<> write_parcel(Stream& stream, const T& contents) {
+  const Bytes bytes = encode(contents);
+  FERRY_TRY(stream.write(encode(std::uint64_t{bytes.size()})));
+  return stream.write(bytes);
+}
+
+template <class T>
+Result<T> read_parcel(Stream& stream) {
+  Bytes bytes(sizeof(std::uint64_t));
+  FERRY_TRY(stream.read(bytes));
+  const std::uint64_t size = FERRY_TRY(decode<std::uint64_t>(bytes));
+  if (size > parcel_bytes_max) return fail("{} bytes of held output are too many", size);
+  bytes.resize(size);
+  FERRY_TRY(stream.read(bytes));
+  return decode<T>(bytes);
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,83 @@
+#include "agent/moves/memory.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/fd.h"
+#include "base/text.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr std::uint64_t unlimited = std::numeric_limits<std::uint64_t>::max();
+
+// The number after the word `key` in a file, or with no key its first word.
+std::optional<std::uint64_t> read_number(const std::string& path, std::string_view key = {}) {
+  const std::string text = read_file(path).value_or("");
+  const auto words = split(text, " \t\n");
+  auto word = key.empty() ? words.begin() : std::ranges::find(words, key);
+  if (!key.empty() && word != words.end()) ++word;
+  return word == words.end() ? std::nullopt : parse_number<std::uint64_t>(*word);
+}
+
+struct Hierarchy {
+  std::string_view marker;  // in /proc/self/cgroup, before the group's path
+  const char* mount;
+  const char* limit;
+  const char* usage;
+  std::array<const char*, 2> reclaimable;
+};
+
+constexpr std::array<Hierarchy, 2> hierarchies = {{
+    {"::", "/sys/fs/cgroup", "/memory.max", "/memory.current", {"active_file", "inactive_file"}},
+    {":memory:",
+     "/sys/fs/cgroup/memory",
+     "/memory.limit_in_bytes",
+     "/memory.usage_in_bytes",
+     {"total_active_file", "total_inactive_file"}},
+}};
+
+std::uint64_t left_in_group(const Hierarchy& hierarchy, const std::string& folder) {
+  const auto limit = read_number(folder + hierarchy.limit);
+  if (!limit) return unlimited;
+  std::uint64_t used = read_number(folder + hierarchy.usage).value_or(0);
+  for (const char* cache : hierarchy.reclaimable) {
+    used -= std::min(used, read_number(folder + "/memory.stat", cache).value_or(0));
+  }
+  return *limit - std::min(*limit, used);
+}
+
+// A batch system may set its limit on any group above ours.
+std::uint64_t left_in_ancestry(const Hierarchy& hierarchy, const std::string& root,
+                               std::string_view path) {
+  std::string folder = root + hierarchy.mount;
+  std::uint64_t left = left_in_group(hierarchy, folder);
+  for (const std::string_view name : split(path, "/")) {
+    folder.append("/").append(name);
+    left = std::min(left, left_in_group(hierarchy, folder));
+  }
+  return left;
+}
+
+}  // namespace
+
+std::uint64_t available_memory_bytes(const std::string& root) {
+  const auto machine = read_number(root + "/proc/meminfo", "MemAvailable:");
+  std::uint64_t left = machine ? *machine * kibibyte : unlimited;
+  const std::string groups = read_file(root + "/proc/self/cgroup").value_or("");
+  for (const std::string_view line : split(groups, "\n")) {
+    for (const Hierarchy& hierarchy : hierarchies) {
+      const std::size_t at = line.find(hierarchy.marker);
+      if (at == line.npos) continue;
+      const std::string_view path = line.substr(at + hierarchy.marker.size());
+      left = std::min(left, left_in_ancestry(hierarchy, root, path));
+    }
+  }
+  return left;
+}
+
+std::uint64_t private_memory_bytes(int pid) {
+  return read_number(fmt::format("/proc/{}/status", pid), "RssAnon:").value_or(0) * kibibyte;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,42 @@
+// Counts the bytes of a move's streams, and holds all that leave a node to one bandwidth.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/stream.h"
+#include "base/time.h"
+
+namespace ferry::agent {
+
+// Shared by all threads that send from one node. Idle time earns no credit, so there is no burst.
+class Throttle {
+ public:
+  void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+
+  // Takes a turn for up to `wanted` bytes. Turns are short, so that a cancelled stream ends soon.
+  struct Turn {
+    std::size_t bytes = 0;
+    Instant begins;
+  };
+  Turn take(std::size_t wanted, Instant now);
+
+ private:
+  std::atomic<std::uint64_t> bytes_per_second_ = 0;  // 0: no cap
+  std::mutex mutex_;
+  Instant free_at_;
+};
+
+struct Meter {
+  std::atomic<std::uint64_t> bytes = 0;
+
+  // Bytes written as fast as the link took them. Only these show that the other end still reads:
+  // a trickle would fill the kernel's buffers for a long time.
+  std::atomic<std::uint64_t> unthrottled_bytes = 0;
+};
+
+std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
+                                std::shared_ptr<Throttle> throttle);
+
+}  // namespace ferry::agent

@@ -1,0 +1,120 @@
+// Routes what concerns a move to the part that this node plays in it. orders.cpp serves commands.
+#include "agent/moves/moves.h"
+
+namespace ferry::agent {
+
+Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, Switchboard& switchboard,
+             Commands& commands)
+    : site_{context, ranks,       output,
+            tree,    switchboard, [this] { advance_.after(0s, [this] { advance(); }); }},
+      bookings_(site_),
+      witness_(context.loop, context.mesh, context.incarnation),
+      handover_(site_, witness_, incoming_),
+      advance_(context.loop) {
+  context.mesh.subscribe<move::Message>(
+      net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
+  commands.subscribe<move::Order>(
+      net::Topic::drain, [this](Caller caller, const auto& order) { obey(caller, order); });
+}
+
+void Moves::advance() {
+  std::erase_if(incoming_, [](const auto& entry) { return entry.second.finished(); });
+  inheritances_.remove_if([](const Inheritance& inheritance) { return inheritance.finished(); });
+  errands_.remove_if([](Errand& errand) { return errand.advance(); });
+  std::uint64_t lowest_cap = 0;
+  for (const Errand& errand : errands_) {
+    const std::uint64_t cap = errand.bytes_per_second();
+    if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
+  }
+  site_.throttle->set_rate(lowest_cap);
+}
+
+void Moves::end() {
+  ended_ = true;
+  for (Errand& errand : errands_) errand.call_off("the job is ending");
+  for (auto& [id, incoming] : incoming_) incoming.concede("the job is ending");
+}
+
+void Moves::receive(NodeId from, const move::Message& message) {
+  if (const auto* body = std::get_if<move::ToSource>(&message.body)) {
+    receive_as_source(from, message.move, *body);
+  }
+  if (const auto* body = std::get_if<move::ToDestination>(&message.body)) {
+    receive_as_destination(from, message.move, *body);
+  }
+  witness_.receive(from, message);
+}
+
+void Moves::receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message) {
+  for (const auto& [rank, outgoing] : site_.leaving) {
+    if (outgoing->machine().plan().id != id) continue;
+    return outgoing->feed(
+        [=](move::Source& source, Instant now) { source.receive(from, message, now); });
+  }
+  if (const auto reply = move::answer_stray(site_.context.incarnation, from, id, message)) {
+    site_.send(*reply);
+  }
+}
+
+void Moves::receive_as_destination(NodeId from, move::MoveId id,
+                                   const move::ToDestination& message) {
+  if (const auto known = incoming_.find(id); known != incoming_.end()) {
+    return known->second.receive(from, message);
+  }
+  const auto* request = std::get_if<move::Prepare>(&message);
+  if (request == nullptr || ended_ || request->rank >= site_.context.spec.rank_count()) return;
+  incoming_.try_emplace(id, site_, bookings_, from, id, *request);
+}
+
+void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
+  if (ticket == bequest_ticket) {
+    inheritances_.emplace_back(site_, std::move(stream));
+    return;
+  }
+  for (auto& [id, incoming] : incoming_) {
+    if (stream) incoming.offer_stream(caller, ticket, stream);
+  }
+}
+
+void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
+  const auto unanswered = site_.unanswered_resumes.find(rank);
+  const bool resuming = unanswered != site_.unanswered_resumes.end();
+  if (const auto* resumed = std::get_if<protocol::Resumed>(&message); resumed && resuming) {
+    if (--unanswered->second == 0) site_.unanswered_resumes.erase(unanswered);
+    for (auto& [id, incoming] : incoming_) {
+      if (incoming.rank() == rank) incoming.on_resumed(*resumed);
+    }
+  }
+  const auto* flushed = std::get_if<protocol::Flushed>(&message);
+  if (flushed && !resuming && site_.leaving.contains(rank)) {
+    site_.leaving.at(rank)->feed([counts = *flushed](move::Source& source, Instant now) {
+      source.on_flushed(counts.channels, counts.control_messages, now);
+    });
+  }
+}
+
+void Moves::on_rank_change(Rank rank) {
+  site_.on_change();
+  if (site_.hosts(rank)) return;
+  site_.unanswered_resumes.erase(rank);
+  if (site_.leaving.contains(rank)) {
+    site_.leaving.at(rank)->abort("the rank exited", move::Remedy::none);
+  }
+}
+
+void Moves::describe(protocol::NodeReport& report) const {
+  report.cordon = site_.cordon;
+  report.free_slots = bookings_.free_slots();
+  report.free_memory_bytes = bookings_.free_memory_bytes();
+  for (const auto& [rank, outgoing] : site_.leaving) {
+    if (site_.hosts(rank) && !outgoing->finished()) report.moves.push_back(outgoing->report());
+  }
+  // One that has failed stays listed until its source is heard from, as that may have died.
+  for (const auto& [id, incoming] : incoming_) {
+    if (!site_.hosts(incoming.rank()) && !incoming.finished()) {
+      report.moves.push_back(incoming.report());
+    }
+  }
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,109 @@
+// What an agent does for `ferry drain`, `undrain` and `move`.
+#include "agent/moves/moves.h"
+
+namespace ferry::agent {
+namespace {
+
+using protocol::Cordon;
+
+constexpr Duration root_patience = 1s;
+
+const move::Terms* terms_of(const move::Order& order) {
+  if (const auto* drain = std::get_if<move::DrainOrder>(&order)) return &drain->terms;
+  if (const auto* transfer = std::get_if<move::MoveOrder>(&order)) return &transfer->terms;
+  return nullptr;
+}
+
+}  // namespace
+
+void Moves::obey(Caller caller, const move::Order& order) {
+  if (std::string objection = find_objection(order); !objection.empty()) {
+    return answer(caller, move::Completion{std::move(objection)});
+  }
+  std::visit([&](const auto& kind) { obey(caller, kind); }, order);
+  site_.on_change();
+}
+
+std::string Moves::find_objection(const move::Order& order) const {
+  const protocol::JobSpec& spec = site_.context.spec;
+  if (spec.native) return "the job was started with --native, so its ranks cannot move";
+  if (ended_) return "the job is ending";
+  const move::Terms* terms = terms_of(order);
+  const auto unknown = [&](NodeId node) { return node >= spec.node_count(); };
+  if (terms && std::ranges::any_of(terms->only, unknown)) return "the job has no such node";
+  return "";
+}
+
+void Moves::obey(Caller caller, const move::SurveyOrder&) {
+  site_.tree.survey([=, this](std::vector<protocol::NodeView> nodes) {
+    answer(caller, move::Completion{.survey = {site_.context.spec.rank_count(), std::move(nodes)}});
+  });
+}
+
+void Moves::obey(Caller caller, const move::CordonOrder&) {
+  cordon();
+  answer_when_root_knows(caller, Clock::now() + root_patience);
+}
+
+void Moves::cordon() {
+  if (site_.cordon != Cordon::open) return;
+  site_.cordon = Cordon::draining;
+  witness_.retire();
+  for (auto& [id, incoming] : incoming_) incoming.concede("it is being drained itself");
+  site_.tree.report_now();
+}
+
+void Moves::obey(Caller caller, const move::UndrainOrder&) {
+  for (Errand& errand : errands_) {
+    if (errand.is_drain()) errand.call_off("called off by `ferry undrain`");
+  }
+  site_.cordon = Cordon::open;
+  witness_.rejoin();
+  handover_.undo();
+  site_.tree.report_now();
+  answer_when_root_knows(caller, Clock::now() + root_patience);
+}
+
+// So that the user's next command finds the cordon as this one left it.
+void Moves::answer_when_root_knows(Caller caller, Instant limit) {
+  site_.tree.survey([=, this](const std::vector<protocol::NodeView>& nodes) {
+    const NodeId self = site_.context.self;
+    const bool knows = self < nodes.size() && nodes[self].report.cordon == site_.cordon;
+    if (knows || Clock::now() > limit) return answer(caller, move::Completion{});
+    answer_when_root_knows(caller, limit);
+  });
+}
+
+void Moves::obey(Caller caller, const move::DrainOrder& order) {
+  if (order.terms.dry_run) {
+    return errands_.emplace_back(site_, std::nullopt, nullptr, order.terms).add_caller(caller);
+  }
+  drain(order.terms, order.wait ? caller : Caller());
+  if (!order.wait) answer_when_root_knows(caller, Clock::now() + root_patience);
+}
+
+void Moves::drain(const move::Terms& terms, Caller caller) {
+  cordon();
+  auto errand = std::ranges::find_if(
+      errands_, [](const Errand& known) { return known.is_drain() && !known.called_off(); });
+  if (errand == errands_.end()) {
+    errand = errands_.emplace(errand, site_, std::nullopt, &handover_, terms);
+  }
+  errand->amend(terms);
+  errand->add_caller(std::move(caller));
+  site_.on_change();
+}
+
+void Moves::obey(Caller caller, const move::MoveOrder& order) {
+  if (order.terms.only != std::vector{site_.context.self}) {
+    Errand& errand = errands_.emplace_back(site_, order.ranks, nullptr, order.terms);
+    errand.add_caller(caller);
+    return errand.start_moves(order.survey);
+  }
+  move::Completion completion{.elsewhere = order.ranks};
+  std::erase_if(completion.elsewhere,
+                [this](Rank rank) { return site_.hosts(rank) && !site_.leaving.contains(rank); });
+  answer(caller, completion);
+}
+
+}  // namespace ferry::agent

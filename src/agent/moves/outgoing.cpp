@@ -1,0 +1,245 @@
+#include "agent/moves/outgoing.h"
+
+#include "base/log.h"
+#include "base/overloaded.h"
+#include "net/bulk_stream.h"
+
+namespace ferry::agent {
+
+using move::Remedy;
+
+constexpr Duration stream_dial_timeout = 10s;
+constexpr Duration progress_check_interval = 200ms;
+
+Outgoing::Outgoing(Site& site, Source::Plan plan)
+    : Driver(site.context.loop, Source(std::move(plan), site.timing, Clock::now())),
+      site_(site),
+      progress_check_(site.context.loop),
+      worker_(site.context.loop) {
+  cargo_->process = site.ranks.process(rank());
+  site_.leaving[rank()] = this;
+}
+
+Outgoing::~Outgoing() {
+  site_.leaving.erase(rank());
+  close_streams();
+  worker_.run([cargo = std::move(cargo_)] { return Result<>(); });
+}
+
+void Outgoing::proceed() {
+  feed([](Source& source, Instant now) { source.proceed(now); });
+}
+
+void Outgoing::abort(std::string reason, Remedy remedy) {
+  feed([=](Source& source, Instant now) { source.abort(reason, remedy, now); });
+}
+
+void Outgoing::perform(Action& action) {
+  std::visit([this](auto& kind) { act(kind); }, action);
+}
+
+void Outgoing::on_rest() {
+  if (pulse_ && machine().outcome().reason.empty()) pulse_->announce(machine().phase());
+  site_.on_change();
+}
+
+void Outgoing::act(const move::Send& send) {
+  site_.send(send);
+}
+
+void Outgoing::act(Source::Inspect) {
+  worker_.run(
+      [cargo = cargo_]() -> Result<> {
+        cargo->manifest = FERRY_TRY(cargo->departure.emplace(*cargo->process).inspect());
+        return {};
+      },
+      [this](const Result<>& inspected) {
+        if (!inspected) return abort(inspected.error().message, Remedy::none);
+        memory_bytes_ = cargo_->manifest.memory_bytes;
+        feed([manifest = cargo_->manifest](Source& source, Instant now) {
+          source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
+        });
+      });
+}
+
+void Outgoing::act(Source::OpenPulse open) {
+  destination_seat_ = open.destination;
+  open_stream(pulse_stream, [this](std::unique_ptr<Stream> stream) {
+    pulse_.emplace(site_.context.loop, std::move(stream), Pulse::Role::lead, [this](auto beat) {
+      if (!beat) return lose_destination(beat.error());
+      feed([](Source& source, Instant now) { source.on_pulse(now); });
+    });
+  });
+}
+
+void Outgoing::act(Source::OpenStreams) {
+  for (std::uint64_t index = 0; index < state_streams; ++index) {
+    open_stream(index, [this, index](std::unique_ptr<Stream> stream) {
+      cargo_->streams[index] = metered(std::move(stream), meter_, site_.throttle);
+      if (std::count(cargo_->streams.begin(), cargo_->streams.end(), nullptr) > 0) return;
+      feed([](Source& source, Instant now) { source.on_streams_open(now); });
+    });
+  }
+}
+
+void Outgoing::open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use) {
+  const Context& context = site_.context;
+  dials_.push_back(
+      net::open_stream(context.loop, context.spec.nodes[machine().plan().destination].address,
+                       context.credentials, context.self, stream_ticket(destination_seat_, index),
+                       stream_dial_timeout, [this, use](Result<std::unique_ptr<Stream>> stream) {
+                         stream ? use(std::move(*stream)) : lose_destination(stream.error());
+                       }));
+}
+
+void Outgoing::lose_destination(const Error& error) {
+  abort(
+      fmt::format("lost the stream to {}: {}", site_.name_of(report().destination), error.message),
+      Remedy::try_elsewhere);
+}
+
+void Outgoing::close_streams() {
+  dials_.clear();
+  progress_check_.cancel();
+  for (const auto& stream : cargo_->streams) {
+    if (stream) stream->cancel();
+  }
+}
+
+void Outgoing::act(Source::Flush) {
+  flush_sent_ = true;
+  site_.switchboard.hold(rank());
+  site_.ranks.hold_signals(rank());
+  signals_seen_ = site_.tree.signals();
+  site_.ranks.tell(rank(), protocol::Flush{});
+}
+
+void Outgoing::act(Source::Freeze) {
+  worker_.run([cargo = cargo_] { return cargo->departure->freeze(); },
+              [this](const Result<>& frozen) {
+                if (!frozen) return abort(frozen.error().message, Remedy::none);
+                feed([](Source& source, Instant now) { source.on_frozen(now); });
+              });
+}
+
+void Outgoing::act(Source::Copy) {
+  if (!site_.hosts(rank())) return abort("the rank exited", Remedy::none);
+  output_packed_ = true;
+  Luggage luggage{site_.ranks.find(rank())->stage, site_.output.pack(rank()),
+                  site_.switchboard.known_peers(rank()), signals_seen_};
+  take_progress_for_pulse();
+  worker_.run(
+      [cargo = cargo_, luggage = std::move(luggage)]() -> Result<> {
+        FERRY_TRY(cargo->departure->send(cargo->streams));
+        return write_parcel(*cargo->streams.front(), luggage);
+      },
+      [this](const Result<>& sent) {
+        if (!sent) return abort("the copy failed: " + sent.error().message, Remedy::try_elsewhere);
+        feed([](Source& source, Instant now) { source.on_copied(now); });
+      });
+}
+
+// A copy that fills the link can starve its own pulse.
+void Outgoing::take_progress_for_pulse() {
+  progress_check_.every(progress_check_interval, [this] {
+    if (meter_->unthrottled_bytes.exchange(0) < mebibyte) return;
+    feed([](Source& source, Instant now) { source.on_pulse(now); });
+  });
+}
+
+void Outgoing::act(Source::Reinstate) {
+  close_streams();
+  worker_.run(
+      [cargo = cargo_] {
+        if (cargo->departure) cargo->departure->thaw();
+        cargo->departure.reset();
+        return Result<>();
+      },
+      [this](const Result<>&) {
+        if (flush_sent_) let_run_here();
+        feed([](Source& source, Instant now) { source.on_reinstated(now); });
+      });
+}
+
+void Outgoing::let_run_here() {
+  if (output_packed_) site_.output.resume(rank());
+  if (site_.hosts(rank())) site_.resume(rank());
+  site_.switchboard.release(rank());
+  site_.signal(rank(), site_.ranks.take_held_signals(rank()));
+}
+
+void Outgoing::act(Source::Relinquish) {
+  const Source::Plan& plan = machine().plan();
+  site_.output.forget(rank());
+  site_.ranks.forget(rank());
+  site_.switchboard.departed(rank(), {plan.destination, plan.from.epoch + 1});
+  tree_messages_ += site_.messages_to_root();  // the report of its departure
+  copy_dying_ = true;
+  worker_.run(
+      [cargo = cargo_] {
+        cargo->departure.reset();
+        cargo->process.reset();
+        return Result<>();
+      },
+      [this](const Result<>&) {
+        copy_dying_ = false;
+        site_.on_change();
+      });
+}
+
+void Outgoing::act(Source::Locate) {
+  tree_messages_ += site_.messages_to_root();
+  site_.tree.locate(rank(), [alive = std::weak_ptr(alive_)](Tree::Whereabouts found) {
+    const auto self = alive.lock();
+    if (!self) return;
+    (*self)->feed(
+        [=](Source& source, Instant now) { source.on_located(found.location.epoch, now); });
+  });
+}
+
+void Outgoing::act(Source::StopJob) {
+  site_.tree.stop_job(
+      {protocol::exit_stopped_by_ferry,
+       fmt::format("node {} was lost in the commit phase of moving rank {} from {}; the rank may "
+                   "have run there, so it cannot be resumed",
+                   site_.name_of(report().destination), rank(), site_.name_of(report().source))});
+}
+
+move::Outcome Outgoing::outcome() const {
+  move::Outcome outcome = machine().outcome();
+  outcome.bytes = meter_->bytes;
+  outcome.control_messages += tree_messages_;
+  return outcome;
+}
+
+protocol::MoveReport Outgoing::report() const {
+  return {rank(), site_.context.self, machine().plan().destination, machine().phase()};
+}
+
+move::RankProgress Outgoing::progress() const {
+  return {rank(), machine().plan().destination, machine().phase(), meter_->bytes, memory_bytes_};
+}
+
+std::string_view Outgoing::hold_point_before(const Action& action) const {
+  return std::visit(Overloaded{
+                        [](Source::Inspect) { return "source.prepare"; },
+                        [](Source::Flush) { return "source.flush"; },
+                        [](Source::Freeze) { return "source.freeze"; },
+                        [](Source::Copy) { return "source.copy"; },
+                        [](Source::Reinstate) { return "source.resume"; },
+                        [](Source::Relinquish) { return "source.resume"; },
+                        [](const move::Send& send) {
+                          const auto* body = std::get_if<move::ToDestination>(&send.message.body);
+                          if (std::get_if<move::Consent>(body)) return "source.commit";
+                          return std::get_if<move::Grant>(body) ? "source.grant" : "";
+                        },
+                        [](const auto&) { return ""; },
+                    },
+                    action);
+}
+
+std::string Outgoing::describe_parties() const {
+  return site_.describe_parties(report(), machine().witness());
+}
+
+}  // namespace ferry::agent

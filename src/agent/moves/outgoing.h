@@ -1,0 +1,82 @@
+// A rank that is leaving this node: carries out what its move::Source decides.
+#pragma once
+
+#include "agent/moves/driver.h"
+#include "agent/moves/luggage.h"
+#include "agent/moves/pulse.h"
+#include "agent/moves/site.h"
+#include "image/transfer.h"
+#include "protocol/move/orders.h"
+#include "protocol/move/source.h"
+
+namespace ferry::agent {
+
+class Outgoing final : public Driver<move::Source> {
+ public:
+  Outgoing(Site& site, move::Source::Plan plan);
+  ~Outgoing() override;
+
+  void proceed();
+  void abort(std::string reason, move::Remedy remedy);
+
+  // The move is over, and a copy that was given up is gone.
+  bool finished() const { return machine().done() && at_rest() && !copy_dying_; }
+  move::Outcome outcome() const;
+
+  Rank rank() const { return machine().plan().rank; }
+  protocol::MoveReport report() const;
+  move::RankProgress progress() const;
+
+ private:
+  using Source = move::Source;
+
+  // What the worker's thread uses. The loop touches it only between the worker's tasks, except to
+  // cancel the streams.
+  struct Cargo {
+    std::shared_ptr<image::Process> process;
+    std::optional<image::Departure> departure;
+    image::Manifest manifest;
+    std::array<std::unique_ptr<Stream>, state_streams> streams;
+  };
+
+  void perform(Action& action) override;
+  void on_rest() override;
+  std::string_view hold_point_before(const Action& action) const override;
+  std::string describe_parties() const override;
+
+  void act(const move::Send& send);
+  void act(Source::Inspect);
+  void act(Source::OpenPulse open);
+  void act(Source::OpenStreams);
+  void act(Source::Flush);
+  void act(Source::Freeze);
+  void act(Source::Copy);
+  void act(Source::Reinstate);
+  void act(Source::Relinquish);
+  void act(Source::Locate);
+  void act(Source::StopJob);
+
+  void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);
+  void close_streams();
+  void take_progress_for_pulse();
+  void let_run_here();
+  void lose_destination(const Error& error);
+
+  Site& site_;
+  std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
+  std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
+  std::uint64_t memory_bytes_ = 0;
+  std::uint32_t tree_messages_ = 0;
+  move::Seat destination_seat_;
+  std::vector<net::Pending> dials_;
+  std::optional<Pulse> pulse_;
+  net::Timer progress_check_;
+  bool flush_sent_ = false;
+  bool output_packed_ = false;
+  bool copy_dying_ = false;
+  Tree::SignalLog signals_seen_;
+  std::shared_ptr<Outgoing*> alive_ = std::make_shared<Outgoing*>(this);
+  Worker worker_;
+};
+
+}  // namespace ferry::agent

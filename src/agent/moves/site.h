@@ -1,0 +1,74 @@
+// What all the moves on one node share.
+#pragma once
+
+#include "agent/moves/meter.h"
+#include "agent/switchboard/switchboard.h"
+#include "protocol/move/messages.h"
+#include "protocol/move/timing.h"
+
+namespace ferry::agent {
+
+namespace move = protocol::move;
+
+// A move has this many streams for the rank's state, and after them one for its pulse.
+constexpr std::uint64_t state_streams = 2;
+constexpr std::uint64_t pulse_stream = state_streams;
+
+inline std::uint64_t stream_ticket(move::Seat destination, std::uint64_t stream) {
+  return (destination.incarnation + destination.serial) * (state_streams + 1) + stream;
+}
+
+class Outgoing;
+
+struct Site {
+  Context& context;
+  Ranks& ranks;
+  Output& output;
+  Tree& tree;
+  Switchboard& switchboard;
+  net::Task on_change;  // a move may have come to an end or a turning point; never re-enters it
+  move::Timing timing{.node_timeout = context.spec.node_timeout};
+  std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
+  protocol::Cordon cordon = protocol::Cordon::open;
+  std::uint64_t seats_issued = 0;
+
+  std::map<Rank, Outgoing*> leaving;
+
+  // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
+  std::map<Rank, std::uint32_t> unanswered_resumes;
+
+  move::Seat issue_seat() { return {context.incarnation, ++seats_issued}; }
+  void send(const move::Send& send) { context.mesh.send(send.to, net::Topic::move, send.message); }
+
+  void resume(Rank rank) {
+    ++unanswered_resumes[rank];
+    ranks.tell(rank, protocol::Resume{});
+  }
+
+  void signal(Rank rank, std::span<const std::int32_t> numbers) {
+    const auto process = hosts(rank) ? ranks.process(rank) : nullptr;
+    if (!process) return;
+    for (const int number : numbers) process->send_signal(number);
+  }
+
+  // For a report or a survey: up the tree, and back.
+  std::uint32_t messages_to_root() const { return 2 * tree.hops_to_root(); }
+
+  bool hosts(Rank rank) const {
+    const auto report = ranks.find(rank);
+    return report && !report->exited;
+  }
+
+  std::string name_of(NodeId node) const {
+    return node < context.spec.node_count() ? context.spec.nodes[node].name : "the launcher";
+  }
+
+  std::string describe_parties(const protocol::MoveReport& report,
+                               const std::optional<move::SeatedWitness>& witness) const {
+    return fmt::format(R"({{"rank": {}, "source": "{}", "destination": "{}", "witness": "{}"}})",
+                       report.rank, name_of(report.source), name_of(report.destination),
+                       witness ? name_of(witness->node) : "");
+  }
+};
+
+}  // namespace ferry::agent

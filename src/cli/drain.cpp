@@ -1,0 +1,73 @@
+// ferry drain: empties nodes, and succeeds only when they may lose power.
+#include "cli/moves/options.h"
+#include "cli/moves/summary.h"
+#include "cli/subcommands.h"
+
+namespace ferry::cli {
+namespace {
+
+// A node that does not answer within this is cordoned by its drain, a little later than the others.
+constexpr Duration cordon_patience = 2s;
+
+struct DrainOptions : MoveOptions {
+  bool no_wait = false;
+};
+
+// A node that was drained, or never had a rank, may well have lost power already.
+bool is_gone_and_not_missed(const Contact& contact, NodeId node, Instant limit) {
+  const auto known = survey(contact, limit);
+  if (!known) return false;
+  const auto& [report, in_touch] = known->nodes.at(node);
+  const bool empty = std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
+  const bool was_heard = report.incarnation != 0;
+  return report.cordon == protocol::Cordon::drained || (was_heard && empty && !in_touch);
+}
+
+void drain(const Contact& contact, std::span<const NodeId> nodes, const move::DrainOrder& order,
+           Instant limit, Summary& summary) {
+  // All are cordoned first, so that none sends its ranks to another.
+  if (nodes.size() > 1 && !order.terms.dry_run) {
+    dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + cordon_patience);
+  }
+  for (auto& [node, completion] : dispatch(contact, to_each(nodes, order), limit)) {
+    if (!completion && is_gone_and_not_missed(contact, node, limit))
+      completion = move::Completion{};
+    if (!summary.add(contact, node, completion)) continue;
+    const char* state = order.wait ? "is drained, and may lose power" : "is being drained";
+    summary.add_remark(fmt::format("{} {}", contact.nodes[node].name,
+                                   order.terms.dry_run ? "can be drained" : state));
+  }
+}
+
+Result<int> run(const DrainOptions& options) {
+  Summary summary(options.json);
+  auto terms = options.terms("ferry drain");
+  if (!terms) return give_up(exit_bad_usage, terms.error());
+  const auto contact = find_job(options.job);
+  if (!contact) return summary.print_failure(contact.error());
+  const auto nodes = find_nodes(*contact, options.operands);
+  const auto only = find_nodes(*contact, options.to);
+  if (!nodes || !only) return give_up(exit_bad_usage, nodes ? only.error() : nodes.error());
+  if (std::ranges::find_first_of(*only, *nodes) != only->end()) {
+    return give_up(exit_bad_usage, {"--to names a node that is to be drained"});
+  }
+  terms->only = *only;
+  drain(*contact, *nodes, {*terms, !options.no_wait}, options.limit(), summary);
+  return summary.print();
+}
+
+}  // namespace
+
+Action declare_drain(Syntax& syntax) {
+  const auto options = std::make_shared<DrainOptions>();
+  syntax.operands("NODE", options->operands, Syntax::Need::required,
+                  "The nodes to empty, by name or as in node[01-04]");
+  syntax.option("--to", "NODE,...", options->to, "Move the ranks to these nodes and no others");
+  options->declare_terms(syntax);
+  syntax.flag("--no-wait", options->no_wait,
+              "Return once the drain has begun; `ferry status` shows when the node is drained");
+  options->declare_basics(syntax);
+  return [options] { return run(*options); };
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,109 @@
+// ferry move: takes some ranks to one node, from wherever they run.
+#include <set>
+#include <thread>
+
+#include "base/hostlist.h"
+#include "cli/moves/options.h"
+#include "cli/moves/summary.h"
+#include "cli/subcommands.h"
+
+namespace ferry::cli {
+namespace {
+
+// The root may not have heard yet of a rank that has just started or moved.
+constexpr Duration search_pause = 50ms;
+constexpr int searches_max = 200;
+
+struct Whereabouts {
+  NodeId node = 0;
+  protocol::RankReport report;
+};
+
+std::map<Rank, Whereabouts> locate_ranks(std::span<const protocol::NodeView> nodes) {
+  std::map<Rank, Whereabouts> ranks;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    for (const protocol::RankReport& report : nodes[node].report.ranks) {
+      const auto [known, is_new] = ranks.try_emplace(report.rank, Whereabouts{node, report});
+      if (known->second.report.epoch < report.epoch) known->second = {node, report};
+    }
+  }
+  return ranks;
+}
+
+// Asks every source at once. Leaves in `ranks` those that were not where the root said. A rank
+// that the job does not have gives EDOM.
+Result<> ask_sources(const Contact& contact, std::set<Rank>& ranks, const move::Terms& terms,
+                     Instant limit, Summary& summary) {
+  const move::Survey known = FERRY_TRY(survey(contact, limit));
+  if (*ranks.rbegin() >= known.rank_count) {
+    return tl::unexpected(Error{fmt::format("job {} has no rank {}; its ranks are 0 to {}",
+                                            contact.name, *ranks.rbegin(), known.rank_count - 1),
+                                EDOM});
+  }
+  std::map<NodeId, move::Order> orders;
+  for (const auto& [rank, where] : locate_ranks(known.nodes)) {
+    if (ranks.erase(rank) == 0) continue;
+    if (where.report.exited) {
+      summary.add_failure(fmt::format("rank {} has exited", rank));
+      continue;
+    }
+    if (!orders.contains(where.node)) orders[where.node] = move::MoveOrder{{}, terms, known.nodes};
+    std::get<move::MoveOrder>(orders[where.node]).ranks.push_back(rank);
+  }
+  for (const auto& [node, completion] : dispatch(contact, orders, limit)) {
+    summary.add(contact, node, completion);
+    if (completion) ranks.insert(completion->elsewhere.begin(), completion->elsewhere.end());
+  }
+  return {};
+}
+
+Result<> move_ranks(const Contact& contact, std::set<Rank> ranks, const move::Terms& terms,
+                    Instant limit, Summary& summary) {
+  for (int search = 0; search < searches_max; ++search) {
+    FERRY_TRY(ask_sources(contact, ranks, terms, limit, summary));
+    if (ranks.empty()) return {};
+    std::this_thread::sleep_for(search_pause);
+  }
+  return fail("no node says that it hosts rank {}", compress_ranges({ranks.begin(), ranks.end()}));
+}
+
+Result<std::set<Rank>> parse_ranks(std::span<const std::string> words) {
+  std::set<Rank> ranks;
+  for (const std::string& word : words) {
+    const auto numbers = FERRY_TRY(expand_ranges(word));
+    ranks.insert(numbers.begin(), numbers.end());
+  }
+  if (ranks.empty()) return fail("name at least one rank");
+  return ranks;
+}
+
+Result<int> run(const MoveOptions& options) {
+  Summary summary(options.json);
+  auto terms = options.terms("ferry move");
+  const auto ranks = parse_ranks(options.operands);
+  if (!terms || !ranks) return give_up(exit_bad_usage, terms ? ranks.error() : terms.error());
+  if (options.to.empty()) return give_up(exit_bad_usage, {"say where to with --to NODE"});
+  const auto contact = find_job(options.job);
+  if (!contact) return summary.print_failure(contact.error());
+  const auto only = find_nodes(*contact, options.to);
+  if (!only) return give_up(exit_bad_usage, only.error());
+  if (only->size() != 1) return give_up(exit_bad_usage, {"--to takes one node"});
+  terms->only = *only;
+  const Result<> moved = move_ranks(*contact, *ranks, *terms, options.limit(), summary);
+  if (!moved && moved.error().error_number == EDOM) return give_up(exit_bad_usage, moved.error());
+  return moved ? summary.print() : summary.print_failure(moved.error());
+}
+
+}  // namespace
+
+Action declare_move(Syntax& syntax) {
+  const auto options = std::make_shared<MoveOptions>();
+  syntax.operands("RANK", options->operands, Syntax::Need::required,
+                  "The ranks to move, by number or as in 0-3,8");
+  syntax.option("--to", "NODE", options->to, "Where to; required");
+  options->declare_terms(syntax);
+  options->declare_basics(syntax);
+  return [options] { return run(*options); };
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,124 @@
+#include "cli/moves/dispatch.h"
+
+#include <list>
+
+#include "cli/moves/progress_line.h"
+
+namespace ferry::cli {
+namespace {
+
+// An agent at work speaks several times a second. This outlasts the default node timeout.
+constexpr Duration silence_max = 90s;
+
+// Orders can be repeated safely, so a broken connection is only a delay.
+constexpr int reconnections_max = 3;
+
+class Conversation {
+ public:
+  struct Handlers {
+    std::function<void(move::Progress)> on_progress;
+    std::function<void(Result<move::Completion>)> on_end;
+  };
+
+  Conversation(net::Loop& loop, const Contact& contact, NodeId node, move::Order order,
+               Instant limit, Handlers handlers)
+      : loop_(loop),
+        contact_(contact),
+        node_(node),
+        order_(std::move(order)),
+        limit_(limit),
+        handlers_(std::move(handlers)),
+        patience_(loop) {
+    connect();
+  }
+
+ private:
+  void connect() {
+    renew_patience();
+    const auto give_order = [this](Result<Reached> reached) {
+      if (!reached) return end(tl::unexpected(reached.error()));
+      connection_ = reached->connection;
+      connection_->start([this](net::Topic, ByteView bytes) { hear(bytes); },
+                         [this](const Error& error) { reconnect(error); });
+      connection_->send(net::Topic::drain, order_);
+    };
+    search_ = node_ == any_node ? reach_any_agent(loop_, contact_, give_order)
+                                : reach_agent(loop_, contact_, {node_}, give_order);
+  }
+
+  void reconnect(const Error& error) {
+    if (++reconnections_ > reconnections_max) return end(fail("lost its agent: {}", error.message));
+    connect();
+  }
+
+  void hear(ByteView bytes) {
+    auto answer = decode<move::Answer>(bytes);
+    if (!answer) return end(tl::unexpected(answer.error()));
+    if (auto* completion = std::get_if<move::Completion>(&*answer)) return end(*completion);
+    renew_patience();
+    handlers_.on_progress(std::get<move::Progress>(*answer));
+  }
+
+  void renew_patience() {
+    patience_.at(std::min(limit_, Clock::now() + silence_max),
+                 [this] { end(fail("timed out waiting for its agent")); });
+  }
+
+  void end(Result<move::Completion> completion) {
+    patience_.cancel();
+    search_.reset();
+    if (connection_) connection_->start([](net::Topic, ByteView) {}, [](const Error&) {});
+    handlers_.on_end(std::move(completion));
+  }
+
+  net::Loop& loop_;
+  const Contact& contact_;
+  NodeId node_;
+  move::Order order_;
+  Instant limit_;
+  Handlers handlers_;
+  net::Timer patience_;
+  net::Pending search_;
+  std::shared_ptr<net::Connection> connection_;
+  int reconnections_ = 0;
+};
+
+}  // namespace
+
+Completions dispatch(const Contact& contact, const std::map<NodeId, move::Order>& orders,
+                     Instant limit) {
+  net::Loop loop;
+  ProgressLine line;
+  Completions completions;
+  std::list<Conversation> conversations;
+  for (const auto& [key, order] : orders) {
+    const NodeId node = key;
+    Conversation::Handlers handlers{
+        .on_progress = [&, node](move::Progress progress) { line.show(node, std::move(progress)); },
+        .on_end =
+            [&, node](Result<move::Completion> completion) {
+              line.show(node, {});
+              completions.emplace(node, std::move(completion));
+              if (completions.size() == orders.size()) loop.stop();
+            }};
+    conversations.emplace_back(loop, contact, node, order, limit, std::move(handlers));
+  }
+  if (!orders.empty()) loop.run();
+  return completions;
+}
+
+std::map<NodeId, move::Order> to_each(std::span<const NodeId> nodes, const move::Order& order) {
+  std::map<NodeId, move::Order> orders;
+  for (const NodeId node : nodes) orders.emplace(node, order);
+  return orders;
+}
+
+Result<move::Survey> survey(const Contact& contact, Instant limit) {
+  Completions completions = dispatch(contact, {{any_node, move::SurveyOrder{}}}, limit);
+  move::Completion completion = FERRY_TRY(std::move(completions.at(any_node)));
+  if (!completion.failure.empty()) return fail("{}", completion.failure);
+  completion.survey.nodes.resize(contact.nodes.size());
+  return std::move(completion.survey);
+}
+
+}  // namespace ferry::cli

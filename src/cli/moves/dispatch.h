@@ -1,0 +1,28 @@
+// Gives orders to several agents at once, and waits for all of them.
+#pragma once
+
+#include <map>
+
+#include "cli/reach.h"
+#include "protocol/move/orders.h"
+
+namespace ferry::cli {
+
+namespace move = protocol::move;
+
+// Stands for whichever node answers first.
+constexpr NodeId any_node = launcher_node;
+
+// An error means that the agent was out of reach, or was lost before it had finished.
+using Completions = std::map<NodeId, Result<move::Completion>>;
+
+// Shows the progress on a terminal. Stops waiting at `limit`; the agents go on regardless.
+Completions dispatch(const Contact& contact, const std::map<NodeId, move::Order>& orders,
+                     Instant limit);
+
+std::map<NodeId, move::Order> to_each(std::span<const NodeId> nodes, const move::Order& order);
+
+// What the root of the job knows of each node.
+Result<move::Survey> survey(const Contact& contact, Instant limit);
+
+}  // namespace ferry::cli

@@ -1,0 +1,61 @@
+#include "cli/moves/options.h"
+
+#include "base/hostlist.h"
+#include "cli/moves/units.h"
+
+namespace ferry::cli {
+
+constexpr double timeout_seconds_max = 1e9;
+
+// An agent that has timed out still has to bring its ranks back to life.
+constexpr Duration abort_allowance = 5s;
+
+void MoveOptions::declare_basics(Syntax& syntax) {
+  syntax.job_option(job);
+  syntax.flag("--json", json, "Print the result as JSON");
+}
+
+void MoveOptions::declare_terms(Syntax& syntax) {
+  syntax.option("--timeout", "SECONDS", timeout_seconds,
+                "Give up after this long; ranks that have not moved by then run on where they are");
+  syntax.option("--bandwidth", "RATE", bandwidth,
+                "Cap all that leaves one node, as in 1250MB/s or 10Gbit/s");
+  syntax.flag("--dry-run", dry_run, "Make every check and say what would move where");
+}
+
+Result<move::Terms> MoveOptions::terms(std::string cause) const {
+  move::Terms terms{.dry_run = dry_run, .cause = std::move(cause)};
+  if (bandwidth) terms.bytes_per_second = FERRY_TRY(parse_bandwidth(*bandwidth));
+  if (!timeout_seconds) return terms;
+  if (!(*timeout_seconds > 0 && *timeout_seconds <= timeout_seconds_max)) {
+    return fail("--timeout needs a positive number of seconds, not {}", *timeout_seconds);
+  }
+  terms.timeout = from_seconds(*timeout_seconds);
+  return terms;
+}
+
+Instant MoveOptions::limit() const {
+  if (!timeout_seconds) return Instant::max();
+  return Clock::now() + from_seconds(*timeout_seconds) + abort_allowance;
+}
+
+Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const std::string> words) {
+  std::vector<std::string> known;
+  for (const protocol::NodeSpec& node : contact.nodes) known.push_back(node.name);
+  std::vector<NodeId> nodes;
+  for (const std::string& word : words) {
+    const auto names = FERRY_TRY(expand_hostlist(word));
+    if (names.empty()) return fail("'{}' names no node", word);
+    for (const std::string& name : names) {
+      const std::optional<NodeId> node = contact.find_node(name);
+      if (!node) {
+        return fail("job {} has no node {}; its nodes are {}", contact.name, name,
+                    compress_hostlist(known));
+      }
+      if (std::ranges::count(nodes, *node) == 0) nodes.push_back(*node);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,31 @@
+// The options that `ferry drain`, `undrain` and `move` share.
+#pragma once
+
+#include "cli/command_line.h"
+#include "cli/moves/dispatch.h"
+
+namespace ferry::cli {
+
+struct MoveOptions {
+  std::vector<std::string> operands;
+  std::string job;
+  bool json = false;
+  std::vector<std::string> to;
+  std::optional<double> timeout_seconds;
+  std::optional<std::string> bandwidth;
+  bool dry_run = false;
+
+  void declare_basics(Syntax& syntax);
+  void declare_terms(Syntax& syntax);
+
+  // All but the destinations, so that bad usage is found before the job is.
+  Result<move::Terms> terms(std::string cause) const;
+
+  // When to stop waiting for agents that should have timed out by themselves.
+  Instant limit() const;
+};
+
+// Each word is a name or a host list. In the order given, without repeats.
+Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const std::string> words);
+
+}  // namespace ferry::cli

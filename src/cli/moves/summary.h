@@ -1,0 +1,40 @@
+// What came of a `ferry drain`, `undrain` or `move`: gathered from the agents, and told to the
+// user.
+#pragma once
+
+#include "cli/moves/dispatch.h"
+
+namespace ferry::cli {
+
+class Summary {
+ public:
+  explicit Summary(bool json) : json_(json) {}
+
+  // Whether that node has carried out its order.
+  bool add(const Contact& contact, NodeId node, const Result<move::Completion>& completion);
+  void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
+  void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
+
+  // Yields the exit status.
+  int print() const;
+  int print_failure(const Error& error);
+
+ private:
+  struct Attempt {
+    move::Outcome outcome;
+    std::string from;
+    std::string to;           // empty if none was found
+    bool superseded = false;  // refused, and then tried again
+  };
+
+  static std::string describe(const Attempt& attempt);
+  std::string to_json() const;
+
+  bool json_;
+  Instant began_ = Clock::now();
+  std::vector<Attempt> attempts_;
+  std::vector<std::string> failures_;
+  std::vector<std::string> remarks_;
+};
+
+}  // namespace ferry::cli

@@ -1,0 +1,66 @@
+// What `ferry drain`, `undrain` and `move` ask of an agent on Topic::drain, and what it answers.
+#pragma once
+
+#include <variant>
+
+#include "protocol/move/outcome.h"
+#include "protocol/report.h"
+
+namespace ferry::protocol::move {
+
+// How ranks are to leave.
+struct Terms {
+  std::vector<NodeId> only;  // empty: any destination will do
+  std::optional<Duration> timeout;
+  std::uint64_t bytes_per_second = 0;  // 0: no cap
+  bool dry_run = false;
+  std::string cause;  // for the record of each move
+};
+
+struct SurveyOrder {};
+struct CordonOrder {};
+struct UndrainOrder {};
+
+struct DrainOrder {
+  Terms terms;
+  bool wait = true;  // false: answer as soon as it has begun
+};
+
+struct MoveOrder {
+  std::vector<Rank> ranks;
+  Terms terms;
+  std::vector<NodeView> survey;  // by which the command found the ranks; it spares a second one
+};
+
+using Order = std::variant<SurveyOrder, CordonOrder, UndrainOrder, DrainOrder, MoveOrder>;
+
+struct RankProgress {
+  Rank rank = 0;
+  NodeId destination = 0;
+  MovePhase phase = MovePhase::prepare;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t memory_bytes = 0;
+};
+
+// Sent several times a second until the order is carried out.
+struct Progress {
+  std::vector<RankProgress> moves;
+  std::string waiting_for;  // if it is not those moves
+};
+
+struct Survey {
+  std::uint32_t rank_count = 0;
+  std::vector<NodeView> nodes;  // by number
+};
+
+// The last answer to every order.
+struct Completion {
+  std::string failure;            // empty if all went well
+  std::vector<Outcome> outcomes;  // every attempt, in the order of their ends
+  std::vector<Rank> elsewhere;    // of a MoveOrder: not on this node, or not any more
+  Survey survey;                  // of a SurveyOrder
+};
+
+using Answer = std::variant<Progress, Completion>;
+
+}  // namespace ferry::protocol::move

@@ -1,0 +1,63 @@
+#include "unit/protocol/move/parties.h"
+
+namespace ferry::protocol::move {
+namespace {
+
+using MoveDestination = Parties;
+
+TEST_F(MoveDestination, CompletesWhenTheSourceDiesAfterItsConsent) {
+  cut_from<RequestCommit>(source_node, source_node);
+  start();
+  EXPECT_TRUE(ran);
+}
+
+TEST_F(MoveDestination, NeverRunsWithoutConsent) {
+  lose = [](const Letter& letter) { return letter.is<Consent>(); };
+  start();
+  destination->receive(source_node, Grant{move_id}, now);
+  settle();
+  EXPECT_FALSE(ran);
+}
+
+TEST_F(MoveDestination, NeverRunsAfterConceding) {
+  lose = [](const Letter& letter) { return letter.is<Grant>() || letter.is<Close>(); };
+  start();
+  destination->concede({"drained"}, now);
+  for (const Letter& letter : lost) deliver(letter);
+  settle();
+  EXPECT_TRUE(reinstated && !ran);
+}
+
+TEST_F(MoveDestination, SaysThatItHasCommittedBeforeItWaitsForLocks) {
+  releases = false;
+  start();
+  EXPECT_TRUE(relinquished && !source->done());
+  pass(timing.node_timeout);
+  EXPECT_TRUE(stopped);
+}
+
+TEST_F(MoveDestination, CannotConcedeAMoveThatItRanAndForgot) {
+  lose = [](const Letter& letter) {
+    return letter.is<Committed>() || letter.is<Running>() || letter.is<Testimony>();
+  };
+  start();
+  pass(3 * timing.node_timeout);
+  ASSERT_TRUE(ran && !destination);
+  deliver(*std::ranges::find_if(sent, &Letter::is<Prepare>));
+  pass(10s);
+  EXPECT_TRUE(discarded);
+  EXPECT_FALSE(reinstated);
+}
+
+TEST_F(MoveDestination, GivesUpOnASilentSourceAndThenForgets) {
+  copies = pulse = false;
+  start();
+  lose = [](const Letter&) { return true; };
+  pass(timing.node_timeout);
+  EXPECT_TRUE(discarded);
+  pass(3 * timing.node_timeout);
+  EXPECT_FALSE(destination);
+}
+
+}  // namespace
+}  // namespace ferry::protocol::move

@@ -1,0 +1,189 @@
+// The three parties of one move, joined by a network that the test rules by hand.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+
+#include "base/overloaded.h"
+#include "protocol/move/destination.h"
+#include "protocol/move/source.h"
+#include "protocol/move/witness.h"
+
+namespace ferry::protocol::move {
+
+constexpr NodeId source_node = 0;
+constexpr NodeId destination_node = 1;
+constexpr NodeId witness_node = 2;
+constexpr MoveId move_id{10, 1};
+
+struct Letter {
+  NodeId from = 0;
+  Send send;
+
+  template <class Kind>
+  bool is() const {
+    const auto matches =
+        Overloaded{[](const FromDestination& message) {
+                     return std::visit([]<class T>(const T&) { return std::is_same_v<T, Kind>; },
+                                       message.news);
+                   },
+                   []<class T>(const T&) { return std::is_same_v<T, Kind>; }};
+    return std::visit([&](const auto& body) { return std::visit(matches, body); },
+                      send.message.body);
+  }
+  bool touches(NodeId node) const { return from == node || send.to == node; }
+};
+
+// Every action succeeds at once, unless the test says otherwise.
+class Parties : public testing::Test {
+ protected:
+  void start(std::vector<NodeId> witnesses = {witness_node}, bool dry_run = false) {
+    source.emplace(Source::Plan{move_id, 7, {source_node, 3}, destination_node, witnesses, dry_run},
+                   timing, now);
+    settle();
+  }
+
+  void pass(Duration time) {
+    for (const Instant end = now + time; now < end; settle()) {
+      now += 50ms;
+      if (pulse) source->on_pulse(now);
+      if (pulse && destination) destination->on_pulse(now);
+      if (now >= source->deadline()) source->tick(now);
+      if (destination && now >= destination->deadline()) destination->tick(now);
+      if (now >= witness.deadline()) witness.tick(now);
+    }
+  }
+
+  void settle() {
+    while (act() || !in_flight.empty()) {
+      if (in_flight.empty()) continue;
+      const Letter letter = in_flight.front();
+      in_flight.pop_front();
+      lose(letter) ? lost.push_back(letter) : deliver(letter);
+    }
+    ASSERT_FALSE(reinstated && ran) << "two incarnations";
+  }
+
+  void deliver(const Letter& letter) {
+    const Message& message = letter.send.message;
+    if (const auto* body = std::get_if<ToSource>(&message.body)) {
+      source->receive(letter.from, *body, now);
+    } else if (const auto* order = std::get_if<ToDestination>(&message.body)) {
+      if (destination) return destination->receive(letter.from, *order, now);
+      if (!letter.is<Prepare>()) return;
+      destination.emplace(Destination::Plan{move_id, source_node, {20, ++seats}}, timing, now);
+    } else {
+      witness.receive(letter.from, message.move, std::get<ToWitness>(message.body));
+    }
+  }
+
+  // Loses everything between the two ends from the first letter of that kind on.
+  template <class Kind>
+  void cut_from(NodeId one, NodeId other) {
+    lose = [=, cut = false](const Letter& letter) mutable {
+      cut |= letter.is<Kind>();
+      return cut && letter.touches(one) && letter.touches(other);
+    };
+  }
+  void heal() {
+    lose = [](const Letter&) { return false; };
+  }
+
+  Instant now;
+  Timing timing;
+  std::optional<Source> source;
+  std::optional<Destination> destination;
+  Witness witness{30, timing};
+  std::function<bool(const Letter&)> lose = [](const Letter&) { return false; };
+  std::deque<Letter> in_flight;
+  std::vector<Letter> sent;
+  std::vector<Letter> lost;
+  std::optional<Epoch> epoch_at_root;  // none: the root is out of reach
+  std::optional<Conceded> refusal;
+  std::uint64_t seats = 0;
+  bool pulse = true;
+  bool proceeds = true;
+  bool flushes = true;
+  bool copies = true;
+  bool releases = true;
+  bool reinstated = false;
+  bool relinquished = false;
+  bool ran = false;
+  bool discarded = false;
+  bool stopped = false;
+
+ private:
+  bool act() {
+    if (proceeds) source->proceed(now);
+    bool acted = false;
+    const auto run = [&](auto actions, auto perform) {
+      acted |= !actions.empty();
+      for (const auto& action : actions) perform(action);
+    };
+    run(source->take_actions(), [&](const auto& action) { act_at_source(action); });
+    if (destination) {
+      run(destination->take_actions(), [&](const auto& action) { act_at_destination(action); });
+      if (destination->done()) destination.reset();
+    }
+    run(witness.take_actions(), [&](const Send& send) { post(witness_node, send); });
+    return acted;
+  }
+
+  void post(NodeId from, const Send& send) {
+    in_flight.push_back({from, send});
+    sent.push_back({from, send});
+  }
+
+  void act_at_source(const Source::Action& action) {
+    std::visit(Overloaded{
+                   [&](const Send& send) { post(source_node, send); },
+                   [&](Source::Inspect) { source->on_inspected(1000, {}, now); },
+                   [&](Source::OpenPulse) {},
+                   [&](Source::OpenStreams) {
+                     source->on_streams_open(now);
+                     destination->on_streams_open(now);
+                   },
+                   [&](Source::Flush) {
+                     if (flushes) source->on_flushed(2, 4, now);
+                   },
+                   [&](Source::Freeze) { source->on_frozen(now); },
+                   [&](Source::Copy) {
+                     if (!copies) return;
+                     source->on_copied(now);
+                     destination->on_received(now);
+                   },
+                   [&](Source::Reinstate) {
+                     reinstated = true;
+                     source->on_reinstated(now);
+                   },
+                   [&](Source::Relinquish) { relinquished = true; },
+                   [&](Source::Locate) {
+                     if (epoch_at_root) source->on_located(*epoch_at_root, now);
+                   },
+                   [&](Source::StopJob) { stopped = true; },
+               },
+               action);
+  }
+
+  void act_at_destination(const Destination::Action& action) {
+    std::visit(Overloaded{
+                   [&](const Send& send) { post(destination_node, send); },
+                   [&](Destination::Book) {
+                     refusal ? destination->concede(*refusal, now) : destination->on_booked(now);
+                   },
+                   [&](Destination::GetReady) { destination->on_prepared(now); },
+                   [&](Destination::Receive) {},
+                   [&](Destination::Run) {
+                     ran = true;
+                     if (releases) destination->on_running(4, now);
+                   },
+                   [&](Destination::Discard) { discarded = true; },
+                   [&](Destination::StopJob) { stopped = true; },
+               },
+               action);
+  }
+};
+
+}  // namespace ferry::protocol::move

@@ -1,0 +1,87 @@
+#include "unit/protocol/move/parties.h"
+
+namespace ferry::protocol::move {
+namespace {
+
+using MoveSource = Parties;
+
+TEST_F(MoveSource, CommitsAndCountsEveryMessage) {
+  start();
+  ASSERT_TRUE(source->done());
+  EXPECT_TRUE(ran && relinquished && source->outcome().arrived());
+  EXPECT_EQ(source->outcome().epoch, 4);
+  EXPECT_EQ(source->outcome().control_messages, sent.size() + 4 + 4);
+  EXPECT_FALSE(destination);
+  EXPECT_TRUE(witness.idle());
+}
+
+TEST_F(MoveSource, SendsNothingMoreForALongCopy) {
+  copies = false;
+  start();
+  const std::size_t before = sent.size();
+  pass(10min);
+  EXPECT_EQ(sent.size(), before);
+  EXPECT_EQ(source->phase(), MovePhase::copy);
+}
+
+TEST_F(MoveSource, AbortsAloneWhenThePulseStops) {
+  copies = pulse = false;
+  start();
+  lose = [](const Letter&) { return true; };
+  pass(timing.silence - 50ms);
+  EXPECT_FALSE(reinstated);
+  pass(50ms);
+  EXPECT_TRUE(reinstated);
+  EXPECT_EQ(source->outcome().ending, Ending::aborted);
+  EXPECT_EQ(source->outcome().last_phase, MovePhase::copy);
+  EXPECT_EQ(source->outcome().remedy, Remedy::try_elsewhere);
+}
+
+TEST_F(MoveSource, PassesOnARefusal) {
+  refusal = {"no room"};
+  start();
+  EXPECT_EQ(source->outcome().ending, Ending::refused);
+  EXPECT_EQ(source->outcome().reason, "no room");
+  EXPECT_EQ(source->outcome().frozen, 0s);
+}
+
+TEST_F(MoveSource, WaitsForItsDrainButNotForEver) {
+  proceeds = false;
+  start();
+  pass(timing.gather - 50ms);
+  EXPECT_TRUE(source->prepared());
+  pass(50ms);
+  EXPECT_TRUE(ran);
+}
+
+TEST_F(MoveSource, GivesUpOnARankThatDoesNotFlush) {
+  flushes = false;
+  start();
+  pass(timing.flush);
+  EXPECT_TRUE(reinstated && discarded);
+  EXPECT_EQ(source->outcome().remedy, Remedy::none);
+}
+
+TEST_F(MoveSource, DryRunNeverTouchesTheRank) {
+  start({witness_node}, true);
+  EXPECT_EQ(source->outcome().ending, Ending::planned);
+  EXPECT_EQ(source->phase(), MovePhase::prepare);
+  EXPECT_TRUE(discarded);
+}
+
+TEST_F(MoveSource, InvitesTheNextWitnessAndAtLastGoesWithout) {
+  lose = [](const Letter& letter) { return letter.send.to > witness_node; };
+  start({8, 9});
+  pass(2 * timing.invitation);
+  EXPECT_TRUE(ran);
+  EXPECT_FALSE(source->witness());
+}
+
+TEST_F(MoveSource, ClosesOnlyTheStrayMovesOfItsOwnIncarnation) {
+  const ToSource ready = FromDestination{{}, Ready{}};
+  EXPECT_TRUE(answer_stray(move_id.incarnation, destination_node, move_id, ready));
+  EXPECT_FALSE(answer_stray(move_id.incarnation + 1, destination_node, move_id, ready));
+}
+
+}  // namespace
+}  // namespace ferry::protocol::move

@@ -1,0 +1,61 @@
+#include "unit/protocol/move/parties.h"
+
+namespace ferry::protocol::move {
+namespace {
+
+using MoveWitness = Parties;
+
+// A destination is paused with its request on the way, and the source's invitation comes again
+// after the witness has granted the abort and forgotten it.
+TEST_F(MoveWitness, DoesNotVoteTwiceAfterForgetting) {
+  cut_from<RequestCommit>(destination_node, destination_node);
+  start();
+  pass(timing.silence);
+  ASSERT_TRUE(reinstated && witness.idle());
+  lose = [](const Letter& letter) { return letter.touches(source_node); };
+  deliver(*std::ranges::find_if(sent, &Letter::is<Invite>));
+  pass(10s);
+  EXPECT_FALSE(ran);
+}
+
+TEST_F(MoveWitness, TellsALateDestinationToConcede) {
+  cut_from<RequestCommit>(destination_node, destination_node);
+  start();
+  lose = [](const Letter& letter) {
+    return letter.touches(destination_node) || letter.is<Close>();
+  };
+  pass(timing.silence);
+  lose = [](const Letter& letter) { return letter.touches(source_node); };
+  pass(timing.silence);
+  EXPECT_TRUE(discarded && !ran);
+}
+
+TEST_F(MoveWitness, KeepsOneVoteForEachRank) {
+  for (std::uint64_t serial = 1; serial <= 100; ++serial) {
+    witness.receive(source_node, {10, serial}, Invite{7, serial});
+  }
+  witness.receive(source_node, {10, 50}, Invite{7, 50});
+  witness.receive(source_node, {10, 100}, Close{});
+  EXPECT_TRUE(witness.idle());
+}
+
+TEST_F(MoveWitness, IsLetGoAtOnceByAMoveThatStillCopies) {
+  copies = false;
+  start();
+  witness.retire(now);
+  settle();
+  EXPECT_TRUE(witness.idle());
+  EXPECT_FALSE(source->witness());
+}
+
+TEST_F(MoveWitness, DoesNotWaitForEverForASilentSource) {
+  copies = false;
+  start();
+  lose = [](const Letter&) { return true; };
+  witness.retire(now);
+  pass(timing.resignation);
+  EXPECT_TRUE(witness.idle());
+}
+
+}  // namespace
+}  // namespace ferry::protocol::move
