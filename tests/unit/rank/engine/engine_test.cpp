@@ -1,0 +1,172 @@
+#include <gtest/gtest.h>
+
+#include "unit/rank/engine/small_job.h"
+
+namespace ferry::rank {
+namespace {
+
+constexpr Lane lane = Lane::tagged;
+constexpr std::uint64_t any_tag = ~std::uint64_t{0};
+
+Bytes message_of(std::size_t size, std::uint64_t seed) {
+  Bytes bytes(size);
+  for (std::size_t at = 0; at < size; at += 61) bytes[at] = std::byte((at / 61 + seed) % 251);
+  return bytes;
+}
+
+Completion await_one(Engine& engine) {
+  Completion completion;
+  while (engine.poll(lane, {&completion, 1}) == 0) continue;
+  return completion;
+}
+
+void await(Engine& engine, std::size_t count) {
+  while (count-- > 0) await_one(engine);
+}
+
+std::size_t size_in_round(std::uint64_t round) {
+  constexpr std::array<std::size_t, 7> sizes{0, 8, 1000, 5000, 70'000, 262'144, 1'200'000};
+  return sizes[round % sizes.size()];
+}
+
+// Every rank sends to every rank, itself included. Only the order tells the rounds apart.
+void exchange_with_all(Engine& engine, std::uint64_t round) {
+  const Bytes out = message_of(size_in_round(round), round + engine.rank());
+  std::vector<Bytes> in(engine.size(), Bytes(out.size()));
+  for (Rank peer = 0; peer < engine.size(); ++peer) {
+    engine.send(lane, {.peer = peer}, out, nullptr);
+    engine.receive(lane, {.source = peer}, in[peer], nullptr);
+  }
+  await(engine, 2 * engine.size());
+  for (Rank peer = 0; peer < engine.size(); ++peer) {
+    ASSERT_TRUE(in[peer] == message_of(out.size(), round + peer)) << "round " << round;
+  }
+}
+
+void exchange_for(SmallJob& job, std::uint64_t rounds) {
+  job.run([rounds](Engine& engine) {
+    for (std::uint64_t round = 0; round < rounds; ++round) exchange_with_all(engine, round);
+    engine.linger();
+  });
+}
+
+class EngineTest : public testing::TestWithParam<Wire> {};
+INSTANTIATE_TEST_SUITE_P(Wires, EngineTest, testing::Values(Wire::sockets, Wire::rings));
+
+TEST_P(EngineTest, DeliversEverySizeWhileLinksBreakAndRanksAreFlushed) {
+  SmallJob job(3, GetParam(), {.first_sequence = (1ULL << 32) - 20});
+  for (int fault = 0; fault < 40; ++fault) {
+    const std::jthread trouble([&job, fault] {
+      std::this_thread::sleep_for(fault * 150us);
+      if (fault % 2 == 0) return job.break_all_links();
+      job.flush(fault % 3);
+      job.resume(fault % 3);
+    });
+    exchange_for(job, 7);
+  }
+}
+
+TEST_P(EngineTest, TalksToMorePeersThanItMayHaveLinks) {
+  SmallJob job(8, GetParam(), {.links = 2, .dials = 2, .acknowledge_within = 1ms});
+  exchange_for(job, 7);
+}
+
+TEST_P(EngineTest, TruncatesAndSaysHowLongTheMessageWas) {
+  SmallJob job(2, GetParam());
+  for (const std::size_t size : {100, 100'000, 1'000'000}) {
+    for (const std::size_t room : {0, 62}) {
+      const Bytes out = message_of(size, 1);
+      Bytes in(room);
+      job[0].send(lane, {.peer = 1, .tag = 5, .data = 9}, out, nullptr);
+      job[1].receive(lane, {.tag = 5}, in, &in);
+      const Completion completion = await_one(job[1]);
+      EXPECT_EQ(std::tuple(completion.message_bytes, completion.label.data, completion.context),
+                std::tuple(size, 9U, &in));
+      EXPECT_EQ(in, message_of(room, 1));
+      await(job[0], 1);
+    }
+  }
+}
+
+TEST_P(EngineTest, AClaimedMessageIsHiddenAndACancelledReceiveTakesNone) {
+  SmallJob job(2, GetParam());
+  const Bytes out = message_of(1'000'000, 1);
+  Bytes in(out.size());
+  job[1].receive(lane, {}, {}, &in);
+  ASSERT_TRUE(job[1].cancel_receive(lane, &in));
+  EXPECT_EQ(await_one(job[1]).kind, Completion::Kind::cancelled);
+
+  job[0].send(lane, {.peer = 1}, out, nullptr);
+  std::optional<Sighting> sighting;
+  while (!(sighting = job[1].peek(lane, {}, true))) std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(job[1].peek(lane, {}, false));
+  job[1].receive_claimed(sighting->claim, in, nullptr);
+  await(job[1], 1);
+  await(job[0], 1);
+  EXPECT_TRUE(in == out);
+}
+
+TEST_P(EngineTest, SendsAndAnswersMarkersWhileTheProgramComputes) {
+  SmallJob job(2, GetParam(), {.flush_within = 1h, .active_for = 1h});
+  const Bytes out = message_of(100, 1);
+  for (int burst = 0; burst < 2; ++burst) {
+    for (int count = 0; count < 40; ++count) job[0].inject(lane, {.peer = 1}, out);
+    for (int count = 0; count < 40; ++count) job[1].receive(lane, {}, {}, nullptr);
+    await(job[1], 40);
+  }
+  const protocol::Flushed flushed = job.flush(1);
+  EXPECT_EQ(flushed.channels, 1U);
+  EXPECT_EQ(flushed.control_messages, 2U);
+}
+
+TEST_P(EngineTest, AReceiverThatWaitsTakesMoreThanItsCredit) {
+  SmallJob job(2, GetParam());
+  const Bytes out(64 * kibibyte);
+  job.run([&](Engine& engine) {
+    if (engine.rank() == 1) {
+      engine.receive(lane, {.tag = 1}, {}, nullptr);
+      return await(engine, 1);
+    }
+    for (std::size_t sent = 0; sent < 3 * Mailbox::crowded_bytes; sent += out.size()) {
+      engine.inject(lane, {.peer = 1}, out);
+    }
+    engine.inject(lane, {.peer = 1, .tag = 1}, {});
+  });
+}
+
+TEST_P(EngineTest, AReceiverThatComputesHoldsItsSenderBack) {
+  SmallJob job(2, GetParam());
+  const Bytes out(64 * kibibyte);
+  std::size_t sent = 0;
+  for (int refusals = 0; refusals < 100; ++refusals, std::this_thread::sleep_for(2ms)) {
+    for (; job[0].try_inject(lane, {.peer = 1}, out); refusals = 0) {
+      ASSERT_LT(++sent * out.size(), 64 * mebibyte);
+    }
+  }
+  for (std::size_t count = 0; count < sent; ++count) job[1].receive(lane, {}, {}, nullptr);
+  await(job[1], sent);
+}
+
+TEST_P(EngineTest, ServesManyThreads) {
+  SmallJob job(2, GetParam());
+  const auto play = [](Engine& engine, std::uint64_t tag) {
+    for (std::uint64_t round = 0; round < 300; ++round) {
+      std::uint64_t in = any_tag;
+      std::atomic<bool> done = false;
+      engine.receive(lane, {.tag = tag}, std::as_writable_bytes(std::span(&in, 1)), &done);
+      engine.inject(lane, {1 - engine.rank(), tag}, std::as_bytes(std::span(&round, 1)));
+      for (Completion completion; !done;) {
+        if (engine.poll(lane, {&completion, 1}) == 0) continue;
+        static_cast<std::atomic<bool>*>(completion.context)->store(true);
+      }
+      ASSERT_EQ(in, round);
+    }
+  };
+  job.run([&](Engine& engine) {
+    std::vector<std::jthread> threads;
+    for (std::uint64_t tag = 0; tag < 3; ++tag) threads.emplace_back(play, std::ref(engine), tag);
+  });
+}
+
+}  // namespace
+}  // namespace ferry::rank

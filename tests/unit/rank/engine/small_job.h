@@ -1,0 +1,149 @@
+// Several engines in one process, on real sockets and rings, with one thread for all their agents.
+#pragma once
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <functional>
+#include <list>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "rank/engine/engine.h"
+
+namespace ferry::rank {
+
+enum class Wire : std::uint8_t { sockets, rings };
+
+class SmallJob {
+ public:
+  SmallJob(std::uint32_t size, Wire wire, const protocol::channel::Limits& limits = {})
+      : wire_(wire), seats_(size) {
+    for (Rank rank = 0; rank < size; ++rank) {
+      auto [ours, theirs] = make_socket_pair(SOCK_SEQPACKET).value();
+      set_nonblocking(ours.get());
+      seats_[rank].line = std::move(ours);
+      seats_[rank].engine = std::make_unique<Engine>(rank, size, std::move(theirs), limits);
+    }
+    agents_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) serve();
+    });
+  }
+
+  Engine& operator[](Rank rank) { return *seats_[rank].engine; }
+
+  // Runs a thread for each rank, and waits for all.
+  void run(const std::function<void(Engine&)>& program) {
+    std::vector<std::jthread> threads;
+    for (Seat& seat : seats_) threads.emplace_back(program, std::ref(*seat.engine));
+  }
+
+  void break_all_links() {
+    const std::lock_guard lock(mutex_);
+    for (const Fd& socket : std::exchange(spare_ends_, {})) shutdown(socket.get(), SHUT_RDWR);
+  }
+
+  protocol::Flushed flush(Rank rank) {
+    std::unique_lock lock(mutex_);
+    seats_[rank].held = true;
+    tell(rank, protocol::Flush{});
+    while (!seats_[rank].flushed) {
+      lock.unlock();
+      std::this_thread::sleep_for(100us);
+      lock.lock();
+    }
+    return *seats_[rank].flushed;
+  }
+
+  void resume(Rank rank) {
+    const std::lock_guard lock(mutex_);
+    seats_[rank].held = false;
+    seats_[rank].flushed.reset();
+    tell(rank, protocol::Resume{});
+  }
+
+ private:
+  struct Seat {
+    Fd line;
+    std::unique_ptr<Engine> engine;
+    bool held = false;
+    std::optional<protocol::Flushed> flushed;
+  };
+
+  struct Call {
+    Rank caller;
+    protocol::Dial dial;
+    std::vector<Fd> descriptors;  // the caller's; none while the call is parked
+  };
+
+  void tell(Rank rank, const protocol::ToRank& message, const std::vector<Fd>& descriptors = {}) {
+    std::vector<int> numbers;
+    for (const Fd& descriptor : descriptors) numbers.push_back(descriptor.get());
+    while (!*send_packet(seats_[rank].line.get(), encode(message), numbers)) sched_yield();
+  }
+
+  void serve() {
+    std::this_thread::sleep_for(100us);
+    const std::lock_guard lock(mutex_);
+    for (Rank rank = 0; rank < seats_.size(); ++rank) {
+      while (const auto packet = *receive_packet(seats_[rank].line.get()))
+        hear(rank, packet->bytes);
+    }
+    calls_.remove_if([this](Call& call) { return seats_[call.caller].held || advance(call); });
+  }
+
+  void hear(Rank rank, ByteView bytes) {
+    FERRY_CHECK(!seats_[rank].flushed);
+    const auto message = decode<protocol::FromRank>(bytes);
+    std::visit(Overloaded{[&](const protocol::Dial& dial) { calls_.push_back({rank, dial}); },
+                          [&](const protocol::Flushed& flushed) { seats_[rank].flushed = flushed; },
+                          [](const protocol::Abort& abort) { FERRY_CHECK(abort.reason.empty()); },
+                          [](const auto&) {}},
+               message.value());
+  }
+
+  // Returns whether the call is over.
+  bool advance(Call& call) {
+    const auto [peer, greeting] = call.dial;
+    if (call.descriptors.empty()) {
+      if (!seats_[peer].held) ring_up(call);
+      return false;
+    }
+    Bytes reply = encode(protocol::Welcome{});
+    const ssize_t size = read(call.descriptors[0].get(), reply.data(), reply.size());
+    if (size < 0 && errno == EAGAIN) return false;
+    if (size <= 0) {
+      tell(call.caller, protocol::DialFailed{peer, greeting.generation});
+      return true;
+    }
+    const std::uint64_t received = decode<protocol::Welcome>(reply)->received;
+    tell(call.caller, protocol::Connected{peer, greeting.generation, received}, call.descriptors);
+    spare_ends_.push_back(std::move(call.descriptors[0]));
+    if (spare_ends_.size() > 64) spare_ends_.pop_front();
+    return true;
+  }
+
+  void ring_up(Call& call) {
+    auto [near, far] = make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK).value();
+    std::vector<Fd> theirs;
+    theirs.push_back(std::move(far));
+    call.descriptors.push_back(std::move(near));
+    if (wire_ == Wire::rings) {
+      theirs.emplace_back(memfd_create("ring", MFD_CLOEXEC));
+      call.descriptors.emplace_back(dup(theirs.back().get()));
+    }
+    tell(call.dial.peer, protocol::Incoming{call.caller, call.dial.greeting}, theirs);
+  }
+
+  const Wire wire_;
+  std::mutex mutex_;
+  std::vector<Seat> seats_;
+  std::list<Call> calls_;
+  std::deque<Fd> spare_ends_;
+  std::jthread agents_;
+};
+
+}  // namespace ferry::rank
