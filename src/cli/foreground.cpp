@@ -21,14 +21,15 @@ protocol::Verdict verdict_of_signal(int number) {
 }
 
 Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
-                       const net::Credentials& credentials, Console::Options options)
+                       const net::Credentials& credentials, Incarnation predecessor)
     : loop_(loop),
       job_(spec.id),
       mesh_(loop, credentials, launcher_node, spec.addresses()),
-      console_(loop, mesh_, spec, options,
-               [this](const protocol::Verdict& verdict) {
+      console_(loop, mesh_, spec, predecessor,
+               [this](const protocol::Verdict& verdict, Console::Parting parting) {
                  verdict_ = verdict;
-                 agent::remove_contact(job_);
+                 parting_ = parting;
+                 if (parting == Console::Parting::job_over) agent::remove_contact(job_);
                  loop_.stop();
                }),
       witness_(loop, mesh_, random_number()),
@@ -41,6 +42,9 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
 int Foreground::follow() {
   while (!verdict_) loop_.run();
   if (!verdict_->reason.empty()) say("{}", verdict_->reason);
+  if (parting_ == Console::Parting::lost_touch) {
+    say("if it is this host that is cut off, the job goes on and `ferry attach` takes it up");
+  }
   return verdict_->exit_status;
 }
 

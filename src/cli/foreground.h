@@ -9,7 +9,7 @@ namespace ferry::cli {
 class Foreground {
  public:
   Foreground(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
-             Console::Options options);
+             Incarnation predecessor = 0);
 
   // Runs the loop until the job has ended, says why it has, and yields its exit status.
   int follow();
@@ -18,6 +18,7 @@ class Foreground {
   static net::Signals catch_signals(net::Loop& loop, std::function<void(int)> handle);
   void take_signal(int number);
 
+  Console::Parting parting() const { return parting_; }
   Console& console() { return console_; }
 
  private:
@@ -31,6 +32,7 @@ class Foreground {
   net::Timer suspension_;
   std::optional<Instant> interrupted_;
   std::optional<protocol::Verdict> verdict_;
+  Console::Parting parting_ = Console::Parting::job_over;
 };
 
 protocol::Verdict verdict_of_signal(int number);

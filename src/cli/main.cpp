@@ -7,6 +7,8 @@ int main(int count, char** arguments) {
       {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
       {"undrain", "Let drained nodes take ranks again", declare_undrain},
       {"move", "Move ranks to a node", declare_move},
+      {"attach", "Take over the output and the signals of a job", declare_attach},
+      {"status", "Show a job's nodes and ranks", declare_status},
       {"agent", "Serve jobs on this node", declare_agent},
   };
   return run_command_line(subcommands, {arguments + 1, arguments + count});

@@ -1,4 +1,7 @@
 // ferry run: starts a job and stays with it to its end.
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <csignal>
 
 #include "cli/foreground.h"
@@ -12,12 +15,15 @@ namespace ferry::cli {
 namespace {
 
 constexpr int exit_timed_out = 110;  // as mpirun's
+constexpr off_t detached_input_bytes_max = mebibyte;
 
 struct Options {
   RunOptions job;
-  Console::Options console;
+  bool tag_output = false;
+  bool detach = false;
   std::string input = "0";
   std::optional<double> timeout_seconds;
+  std::optional<double> keep_seconds;
   bool hand_back = false;
 };
 
@@ -51,13 +57,45 @@ void declare_ranks(Syntax& syntax, RunOptions& job) {
   syntax.flag("--native", job.native, "Use MPI's own transports, with no migration");
 }
 
+// A file goes with the job. Any other input has to wait for a launcher.
+Result<std::optional<std::string>> input_of_detached_job() {
+  struct stat input{};
+  if (fstat(STDIN_FILENO, &input) != 0 || !S_ISREG(input.st_mode) || input.st_size == 0) {
+    return std::nullopt;
+  }
+  if (input.st_size > detached_input_bytes_max) {
+    return fail(
+        "--detach takes along {} bytes of standard input, not {}; give it to `ferry attach`",
+        detached_input_bytes_max, input.st_size);
+  }
+  return read_to_end(STDIN_FILENO);
+}
+
+Result<> plan_streams(const Options& options, protocol::JobSpec& spec) {
+  spec.tag_output = options.tag_output;
+  if (options.keep_seconds) {
+    spec.unattended_timeout = FERRY_TRY(checked_seconds("--keep-output", *options.keep_seconds));
+  }
+  if (options.input == "none") {
+    spec.input = "";
+  } else if (options.detach) {
+    spec.input = FERRY_TRY(input_of_detached_job());
+  }
+  return {};
+}
+
 Result<Plan> plan_job(const Options& options) {
   const std::string& name = options.job.job_name;
   if (!name.empty() && !running_jobs(name).empty()) {
     return fail("a job named {} is running; give this one another name", name);
   }
   if (options.timeout_seconds) FERRY_TRY(checked_seconds("--timeout", *options.timeout_seconds));
-  return make_plan(options.job);
+  if (options.timeout_seconds && options.detach) {
+    return fail("--timeout is kept by the launcher, so it cannot go with --detach");
+  }
+  Plan plan = FERRY_TRY(make_plan(options.job));
+  FERRY_TRY(plan_streams(options, plan.spec));
+  return plan;
 }
 
 int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& foreground) {
@@ -75,7 +113,9 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
   }
   const int exit_status = foreground.follow();
   node_watch.reset();
+  if (foreground.parting() == Console::Parting::job_goes_on) return exit_status;
   launch.await_agents();
+  if (options.job.stand_ins) agent::remove_contact(launch.spec().id);
   return exit_status;
 }
 
@@ -95,12 +135,16 @@ int launch_and_follow(const Options& options, Plan plan) {
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
-  foreground.emplace(loop, launch.spec(), launch.credentials(), options.console);
+  if (options.detach) {
+    say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
+        launch.spec().name);
+    return 0;
+  }
+  foreground.emplace(loop, launch.spec(), launch.credentials());
   return follow(loop, options, launch, *foreground);
 }
 
 int run(Options& options) {
-  options.console.feed_input = options.input == "0";
   Result<Plan> plan = plan_job(options);
   if (!plan) return give_up(exit_bad_usage, plan.error());
   auto environment = mpi::rank_environment(plan->spec);
@@ -117,12 +161,15 @@ Action declare_run(Syntax& syntax) {
   declare_nodes(syntax, options->job);
   syntax.option("--job", "NAME", options->job.job_name,
                 "The job's name for the other commands (default the program's)");
-  syntax.flag("-l,--tag-output", options->console.tag_output, "Begin each line with its rank");
+  syntax.flag("-l,--tag-output", options->tag_output, "Begin each line with its rank");
   syntax.choice("--stdin", {"0", "none"}, options->input, "The rank that reads standard input");
   syntax.option("--timeout", "SECONDS", options->timeout_seconds,
                 "Stop the job after this long, with exit status 110");
   syntax.flag("--hand-back", options->hand_back,
               "Under Slurm, give up each node that was emptied for its DRAIN or FAIL state");
+  syntax.flag("--detach", options->detach, "Return once the job has started; see 'ferry attach'");
+  syntax.option("--keep-output", "SECONDS", options->keep_seconds,
+                "How long a job that ends with no launcher waits for one (default a day)");
   syntax.command(options->job.command);
   return [options] { return run(*options); };
 }

@@ -9,6 +9,8 @@ Action declare_run(Syntax& syntax);
 Action declare_drain(Syntax& syntax);
 Action declare_undrain(Syntax& syntax);
 Action declare_move(Syntax& syntax);
+Action declare_attach(Syntax& syntax);
+Action declare_status(Syntax& syntax);
 Action declare_agent(Syntax& syntax);
 
 }  // namespace ferry::cli

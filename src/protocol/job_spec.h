@@ -1,6 +1,7 @@
 // All that is fixed about a job when it starts. Every agent has a copy.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ struct JobSpec {
   Program program;
   Binding binding;
   bool native = false;
+  bool tag_output = false;
+  std::optional<std::string> input;  // all of rank 0's, unless it is to come from the launchers
   Duration node_timeout = 60s;
   Duration unattended_timeout = 24h;  // how long an ended job keeps output that nobody has taken
 

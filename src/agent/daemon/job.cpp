@@ -39,6 +39,9 @@ struct Job::Parts {
         net::Topic::launch, [this](Caller caller, const protocol::LaunchRequest& request) {
           if (const auto connection = caller.lock()) reply(*connection, answer(request));
         });
+    commands.subscribe<protocol::StatusRequest>(
+        net::Topic::status,
+        [this](Caller caller, protocol::StatusRequest) { tell_status(caller); });
     publish_contact();
     // On a shared file system, a node that was cut off may have given up and removed the file.
     contact_check.every(contact_check_period, [this] { publish_contact(); });
@@ -78,6 +81,12 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::Knock>(request)) return protocol::Serving{true};
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
     return protocol::Declined{"its agent already serves this job"};
+  }
+
+  void tell_status(const Caller& caller) {
+    tree.take_stock([caller](const protocol::StatusReply& status) {
+      if (const auto connection = caller.lock()) connection->send(net::Topic::status, status);
+    });
   }
 
   // If that node's agent has restarted, it comes back as an empty spare.

@@ -14,6 +14,12 @@ constexpr std::size_t relay_queue_bytes_max = 4 * mebibyte;
 constexpr std::size_t node_window_bytes = mebibyte;
 constexpr std::uint64_t input_request_ticks = 1s / output::tick_period;
 
+output::Inlet first_inlet(const protocol::JobSpec& spec) {
+  if (!spec.input) return {};
+  const ByteView input = as_bytes(*spec.input);
+  return {.unread = Bytes(input.begin(), input.end()), .ended = true};
+}
+
 }  // namespace
 
 Output::Output(Context& context, Tree& tree)
@@ -32,8 +38,9 @@ Output::~Output() {
 }
 
 void Output::attach(Rank rank, StandardPipes pipes) {
-  Packed packed = std::move(unpacked_[rank]);
-  unpacked_.erase(rank);
+  const auto arrived = unpacked_.extract(rank);
+  Packed packed =
+      arrived ? std::move(arrived.mapped()) : Packed{.inlet = first_inlet(context_.spec)};
   Streams& streams = ranks_[rank] = {.finished = !pipes.output};
   for (const bool is_error : {false, true}) {
     streams.outputs[is_error] = std::make_unique<OutputPipe>(

@@ -49,14 +49,14 @@ void Tree::locate(Rank rank, std::function<void(Whereabouts)> done) {
   });
 }
 
-void Tree::take_stock(std::function<void(const tree::Overview&, bool from_root)> done) {
+void Tree::take_stock(std::function<void(const protocol::StatusReply&)> done) {
   const auto deadline = std::make_shared<net::Timer>(context_.loop);
   const auto id = ask(tree::Survey{true}, [done, deadline](const tree::Answer::Content& content) {
-    if (const auto* overview = std::get_if<tree::Overview>(&content)) done(*overview, true);
+    if (const auto* overview = std::get_if<tree::Overview>(&content)) done({*overview, true});
   });
   deadline->after(stocktaking_patience, [this, id, done] {
     membership_.apply([id](Member& member, Instant) { member.withdraw(id); });
-    done(membership_->guess_overview(), false);
+    done({membership_->guess_overview(), false});
     questions_.erase(id);
   });
 }

@@ -3,6 +3,7 @@
 
 #include "agent/context.h"
 #include "agent/tree/membership.h"
+#include "protocol/status_messages.h"
 
 namespace ferry::agent {
 
@@ -53,7 +54,7 @@ class Tree {
 
   // For `ferry status`: has every node report first. If the root does not answer in time, this
   // node's own knowledge has to do.
-  void take_stock(std::function<void(const protocol::tree::Overview&, bool from_root)> done);
+  void take_stock(std::function<void(const protocol::StatusReply&)> done);
 
   // For Output.
   struct OutputHooks {

@@ -24,8 +24,8 @@ Incarnation next_incarnation(Incarnation predecessor) {
 }  // namespace
 
 struct Console::State {
-  State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobSpec& job_spec, Options options,
-        std::function<void(const Verdict&)> end_handler);
+  State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobSpec& job_spec,
+        Incarnation predecessor, OnEnd end_handler);
 
   void handle(const tree::Action& action);
   void receive(NodeId from, output::Message message);
@@ -40,7 +40,7 @@ struct Console::State {
   net::Mesh& mesh;
   const protocol::JobSpec spec;
   const Incarnation incarnation;
-  std::function<void(const Verdict&)> on_end;
+  OnEnd on_end;
   output::Printer printer;
   output::Feeder feeder;
   Errands writer;
@@ -49,24 +49,22 @@ struct Console::State {
   agent::Membership membership;
   bool reading = false;
   bool released = false;
-  bool lost_touch = false;
   std::shared_ptr<void> alive = std::make_shared<bool>();  // the mesh keeps its subscribers
 };
 
 Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobSpec& job_spec,
-                      Options options, std::function<void(const Verdict&)> end_handler)
+                      Incarnation predecessor, OnEnd end_handler)
     : mesh(job_mesh),
       spec(job_spec),
-      incarnation(next_incarnation(options.predecessor)),
+      incarnation(next_incarnation(predecessor)),
       on_end(std::move(end_handler)),
-      printer(options.tag_output),
+      printer(spec.tag_output),
       feeder(incarnation),
       writer(loop),
       reader(loop),
       retry(loop),
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
                  [this](const tree::Action& action) { handle(action); }) {
-  if (!options.feed_input) feeder.offer({});
   mesh.subscribe<output::Message>(net::Topic::output, [this, weak = std::weak_ptr(alive)](
                                                           NodeId from, output::Message message) {
     if (!weak.expired() && on_end) receive(from, std::move(message));
@@ -148,18 +146,18 @@ void Console::State::feed() {
 
 void Console::State::conclude() {
   const tree::Ending ending = *membership->facts().ending;
-  lost_touch = !ending.binding;
-  if (const auto done = std::exchange(on_end, {})) done(ending.verdict);
+  const Parting parting = ending.binding ? Parting::job_over : Parting::lost_touch;
+  if (const auto done = std::exchange(on_end, {})) done(ending.verdict, parting);
 }
 
 void Console::State::leave(const std::string& reason) {
-  lost_touch = true;
-  if (const auto done = std::exchange(on_end, {})) done({protocol::exit_stopped_by_ferry, reason});
+  const Verdict verdict{protocol::exit_stopped_by_ferry, reason};
+  if (const auto done = std::exchange(on_end, {})) done(verdict, Parting::job_goes_on);
 }
 
-Console::Console(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec, Options options,
-                 std::function<void(const Verdict&)> on_end)
-    : state_(std::make_unique<State>(loop, mesh, spec, options, std::move(on_end))) {}
+Console::Console(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec,
+                 Incarnation predecessor, OnEnd on_end)
+    : state_(std::make_unique<State>(loop, mesh, spec, predecessor, std::move(on_end))) {}
 
 Console::~Console() = default;
 
@@ -175,10 +173,6 @@ void Console::stop_job(Verdict verdict) {
 void Console::agent_died(NodeId node) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.agent_died(node, now); });
-}
-
-bool Console::lost_touch() const {
-  return state_->lost_touch;
 }
 
 }  // namespace ferry::cli

@@ -11,17 +11,15 @@ namespace ferry::cli {
 
 class Console {
  public:
-  struct Options {
-    bool tag_output = false;
-    bool feed_input = true;       // otherwise rank 0 reads the end of its input at once
-    Incarnation predecessor = 0;  // the last launcher that the job has had
-  };
+  // Whether the job is over too, when the launcher is done.
+  enum class Parting : std::uint8_t { job_over, lost_touch, job_goes_on };
+  using OnEnd = std::function<void(const protocol::Verdict&, Parting)>;
 
   // `mesh` belongs to launcher_node; its topics `tree` and `output` are taken here, and the others
   // are free. `on_end` is called once, when all output has been written. Saying the verdict's
-  // reason is left to the caller.
-  Console(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec, Options options,
-          std::function<void(const protocol::Verdict&)> on_end);
+  // reason is left to the caller. `predecessor` is the job's last launcher, or 0.
+  Console(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec, Incarnation predecessor,
+          OnEnd on_end);
   ~Console();
 
   // Reaches every rank once.
@@ -32,10 +30,6 @@ class Console {
 
   // The caller saw that agent's process end, which spares the job the wait for the node timeout.
   void agent_died(NodeId node);
-
-  // After `on_end`: whether the job may live on. Then the launcher has lost touch with it, has been
-  // replaced, or cannot write its output.
-  bool lost_touch() const;
 
  private:
   struct State;

@@ -1,0 +1,113 @@
+#include "cli/status/inquiry.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <tuple>
+
+namespace ferry::cli {
+namespace {
+
+using protocol::StatusReply;
+
+constexpr Duration second_opinion_after = 100ms;
+constexpr Duration settle_for_less_after = 750ms;
+constexpr Duration give_up_after = 15s;
+constexpr std::size_t opinions_max = 3;
+
+std::size_t ranks_accounted(const StatusReply& reply) {
+  return std::ranges::count_if(reply.overview.ranks, &protocol::tree::RankView::accounted);
+}
+
+// An agent that sees no host for some rank may itself be the one that is cut off, so others are
+// asked too, and the one that sees most is believed.
+class Inquiry {
+ public:
+  explicit Inquiry(const Contact& contact) : contact_(contact), unasked_(contact.nodes.size()) {
+    std::iota(unasked_.begin(), unasked_.end(), 0);
+  }
+
+  Result<protocol::tree::Overview> run() {
+    ask_another();
+    deadline_.after(settle_for_less_after, [this] {
+      in_haste_ = true;
+      if (best_) loop_.stop();
+      deadline_.after(give_up_after, [this] { loop_.stop(); });
+    });
+    loop_.run();
+    if (best_) return std::move(best_->overview);
+    if (error_) return tl::unexpected(*error_);
+    return fail("job {} gave no answer in {:g} s", contact_.name, to_seconds(give_up_after));
+  }
+
+ private:
+  void ask_another() {
+    if (search_ || unasked_.empty() || waiting_.size() + replies_ >= opinions_max) return;
+    search_ = reach_agent(loop_, contact_, unasked_, [this](Result<Reached> reached) {
+      search_.reset();
+      if (reached) return ask(*reached);
+      error_ = reached.error();
+      unasked_.clear();
+      go_on();
+    });
+  }
+
+  void ask(const Reached& reached) {
+    const NodeId node = reached.node;
+    std::erase(unasked_, node);
+    waiting_[node] = reached.connection;
+    reached.connection->start([this, node](net::Topic, ByteView bytes) { hear(node, bytes); },
+                              [this, node](const Error&) { hear(node, {}); });
+    reached.connection->send(net::Topic::status, protocol::StatusRequest{});
+    second_opinion_.after(second_opinion_after, [this] { ask_another(); });
+  }
+
+  void hear(NodeId node, ByteView bytes) {
+    auto reply = decode<StatusReply>(bytes);
+    waiting_.erase(node);
+    if (reply && is_sound(*reply)) {
+      ++replies_;
+      const auto merit = [](const auto& one) {
+        return std::tuple(ranks_accounted(one), one.from_root);
+      };
+      if (!best_ || merit(*reply) > merit(*best_)) best_ = std::move(*reply);
+    } else {
+      error_ = Error{fmt::format("job {} is not running any more", contact_.name)};
+    }
+    go_on();
+  }
+
+  bool is_sound(const StatusReply& reply) const {
+    const std::size_t node_count = contact_.nodes.size();
+    const auto is_placed = [&](const auto& rank) { return rank.location.node < node_count; };
+    return reply.overview.nodes.size() == node_count &&
+           std::ranges::all_of(reply.overview.ranks, is_placed);
+  }
+
+  void go_on() {
+    const bool suffices =
+        best_ && (in_haste_ || ranks_accounted(*best_) == best_->overview.ranks.size());
+    if (!suffices) ask_another();
+    if (suffices || (!search_ && waiting_.empty())) loop_.stop();
+  }
+
+  const Contact& contact_;
+  net::Loop loop_;
+  net::Timer second_opinion_{loop_};
+  net::Timer deadline_{loop_};
+  net::Pending search_;
+  std::vector<NodeId> unasked_;
+  std::map<NodeId, std::shared_ptr<net::Connection>> waiting_;
+  std::size_t replies_ = 0;
+  bool in_haste_ = false;
+  std::optional<StatusReply> best_;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+Result<protocol::tree::Overview> inquire(const Contact& contact) {
+  return Inquiry(contact).run();
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,188 @@
+#include "cli/status/portrait.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/hostlist.h"
+
+namespace ferry::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using protocol::Cordon;
+using protocol::RankStage;
+using protocol::tree::Overview;
+using protocol::tree::RankView;
+
+constexpr std::size_t lines_of_single_nodes_max = 16;
+
+std::string_view job_state(const Overview& overview) {
+  if (const auto& ending = overview.facts.ending) {
+    return ending->verdict.exit_status == 0 ? "finished" : "failed";
+  }
+  const auto can_move = [](const RankView& rank) {
+    return rank.exited || rank.stage != RankStage::started;
+  };
+  const bool runs = overview.facts.launched && std::ranges::all_of(overview.ranks, can_move);
+  return runs ? "running" : "starting";
+}
+
+std::string_view rank_state(const RankView& rank) {
+  if (rank.exited) return "exited";
+  if (rank.pid != 0 && !rank.accounted) return "lost";
+  return rank.stage == RankStage::started ? "starting" : "running";
+}
+
+struct Node {
+  std::string name;
+  std::string_view state;
+  std::vector<Rank> ranks;  // that have not exited
+};
+
+std::string_view node_state(const protocol::NodeView& view, bool has_ranks, bool launched) {
+  if (view.report.cordon == Cordon::drained && !has_ranks) return "drained";
+  if (!view.in_touch) return launched || view.report.incarnation != 0 ? "lost" : "starting";
+  if (view.report.cordon != Cordon::open) return "draining";
+  return has_ranks ? "active" : "spare";
+}
+
+std::vector<Node> describe_nodes(const agent::Contact& job, const Overview& overview) {
+  std::vector<Node> nodes(job.nodes.size());
+  for (Rank rank = 0; rank < overview.ranks.size(); ++rank) {
+    const RankView& view = overview.ranks[rank];
+    if (!view.exited) nodes[view.location.node].ranks.push_back(rank);
+  }
+  for (NodeId id = 0; id < nodes.size(); ++id) {
+    nodes[id].name = job.nodes[id].name;
+    nodes[id].state =
+        node_state(overview.nodes[id], !nodes[id].ranks.empty(), overview.facts.launched);
+  }
+  return nodes;
+}
+
+// As the source tells it.
+std::vector<protocol::MoveReport> moves_under_way(const Overview& overview) {
+  std::vector<protocol::MoveReport> moves;
+  for (const protocol::NodeView& view : overview.nodes) {
+    std::ranges::copy_if(view.report.moves, std::back_inserter(moves), [&](const auto& move) {
+      return view.in_touch && move.source == view.report.node &&
+             move.destination < overview.nodes.size();
+    });
+  }
+  return moves;
+}
+
+std::string headline(const agent::Contact& job, const Overview& overview) {
+  std::string text =
+      fmt::format("job {}: {}, {} ranks", job.name, job_state(overview), overview.ranks.size());
+  const auto exited = std::ranges::count_if(overview.ranks, &RankView::exited);
+  if (exited > 0) text += fmt::format(" of which {} have exited", exited);
+  if (!overview.attended) text += "; no launcher, so output waits for `ferry attach`";
+  const auto& ending = overview.facts.ending;
+  if (ending && !ending->verdict.reason.empty()) text += "\n" + ending->verdict.reason;
+  return text + "\n";
+}
+
+std::vector<Node> group_by_state(const std::vector<Node>& nodes) {
+  std::map<std::string_view, std::pair<std::vector<std::string>, std::vector<Rank>>> groups;
+  for (const Node& node : nodes) {
+    auto& [names, ranks] = groups[node.state];
+    names.push_back(node.name);
+    ranks.insert(ranks.end(), node.ranks.begin(), node.ranks.end());
+  }
+  std::vector<Node> lines;
+  lines.reserve(groups.size());
+  for (const auto& [state, group] : groups) {
+    lines.push_back({compress_hostlist(group.first), state, group.second});
+  }
+  return lines;
+}
+
+std::string node_lines(std::vector<Node> nodes) {
+  if (nodes.size() > lines_of_single_nodes_max) nodes = group_by_state(nodes);
+  std::size_t width = std::string_view("NODES").size();
+  for (const Node& node : nodes) width = std::max(width, node.name.size());
+  std::string text = fmt::format("{:{}}  {:8}  RANKS\n", "NODES", width, "STATE");
+  for (const Node& node : nodes) {
+    text += fmt::format("{:{}}  {:8}  {}\n", node.name, width, node.state,
+                        node.ranks.empty() ? "-" : compress_ranges(node.ranks));
+  }
+  return text;
+}
+
+std::string move_lines(const agent::Contact& job, const Overview& overview) {
+  std::map<std::tuple<NodeId, NodeId, protocol::MovePhase>, std::vector<Rank>> groups;
+  for (const auto& move : moves_under_way(overview)) {
+    groups[{move.source, move.destination, move.phase}].push_back(move.rank);
+  }
+  std::string text;
+  for (const auto& [key, ranks] : groups) {
+    const auto& [source, destination, phase] = key;
+    text += fmt::format("moving {} from {} to {}: {}\n", compress_ranges(ranks),
+                        job.nodes[source].name, job.nodes[destination].name, name_of(phase));
+  }
+  return text;
+}
+
+Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
+  Json list = Json::array();
+  for (const Node& node : describe_nodes(job, overview)) {
+    const protocol::NodeView& view = overview.nodes[list.size()];
+    list.push_back({{"name", node.name},
+                    {"state", node.state},
+                    {"pid", view.report.pid},
+                    {"ranks", node.ranks},
+                    {"in_touch", view.in_touch},
+                    {"free_slots", view.report.free_slots},
+                    {"free_memory_bytes", view.report.free_memory_bytes}});
+  }
+  return list;
+}
+
+Json ranks_as_json(const agent::Contact& job, const Overview& overview) {
+  Json list = Json::array();
+  for (const RankView& rank : overview.ranks) {
+    list.push_back({{"rank", list.size()},
+                    {"node", job.nodes[rank.location.node].name},
+                    {"epoch", rank.location.epoch},
+                    {"pid", rank.pid},
+                    {"state", rank_state(rank)}});
+  }
+  return list;
+}
+
+Json moves_as_json(const agent::Contact& job, const Overview& overview) {
+  Json list = Json::array();
+  for (const auto& move : moves_under_way(overview)) {
+    list.push_back({{"rank", move.rank},
+                    {"from", job.nodes[move.source].name},
+                    {"to", job.nodes[move.destination].name},
+                    {"phase", name_of(move.phase)}});
+  }
+  return list;
+}
+
+}  // namespace
+
+std::string status_table(const agent::Contact& job, const Overview& overview) {
+  return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
+         move_lines(job, overview);
+}
+
+std::string status_json(const agent::Contact& job, const Overview& overview) {
+  Json status = {{"job", job.name},
+                 {"id", agent::format_job_id(job.credentials.job)},
+                 {"state", job_state(overview)},
+                 {"attached", overview.attended}};
+  if (const auto& ending = overview.facts.ending) {
+    status["exit_status"] = ending->verdict.exit_status;
+    status["reason"] = ending->verdict.reason;
+  }
+  status["nodes"] = nodes_as_json(job, overview);
+  status["ranks"] = ranks_as_json(job, overview);
+  status["moves"] = moves_as_json(job, overview);
+  return status.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace ferry::cli
