@@ -3,16 +3,32 @@ BUILD ?= build
 PYTHON ?= /usr/bin/python3
 MAKEFLAGS += --no-print-directory
 
-.PHONY: all everything test unit system sanitize lint format clean
+configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
+	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
+
+.PHONY: all examples demo bench everything test unit system sanitize lint format clean
 
 all:
 	@scripts/install-packages build
-	@cmake -S . -B $(BUILD) -G Ninja -DFERRY_BUILD_TESTS=OFF --log-level=WARNING
+	@$(call configure,OFF,OFF)
 	@cmake --build $(BUILD)
+
+examples:
+	@scripts/install-packages build examples
+	@$(call configure,ON,OFF)
+	@cmake --build $(BUILD)
+
+demo: examples
+	@$(PYTHON) examples/demo $(BUILD)
+
+# BENCH takes rows and options: make bench BENCH="--quick main latency"
+bench: examples
+	@scripts/install-packages bench
+	@$(PYTHON) bench/run --build $(BUILD) $(BENCH)
 
 everything:
 	@scripts/install-packages build examples test
-	@cmake -S . -B $(BUILD) -G Ninja -DFERRY_BUILD_TESTS=ON --log-level=WARNING
+	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
 test: lint unit sanitize system

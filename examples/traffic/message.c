@@ -38,7 +38,8 @@ size_t message_draw_words(int destination) {
   const size_t most = message_words(options.max_bytes);
   int octaves = 1;
   while (least << octaves < most) octaves++;
-  const size_t low = least << (draw % octaves);
+  const int coin_tosses = __builtin_ctzll(draw | 1ULL << (octaves - 1));
+  const size_t low = least << (options.mostly_small ? coin_tosses : (int)(draw % octaves));
   const size_t high = 2 * low < most ? 2 * low : most;
   return low + (draw >> 32) % (high - low + 1);
 }

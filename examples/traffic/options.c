@@ -33,6 +33,7 @@ static const Option table[] = {
     {"--messages", count, &options.messages, "1", "messages to each neighbour in a step"},
     {"--min-size", count, &options.min_bytes, "64", "smallest message, 24 bytes at least"},
     {"--max-size", count, &options.max_bytes, "4K", "largest message; each octave is as likely"},
+    {"--mostly-small", flag, &options.mostly_small, NULL, "each octave half as likely as the last"},
     {"--busy-ranks", count, &options.busy_ranks, "0", "the first N ranks have more traffic"},
     {"--busy-factor", count, &options.busy_factor, "10", "that many times more"},
     {"--sinks", count, &options.sinks, "0", "the last N ranks only receive; the rest only send"},

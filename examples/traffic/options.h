@@ -19,6 +19,7 @@ typedef struct {
   uint64_t messages;
   uint64_t min_bytes;
   uint64_t max_bytes;
+  bool mostly_small;
   uint64_t busy_ranks;
   uint64_t busy_factor;
   uint64_t sinks;

@@ -25,9 +25,13 @@ class _Namespace:
 
 
 class Network:
-    """`rate` caps each host's link in both directions, in tc's words: "10gbit"."""
+    """`rate` caps each host's link in both directions, in tc's words: "10gbit".
 
-    def __init__(self, names, rate=None, mtu=1500):
+    `wrappers` gives some hosts a command, such as taskset, that all their programs run under.
+    """
+
+    def __init__(self, names, rate=None, mtu=1500, wrappers=None):
+        self._wrappers = wrappers or {}
         self._switch = _Namespace("switch")
         self._switch.shell("ip link add lan up type bridge; nft add table bridge faults\n"
                            "nft add chain bridge faults cuts "
@@ -50,7 +54,7 @@ class Network:
 
     def inside(self, name):
         """The prefix that runs a command on that host."""
-        return self.hosts[name].inside
+        return self.hosts[name].inside + self._wrappers.get(name, [])
 
     def make_private(self, name, folder):
         """From now on that host sees an empty folder of its own there."""

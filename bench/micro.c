@@ -1,0 +1,103 @@
+// micro PATTERN STEPS SEED: times one small MPI pattern, and checks every answer.
+// It reports as the examples do: a digest on standard output, the mean step on standard error.
+#include <inttypes.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { window = 64, large_window = 8, large_words = (1 << 20) / 8, page_words = 512 };
+
+static int rank;
+static int size;
+static uint64_t digest;
+
+static void expect(uint64_t found, uint64_t due) {
+  digest += found;
+  if (found == due) return;
+  fprintf(stderr, "micro: rank %d got %" PRIu64 " instead of %" PRIu64 "\n", rank, found, due);
+  MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
+static void pass_word(int sender, uint64_t value) {
+  uint64_t found;
+  if (rank == sender) {
+    MPI_Send(&value, 1, MPI_UINT64_T, 1 - rank, 0, MPI_COMM_WORLD);
+    return;
+  }
+  MPI_Recv(&found, 1, MPI_UINT64_T, sender, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  expect(found, value);
+}
+
+// The direction alternates, so a step is half a round trip.
+static void latency(uint64_t step) {
+  pass_word((int)(step % 2), step);
+}
+
+static void allreduce(uint64_t step) {
+  uint64_t sum = step + rank;
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+  expect(sum, step * size + (uint64_t)size * (size - 1) / 2);
+}
+
+// A window of messages from rank 0 to rank 1, and one word back. Each page carries a fresh stamp.
+static void stream(uint64_t step, uint64_t* buffer, int messages, int words) {
+  MPI_Request requests[window];
+  const int total = messages * words;
+  const int stride = words < page_words ? 1 : page_words;
+  for (int i = 0; rank == 0 && i < total; i += stride) buffer[i] = step * total + i;
+  for (int i = 0; i < messages; i++) {
+    uint64_t* message = buffer + i * words;
+    if (rank == 0) MPI_Isend(message, words, MPI_UINT64_T, 1, 1, MPI_COMM_WORLD, &requests[i]);
+    if (rank == 1) MPI_Irecv(message, words, MPI_UINT64_T, 0, 1, MPI_COMM_WORLD, &requests[i]);
+  }
+  for (int i = 0; i < messages; i++) MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
+  for (int i = 0; rank == 1 && i < total; i += stride) expect(buffer[i], step * total + i);
+  pass_word(1, step);
+}
+
+static void bandwidth(uint64_t step) {
+  static uint64_t buffer[large_window * large_words];
+  stream(step, buffer, large_window, large_words);
+}
+
+static void rate(uint64_t step) {
+  static uint64_t buffer[window];
+  stream(step, buffer, window, 1);
+}
+
+typedef void Pattern(uint64_t step);
+
+static Pattern* pattern_named(const char* name) {
+  if (strcmp(name, "allreduce") == 0) return allreduce;
+  if (size != 2) return NULL;
+  if (strcmp(name, "latency") == 0) return latency;
+  if (strcmp(name, "bandwidth") == 0) return bandwidth;
+  return strcmp(name, "rate") == 0 ? rate : NULL;
+}
+
+static double time_steps(Pattern* pattern, uint64_t first, uint64_t count) {
+  MPI_Barrier(MPI_COMM_WORLD);
+  const double start = MPI_Wtime();
+  for (uint64_t step = first; step < first + count; step++) pattern(step);
+  return (MPI_Wtime() - start) / (double)count;
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  Pattern* pattern = argc == 4 ? pattern_named(argv[1]) : NULL;
+  if (!pattern) {
+    fputs("usage: micro allreduce STEPS SEED, or on two ranks latency, bandwidth, rate\n", stderr);
+    return 2;
+  }
+  const uint64_t steps = strtoull(argv[2], NULL, 10);
+  const uint64_t first = strtoull(argv[3], NULL, 10) << 32;
+  const uint64_t warm_up = steps / 10 + 2;
+  time_steps(pattern, first, warm_up);
+  const double seconds = time_steps(pattern, first + warm_up, steps);
+  if (rank == 0) fprintf(stderr, "micro: mean step %.7f ms\n", 1e3 * seconds);
+  if (rank == 0) printf("digest %016" PRIx64 "\n", digest);
+  MPI_Finalize();
+}

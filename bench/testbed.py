@@ -1,0 +1,114 @@
+"""Three nodes with cores of their own behind capped links, and three ways to start a job there."""
+
+import contextlib
+import json
+import os
+import re
+from dataclasses import dataclass
+
+from harness import Cluster, Ferry
+
+NODES = ["host0", "host1", "host2"]
+CONTESTANTS = ["ferry", "native", "mpirun"]
+# Small messages prevail, as in ocean models. An even mix at 40,000 a second would fill 10 Gbit/s.
+HALOS = ["--neighbours", 26, "--min-size", "1K", "--max-size", "130K", "--mostly-small",
+         "--busy-ranks", 1, "--busy-factor", 2]
+MOST_CORES_PER_NODE = 8
+LONGEST_RUN_SECONDS = 3600
+
+
+@dataclass(frozen=True)
+class Layout:
+    ranks: int
+    nodes: int
+
+
+def share_out_cores():
+    """A machine too small to divide lends all its cores to every node."""
+    cores = sorted(os.sched_getaffinity(0))
+    share = min(MOST_CORES_PER_NODE, len(cores) // len(NODES))
+    return {name: cores[i * share:(i + 1) * share] if share >= 2 else cores
+            for i, name in enumerate(NODES)}
+
+
+def reported(run, name):
+    """The value in a line `NAME VALUE` of a program's output."""
+    return re.search(rf"^{name} (\S+)$", run.stdout, re.MULTILINE)[1]
+
+
+class Testbed(contextlib.ExitStack):
+    def __init__(self, link_gbit):
+        super().__init__()
+        self.link_gbit = link_gbit
+        self.cores = share_out_cores()
+        # mpirun's stand-in for ssh must be allowed to enter the nodes.
+        self.ferry = self.enter_context(Ferry(privileged=True))
+        pinning = {name: ["taskset", "--cpu-list", ",".join(map(str, cores))]
+                   for name, cores in self.cores.items()}
+        self.cluster = self.ferry.own(Cluster(self.ferry, len(NODES), slots=32,
+                                              rate=f"{link_gbit}gbit", wrappers=pinning))
+        self.network = self.cluster.network
+        self._remote_shell = self._write_remote_shell()
+
+    def _write_remote_shell(self):
+        script = self.ferry.root / "enter"
+        cases = "".join(f'{name}) exec {" ".join(self.network.inside(name))} sh -c "$*";;\n'
+                        for name in NODES)
+        script.write_text(f"#!/bin/sh\nhost=$1; shift\ncase $host in\n{cases}esac\n")
+        script.chmod(0o700)
+        return script
+
+    def ranks_per_node(self):
+        """For runs in which each rank should have a core."""
+        return min(4, max(1, len(set().union(*self.cores.values())) // len(NODES)))
+
+    def start(self, contestant, layout, *command):
+        """No contestant binds ranks, since mpirun would pick another node's cores."""
+        common = ["-n", layout.ranks, "--bind-to", "none"]
+        if contestant == "mpirun":
+            return self._start_mpirun(layout, *common, *command)
+        native = ["--native"] if contestant == "native" else []
+        return self.cluster.start(*native, "--spares", len(NODES) - layout.nodes, *common, *command)
+
+    def _start_mpirun(self, layout, *arguments):
+        slots = -(-layout.ranks // layout.nodes)
+        cores = set().union(*(self.cores[name] for name in NODES[:layout.nodes]))
+        return self.ferry.spawn(
+            "mpirun.openmpi", "--allow-run-as-root",
+            "--host", ",".join(f"{name}:{slots}" for name in NODES[:layout.nodes]),
+            "--mca", "plm_rsh_agent", self._remote_shell, "--mca", "plm_rsh_no_tree_spawn", 1,
+            "--mca", "pml", "ob1", "--mca", "btl", "self,vader,tcp",
+            "--mca", "mpi_yield_when_idle", int(layout.ranks > len(cores)),
+            *arguments, inside=self.network.inside("head"))
+
+    def run(self, contestant, layout, *command):
+        return self.start(contestant, layout, *command).wait(LONGEST_RUN_SECONDS).ok()
+
+    def wire_seconds(self, byte_count):
+        return 8 * byte_count / (self.link_gbit * 1e9)
+
+    def raw_copy_seconds(self, byte_count, source, destination):
+        server = self.ferry.spawn("iperf3", "--server", "--one-off", "--forceflush",
+                                  inside=self.network.inside(destination))
+        server.wait_for_output("listening")
+        copy = self.ferry.execute("iperf3", "--client", destination, "--bytes", byte_count,
+                                  "--parallel", 4, "--json", inside=self.network.inside(source),
+                                  timeout=LONGEST_RUN_SECONDS).ok()
+        server.wait()
+        return 8 * byte_count / copy.json()["end"]["sum_received"]["bits_per_second"]
+
+    def received_bytes(self, name):
+        link, = json.loads(self.network.hosts[name].shell("ip -json -stats link show eth0"))
+        return link["stats64"]["rx"]["bytes"]
+
+    @contextlib.contextmanager
+    def at_quarter_speed(self, name):
+        """Three busy loops compete for each of the node's cores."""
+        loops = [self.ferry.spawn("taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done")
+                 for core in self.cores[name] for _ in range(3)]
+        try:
+            yield
+        finally:
+            for loop in loops:
+                loop.process.kill()
+                loop.wait()

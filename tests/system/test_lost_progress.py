@@ -1,0 +1,35 @@
+"""The benchmark's main number, on step times whose answer is known."""
+
+import itertools
+import runpy
+
+import pytest
+
+from harness import SOURCE
+
+lost_progress = runpy.run_path(SOURCE / "bench/progress.py")["lost_progress"]
+STEP = 0.1
+QUIET = [STEP] * 50
+
+
+def measure(disturbed_steps, command_seconds, after=QUIET):
+    """The command is given in the middle of the first disturbed step."""
+    ends = list(itertools.accumulate([*QUIET, *disturbed_steps, *after], initial=0))
+    commanded = sum(QUIET) + STEP / 2
+    return lost_progress(ends, commanded, commanded + command_seconds, ends[-1], STEP)
+
+
+def test_stall_costs_its_length():
+    assert measure([STEP + 5], 5) == (pytest.approx(5), True)
+
+
+def test_slow_steps_before_the_stall_count_and_undisturbed_ones_do_not():
+    assert measure([2 * STEP] * 10 + QUIET + [STEP + 1], 8) == (pytest.approx(2), True)
+
+
+def test_slow_steps_after_the_command_has_returned_count():
+    assert measure([STEP + 1] + [1.5 * STEP] * 20, 1) == (pytest.approx(2), True)
+
+
+def test_rate_that_never_comes_back_is_flagged():
+    assert measure([STEP + 1], 1, after=[1.2 * STEP] * 50) == (pytest.approx(2), False)
