@@ -1,9 +1,14 @@
 #include "cli/mpi/environment.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 
+#include "base/fd.h"
 #include "base/installation.h"
+#include "base/text.h"
+#include "cli/mpi/static_linking.h"
 #include "cli/mpi/libraries.h"
 #include "protocol/mpi_variables.h"
 
@@ -18,6 +23,25 @@ std::string placement_in_runs(const std::vector<NodeId>& nodes) {
     run = end;
   }
   return text;
+}
+
+// The first file that execvp() would try and could run, as far as this node can tell.
+Result<std::string> read_program(const protocol::Program& program, const Variables& variables) {
+  const std::string& name = program.arguments.front();
+  const std::string search = name.find('/') != std::string::npos ? "." : variables.find("PATH").value_or("");
+  for (const auto& folder : split(search, ':')) {
+    const auto path = std::filesystem::path(program.working_directory) / folder / name;
+    if (access(path.c_str(), X_OK) == 0) return read_file(path);
+  }
+  return fail("{} was not found", name);
+}
+
+Result<> refuse_static_mpi(const protocol::Program& program, const Variables& variables) {
+  const Result<std::string> contents = read_program(program, variables);
+  if (!contents || !has_mpi_linked_in(as_bytes(*contents))) return {};
+  return fail("{} has its MPI linked in statically, where ferry cannot reach it; link it to the "
+              "shared library of Open MPI, MPICH or Intel MPI (see docs/mpi.md)",
+              program.arguments.front());
 }
 
 Result<> preload_library(Variables& variables) {
@@ -40,6 +64,7 @@ void select_provider(Variables& variables) {
 
 Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec) {
   Variables variables(spec.program.environment);
+  FERRY_TRY(refuse_static_mpi(spec.program, variables));
   // Left by a launcher that started ferry itself; MPI would try to join that launcher's job.
   for (const char* prefix : {"PMI_", "PMIX_", protocol::native_placement_variable}) {
     variables.remove_prefixed(prefix);
@@ -51,6 +76,8 @@ Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec)
     select_provider(variables);
   }
   set_up_open_mpi(spec, variables);
+  set_up_mpich(spec, variables);
+  set_up_intel_mpi(spec, variables);
   return variables.assignments();
 }
 

@@ -1,4 +1,8 @@
-// Open MPI 4 takes its identity from any PMI library that Flux's variables name.
+// Open MPI. The settings are those of series 4; libferry.so amends a few when it finds series 5.
+#include <sched.h>
+
+#include <algorithm>
+
 #include "base/installation.h"
 #include "cli/mpi/libraries.h"
 #include "protocol/mpi_variables.h"
@@ -6,19 +10,20 @@
 namespace ferry::cli::mpi {
 namespace {
 
+// It takes its identity from any PMI library that Flux's variables name.
 void use_ferry_as_launcher(const protocol::JobSpec& spec, Variables& variables) {
   // Open MPI keeps 32 bits of it, with bit 15 clear, and names files after it.
-  variables.require("FLUX_JOB_ID", std::to_string(spec.id & 0x7fff'7fff));
+  variables.require(protocol::job_number_variable, std::to_string(spec.id & 0x7fff'7fff));
   variables.require("FLUX_PMI_LIBRARY_PATH", installed_file("libferry.so"));
   variables.require("OMPI_MCA_pmix", "flux");
 }
 
 void use_ferry_as_network(Variables& variables) {
-  variables.require("OMPI_MCA_pml", "cm");
-  variables.require("OMPI_MCA_mtl", "ofi");
-  variables.require("OMPI_MCA_mtl_ofi_provider_include", protocol::provider_name);
+  variables.require("OMPI_MCA_pml", protocol::provider_name);
+  variables.require("OMPI_MCA_osc", protocol::provider_name);
   variables.require("OMPI_MCA_btl", "self");
-  variables.require("OMPI_MCA_osc", "sm,pt2pt");
+  // Left to itself it would load components that talk to the network behind ferry's back.
+  variables.suggest("OMPI_MCA_coll", "basic,tuned,libnbc,self,inter");
 }
 
 void keep_nothing_of_the_node(Variables& variables) {
@@ -28,16 +33,31 @@ void keep_nothing_of_the_node(Variables& variables) {
   variables.require("OMPI_MCA_memory", "^patcher");
   variables.require("OMPI_MCA_orte_create_session_dirs", "0");
   variables.suggest("OMPI_MCA_sharedfp", "^sm");
+  // They probe X11, OpenCL and the PCI bus, which is most of what starting a rank would cost.
   variables.suggest("HWLOC_PLUGINS_PATH", "/nonexistent");
-  variables.suggest("IPATH_NO_BACKTRACE", "1");
-  variables.suggest("HFI_NO_BACKTRACE", "1");
+}
+
+// What mpirun would have seen of stand-in nodes.
+void describe_one_machine(const protocol::JobSpec& spec, Variables& variables) {
+  const auto is_here = [](const protocol::NodeSpec& node) {
+    return node.address.host.starts_with("127.");
+  };
+  if (!std::ranges::all_of(spec.nodes, is_here)) return;
+  if (!variables.find("OMPI_MCA_btl_tcp_if_exclude")) {
+    variables.suggest("OMPI_MCA_btl_tcp_if_include", "lo");
+  }
+  cpu_set_t cpus;
+  if (sched_getaffinity(0, sizeof cpus, &cpus) == 0 &&
+      spec.rank_count() > static_cast<std::uint32_t>(CPU_COUNT(&cpus))) {
+    variables.suggest("OMPI_MCA_mpi_yield_when_idle", "1");
+  }
 }
 
 }  // namespace
 
 void set_up_open_mpi(const protocol::JobSpec& spec, Variables& variables) {
   use_ferry_as_launcher(spec, variables);
-  if (spec.native) return;
+  if (spec.native) return describe_one_machine(spec, variables);
   use_ferry_as_network(variables);
   keep_nothing_of_the_node(variables);
 }

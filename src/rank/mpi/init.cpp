@@ -3,27 +3,43 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 
 #include "rank/export.h"
+#include "rank/mpi/libraries.h"
+#include "rank/mpi/segments.h"
 #include "rank/mpi/start_up.h"
+#include "rank/pmi/placement.h"
 #include "rank/mpi/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {
 
-// Its first line. Unlike most of MPI, this may be asked before MPI_Init.
+// Unlike most of MPI, this may be asked before MPI_Init.
 std::string library_version() {
   constexpr std::size_t version_bytes_max = 8192;  // MPICH's, the largest
-  auto* get_version = find_next<int(char*, int*)>("MPI_Get_library_version");
-  if (get_version == nullptr) return "of unknown make";
   std::string text(version_bytes_max, '\0');
   int length = 0;
-  get_version(text.data(), &length);
-  text.resize(text.find_first_of(std::string_view(",\n\0", 3)));
-  std::replace(text.begin(), text.end(), '\t', ' ');
-  return text;
+  if (auto* get = find_next<int(char*, int*)>("MPI_Get_library_version")) get(text.data(), &length);
+  return text.c_str();
+}
+
+// "MPICH Version:\t4.0.2\n..." is called "MPICH Version: 4.0.2".
+std::string name_in(const std::string& version) {
+  std::string name = version.substr(0, version.find_first_of(",\n"));
+  std::replace(name.begin(), name.end(), '\t', ' ');
+  const auto both_spaces = [](char left, char right) { return left == ' ' && right == ' '; };
+  name.erase(std::unique(name.begin(), name.end(), both_spaces), name.end());
+  return name.empty() ? "of unknown make" : name;
+}
+
+void prepare(std::string_view version) {
+  if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4(version);
+  if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5(version);
+  if (version.starts_with("Open MPI")) refuse_library("is not of the series 4 or 5");
+  prepare_mpich(version);  // most others descend from it, and end_start_up() catches the rest
 }
 
 // A profiling tool's MPI_Init calls PMPI_Init, so these calls can nest.
@@ -36,7 +52,11 @@ int initialize(const char* name, Arguments... arguments) {
     refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
   }
   if (std::exchange(wrapped, true)) return original(arguments...);
-  begin_start_up(library_version());
+  const std::string version = library_version();
+  begin_start_up(name_in(version));
+  prepare(version);
+  std::optional<SegmentFolder> segments;
+  if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);
   end_start_up();
   return status;
@@ -58,6 +78,15 @@ FERRY_EXPORT int MPI_Init_thread(int* argc, char*** argv, int required, int* pro
 
 FERRY_EXPORT int PMPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
   return initialize("PMPI_Init_thread", argc, argv, required, provided);
+}
+
+// A handle is an int in some libraries and a pointer in others; a register holds either.
+FERRY_EXPORT int MPI_Session_init(std::intptr_t info, std::intptr_t handler, void* session) {
+  return initialize("MPI_Session_init", info, handler, session);
+}
+
+FERRY_EXPORT int PMPI_Session_init(std::intptr_t info, std::intptr_t handler, void* session) {
+  return initialize("PMPI_Session_init", info, handler, session);
 }
 
 }  // namespace ferry::rank::mpi

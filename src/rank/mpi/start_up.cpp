@@ -1,10 +1,12 @@
 #include "rank/mpi/start_up.h"
 
+#include <array>
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
 
 #include "rank/endpoint.h"
+#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
 
 namespace ferry::rank::mpi {
@@ -14,23 +16,17 @@ constexpr int stopped_by_ferry = 125;
 
 std::atomic<bool> launcher_found = false;
 std::atomic<bool> channels_found = false;
-std::atomic<const std::string*> starting_library = nullptr;
+std::atomic<bool> left = false;
+std::array<char, 128> library{"of unknown make"};
+void (*library_progress)() = nullptr;
 
 void stop_if_ferry_was_missed() {
-  const std::string* library = starting_library;
-  if (library == nullptr) return;
   if (!launcher_found) {
-    refuse(
-        fmt::format("the program's MPI ({}) did not find ferry as its launcher, so each rank "
-                    "would run as a job of its own; docs/mpi.md lists the MPIs that work",
-                    *library));
+    refuse_library("did not find ferry as its launcher, so each rank would run as a job of its own");
   }
   if (!channels_found && !pmi::job_is_native()) {
-    refuse(
-        fmt::format("the program's MPI ({}) did not load ferry's provider, so its ranks could "
-                    "not move; use an MPI built with libfabric (docs/mpi.md), and no script "
-                    "that changes its FI_ or transport settings",
-                    *library));
+    refuse_library("did not load ferry's provider, so its ranks could not move; it must be built "
+                   "with libfabric, and no script may change its transport settings");
   }
 }
 
@@ -44,8 +40,9 @@ void note_channels_found() {
   channels_found = true;
 }
 
-void begin_start_up(std::string_view library_version) {
-  starting_library = new std::string(library_version);
+void begin_start_up(std::string_view library_name) {
+  library = {};
+  library_name.copy(library.data(), library.size() - 1);
   // Programs are used to mpirun, which gives them a terminal.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   // Some libraries give up by calling exit().
@@ -54,12 +51,12 @@ void begin_start_up(std::string_view library_version) {
 
 void end_start_up() {
   stop_if_ferry_was_missed();
-  delete starting_library.exchange(nullptr);
+  library_progress = find_next<void()>("opal_progress");
 }
 
 void leave_job() {
   stop_if_ferry_was_missed();
-  Endpoint::instance().finalize();
+  if (!left.exchange(true)) Endpoint::instance().finalize();
 }
 
 void abort_job(int exit_status) {
@@ -68,8 +65,21 @@ void abort_job(int exit_status) {
                                  fmt::format("called MPI_Abort with code {}", exit_status));
 }
 
+void keep_library_going() {
+  if (library_progress != nullptr) library_progress();
+}
+
 void refuse(std::string_view reason) {
   Endpoint::instance().abort_job(stopped_by_ferry, reason);
+}
+
+void refuse_library(std::string_view what_it_does) {
+  refuse(fmt::format("the program's MPI ({}) {} (see docs/mpi.md)", library.data(), what_it_does));
+}
+
+void refuse_dynamic_processes() {
+  refuse("the program uses MPI's dynamic processes (MPI_Comm_spawn, MPI_Comm_connect or their kin), "
+         "but the ranks of a ferry job are fixed when it starts");
 }
 
 }  // namespace ferry::rank::mpi

@@ -9,16 +9,11 @@
 #include "rank/pmi/placement.h"
 #include "rank/pmi/store.h"
 
+namespace ferry::rank::pmi {
 namespace {
-
-using ferry::rank::Endpoint;
-using ferry::rank::pmi::Store;
 
 constexpr int success = 0;
 constexpr int failure = -1;
-constexpr int name_bytes_max = 64;
-constexpr int key_bytes_max = 256;
-constexpr int value_bytes_max = 1024;
 
 std::atomic<bool> initialized = false;
 
@@ -36,7 +31,7 @@ int answer(char* place, int capacity, const std::string& text) {
 }  // namespace
 
 FERRY_EXPORT int PMI_Init(int* spawned) noexcept {
-  ferry::rank::mpi::note_launcher_found();
+  mpi::note_launcher_found();
   initialized = true;
   return answer(spawned, 0);
 }
@@ -46,16 +41,16 @@ FERRY_EXPORT int PMI_Initialized(int* flag) noexcept {
 }
 
 FERRY_EXPORT int PMI_Finalize() noexcept {
-  if (initialized.exchange(false)) ferry::rank::mpi::leave_job();
+  if (initialized.exchange(false)) mpi::leave_job();
   return success;
 }
 
 FERRY_EXPORT int PMI_Abort(int exit_status, const char* /*message*/) noexcept {
-  ferry::rank::mpi::abort_job(exit_status);
+  mpi::abort_job(exit_status);
 }
 
 FERRY_EXPORT int PMI_Barrier() noexcept {
-  Store::instance().barrier();
+  Store::instance().barrier(mpi::keep_library_going);
   return success;
 }
 
@@ -76,18 +71,18 @@ FERRY_EXPORT int PMI_Get_appnum(int* number) noexcept {
 }
 
 FERRY_EXPORT int PMI_Get_clique_size(int* size) noexcept {
-  return answer(size, ferry::rank::pmi::apparent_neighbours().size());
+  return answer(size, apparent_neighbours().size());
 }
 
 FERRY_EXPORT int PMI_Get_clique_ranks(int* ranks, int capacity) noexcept {
-  const std::vector<ferry::Rank> neighbours = ferry::rank::pmi::apparent_neighbours();
+  const std::vector<Rank> neighbours = apparent_neighbours();
   if (neighbours.size() > static_cast<std::size_t>(capacity)) return failure;
   std::copy(neighbours.begin(), neighbours.end(), ranks);
   return success;
 }
 
 FERRY_EXPORT int PMI_KVS_Get_my_name(char* name, int capacity) noexcept {
-  return answer(name, capacity, "ferry");
+  return answer(name, capacity, job_name());
 }
 
 FERRY_EXPORT int PMI_KVS_Get_name_length_max(int* length) noexcept {
@@ -116,3 +111,5 @@ FERRY_EXPORT int PMI_KVS_Get(const char* /*store*/, const char* key, char* value
   const std::optional<std::string> found = Store::instance().get(key);
   return found ? answer(value, capacity, *found) : failure;
 }
+
+}  // namespace ferry::rank::pmi

@@ -44,4 +44,21 @@ std::vector<Rank> apparent_neighbours() {
   return neighbours;
 }
 
+std::string process_mapping(const std::vector<NodeId>& nodes) {
+  const auto run_length = [&](std::size_t start) {
+    std::size_t end = start;
+    while (end < nodes.size() && nodes[end] == nodes[start]) ++end;
+    return end - start;
+  };
+  std::string text = "(vector";
+  for (std::size_t rank = 0; rank < nodes.size();) {
+    const NodeId first = nodes[rank];
+    const std::size_t each = run_length(rank);
+    NodeId next = first;
+    for (; run_length(rank) == each && nodes[rank] == next; rank += each) ++next;
+    text += fmt::format(",({},{},{})", first, next - first, each);
+  }
+  return text + ")";
+}
+
 }  // namespace ferry::rank::pmi

@@ -2,6 +2,7 @@
 // algorithm, and so no floating-point sum, can depend on where a rank runs or ran.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "protocol/ids.h"
@@ -15,5 +16,8 @@ std::vector<NodeId> apparent_nodes();
 
 // The ranks on this rank's node, itself included.
 std::vector<Rank> apparent_neighbours();
+
+// In MPICH's notation: blocks of (first node, nodes, ranks on each).
+std::string process_mapping(const std::vector<NodeId>& nodes);
 
 }  // namespace ferry::rank::pmi

@@ -1,0 +1,43 @@
+#include "rank/mpi/messenger.h"
+
+#include "rank/mpi/start_up.h"
+
+namespace ferry::rank::mpi {
+namespace {
+
+class EndpointMessenger final : public Messenger {
+ public:
+  bool try_inject(const Label& label, ByteView message) override {
+    return endpoint_.try_inject(Lane::tagged, label, message);
+  }
+  void send(const Label& label, ByteView message, void* context) override {
+    endpoint_.send(Lane::tagged, label, message, context);
+  }
+  void receive(const Pattern& pattern, MutableByteView buffer, void* context) override {
+    endpoint_.receive(Lane::tagged, pattern, buffer, context);
+  }
+  void cancel_receive(void* context) override { endpoint_.cancel_receive(Lane::tagged, context); }
+  std::optional<Sighting> peek(const Pattern& pattern, bool claim) override {
+    return endpoint_.peek(Lane::tagged, pattern, claim);
+  }
+  void receive_claimed(void* claim, MutableByteView buffer, void* context) override {
+    endpoint_.receive_claimed(Lane::tagged, claim, buffer, context);
+  }
+  std::size_t poll(std::span<Completion> completions) override {
+    return endpoint_.poll(Lane::tagged, completions);
+  }
+  void note_chosen() override { note_channels_found(); }
+  void refuse(std::string_view reason) override { mpi::refuse(reason); }
+
+ private:
+  Endpoint& endpoint_ = Endpoint::instance();
+};
+
+}  // namespace
+
+Messenger& endpoint_messenger() {
+  static EndpointMessenger messenger;
+  return messenger;
+}
+
+}  // namespace ferry::rank::mpi

@@ -1,0 +1,34 @@
+// Open MPI 4 loses data on libfabric (journal/where-the-layer-sits.md), so it gets a plug-in.
+#include <dlfcn.h>
+
+#include <filesystem>
+
+#include "rank/mpi/libraries.h"
+#include "rank/mpi/messenger.h"
+#include "rank/mpi/start_up.h"
+#include "rank/pmi/placement.h"
+
+namespace ferry::rank::mpi {
+namespace {
+
+std::string beside_libferry(std::string_view name) {
+  Dl_info own{};
+  dladdr(reinterpret_cast<void*>(beside_libferry), &own);
+  return std::filesystem::path(own.dli_fname).replace_filename(name);
+}
+
+}  // namespace
+
+void prepare_open_mpi_4(std::string_view /*version*/) {
+  if (pmi::job_is_native()) return;
+  void* module = dlopen(beside_libferry("libferry-open-mpi-4.so").c_str(), RTLD_NOW);
+  if (module == nullptr) {
+    refuse_library(fmt::format("needs ferry's plug-in for Open MPI 4: {}", dlerror()));
+  }
+  if (!reinterpret_cast<PlugIn*>(dlsym(module, plug_in_symbol))(endpoint_messenger())) {
+    refuse_library("was configured differently from the one that ferry was built with; build ferry "
+                   "with this one's ompi-c.pc in PKG_CONFIG_PATH");
+  }
+}
+
+}  // namespace ferry::rank::mpi

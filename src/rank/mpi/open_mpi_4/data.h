@@ -1,0 +1,52 @@
+// The program's typed data as the plain bytes that a channel carries.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "rank/mpi/open_mpi_4/internals.h"
+
+namespace ferry::rank::mpi::open_mpi_4 {
+
+// A stretch of memory, counted from a datatype's origin.
+struct Run {
+  std::int64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+struct Data {
+  const void* address = nullptr;  // null for MPI_BOTTOM
+  std::size_t count = 0;
+  ompi_datatype_t* type = MPI_BYTE;
+
+  static Data of(ByteView bytes) { return {bytes.data(), bytes.size()}; }
+
+  std::size_t bytes() const { return count * type->super.size; }
+  bool contiguous() const {
+    const std::uint16_t flags = type->super.flags;
+    return (flags & OPAL_DATATYPE_FLAG_CONTIGUOUS) != 0 &&
+           (count == 1 || (flags & OPAL_DATATYPE_FLAG_NO_GAPS) != 0);
+  }
+  // Only of contiguous data.
+  MutableByteView in_place() const {
+    const auto first = reinterpret_cast<std::uintptr_t>(address) + type->super.true_lb;
+    return {reinterpret_cast<std::byte*>(first), bytes()};
+  }
+
+  void pack_into(MutableByteView packed) const;
+  void unpack_from(ByteView packed) const;  // which may end early
+  std::vector<Run> runs() const;
+};
+
+// Where data is packed, unless it is contiguous and can go or come in place.
+class Staging {
+ public:
+  ByteView outgoing(const Data& data);
+  MutableByteView incoming(const Data& data);
+  void deliver(const Data& data, std::size_t bytes) const;
+
+ private:
+  std::unique_ptr<std::byte[]> packed_;
+};
+
+}  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,52 @@
+// MPI's communicator, rank and tag, as a channel's label.
+//
+// Bits 0 to 31 of the label's tag are MPI's. Open MPI's own tags are negative, so MPI_ANY_TAG, which
+// ignores the low 31 bits, never matches them. The label's data is the sender's rank in the
+// communicator.
+#pragma once
+
+#include "rank/mpi/open_mpi_4/internals.h"
+
+namespace ferry::rank::mpi::open_mpi_4 {
+
+constexpr std::uint64_t any_tag_bits = 0x7fff'ffff;
+constexpr std::uint64_t wants_receipt_bit = std::uint64_t{1} << 32;  // a synchronous send
+constexpr std::uint64_t receipt_bit = std::uint64_t{1} << 33;
+constexpr int context_shift = 34;
+constexpr std::uint32_t context_max = (1U << 30) - 1;
+
+struct Envelope {
+  ompi_communicator_t* communicator = nullptr;
+  int peer = 0;
+  int tag = 0;
+
+  Label label() const {
+    return {world_rank(), tag_bits(tag), static_cast<std::uint32_t>(communicator->c_my_rank)};
+  }
+
+  Pattern pattern() const {
+    const Rank source = peer == MPI_ANY_SOURCE ? any_rank : world_rank();
+    if (tag == MPI_ANY_TAG) return {source, tag_bits(0), wants_receipt_bit | any_tag_bits};
+    return {source, tag_bits(tag), wants_receipt_bit};
+  }
+
+ private:
+  Rank world_rank() const {
+    return ompi_group_get_proc_name(communicator->c_remote_group, peer).vpid;
+  }
+  std::uint64_t tag_bits(int mpi_tag) const {
+    return std::uint64_t{communicator->c_contextid} << context_shift |
+           static_cast<std::uint32_t>(mpi_tag);
+  }
+};
+
+// Leaves the error field alone, as MPI demands of calls that return one status.
+inline void describe(const Label& label, std::size_t bytes, ompi_status_public_t* status) {
+  if (status == MPI_STATUS_IGNORE) return;
+  status->MPI_SOURCE = static_cast<int>(label.data);
+  status->MPI_TAG = static_cast<std::int32_t>(label.tag);
+  status->_ucount = bytes;
+  status->_cancelled = 0;
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,48 @@
+// The entry point: adds ferry's components to those that Open MPI was built with.
+#include <array>
+
+#include "protocol/mpi_variables.h"
+#include "rank/export.h"
+#include "rank/mpi/open_mpi_4/components.h"
+
+extern "C" mca_base_framework_t ompi_pml_base_framework;
+extern "C" mca_base_framework_t ompi_osc_base_framework;
+
+namespace ferry::rank::mpi::open_mpi_4 {
+namespace {
+
+#define FERRY_SAME_SIZE(type) (OBJ_CLASS(type)->cls_sizeof == sizeof(type))
+
+// Options such as --enable-debug and --with-cuda add fields to the structs that we reach into.
+bool layouts_agree() {
+  return FERRY_SAME_SIZE(ompi_request_t) && FERRY_SAME_SIZE(ompi_message_t) &&
+         FERRY_SAME_SIZE(ompi_communicator_t) && FERRY_SAME_SIZE(ompi_group_t) &&
+         FERRY_SAME_SIZE(ompi_proc_t) && FERRY_SAME_SIZE(ompi_win_t) &&
+         FERRY_SAME_SIZE(ompi_datatype_t) && FERRY_SAME_SIZE(opal_convertor_t);
+}
+
+}  // namespace
+
+mca_base_component_t component_header(std::string_view framework, int framework_version) {
+  mca_base_component_t header{.mca_major_version = MCA_BASE_VERSION_MAJOR,
+                              .mca_minor_version = MCA_BASE_VERSION_MINOR,
+                              .mca_release_version = MCA_BASE_VERSION_RELEASE,
+                              .mca_project_name = "ompi",
+                              .mca_type_major_version = framework_version};
+  framework.copy(header.mca_type_name, MCA_BASE_MAX_TYPE_NAME_LEN);
+  std::string_view(protocol::provider_name)
+      .copy(header.mca_component_name, MCA_BASE_MAX_COMPONENT_NAME_LEN);
+  return header;
+}
+
+FERRY_EXPORT bool ferry_plug_in(Messenger& endpoint) {
+  if (!layouts_agree()) return false;
+  messenger = &endpoint;
+  static std::array<const mca_base_component_t*, 2> point_to_point{point_to_point_component()};
+  static std::array<const mca_base_component_t*, 2> one_sided{one_sided_component()};
+  ompi_pml_base_framework.framework_static_components = point_to_point.data();
+  ompi_osc_base_framework.framework_static_components = one_sided.data();
+  return true;
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,162 @@
+// Open MPI's point-to-point interface. Matching, order and flow control are the endpoint's.
+#include <limits>
+#include <utility>
+
+#include "rank/mpi/open_mpi_4/components.h"
+#include "rank/mpi/open_mpi_4/transfer.h"
+
+namespace ferry::rank::mpi::open_mpi_4 {
+namespace {
+
+using Communicator = ompi_communicator_t*;
+using Datatype = ompi_datatype_t*;
+using Mode = mca_pml_base_send_mode_t;
+using Status = ompi_status_public_t;
+
+int hand_out_started(Request* request, ompi_request_t** handle) {
+  *handle = request;
+  request->start();
+  return MPI_SUCCESS;
+}
+
+int hand_out_persistent(Request* request, ompi_request_t** handle) {
+  *handle = request;
+  request->make_persistent();
+  return MPI_SUCCESS;
+}
+
+int run(Request* request, Status* status) {
+  request->start();
+  return request->wait_and_free(status);
+}
+
+// Most sends need no request.
+bool sent_at_once(const Envelope& to, const Data& data, Mode mode) {
+  return mode != MCA_PML_BASE_SEND_SYNCHRONOUS && data.contiguous() &&
+         messenger->try_inject(to.label(), data.in_place());
+}
+
+int send(const void* buffer, std::size_t count, Datatype type, int peer, int tag, Mode mode,
+         Communicator communicator) {
+  const Envelope to{communicator, peer, tag};
+  const Data data{buffer, count, type};
+  if (sent_at_once(to, data, mode)) return MPI_SUCCESS;
+  return run(new Send(to, data, mode), MPI_STATUS_IGNORE);
+}
+
+int start_send(const void* buffer, std::size_t count, Datatype type, int peer, int tag, Mode mode,
+               Communicator communicator, ompi_request_t** handle) {
+  return hand_out_started(new Send({communicator, peer, tag}, {buffer, count, type}, mode), handle);
+}
+
+int prepare_send(const void* buffer, std::size_t count, Datatype type, int peer, int tag, Mode mode,
+                 Communicator communicator, ompi_request_t** handle) {
+  return hand_out_persistent(new Send({communicator, peer, tag}, {buffer, count, type}, mode), handle);
+}
+
+int receive(void* buffer, std::size_t count, Datatype type, int peer, int tag,
+            Communicator communicator, Status* status) {
+  return run(new Receive({communicator, peer, tag}, {buffer, count, type}), status);
+}
+
+int start_receive(void* buffer, std::size_t count, Datatype type, int peer, int tag,
+                  Communicator communicator, ompi_request_t** handle) {
+  return hand_out_started(new Receive({communicator, peer, tag}, {buffer, count, type}), handle);
+}
+
+int prepare_receive(void* buffer, std::size_t count, Datatype type, int peer, int tag,
+                    Communicator communicator, ompi_request_t** handle) {
+  return hand_out_persistent(new Receive({communicator, peer, tag}, {buffer, count, type}), handle);
+}
+
+ompi_message_t* message_for(const Sighting& sighting, Communicator communicator) {
+  ompi_message_t* message = ompi_message_alloc();
+  message->comm = communicator;
+  message->req_ptr = sighting.claim;
+  message->peer = static_cast<int>(sighting.label.data);
+  message->count = sighting.message_bytes;
+  OBJ_RETAIN(communicator);
+  return message;
+}
+
+Receive* receive_for(ompi_message_t** handle, const Data& buffer) {
+  ompi_message_t* message = std::exchange(*handle, MPI_MESSAGE_NULL);
+  auto* request = new Receive({message->comm}, buffer, message->req_ptr);
+  OBJ_RELEASE(message->comm);
+  ompi_message_return(message);
+  return request;
+}
+
+// Claims the message if given a handle to put it in.
+int try_probe(int peer, int tag, Communicator communicator, int* found, ompi_message_t** handle,
+              Status* status) {
+  const Pattern pattern = Envelope{communicator, peer, tag}.pattern();
+  std::optional<Sighting> sighting = messenger->peek(pattern, handle != nullptr);
+  if (!sighting) {
+    opal_progress();
+    sighting = messenger->peek(pattern, handle != nullptr);
+  }
+  *found = sighting.has_value();
+  if (sighting) describe(sighting->label, sighting->message_bytes, status);
+  if (handle != nullptr) *handle = sighting ? message_for(*sighting, communicator) : MPI_MESSAGE_NULL;
+  return MPI_SUCCESS;
+}
+
+int probe(int peer, int tag, Communicator communicator, ompi_message_t** handle, Status* status) {
+  for (int found = 0; found == 0;) try_probe(peer, tag, communicator, &found, handle, status);
+  return MPI_SUCCESS;
+}
+
+mca_pml_base_module_t module{
+    .pml_add_procs = succeed,
+    .pml_del_procs = succeed,
+    .pml_enable = succeed,
+    .pml_progress = progress,
+    .pml_add_comm = succeed,
+    .pml_del_comm = succeed,
+    .pml_irecv_init = prepare_receive,
+    .pml_irecv = start_receive,
+    .pml_recv = receive,
+    .pml_isend_init = prepare_send,
+    .pml_isend = start_send,
+    .pml_send = send,
+    .pml_iprobe =
+        [](int peer, int tag, Communicator communicator, int* found, Status* status) {
+          return try_probe(peer, tag, communicator, found, nullptr, status);
+        },
+    .pml_probe = [](int peer, int tag, Communicator communicator,
+                    Status* status) { return probe(peer, tag, communicator, nullptr, status); },
+    .pml_start = Request::start_all,
+    .pml_improbe = try_probe,
+    .pml_mprobe = probe,
+    .pml_imrecv =
+        [](void* buffer, std::size_t count, Datatype type, ompi_message_t** message,
+           ompi_request_t** handle) {
+          return hand_out_started(receive_for(message, {buffer, count, type}), handle);
+        },
+    .pml_mrecv =
+        [](void* buffer, std::size_t count, Datatype type, ompi_message_t** message,
+           Status* status) { return run(receive_for(message, {buffer, count, type}), status); },
+    .pml_dump = succeed,
+    .pml_ft_event = succeed,
+    .pml_max_contextid = context_max,
+    .pml_max_tag = std::numeric_limits<int>::max(),
+};
+
+}  // namespace
+
+const mca_base_component_t* point_to_point_component() {
+  static mca_pml_base_component_t component{
+      .pmlm_version = component_header("pml", 2),
+      .pmlm_init =
+          [](int* priority, bool, bool) {
+            messenger->note_chosen();
+            *priority = 100;
+            return &module;
+          },
+      .pmlm_finalize = [] { return opal_progress_unregister(progress); },
+  };
+  return &component.pmlm_version;
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

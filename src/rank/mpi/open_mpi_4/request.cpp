@@ -1,0 +1,84 @@
+#include "rank/mpi/open_mpi_4/request.h"
+
+#include <array>
+
+namespace ferry::rank::mpi::open_mpi_4 {
+
+Request::Request(ompi_request_type_t type, ompi_mpi_object_t owner) {
+  OBJ_CONSTRUCT(static_cast<ompi_request_t*>(this), ompi_request_t);
+  OMPI_REQUEST_INIT(this, false);
+  req_type = type;
+  req_mpi_object = owner;
+  req_status = ompi_status_empty;
+  req_start = start_all;
+  req_cancel = [](ompi_request_t* request, int) {
+    static_cast<Request*>(request)->cancel();
+    return MPI_SUCCESS;
+  };
+  req_free = [](ompi_request_t** request) {
+    static_cast<Request*>(*request)->release();
+    *request = MPI_REQUEST_NULL;
+    return MPI_SUCCESS;
+  };
+}
+
+Request::~Request() {
+  OMPI_REQUEST_FINI(this);
+  OBJ_DESTRUCT(static_cast<ompi_request_t*>(this));
+}
+
+void Request::make_persistent() {
+  OMPI_REQUEST_INIT(this, true);
+}
+
+void Request::start() {
+  ++references_;
+  req_complete = REQUEST_PENDING;
+  req_state = OMPI_REQUEST_ACTIVE;
+  req_status = ompi_status_empty;
+  begin();
+}
+
+int Request::start_all(std::size_t count, ompi_request_t** requests) {
+  for (ompi_request_t* request : std::span(requests, count)) {
+    if (request != nullptr && request->req_type == OMPI_REQUEST_PML) {
+      static_cast<Request*>(request)->start();
+    }
+  }
+  return MPI_SUCCESS;
+}
+
+void Request::finish() {
+  if (on_end_) on_end_(req_status);
+  ompi_request_complete(this, true);
+  release();
+}
+
+int Request::wait_and_free(ompi_status_public_t* status) {
+  ompi_request_wait_completion(this);
+  if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, req_status, false);
+  const int error = req_status.MPI_ERROR;
+  release();
+  return error;
+}
+
+void Request::start_detached(std::function<void(const ompi_status_public_t&)> on_end) {
+  on_end_ = std::move(on_end);
+  start();
+  release();
+}
+
+void Request::release() {
+  if (--references_ == 0) delete this;
+}
+
+int progress() {
+  std::array<Completion, 8> batch;
+  const std::size_t count = messenger->poll(batch);
+  for (const Completion& completion : std::span(batch.data(), count)) {
+    if (completion.context != nullptr) static_cast<Request*>(completion.context)->handle(completion);
+  }
+  return static_cast<int>(count);
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

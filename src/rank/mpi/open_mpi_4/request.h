@@ -1,0 +1,48 @@
+// An MPI_Request. It lives until the program has freed it and the operation has ended, in either order.
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "rank/mpi/open_mpi_4/internals.h"
+
+namespace ferry::rank::mpi::open_mpi_4 {
+
+class Request : public ompi_request_t {
+ public:
+  Request(ompi_request_type_t type, ompi_mpi_object_t owner);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+
+  void make_persistent();
+  void start();
+  static int start_all(std::size_t count, ompi_request_t** requests);
+  void finish();  // once for each start()
+
+  // These give up the caller's handle. Without one to wait on, `on_end` tells of the end; it may run
+  // at once, or in whichever thread makes progress.
+  int wait_and_free(ompi_status_public_t* status);
+  void start_detached(std::function<void(const ompi_status_public_t&)> on_end = {});
+  void release();
+
+  virtual void cancel() {}
+  virtual void handle(const Completion& /*completion*/) {}
+
+ protected:
+  virtual ~Request();
+  virtual void begin() {}
+
+ private:
+  std::atomic<int> references_ = 1;
+  std::function<void(const ompi_status_public_t&)> on_end_;
+};
+
+// Hands the completions that have come to their requests, and counts them.
+int progress();
+
+template <class Condition>
+void progress_until(Condition condition) {
+  while (!condition()) opal_progress();
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,80 @@
+#include "rank/mpi/open_mpi_4/transfer.h"
+
+#include <ompi/mca/pml/base/pml_base_bsend.h>
+
+namespace ferry::rank::mpi::open_mpi_4 {
+namespace {
+
+// Messages with one tag are matched in order, so their receipts need no further name.
+std::uint64_t receipt_tag(std::uint64_t tag) {
+  return (tag & ~wants_receipt_bit) | receipt_bit;
+}
+
+}  // namespace
+
+Transfer::Transfer(const Envelope& own_envelope, const Data& own_data)
+    : Request(OMPI_REQUEST_PML, {.comm = own_envelope.communicator}),
+      envelope(own_envelope),
+      data(own_data),
+      communicator_(own_envelope.communicator),
+      type_(own_data.type) {}
+
+void Send::begin() {
+  Label label = envelope.label();
+  describe(label, data.bytes(), &req_status);
+  if (mode_ == MCA_PML_BASE_SEND_BUFFERED) return begin_buffered();
+  const ByteView message = staging.outgoing(data);
+  awaited_ = 1;
+  if (mode_ == MCA_PML_BASE_SEND_SYNCHRONOUS) {
+    awaited_ = 2;
+    label.tag |= wants_receipt_bit;
+    messenger->receive({label.peer, receipt_tag(label.tag)}, {}, context());
+  }
+  if (messenger->try_inject(label, message)) return handle({});
+  messenger->send(label, message, context());
+}
+
+// The copy in the attached buffer travels as a send of its own, so this one can start again at once.
+void Send::begin_buffered() {
+  if (messenger->try_inject(envelope.label(), staging.outgoing(data))) return finish();
+  void* room = mca_pml_base_bsend_request_alloc_buf(std::max<std::size_t>(data.bytes(), 1));
+  if (room == nullptr) {
+    req_status.MPI_ERROR = MPI_ERR_BUFFER;
+    return finish();
+  }
+  const MutableByteView copy(static_cast<std::byte*>(room), data.bytes());
+  data.pack_into(copy);
+  (new Send(envelope, Data::of(copy), MCA_PML_BASE_SEND_STANDARD))
+      ->start_detached([room](const auto&) { mca_pml_base_bsend_request_free(room); });
+  finish();
+}
+
+void Send::handle(const Completion& /*completion*/) {
+  if (--awaited_ == 0) finish();
+}
+
+void Receive::begin() {
+  if (claim_ != nullptr) return messenger->receive_claimed(claim_, staging.incoming(data), context());
+  messenger->receive(envelope.pattern(), staging.incoming(data), context());
+}
+
+void Receive::cancel() {
+  messenger->cancel_receive(context());
+}
+
+void Receive::handle(const Completion& completion) {
+  if (completion.kind == Completion::Kind::cancelled) {
+    req_status._cancelled = 1;
+    return finish();
+  }
+  const Label& label = completion.label;
+  if ((label.tag & wants_receipt_bit) != 0) {
+    messenger->send({label.peer, receipt_tag(label.tag)}, {}, nullptr);
+  }
+  describe(label, completion.message_bytes, &req_status);
+  if (completion.message_bytes > data.bytes()) req_status.MPI_ERROR = MPI_ERR_TRUNCATE;
+  staging.deliver(data, std::min(completion.message_bytes, data.bytes()));
+  finish();
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

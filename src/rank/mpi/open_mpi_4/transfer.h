@@ -1,0 +1,55 @@
+// One send or one receive.
+#pragma once
+
+#include "rank/mpi/open_mpi_4/data.h"
+#include "rank/mpi/open_mpi_4/envelope.h"
+#include "rank/mpi/open_mpi_4/request.h"
+
+namespace ferry::rank::mpi::open_mpi_4 {
+
+class Transfer : public Request {
+ protected:
+  Transfer(const Envelope& envelope, const Data& data);
+  void* context() { return static_cast<Request*>(this); }
+
+  const Envelope envelope;
+  const Data data;
+  Staging staging;
+
+ private:
+  Retained<ompi_communicator_t> communicator_;
+  Retained<ompi_datatype_t> type_;
+};
+
+// Cannot be cancelled, as on Open MPI's own transports: it completes as if nobody had tried.
+class Send final : public Transfer {
+ public:
+  Send(const Envelope& to, const Data& message, mca_pml_base_send_mode_t mode)
+      : Transfer(to, message), mode_(mode) {}
+
+  void handle(const Completion& completion) override;
+
+ private:
+  void begin() override;
+  void begin_buffered();
+
+  const mca_pml_base_send_mode_t mode_;
+  std::atomic<int> awaited_ = 0;  // the send itself, and a synchronous one's receipt
+};
+
+class Receive final : public Transfer {
+ public:
+  // With a claim, of the message that a matched probe has set aside.
+  Receive(const Envelope& from, const Data& buffer, void* claim = nullptr)
+      : Transfer(from, buffer), claim_(claim) {}
+
+  void cancel() override;
+  void handle(const Completion& completion) override;
+
+ private:
+  void begin() override;
+
+  void* const claim_;
+};
+
+}  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,161 @@
+#include "rank/mpi/open_mpi_4/window/target.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace ferry::rank::mpi::open_mpi_4 {
+namespace {
+
+// Both are packed. Pairs such as MPI_DOUBLE_INT have padding in memory, so they are laid out first.
+Bytes reduced(const Order& order, ByteView operand, Bytes current) {
+  auto* type = const_cast<ompi_datatype_t*>(ompi_datatype_basicDatatypes[order.element_type]);
+  const std::size_t count = current.size() / type->super.size;
+  Bytes left(count * (type->super.ub - type->super.lb));
+  Bytes right(left.size());
+  Data{left.data(), count, type}.unpack_from(operand);
+  Data{right.data(), count, type}.unpack_from(current);
+  PMPI_Reduce_local(left.data(), right.data(), static_cast<int>(count), type,
+                    PMPI_Op_f2c(order.operation));
+  Data{right.data(), count, type}.pack_into(current);
+  return current;
+}
+
+}  // namespace
+
+Target::Target(ompi_communicator_t* communicator, const WindowMemory& memory)
+    : communicator_(communicator), memory_(memory) {
+  await_order();
+}
+
+// An order to ourselves that lacks its header ends the chain of receives.
+Target::~Target() {
+  send_keeping({communicator_, communicator_->c_my_rank, order_tag}, {}, nullptr);
+  progress_until([this] { return closed_.load(); });
+}
+
+bool Target::take_ended_accesses(int count) {
+  if (ended_accesses_ < count) return false;
+  ended_accesses_ -= count;
+  return true;
+}
+
+void Target::await_order() {
+  (new Receive({communicator_, MPI_ANY_SOURCE, order_tag}, Data::of(inbox_)))
+      ->start_detached([this](const ompi_status_public_t& status) {
+        if (status._ucount > 0) return take_order(status.MPI_SOURCE);
+        closed_ = true;
+      });
+}
+
+void Target::take_order(int origin) {
+  origin_ = origin;
+  std::memcpy(&order_, inbox_.data(), sizeof order_);
+  runs_.resize(order_.run_count);
+  const MutableByteView runs = std::as_writable_bytes(std::span(runs_));
+  if (!order_.fits_one_message()) return await_attachment(runs, &Target::await_operand);
+  const ByteView attachments = std::span(inbox_).first(order_.whole_bytes()).subspan(sizeof order_);
+  std::ranges::copy(attachments.first(runs.size()), runs.begin());
+  operand_.assign(attachments.end() - std::ptrdiff_t(order_.operand_bytes), attachments.end());
+  carry_out();
+}
+
+void Target::await_attachment(MutableByteView buffer, void (Target::*next)()) {
+  (new Receive({communicator_, origin_, attachment_tag}, Data::of(buffer)))
+      ->start_detached([this, next](const auto&) { (this->*next)(); });
+}
+
+void Target::await_operand() {
+  if (order_.kind == Order::Kind::write && order_.reply_tag == 0 && runs_.size() == 1) {
+    return await_attachment(place_of(runs_.front()), &Target::await_order);
+  }
+  operand_ = Bytes(order_.operand_bytes);
+  await_attachment(operand_, &Target::carry_out);
+}
+
+void Target::carry_out() {
+  switch (order_.kind) {
+    case Order::Kind::lock_shared:
+    case Order::Kind::lock_exclusive:
+      lockers_.push_back({reply_envelope(), order_.kind == Order::Kind::lock_exclusive});
+      grant_locks();
+      break;
+    case Order::Kind::unlock:
+      --lock_holders_;
+      reply({});
+      grant_locks();
+      break;
+    case Order::Kind::end_access:
+      ++ended_accesses_;
+      break;
+    default:
+      access();
+  }
+  if (operand_.size() > order_message_bytes_max) operand_ = Bytes();
+  await_order();
+}
+
+void Target::access() {
+  const bool needs_old = order_.reply_tag != 0 || order_.kind == Order::Kind::reduce;
+  Bytes old = needs_old ? gather() : Bytes();
+  const ByteView operand = operand_;
+  if (order_.kind == Order::Kind::write) scatter(operand);
+  if (order_.kind == Order::Kind::reduce) scatter(reduced(order_, operand, old));
+  if (order_.kind == Order::Kind::compare_and_swap &&
+      std::ranges::equal(old, operand.last(old.size()))) {
+    scatter(operand.first(old.size()));
+  }
+  if (order_.reply_tag != 0) reply(std::move(old));
+}
+
+// Shared locks pass exclusive ones that wait: a rank that holds shared locks on several targets
+// could otherwise deadlock with two writers.
+void Target::grant_locks() {
+  for (auto locker = lockers_.begin(); locker != lockers_.end();) {
+    if (lock_holders_ > 0 && (locked_exclusively_ || locker->exclusive)) {
+      ++locker;
+      continue;
+    }
+    ++lock_holders_;
+    locked_exclusively_ = locker->exclusive;
+    send_keeping(locker->reply, {}, nullptr);
+    locker = lockers_.erase(locker);
+  }
+}
+
+void Target::reply(Bytes bytes) const {
+  const auto owner = std::make_shared<const Bytes>(std::move(bytes));
+  send_keeping(reply_envelope(), Data::of(*owner), owner);
+}
+
+MutableByteView Target::place_of(const Run& run) const {
+  const std::uint64_t offset = order_.displacement * memory_.displacement_unit + run.offset;
+  if (!memory_.dynamic && (offset > memory_.bytes || run.bytes > memory_.bytes - offset)) {
+    messenger->refuse(fmt::format(
+        "a one-sided call of rank {} reaches {} bytes at offset {} of a window of {} bytes", origin_,
+        run.bytes, static_cast<std::int64_t>(offset), memory_.bytes));
+  }
+  const auto address = reinterpret_cast<std::uintptr_t>(memory_.base) + offset;
+  return {reinterpret_cast<std::byte*>(address), run.bytes};
+}
+
+Bytes Target::gather() const {
+  Bytes bytes;
+  for (const Run& run : runs_) {
+    const ByteView place = place_of(run);
+    bytes.insert(bytes.end(), place.begin(), place.end());
+  }
+  return bytes;
+}
+
+// The origin's data may be shorter than the target's datatype.
+void Target::scatter(ByteView bytes) const {
+  for (const Run& run : runs_) {
+    const ByteView part = bytes.first(std::min<std::size_t>(run.bytes, bytes.size()));
+    std::ranges::copy(part, place_of(run).begin());
+    bytes = bytes.subspan(part.size());
+  }
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,147 @@
+#include "rank/pmi/pmix.h"
+
+#include <fmt/ranges.h>
+#include <pmix.h>
+
+
+#include "rank/endpoint.h"
+#include "rank/export.h"
+#include "rank/mpi/start_up.h"
+#include "rank/mpi/symbols.h"
+#include "rank/pmi/placement.h"
+#include "rank/pmi/store.h"
+
+#define FERRY_REAL(function) mpi::find_next<decltype(function)>(#function)
+
+namespace ferry::rank::pmi {
+namespace {
+
+bool taken_over = false;
+
+// Open MPI publishes strings, byte objects, and numbers, which lie at the start of the union.
+std::string_view payload_of(const pmix_value_t& value) {
+  if (value.type == PMIX_STRING) return {value.data.string, std::strlen(value.data.string) + 1};
+  if (value.type == PMIX_BYTE_OBJECT) return {value.data.bo.bytes, value.data.bo.size};
+  return {reinterpret_cast<const char*>(&value.data), sizeof(std::uint64_t)};
+}
+
+// In hexadecimal: four digits of type, then the payload.
+std::string spell(pmix_data_type_t type, std::string_view payload) {
+  std::string text = fmt::format("{:04x}", type);
+  for (const unsigned char byte : payload) text += fmt::format("{:02x}", byte);
+  return text;
+}
+
+std::string spell_number(pmix_data_type_t type, std::uint64_t number) {
+  return spell(type, as_text(std::as_bytes(std::span(&number, 1))));
+}
+
+// The caller releases it with free().
+pmix_value_t* value_from(const std::string& text) {
+  const std::size_t bytes = (text.size() - 4) / 2;
+  auto* value = static_cast<pmix_value_t*>(std::calloc(1, sizeof(pmix_value_t)));
+  value->type = std::stoi(text.substr(0, 4), nullptr, 16);
+  auto* payload = reinterpret_cast<char*>(&value->data);
+  if (value->type == PMIX_STRING || value->type == PMIX_BYTE_OBJECT) {
+    payload = static_cast<char*>(std::malloc(bytes));
+    value->data.bo = {payload, bytes};  // a string is where a byte object's pointer is
+  }
+  for (std::size_t index = 0; index < bytes; ++index) {
+    payload[index] = static_cast<char>(std::stoi(text.substr(4 + 2 * index, 2), nullptr, 16));
+  }
+  return value;
+}
+
+std::string key_for(pmix_rank_t rank, std::string_view key) {
+  return fmt::format("{}-{}", key, rank);
+}
+
+// What a server would know.
+void describe_job() {
+  const Endpoint& endpoint = Endpoint::instance();
+  const std::vector<Rank> neighbours = apparent_neighbours();
+  const auto keep = [](pmix_rank_t rank, std::string_view key, std::string value) {
+    Store::instance().keep(key_for(rank, key), std::move(value));
+  };
+  keep(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE, spell_number(PMIX_UINT32, endpoint.size()));
+  keep(PMIX_RANK_WILDCARD, PMIX_LOCAL_SIZE, spell_number(PMIX_UINT32, neighbours.size()));
+  keep(PMIX_RANK_WILDCARD, PMIX_LOCAL_PEERS,
+       spell(PMIX_STRING, fmt::format("{}{}", fmt::join(neighbours, ","), '\0')));
+  for (std::size_t index = 0; index < neighbours.size(); ++index) {
+    keep(neighbours[index], PMIX_LOCAL_RANK, spell_number(PMIX_UINT16, index));
+  }
+  Store::instance().put(key_for(endpoint.rank(), PMIX_NODEID),
+                        spell_number(PMIX_UINT32, apparent_nodes()[endpoint.rank()]));
+}
+
+}  // namespace
+
+void take_over_pmix() {
+  taken_over = true;
+  describe_job();
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Init(pmix_proc_t* self, pmix_info_t* info, std::size_t count) {
+  const pmix_status_t status = FERRY_REAL(PMIx_Init)(self, info, count);
+  if (!taken_over || (status != PMIX_SUCCESS && status != PMIX_ERR_UNREACH)) return status;
+  mpi::note_launcher_found();
+  if (self == nullptr) return PMIX_SUCCESS;
+  *self = {.rank = Endpoint::instance().rank()};
+  job_name().copy(self->nspace, PMIX_MAX_NSLEN);
+  return PMIX_SUCCESS;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Finalize(const pmix_info_t* info, std::size_t count) {
+  if (taken_over) mpi::leave_job();
+  return FERRY_REAL(PMIx_Finalize)(info, count);
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Abort(int status, const char* message, pmix_proc_t* ranks,
+                                      std::size_t count) {
+  if (taken_over) mpi::abort_job(status);
+  return FERRY_REAL(PMIx_Abort)(status, message, ranks, count);
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Put(pmix_scope_t scope, const char* key, pmix_value_t* value) {
+  if (!taken_over) return FERRY_REAL(PMIx_Put)(scope, key, value);
+  Store::instance().put(key_for(Endpoint::instance().rank(), key),
+                        spell(value->type, payload_of(*value)));
+  return PMIX_SUCCESS;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Store_internal(const pmix_proc_t* owner, const char* key,
+                                               pmix_value_t* value) {
+  if (!taken_over) return FERRY_REAL(PMIx_Store_internal)(owner, key, value);
+  Store::instance().keep(key_for(owner->rank, key), spell(value->type, payload_of(*value)));
+  return PMIX_SUCCESS;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Get(const pmix_proc_t* owner, const char* key,
+                                    const pmix_info_t* info, std::size_t count,
+                                    pmix_value_t** value) {
+  if (!taken_over) return FERRY_REAL(PMIx_Get)(owner, key, info, count, value);
+  if (owner == nullptr || key == nullptr) return PMIX_ERR_NOT_FOUND;
+  const std::optional<std::string> text = Store::instance().get(key_for(owner->rank, key));
+  if (!text) return PMIX_ERR_NOT_FOUND;
+  *value = value_from(*text);
+  return PMIX_SUCCESS;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Fence(const pmix_proc_t* ranks, std::size_t rank_count,
+                                      const pmix_info_t* info, std::size_t count) {
+  if (!taken_over) return FERRY_REAL(PMIx_Fence)(ranks, rank_count, info, count);
+  if (ranks != nullptr) mpi::refuse_dynamic_processes();
+  Store::instance().barrier(mpi::keep_library_going);
+  return PMIX_SUCCESS;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Fence_nb(const pmix_proc_t* ranks, std::size_t rank_count,
+                                         const pmix_info_t* info, std::size_t count,
+                                         pmix_op_cbfunc_t done, void* context) {
+  if (!taken_over) return FERRY_REAL(PMIx_Fence_nb)(ranks, rank_count, info, count, done, context);
+  const pmix_status_t status = PMIx_Fence(ranks, rank_count, info, count);
+  done(status, context);
+  return status;
+}
+
+}  // namespace ferry::rank::pmi

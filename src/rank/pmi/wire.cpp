@@ -1,0 +1,102 @@
+#include "rank/pmi/wire.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+
+#include "base/fd.h"
+#include "rank/endpoint.h"
+#include "rank/mpi/start_up.h"
+#include "rank/pmi/placement.h"
+#include "rank/pmi/store.h"
+
+namespace ferry::rank::pmi {
+namespace {
+
+// A line is NAME=VALUE pairs with spaces between them.
+std::string field(const std::string& line, std::string_view name) {
+  const std::string padded = ' ' + line;
+  const std::size_t label = padded.find(fmt::format(" {}=", name));
+  if (label == std::string::npos) return "";
+  const std::size_t start = label + name.size() + 2;
+  return padded.substr(start, padded.find(' ', start) - start);
+}
+
+std::string answer_get(const std::string& key) {
+  const std::optional<std::string> value = Store::instance().get(key);
+  if (!value) return "get_result rc=-1 msg=not_found value=unknown";
+  return fmt::format("get_result rc=0 msg=success value={}", *value);
+}
+
+std::string answer(const std::string& line) {
+  const std::string command = field(line, "cmd");
+  if (command == "get") return answer_get(field(line, "key"));
+  if (command == "put") {
+    Store::instance().put(field(line, "key"), field(line, "value"));
+    return "put_result rc=0 msg=success";
+  }
+  if (command == "barrier_in") {
+    Store::instance().barrier();
+    return "barrier_out";
+  }
+  if (command == "init") {
+    mpi::note_launcher_found();
+    return "response_to_init pmi_version=1 pmi_subversion=1 rc=0";
+  }
+  if (command == "finalize") {
+    mpi::leave_job();
+    return "finalize_ack";
+  }
+  if (command == "abort") mpi::abort_job(std::atoi(field(line, "exitcode").c_str()));
+  if (command == "get_maxes") {
+    return fmt::format("maxes kvsname_max={} keylen_max={} vallen_max={}", name_bytes_max,
+                       key_bytes_max, value_bytes_max);
+  }
+  if (command == "get_appnum") return "appnum appnum=0";
+  if (command == "get_my_kvsname") return fmt::format("my_kvsname kvsname={}", job_name());
+  if (command == "get_universe_size") {
+    return fmt::format("universe_size size={}", Endpoint::instance().size());
+  }
+  mpi::refuse_dynamic_processes();
+}
+
+void serve(Fd socket) {
+  std::string unanswered;
+  std::array<char, 4 * kibibyte> buffer;
+  for (ssize_t count = 0; (count = read(socket.get(), buffer.data(), buffer.size())) != 0;) {
+    if (count < 0 && errno != EINTR) return;
+    unanswered.append(buffer.data(), std::max<ssize_t>(count, 0));
+    for (std::size_t end = 0; (end = unanswered.find('\n')) != std::string::npos;) {
+      const std::string reply = fmt::format("cmd={}\n", answer(unanswered.substr(0, end)));
+      if (!write_all(socket.get(), as_bytes(reply))) return;
+      unanswered.erase(0, end + 1);
+    }
+  }
+}
+
+// The program's signals are for its own threads.
+void start_deaf_thread(Fd socket) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread(serve, std::move(socket)).detach();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+}  // namespace
+
+void serve_on_descriptor() {
+  auto ends = make_socket_pair(SOCK_STREAM);
+  if (!ends) mpi::refuse(ends.error().message);
+  setenv("PMI_FD", std::to_string(ends->first.release()).c_str(), 1);
+  setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
+  setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
+  start_deaf_thread(std::move(ends->second));
+}
+
+}  // namespace ferry::rank::pmi
