@@ -8,8 +8,8 @@
 #include "base/fd.h"
 #include "base/installation.h"
 #include "base/text.h"
-#include "cli/mpi/static_linking.h"
 #include "cli/mpi/libraries.h"
+#include "cli/mpi/static_linking.h"
 #include "protocol/mpi_variables.h"
 
 namespace ferry::cli::mpi {
@@ -28,8 +28,9 @@ std::string placement_in_runs(const std::vector<NodeId>& nodes) {
 // The first file that execvp() would try and could run, as far as this node can tell.
 Result<std::string> read_program(const protocol::Program& program, const Variables& variables) {
   const std::string& name = program.arguments.front();
-  const std::string search = name.find('/') != std::string::npos ? "." : variables.find("PATH").value_or("");
-  for (const auto& folder : split(search, ':')) {
+  const std::string search =
+      name.find('/') != std::string::npos ? "." : variables.find("PATH").value_or("");
+  for (const auto& folder : split(search, ":")) {
     const auto path = std::filesystem::path(program.working_directory) / folder / name;
     if (access(path.c_str(), X_OK) == 0) return read_file(path);
   }
@@ -39,9 +40,10 @@ Result<std::string> read_program(const protocol::Program& program, const Variabl
 Result<> refuse_static_mpi(const protocol::Program& program, const Variables& variables) {
   const Result<std::string> contents = read_program(program, variables);
   if (!contents || !has_mpi_linked_in(as_bytes(*contents))) return {};
-  return fail("{} has its MPI linked in statically, where ferry cannot reach it; link it to the "
-              "shared library of Open MPI, MPICH or Intel MPI (see docs/mpi.md)",
-              program.arguments.front());
+  return fail(
+      "{} has its MPI linked in statically, where ferry cannot reach it; link it to the "
+      "shared library of Open MPI, MPICH or Intel MPI (see docs/mpi.md)",
+      program.arguments.front());
 }
 
 Result<> preload_library(Variables& variables) {

@@ -4,8 +4,8 @@
 namespace ferry::cli::mpi {
 
 void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
-  // libferry.so puts a real descriptor here. An MPICH that it cannot reach, linked statically behind
-  // a script, then fails instead of running each rank as a job of its own.
+  // libferry.so puts a real descriptor here. An MPICH that it cannot reach, linked statically
+  // behind a script, then fails instead of running each rank as a job of its own.
   variables.require("PMI_FD", "1000000000");
   variables.require("MPIR_CVAR_PMI_VERSION", "1");
   if (spec.native) return;

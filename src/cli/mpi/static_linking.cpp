@@ -47,7 +47,8 @@ Symbols symbols_of(ByteView file, const Elf64_Ehdr& header) {
     const bool is_table = section.sh_type == SHT_SYMTAB || section.sh_type == SHT_DYNSYM;
     if (!is_table || section.sh_link >= sections.size()) continue;
     const std::string_view names = as_text(contents(sections[section.sh_link]));
-    for (const Elf64_Sym& symbol : records_in<Elf64_Sym>(contents(section))) symbols.add(symbol, names);
+    for (const Elf64_Sym& symbol : records_in<Elf64_Sym>(contents(section)))
+      symbols.add(symbol, names);
   }
   return symbols;
 }
@@ -57,8 +58,8 @@ bool has_words_of_a_library(std::string_view text) {
   const auto has = [&](std::string_view word) {
     return memmem(text.data(), text.size(), word.data(), word.size()) != nullptr;
   };
-  return has("MPI_COMM_SELF") && (has("MPIR_Init_thread") || has("MPII_Init_thread") ||
-                                  has("ompi_mpi_init:"));
+  return has("MPI_COMM_SELF") &&
+         (has("MPIR_Init_thread") || has("MPII_Init_thread") || has("ompi_mpi_init:"));
 }
 
 }  // namespace

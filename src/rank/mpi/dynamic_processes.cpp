@@ -1,5 +1,5 @@
-// The calls that would add processes to the job. Left to the libraries, they fail without saying why
-// or wait for ever.
+// The calls that would add processes to the job. Left to the libraries, they fail without saying
+// why or wait for ever.
 #include "rank/export.h"
 #include "rank/mpi/start_up.h"
 

@@ -11,8 +11,8 @@
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/segments.h"
 #include "rank/mpi/start_up.h"
-#include "rank/pmi/placement.h"
 #include "rank/mpi/symbols.h"
+#include "rank/pmi/placement.h"
 
 namespace ferry::rank::mpi {
 namespace {

@@ -1,5 +1,5 @@
-// What each MPI library needs inside the rank, one file each. The launcher cannot know which library a
-// script or an interpreter will load, so what would harm another library is done here.
+// What each MPI library needs inside the rank, one file each. The launcher cannot know which
+// library a script or an interpreter will load, so what would harm another library is done here.
 #pragma once
 
 #include <string_view>

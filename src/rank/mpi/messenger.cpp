@@ -8,7 +8,9 @@ namespace {
 class EndpointMessenger final : public Messenger {
  public:
   bool try_inject(const Label& label, ByteView message) override {
-    return endpoint_.try_inject(Lane::tagged, label, message);
+    // A larger message is better written from where it lies.
+    return message.size() <= Endpoint::inject_bytes_max &&
+           endpoint_.try_inject(Lane::tagged, label, message);
   }
   void send(const Label& label, ByteView message, void* context) override {
     endpoint_.send(Lane::tagged, label, message, context);

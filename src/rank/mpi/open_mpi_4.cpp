@@ -26,8 +26,9 @@ void prepare_open_mpi_4(std::string_view /*version*/) {
     refuse_library(fmt::format("needs ferry's plug-in for Open MPI 4: {}", dlerror()));
   }
   if (!reinterpret_cast<PlugIn*>(dlsym(module, plug_in_symbol))(endpoint_messenger())) {
-    refuse_library("was configured differently from the one that ferry was built with; build ferry "
-                   "with this one's ompi-c.pc in PKG_CONFIG_PATH");
+    refuse_library(
+        "was configured differently from the one that ferry was built with; build ferry "
+        "with this one's ompi-c.pc in PKG_CONFIG_PATH");
   }
 }
 

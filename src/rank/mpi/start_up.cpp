@@ -22,11 +22,13 @@ void (*library_progress)() = nullptr;
 
 void stop_if_ferry_was_missed() {
   if (!launcher_found) {
-    refuse_library("did not find ferry as its launcher, so each rank would run as a job of its own");
+    refuse_library(
+        "did not find ferry as its launcher, so each rank would run as a job of its own");
   }
   if (!channels_found && !pmi::job_is_native()) {
-    refuse_library("did not load ferry's provider, so its ranks could not move; it must be built "
-                   "with libfabric, and no script may change its transport settings");
+    refuse_library(
+        "did not load ferry's provider, so its ranks could not move; it must be built "
+        "with libfabric, and no script may change its transport settings");
   }
 }
 
@@ -78,8 +80,9 @@ void refuse_library(std::string_view what_it_does) {
 }
 
 void refuse_dynamic_processes() {
-  refuse("the program uses MPI's dynamic processes (MPI_Comm_spawn, MPI_Comm_connect or their kin), "
-         "but the ranks of a ferry job are fixed when it starts");
+  refuse(
+      "the program uses MPI's dynamic processes (MPI_Comm_spawn, MPI_Comm_connect or their kin), "
+      "but the ranks of a ferry job are fixed when it starts");
 }
 
 }  // namespace ferry::rank::mpi

@@ -1,5 +1,5 @@
-// Watches MPI start and end. An MPI that misses ferry's launcher runs every rank as a job of its own,
-// and one that misses ferry's channels runs a job that cannot move; both do so without a word.
+// Watches MPI start and end. An MPI that misses ferry's launcher runs every rank as a job of its
+// own, and one that misses ferry's channels runs a job that cannot move; both do so without a word.
 #pragma once
 
 #include <string_view>

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 #include <pmix.h>
 
-
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/start_up.h"

@@ -30,7 +30,8 @@ class Convertor : public opal_convertor_t {
 
 void append_run(const iovec& piece, std::vector<Run>& runs) {
   const auto offset = reinterpret_cast<std::int64_t>(piece.iov_base);
-  if (!runs.empty() && offset - runs.back().offset == static_cast<std::int64_t>(runs.back().bytes)) {
+  if (!runs.empty() &&
+      offset - runs.back().offset == static_cast<std::int64_t>(runs.back().bytes)) {
     runs.back().bytes += piece.iov_len;
   } else if (piece.iov_len > 0) {
     runs.push_back({offset, piece.iov_len});
@@ -40,7 +41,8 @@ void append_run(const iovec& piece, std::vector<Run>& runs) {
 }  // namespace
 
 void Data::pack_into(MutableByteView packed) const {
-  if (!packed.empty()) Convertor(*this, Convertor::Direction::pack).convert(opal_convertor_pack, packed);
+  if (!packed.empty())
+    Convertor(*this, Convertor::Direction::pack).convert(opal_convertor_pack, packed);
 }
 
 void Data::unpack_from(ByteView packed) const {

@@ -1,7 +1,7 @@
 // MPI's communicator, rank and tag, as a channel's label.
 //
-// Bits 0 to 31 of the label's tag are MPI's. Open MPI's own tags are negative, so MPI_ANY_TAG, which
-// ignores the low 31 bits, never matches them. The label's data is the sender's rank in the
+// Bits 0 to 31 of the label's tag are MPI's. Open MPI's own tags are negative, so MPI_ANY_TAG,
+// which ignores the low 31 bits, never matches them. The label's data is the sender's rank in the
 // communicator.
 #pragma once
 

@@ -6,7 +6,7 @@
 // Its own definition converts pointers in ways that C allows and C++ does not.
 #include <opal/threads/thread_usage.h>
 #undef OPAL_ATOMIC_COMPARE_EXCHANGE_STRONG_PTR
-#define OPAL_ATOMIC_COMPARE_EXCHANGE_STRONG_PTR(place, expected, value)        \
+#define OPAL_ATOMIC_COMPARE_EXCHANGE_STRONG_PTR(place, expected, value)                    \
   opal_thread_compare_exchange_strong_ptr((volatile intptr_t*)(place), (void**)(expected), \
                                           (void*)(value))
 

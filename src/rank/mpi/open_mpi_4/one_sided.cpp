@@ -121,7 +121,8 @@ constexpr ompi_osc_base_module_t calls{
     .osc_raccumulate = accumulate<Handle>,
     .osc_rget_accumulate = get_accumulate<Handle>,
     .osc_fence = [](int, Win win) { return window(win).fence(); },
-    .osc_start = [](MPI_Group group, int flags, Win win) { return window(win).start(group, flags); },
+    .osc_start = [](MPI_Group group, int flags,
+                    Win win) { return window(win).start(group, flags); },
     .osc_complete = [](Win win) { return window(win).complete(); },
     .osc_post = [](MPI_Group group, int flags, Win win) { return window(win).post(group, flags); },
     .osc_wait =
@@ -159,8 +160,9 @@ std::shared_ptr<void> allocate(std::size_t bytes) {
 int create(Win win, void** base, std::size_t bytes, int unit, ompi_communicator_t* communicator,
            opal_info_t* /*info*/, int flavor, int* model) {
   if (flavor == MPI_WIN_FLAVOR_SHARED && ompi_comm_size(communicator) > 1) {
-    messenger->refuse("MPI_Win_allocate_shared was called for several ranks, but ranks that can move "
-                      "share no memory; call it on a communicator from MPI_Comm_split_type");
+    messenger->refuse(
+        "MPI_Win_allocate_shared was called for several ranks, but ranks that can move "
+        "share no memory; call it on a communicator from MPI_Comm_split_type");
   }
   std::shared_ptr<void> allocation;
   if (flavor == MPI_WIN_FLAVOR_ALLOCATE || flavor == MPI_WIN_FLAVOR_SHARED) {
@@ -171,7 +173,8 @@ int create(Win win, void** base, std::size_t bytes, int unit, ompi_communicator_
   ompi_communicator_t* own = nullptr;
   if (const int error = ompi_comm_dup(communicator, &own); error != MPI_SUCCESS) return error;
   const bool dynamic = flavor == MPI_WIN_FLAVOR_DYNAMIC;
-  const WindowMemory memory{dynamic ? nullptr : static_cast<std::byte*>(*base), bytes, unit, dynamic};
+  const WindowMemory memory{dynamic ? nullptr : static_cast<std::byte*>(*base), bytes, unit,
+                            dynamic};
   win->w_osc_module = new Window(own, memory, std::move(allocation));
   *win->w_osc_module = calls;
   *model = MPI_WIN_UNIFIED;

@@ -51,7 +51,8 @@ int start_send(const void* buffer, std::size_t count, Datatype type, int peer, i
 
 int prepare_send(const void* buffer, std::size_t count, Datatype type, int peer, int tag, Mode mode,
                  Communicator communicator, ompi_request_t** handle) {
-  return hand_out_persistent(new Send({communicator, peer, tag}, {buffer, count, type}, mode), handle);
+  return hand_out_persistent(new Send({communicator, peer, tag}, {buffer, count, type}, mode),
+                             handle);
 }
 
 int receive(void* buffer, std::size_t count, Datatype type, int peer, int tag,
@@ -98,7 +99,8 @@ int try_probe(int peer, int tag, Communicator communicator, int* found, ompi_mes
   }
   *found = sighting.has_value();
   if (sighting) describe(sighting->label, sighting->message_bytes, status);
-  if (handle != nullptr) *handle = sighting ? message_for(*sighting, communicator) : MPI_MESSAGE_NULL;
+  if (handle != nullptr)
+    *handle = sighting ? message_for(*sighting, communicator) : MPI_MESSAGE_NULL;
   return MPI_SUCCESS;
 }
 

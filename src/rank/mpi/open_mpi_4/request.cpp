@@ -76,7 +76,8 @@ int progress() {
   std::array<Completion, 8> batch;
   const std::size_t count = messenger->poll(batch);
   for (const Completion& completion : std::span(batch.data(), count)) {
-    if (completion.context != nullptr) static_cast<Request*>(completion.context)->handle(completion);
+    if (completion.context != nullptr)
+      static_cast<Request*>(completion.context)->handle(completion);
   }
   return static_cast<int>(count);
 }

@@ -1,4 +1,5 @@
-// An MPI_Request. It lives until the program has freed it and the operation has ended, in either order.
+// An MPI_Request. It lives until the program has freed it and the operation has ended, in either
+// order.
 #pragma once
 
 #include <atomic>
@@ -19,8 +20,8 @@ class Request : public ompi_request_t {
   static int start_all(std::size_t count, ompi_request_t** requests);
   void finish();  // once for each start()
 
-  // These give up the caller's handle. Without one to wait on, `on_end` tells of the end; it may run
-  // at once, or in whichever thread makes progress.
+  // These give up the caller's handle. Without one to wait on, `on_end` tells of the end; it may
+  // run at once, or in whichever thread makes progress.
   int wait_and_free(ompi_status_public_t* status);
   void start_detached(std::function<void(const ompi_status_public_t&)> on_end = {});
   void release();

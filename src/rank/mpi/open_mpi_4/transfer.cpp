@@ -34,7 +34,8 @@ void Send::begin() {
   messenger->send(label, message, context());
 }
 
-// The copy in the attached buffer travels as a send of its own, so this one can start again at once.
+// The copy in the attached buffer travels as a send of its own, so this one can start again at
+// once.
 void Send::begin_buffered() {
   if (messenger->try_inject(envelope.label(), staging.outgoing(data))) return finish();
   void* room = mca_pml_base_bsend_request_alloc_buf(std::max<std::size_t>(data.bytes(), 1));
@@ -54,7 +55,8 @@ void Send::handle(const Completion& /*completion*/) {
 }
 
 void Receive::begin() {
-  if (claim_ != nullptr) return messenger->receive_claimed(claim_, staging.incoming(data), context());
+  if (claim_ != nullptr)
+    return messenger->receive_claimed(claim_, staging.incoming(data), context());
   messenger->receive(envelope.pattern(), staging.incoming(data), context());
 }
 

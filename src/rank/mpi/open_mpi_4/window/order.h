@@ -1,5 +1,6 @@
 // One-sided calls as messages on the window's own communicator. An origin sends orders, and the
-// target carries them out one at a time as they come, which makes each atomic and keeps their order.
+// target carries them out one at a time as they come, which makes each atomic and keeps their
+// order.
 #pragma once
 
 #include "rank/mpi/open_mpi_4/transfer.h"
@@ -11,8 +12,8 @@ constexpr int attachment_tag = 1;
 constexpr int exposure_tag = 2;  // MPI_Win_post
 constexpr int first_reply_tag = 3;
 
-// An order has two attachments: the runs that it touches in the window, and its operand. They follow
-// it in the same message if all three fit in this, and in a message each if not.
+// An order has two attachments: the runs that it touches in the window, and its operand. They
+// follow it in the same message if all three fit in this, and in a message each if not.
 constexpr std::size_t order_message_bytes_max = 4 * kibibyte;
 
 struct Order {
@@ -35,7 +36,9 @@ struct Order {
   std::uint64_t run_count = 0;
   std::uint64_t operand_bytes = 0;
 
-  std::size_t whole_bytes() const { return sizeof(Order) + run_count * sizeof(Run) + operand_bytes; }
+  std::size_t whole_bytes() const {
+    return sizeof(Order) + run_count * sizeof(Run) + operand_bytes;
+  }
   bool fits_one_message() const { return whole_bytes() <= order_message_bytes_max; }
 };
 

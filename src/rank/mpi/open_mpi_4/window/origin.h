@@ -35,7 +35,8 @@ class Origin {
   };
 
   std::shared_ptr<const void> open_order(Peer& peer, Request* request);
-  void send(int target, const Access& access, Order order, const std::shared_ptr<const void>& ticket);
+  void send(int target, const Access& access, Order order,
+            const std::shared_ptr<const void>& ticket);
   Peer& ask_for_confirmation(int target, bool remote);
 
   ompi_communicator_t* const communicator_;

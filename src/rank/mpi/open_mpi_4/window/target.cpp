@@ -133,8 +133,8 @@ MutableByteView Target::place_of(const Run& run) const {
   const std::uint64_t offset = order_.displacement * memory_.displacement_unit + run.offset;
   if (!memory_.dynamic && (offset > memory_.bytes || run.bytes > memory_.bytes - offset)) {
     messenger->refuse(fmt::format(
-        "a one-sided call of rank {} reaches {} bytes at offset {} of a window of {} bytes", origin_,
-        run.bytes, static_cast<std::int64_t>(offset), memory_.bytes));
+        "a one-sided call of rank {} reaches {} bytes at offset {} of a window of {} bytes",
+        origin_, run.bytes, static_cast<std::int64_t>(offset), memory_.bytes));
   }
   const auto address = reinterpret_cast<std::uintptr_t>(memory_.base) + offset;
   return {reinterpret_cast<std::byte*>(address), run.bytes};

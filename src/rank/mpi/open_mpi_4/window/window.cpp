@@ -113,8 +113,8 @@ void Window::set_lock(int target, Lock state) {
 int Window::lock(int type, int target, int assertions) {
   if (lock_on(target) != Lock::none) return MPI_ERR_RMA_SYNC;
   if (!unchecked(assertions)) {
-    origin_.give_and_await_answer(
-        target, type == MPI_LOCK_EXCLUSIVE ? Order::Kind::lock_exclusive : Order::Kind::lock_shared);
+    origin_.give_and_await_answer(target, type == MPI_LOCK_EXCLUSIVE ? Order::Kind::lock_exclusive
+                                                                     : Order::Kind::lock_shared);
   }
   set_lock(target, unchecked(assertions) ? Lock::assumed : Lock::held);
   return MPI_SUCCESS;
