@@ -76,9 +76,19 @@ def take_turns(repeats, measure_one):
     return figures
 
 
+def tune_mpirun(workload, layout, testbed, steps):
+    """Which way of sharing memory is Open MPI's best depends on the kernel and on the messages."""
+    def seconds_with(mechanism):
+        testbed.single_copy_mechanism = mechanism
+        return step_seconds(testbed.run("mpirun", layout, *workload.command(steps, 1)))
+    if layout.ranks > layout.nodes:
+        testbed.single_copy_mechanism = min(["cma", "none"], key=seconds_with)
+
+
 def measure_workload(workload, layout, testbed, settings):
     trial = testbed.run("mpirun", layout, *workload.command(workload.trial_steps, 1))
     steps = max(workload.trial_steps, round(settings.seconds / step_seconds(trial)))
+    tune_mpirun(workload, layout, testbed, steps // 2)
 
     def measure_one(contestant, seed):
         run = testbed.run(contestant, layout, *workload.command(steps, seed))
@@ -89,7 +99,8 @@ def measure_workload(workload, layout, testbed, settings):
     where = "within a node" if layout.nodes == 1 else "across nodes"
     return {"kind": "standing", "title": f"{workload.title}, {layout.ranks} ranks {where}",
             "must": workload.must, "unit": workload.unit, "is_rate": workload.is_rate,
-            "steps": steps, "figures": take_turns(settings.repeats, measure_one)}
+            "steps": steps, "mpirun_single_copy": testbed.single_copy_mechanism,
+            "figures": take_turns(settings.repeats, measure_one)}
 
 
 def peak_megabytes_of_ranks(testbed):

@@ -40,6 +40,7 @@ class Testbed(contextlib.ExitStack):
     def __init__(self, link_gbit):
         super().__init__()
         self.link_gbit = link_gbit
+        self.single_copy_mechanism = "cma"
         self.cores = share_out_cores()
         # mpirun's stand-in for ssh must be allowed to enter the nodes.
         self.ferry = self.enter_context(Ferry(privileged=True))
@@ -78,6 +79,7 @@ class Testbed(contextlib.ExitStack):
             "--host", ",".join(f"{name}:{slots}" for name in NODES[:layout.nodes]),
             "--mca", "plm_rsh_agent", self._remote_shell, "--mca", "plm_rsh_no_tree_spawn", 1,
             "--mca", "pml", "ob1", "--mca", "btl", "self,vader,tcp",
+            "--mca", "btl_vader_single_copy_mechanism", self.single_copy_mechanism,
             "--mca", "mpi_yield_when_idle", int(layout.ranks > len(cores)),
             *arguments, inside=self.network.inside("head"))
 
