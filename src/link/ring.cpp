@@ -95,7 +95,9 @@ class RingLink final : public Link {
     Source source(pieces);
     std::size_t written = 0;
     while (!source.empty() && has_room()) written += write_record(source);
-    if (written > 0) wake_if(out_.control.reader_sleeps);
+    if (written == 0) return 0;
+    wake_if(out_.control.reader_sleeps);
+    if (written < 2 * line_bytes) clear_ahead();
     return written;
   }
 
@@ -109,6 +111,8 @@ class RingLink final : public Link {
     const std::uint64_t start = in_.position;
     while (in_.position - start < in_.memory.size()) {
       const Length length = in_.length_at(in_.position).load(std::memory_order_acquire);
+      __builtin_prefetch(in_.memory.data() +
+                         ((in_.position + line_bytes) & (in_.memory.size() - 1)));
       if (length == 0) break;
       const ByteView rest = in_.up_to_end().subspan(sizeof length);
       if (length > rest.size()) return Intake::ended;
@@ -142,10 +146,22 @@ class RingLink final : public Link {
     const std::size_t room = std::min({rest.size(), free_bytes(), record_bytes_max});
     const std::size_t length = source.copy_to(rest.first(room).subspan(sizeof(Length)));
     const std::uint64_t next = out_.position + record_bytes_for(length);
-    out_.length_at(next).store(0, std::memory_order_relaxed);
+    if (next > cleared_to_) clear_length_at(next);
     out_.length_at(out_.position).store(length, std::memory_order_release);
     out_.position = next;
     return length;
+  }
+
+  void clear_length_at(std::uint64_t position) {
+    out_.length_at(position).store(0, std::memory_order_relaxed);
+    cleared_to_ = position;
+  }
+
+  // A length that is cleared with the record before it costs both sides a second cache miss.
+  void clear_ahead() {
+    if (cleared_to_ >= out_.position + 4 * line_bytes) return;
+    const std::uint64_t end = out_.position + std::min(free_bytes(), 32 * line_bytes);
+    while (cleared_to_ < end) clear_length_at(cleared_to_ + line_bytes);
   }
 
   // The fence pairs with arm(): either the sleeper sees the news, or this side sees the sleeper.
@@ -164,7 +180,8 @@ class RingLink final : public Link {
   MutableByteView mapping_;
   Ring out_;
   Ring in_;
-  std::uint64_t peer_read_ = 0;  // an old value of out_.control.bytes_read
+  std::uint64_t peer_read_ = 0;   // an old value of out_.control.bytes_read
+  std::uint64_t cleared_to_ = 0;  // each line from out_.position to here starts with a zero
   bool hung_up_ = false;
 };
 

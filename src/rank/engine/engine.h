@@ -76,6 +76,10 @@ class Engine final : protocol::channel::Host {
   void serve();
   bool answer_agent();
   void relieve_senders();
+  Instant next_chore() const {
+    return std::min(channels_.next_tick(), links_.batching().release_by());
+  }
+  Duration pause_in_service(Instant now) const;
   void sleep_in_service(Lock& lock, bool program_is_here);
 
   const Rank rank_;

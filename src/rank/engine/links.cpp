@@ -52,6 +52,8 @@ class Links::Slot final : public link::Sink {
   const bool in_memory;
   std::uint32_t watched_events = EPOLLIN;
   bool signalled = false;
+  unsigned writes_since_poll = 0;
+  bool held = false;  // and so the channel takes the link to be full
   bool full = false;
   bool closed = false;
 
@@ -96,8 +98,11 @@ void Links::add(Rank peer, std::vector<Fd> descriptors,
 
 std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
   Slot& slot = *by_peer_[peer];
-  const std::size_t written = slot.link->write(pieces);
-  slot.full = written < total_bytes(pieces);
+  const std::size_t bytes = total_bytes(pieces);
+  slot.held = !slot.in_memory && Batching::is_burst(slot.writes_since_poll++, bytes) &&
+              batching_.try_hold(Clock::now());
+  const std::size_t written = slot.held ? 0 : slot.link->write(pieces);
+  slot.full = written < bytes;
   return written;
 }
 
@@ -118,6 +123,7 @@ void Links::erase_closed() {
 }
 
 bool Links::progress() {
+  if (batching_.holding()) batching_.released(Clock::now());
   // To ask a lone socket directly saves a system call for each message.
   const bool read_blindly = tcp_links_ <= 1;
   if (!read_blindly || ++polls_without_epoll_ > polls_without_epoll_max) note_signalled_sockets();
@@ -136,13 +142,20 @@ void Links::note_signalled_sockets() {
 }
 
 bool Links::serve(Slot& slot, bool read_blindly) {
+  slot.writes_since_poll = 0;
+  const bool wrote = slot.full && resume_writing(slot);
+  if (slot.closed) return true;
   const bool signalled = std::exchange(slot.signalled, false);
   const link::Intake intake = signalled || slot.in_memory || read_blindly
                                   ? slot.link->read(slot, signalled)
                                   : link::Intake::nothing;
   if (intake == link::Intake::ended && !slot.closed) channels_.link_broke(slot.peer);
-  if (slot.closed || !slot.full || !slot.link->has_room()) return intake != link::Intake::nothing;
-  slot.full = false;
+  return wrote || intake != link::Intake::nothing;
+}
+
+bool Links::resume_writing(Slot& slot) {
+  if (!slot.held && !slot.link->has_room()) return false;
+  slot.held = slot.full = false;
   watch(slot, EPOLLIN);
   channels_.writable(slot.peer);
   return true;

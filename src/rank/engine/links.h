@@ -3,6 +3,7 @@
 
 #include "link/link.h"
 #include "protocol/channel/channels.h"
+#include "rank/engine/batching.h"
 
 namespace ferry::rank {
 
@@ -18,6 +19,7 @@ class Links {
   void add(Rank peer, std::vector<Fd> descriptors, const std::optional<protocol::Welcome>& welcome);
 
   std::size_t write(Rank peer, std::span<const ByteView> pieces);
+  const Batching& batching() const { return batching_; }
 
   // A link may be closed while it is being read, so it is released only later.
   void close(Rank peer);
@@ -41,6 +43,7 @@ class Links {
   Result<std::unique_ptr<link::Link>> make_link(std::vector<Fd> descriptors, bool called) const;
   void note_signalled_sockets();
   bool serve(Slot& slot, bool read_blindly);
+  bool resume_writing(Slot& slot);
   void watch(Slot& slot, std::uint32_t events);
   void erase_closed();
 
@@ -48,6 +51,7 @@ class Links {
   Fd epoll_;
   std::vector<std::unique_ptr<Slot>> slots_;
   std::vector<Slot*> by_peer_;
+  Batching batching_;
   std::size_t tcp_links_ = 0;
   unsigned polls_without_epoll_ = 0;
   bool any_closed_ = false;

@@ -72,17 +72,17 @@ void Engine::relieve_senders() {
   if (before == unexpected_bytes_seen_) channels_.release_credit();
 }
 
+Duration Engine::pause_in_service(Instant now) const {
+  if (links_.batching().held_lately(now)) return Batching::hold_max;
+  return program_bell_.has_sleepers() ? look_at_sleeping_program_every : look_at_busy_program_every;
+}
+
 void Engine::sleep_in_service(Lock& lock, bool program_is_here) {
+  const Instant now = Clock::now();
   service_watches_links_ = !program_is_here;
-  if (service_watches_links_ && !links_.arm()) {
-    service_wakes_at_ = Clock::now();
-  } else if (service_watches_links_) {
-    service_wakes_at_ = channels_.next_tick();
-  } else {
-    const Duration pause =
-        program_bell_.has_sleepers() ? look_at_sleeping_program_every : look_at_busy_program_every;
-    service_wakes_at_ = std::min(channels_.next_tick(), Clock::now() + pause);
-  }
+  service_wakes_at_ = next_chore();
+  if (program_is_here) service_wakes_at_ = std::min(next_chore(), now + pause_in_service(now));
+  if (service_watches_links_ && !links_.arm()) service_wakes_at_ = now;
   service_bell_.sleep(lock, service_wakes_at_, agent_.wait_entry(),
                       {.fd = service_watches_links_ ? links_.signal() : -1, .events = POLLIN});
 }

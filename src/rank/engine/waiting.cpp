@@ -17,10 +17,21 @@ constexpr std::uint64_t vain_polls_until_stuck = 16;
 
 constinit thread_local Patience patience;
 
+// A look at the stack costs as much as a hundred polls, and a loop of tests would pay it each
+// round.
+bool must_stay_awake() {
+  constexpr unsigned rounds_taken_on_trust = 32;
+  constinit thread_local unsigned rounds_left = 0;
+  if (rounds_left == 0 && !mpi::inside_call_that_must_not_block()) return false;
+  rounds_left = (rounds_left == 0 ? rounds_taken_on_trust : rounds_left) - 1;
+  return true;
+}
+
 }  // namespace
 
 std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
   Lock lock(mutex_);
+  if (links_.batching().holding() && progress()) end_busy_call();
   std::size_t count = mailbox_.take_completions(lane, completions);
   if (count == 0) {
     // That one more poll stands between a message and the program, and would find nothing.
@@ -45,7 +56,7 @@ bool Engine::progress() {
 void Engine::end_call() {
   program_called_ = true;
   carry_out();
-  if (service_watches_links_ || channels_.next_tick() < service_wakes_at_ || !agent_.all_sent()) {
+  if (service_watches_links_ || next_chore() < service_wakes_at_ || !agent_.all_sent()) {
     service_bell_.ring();
   }
 }
@@ -73,7 +84,7 @@ void Engine::wait_a_little(Lock& lock) {
 void Engine::rest(Lock& lock) {
   const Patience::Advice advice = patience.advise(Clock::now());
   if (advice == Patience::Advice::spin) return;
-  if (advice == Patience::Advice::yield || mpi::inside_call_that_must_not_block()) {
+  if (advice == Patience::Advice::yield || must_stay_awake()) {
     lock.unlock();
     sched_yield();
     patience.yielded(Clock::now());

@@ -73,7 +73,8 @@ void CompletionQueue::poll_into_backlog() {
 
 ssize_t CompletionQueue::read(void* entries, std::size_t count) {
   if (has_backlog_) return read_backlog(entries, count);
-  std::array<Completion, batch_entries> batch;
+  // Clearing a fresh one would be half the cost of a poll that finds nothing.
+  thread_local std::array<Completion, batch_entries> batch;
   const std::span room(batch.data(), std::min(count, batch.size()));
   ssize_t stored = 0;
   for (const Completion& completion : room.first(endpoint_.poll(Lane::tagged, room))) {
