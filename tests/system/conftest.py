@@ -16,7 +16,7 @@ def pytest_runtest_makereport(item):
 @pytest.fixture
 def ferry(request):
     """A private home for ferry. A test that leaves a process behind fails."""
-    instance = Ferry()
+    instance = Ferry(privileged=request.node.get_closest_marker("privileged") is not None)
     yield instance
     instance.close(check=FAILED not in request.node.stash)
 

@@ -90,7 +90,7 @@ AgentCommand srun_command(std::span<Host> hosts) {
       {"srun", "--job-name=ferry", "--nodelist=" + compress_hostlist(names),
        fmt::format("--nodes={}", names.size()), fmt::format("--ntasks={}", names.size()),
        "--ntasks-per-node=1", "--cpu-bind=none", "--overlap", "--mpi=none", "--export=ALL",
-       "--input=all",
+       "--input=all", "--quiet",
        // The step must outlast any one of its nodes and agents.
        "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
   for (std::string& word : agent_arguments("0.0.0.0", ""))

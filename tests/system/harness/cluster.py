@@ -25,16 +25,9 @@ class Cluster:
         self._hostfile = ferry.root / "hostfile"
         self._hostfile.write_text("".join(f"{name} slots={slots} port={PORT}\n"
                                           for name in self.names))
-        self._publish_names()
+        self.network.publish_names(ferry.root / "hosts")
         for name in self.names:
             self.start_agent(name)
-
-    def _publish_names(self):
-        hosts = self.ferry.root / "hosts"
-        hosts.write_text("127.0.0.1 localhost\n" + "".join(
-            f"{address} {name}\n" for name, address in self.network.addresses.items()))
-        for host in self.network.hosts.values():
-            host.shell(f"mount --bind {hosts} /etc/hosts")
 
     def start_agent(self, name):
         self.agents[name] = self.ferry.spawn(

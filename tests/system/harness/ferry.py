@@ -120,6 +120,11 @@ class Ferry:
     def wait_all_gone(self, timeout=60):
         wait_until(lambda: not self.processes(), "every process of the job to end", timeout)
 
+    def check_nothing_left(self):
+        """No process, and no file in ferry's home or the temporary folder."""
+        self.wait_all_gone()
+        assert not [*self.temporary.iterdir(), *self.home.glob("jobs/*")]
+
     def close(self, check):
         try:
             self._owned.close()

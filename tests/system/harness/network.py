@@ -52,6 +52,13 @@ class Network:
             self._switch.shell(f"tc qdisc add dev {name} {cap}")
             host.shell(f"tc qdisc add dev eth0 {cap}")
 
+    def publish_names(self, file):
+        """Writes the hosts' names to that file, and makes it their /etc/hosts."""
+        file.write_text("127.0.0.1 localhost\n" + "".join(
+            f"{address} {name}\n" for name, address in self.addresses.items()))
+        for host in self.hosts.values():
+            host.shell(f"mount --bind {file} /etc/hosts")
+
     def inside(self, name):
         """The prefix that runs a command on that host."""
         return self.hosts[name].inside + self._wrappers.get(name, [])

@@ -1,0 +1,97 @@
+"""Real munged, slurmctld and slurmd, with a Network host for each node and one for the controller."""
+
+import os
+import signal
+
+from .network import Network
+from .processes import processes_with, send_signal, wait_until
+
+CPUS = 2
+
+
+class Slurm:
+    """The nodes n0, n1, ... are the hosts host0, host1, ...: their names in Slurm do not resolve."""
+
+    def __init__(self, ferry, count):
+        self.ferry = ferry
+        self.hosts = {f"n{index}": f"host{index}" for index in range(count)}
+        self.network = Network([*self.hosts.values(), "head"])
+        self.network.publish_names(ferry.root / "hosts")
+        self._folder = ferry.make_folder(ferry.root / "slurm")
+        self._environment = {"SLURM_CONF": str(self._configure()), "SLURM_TEST": str(self._folder)}
+        self._start_munge()
+        self._start("head", "slurmctld", "-D")
+        for node, host in self.hosts.items():
+            self._start(host, "slurmd", "-D", "-N", node)
+        wait_until(lambda: self.command("sinfo", "-hNo", "%T").stdout.split() == count * ["idle"],
+                   "Slurm's nodes to be idle")
+
+    def _configure(self):
+        folder = self._folder
+        nodes = "".join(f"NodeName={node} NodeHostname={host} CPUs={CPUS}\n"
+                        for node, host in self.hosts.items())
+        (folder / "slurm.conf").write_text(f"""
+            ClusterName=test
+            SlurmctldHost=head
+            AuthInfo=socket={folder}/munge
+            StateSaveLocation={folder}/state
+            SlurmctldPidFile={folder}/slurmctld.pid
+            SlurmdPidFile={folder}/%n.pid
+            SlurmdSpoolDir={folder}/%n
+            SlurmdParameters=config_overrides
+            SelectType=select/cons_tres
+            SchedulerParameters=batch_sched_delay=0
+            ProctrackType=proctrack/linuxproc
+            JobAcctGatherType=jobacct_gather/linux
+            MailProg=/bin/true
+            {nodes}
+            PartitionName=all Nodes=ALL Default=YES
+            """)
+        return folder / "slurm.conf"
+
+    def _start_munge(self):
+        folder = self._folder
+        (folder / "munge.key").write_bytes(os.urandom(128))
+        (folder / "munge.key").chmod(0o600)
+        files = [f"--{kind}-file={folder}/munge.{kind}" for kind in ("key", "pid", "seed")]
+        munged = self._start("head", "munged", "--foreground", "--force",
+                             f"--socket={folder}/munge", *files)
+        munged.wait_for((folder / "munge").exists, "munged")
+
+    def _start(self, host, *command):
+        return self.ferry.spawn(*command, inside=self.network.inside(host), env=self._environment)
+
+    def command(self, *command):
+        return self.ferry.execute(*command, inside=self.network.inside("head"),
+                                  env=self._environment)
+
+    def submit(self, *arguments):
+        """The `sbatch --wait` of a job whose output goes to the files out and err."""
+        return self._start("head", "sbatch", "--wait", "--output=out", "--error=err", *arguments)
+
+    def set_state(self, node, state):
+        self.command("scontrol", "update", f"NodeName={node}", f"State={state}", "Reason=test").ok()
+
+    def processes_on(self, node):
+        """slurmstepd leaves slurmd's family, but not its network."""
+        def network_of(pid):
+            try:
+                return os.readlink(f"/proc/{pid}/ns/net")
+            except OSError:
+                return None
+        holder = self.network.hosts[self.hosts[node]].pid
+        pids = (int(name) for name in os.listdir("/proc") if name.isdigit())
+        return [pid for pid in pids if pid != holder and network_of(pid) == network_of(holder)]
+
+    def power_off(self, node):
+        self.network.isolate(self.hosts[node])
+        send_signal(self.processes_on(node), signal.SIGKILL)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for node in self.hosts:
+            send_signal(self.processes_on(node), signal.SIGKILL)
+        send_signal(processes_with("SLURM_TEST", self._folder), signal.SIGKILL)
+        self.network.close()

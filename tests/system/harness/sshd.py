@@ -1,0 +1,51 @@
+"""A real sshd on each host of a Network, that lets root in with a key made for the test."""
+
+import subprocess
+
+from .network import Network
+
+
+class SshHosts:
+    """Hosts host0, host1, ... and head. `ssh` is the command that reaches them from head."""
+
+    def __init__(self, ferry, count):
+        self.ferry = ferry
+        self.names = [f"host{index}" for index in range(count)]
+        self.network = Network([*self.names, "head"])
+        self.network.publish_names(ferry.root / "hosts")
+        folder = ferry.make_folder(ferry.root / "ssh")
+        for key in "host", "user":
+            subprocess.run(["ssh-keygen", "-qt", "ed25519", "-N", "", "-f", folder / key], check=True)
+        (folder / "known").write_text("* " + (folder / "host.pub").read_text())
+        (folder / "client").write_text(f"IdentityFile {folder}/user\n"
+                                       f"UserKnownHostsFile {folder}/known\n")
+        (folder / "server").write_text(
+            f"HostKey {folder}/host\nAuthorizedKeysFile {folder}/user.pub\nStrictModes no\n"
+            f"PidFile none\nMaxStartups 100\nPasswordAuthentication no\n"
+            f"SetEnv FERRY_TEST={ferry.root} TMPDIR={ferry.temporary} HOME={ferry.folder}\n")
+        self.ssh = f"ssh -F {folder}/client"
+        self.servers = {name: self._serve(name, folder / "server") for name in self.names}
+
+    def _serve(self, name, configuration):
+        self.network.make_private(name, "/run")
+        self.network.hosts[name].shell("mkdir -m 755 /run/sshd; chmod 755 /run")
+        server = self.ferry.spawn("/usr/sbin/sshd", "-De", "-f", configuration,
+                                  inside=self.network.inside(name))
+        server.wait_for(lambda: "listening" in server.stderr, f"sshd on {name}")
+        return server
+
+    def start(self, *arguments, **options):
+        return self.ferry.start("--ssh", self.ssh, *arguments, inside=self.network.inside("head"),
+                                **options)
+
+    def stop_servers(self):
+        for server in self.servers.values():
+            server.process.kill()
+            server.wait()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.stop_servers()
+        self.network.close()

@@ -1,0 +1,213 @@
+"""A launch that cannot work gives one clear error and the right status, and starts nothing."""
+
+import os
+import signal
+import socket
+
+import pytest
+
+from harness import FERRY, is_alive, program, wait_until
+
+ENDS = program("launch/ends")
+
+
+def check_error(finished, status, *words):
+    assert (finished.status, finished.stdout) == (status, ""), finished.stderr
+    (line,) = finished.stderr.splitlines()
+    assert line.startswith("ferry: ") and all(word in line for word in words), line
+
+
+@pytest.mark.parametrize("arguments, words", [
+    ([], "PROGRAM is required"),
+    (["--speed", "true"], "--speed"),
+    (["-n", "many", "true"], "many"),
+    (["-n", -1, "true"], "-1"),
+    (["-n", 0, "true"], "not 0"),
+    (["--local", 0, "true"], "--local"),
+    (["--local", 2, "--spares", 2, "true"], "--spares 2"),
+    (["--local", 2, "--host", "a", "true"], "--local"),
+    (["--node-timeout", 0, "true"], "--node-timeout"),
+    (["--launcher", "none", "true"], "--hostfile"),
+    (["--launcher", "slurm", "true"], "sbatch"),
+    (["--launcher", "none", "--host", "a", "true"], "no key file"),
+    (["--hostfile", "absent", "true"], "absent: No such file"),
+    (["--host", "a[1-", "true"], "brackets"),
+    (["--host", "a:2,b:2", "-n", 5, "true"], "5 ranks need 5, and the nodes that are not spares have 4"),
+])
+def test_bad_usage(ferry, arguments, words):
+    check_error(ferry.run(*arguments), 2, words)
+    ferry.check_nothing_left()
+
+
+def test_a_bad_host_file(ferry):
+    (ferry.folder / "hosts").write_text("a slots=2\nb slots=two\n")
+    check_error(ferry.run("--hostfile", "hosts", "true"), 2, "hosts", "line 2", "'two'")
+
+
+@pytest.mark.parametrize("arguments, status, words", [
+    (["./absent"], 127, "./absent"),
+    (["absent"], 127, "absent"),
+    (["/etc/passwd"], 126, "Permission denied"),
+    (["--wdir", "/absent", "true"], 125, "cannot enter /absent"),
+])
+def test_a_program_that_cannot_start(ferry, arguments, status, words):
+    check_error(ferry.run("--local", 3, "-n", 6, *arguments), status, words)
+    ferry.check_nothing_left()
+
+
+def test_a_home_that_cannot_be_written(ferry):
+    finished = ferry.run("--local", 3, "touch", "ran", env={"FERRY_HOME": "/proc/ferry"})
+    check_error(finished, 125, "/proc/ferry")
+    ferry.check_nothing_left()
+    assert not (ferry.folder / "ran").exists()
+
+
+class StandingAgents:
+    """On loopback, as nodes n0, n1, ..."""
+
+    def __init__(self, ferry, count):
+        self.ferry = ferry
+        self.key = self.make_key("key")
+        self.agents, self.ports = [None] * count, [0] * count
+        for index in range(count):
+            self.start(index)
+
+    def make_key(self, name):
+        path = self.ferry.folder / name
+        path.write_text(os.urandom(32).hex())
+        self.ferry.give(path).chmod(0o600)
+        return path
+
+    def start(self, index, key=None):
+        agent = self.ferry.spawn(FERRY, "agent", "--listen", f"127.0.0.1:{self.ports[index]}",
+                                 "--key", key or self.key)
+        agent.wait_for(lambda: agent.stderr.endswith("\n"), "the agent to listen")
+        self.agents[index], self.ports[index] = agent, int(agent.stderr.rpartition(":")[2])
+
+    def stop(self, index, number=signal.SIGKILL):
+        self.agents[index].process.send_signal(number)
+        return self.agents[index].wait()
+
+    def options(self):
+        hosts = self.ferry.folder / "hosts"
+        hosts.write_text("".join(f"127.0.0.1 port={port} name=n{index}\n"
+                                 for index, port in enumerate(self.ports)))
+        return "--launcher", "none", "--key", self.key, "--hostfile", hosts
+
+    def check_idle(self):
+        """The last launch started no rank, and every agent takes the next."""
+        assert not (self.ferry.folder / "ran").exists()
+        assert len(self.ferry.run(*self.options(), "echo").ok().lines()) == len(self.ports)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for index in range(len(self.agents)):
+            self.stop(index)
+
+
+@pytest.fixture
+def standing(ferry):
+    return lambda count: ferry.own(StandingAgents(ferry, count))
+
+
+# With 18 nodes the launcher talks to the even ones, and each of those to the next.
+@pytest.mark.parametrize("index", [4, 17])
+def test_an_agent_that_is_not_there(ferry, standing, index):
+    nodes = standing(18)
+    nodes.stop(index)
+    check_error(ferry.run(*nodes.options(), "touch", "ran"), 125, f"node n{index}:", "refused")
+    nodes.start(index)
+    nodes.check_idle()
+
+
+def test_an_agent_that_is_silent(ferry, standing):
+    nodes = standing(2)
+    os.kill(nodes.agents[1].pid, signal.SIGSTOP)
+    check_error(ferry.run(*nodes.options(), "touch", "ran"), 125, "node n1:", "no answer")
+    os.kill(nodes.agents[1].pid, signal.SIGCONT)
+    nodes.check_idle()
+
+
+def test_a_launch_can_be_interrupted(ferry, standing):
+    nodes = standing(2)
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        nodes.ports.append(mute.getsockname()[1])
+        job = ferry.start(*nodes.options(), "touch", "ran")
+        with mute.accept()[0]:
+            os.kill(job.pid, signal.SIGINT)
+            check_error(job.wait(), 130, "SIGINT")
+    nodes.ports.pop()
+    nodes.check_idle()
+
+
+def test_a_wrong_key(ferry, standing):
+    nodes = standing(3)
+    nodes.stop(2)
+    nodes.start(2, key=nodes.make_key("other"))
+    check_error(ferry.run(*nodes.options(), "touch", "ran"), 125, "node n2:", "same key")
+    nodes.ports.pop()
+    nodes.check_idle()
+
+
+def test_a_key_that_others_can_read(ferry, standing):
+    nodes = standing(1)
+    nodes.key.chmod(0o644)
+    check_error(ferry.run(*nodes.options(), "true"), 2, "chmod 600")
+    check_error(ferry.command("agent", "--key", nodes.key), 1, "chmod 600")
+
+
+def test_one_agent_under_two_names(ferry, standing):
+    nodes = standing(1)
+    hosts = f"localhost:{nodes.ports[0]},127.0.0.1:{nodes.ports[0]}"
+    finished = ferry.run("--launcher", "none", "--key", nodes.key, "--host", hosts, "touch", "ran")
+    check_error(finished, 125, "list each agent once")
+    nodes.check_idle()
+
+
+def test_a_busy_agent(ferry, standing):
+    nodes = standing(2)
+    first = ferry.start(*nodes.options(), "--job", "tides", ENDS, "never").wait_running()
+    check_error(ferry.run(*nodes.options(), "touch", "ran"), 125, "busy with job tides")
+    (ferry.folder / "stop").touch()
+    first.wait().ok()
+    nodes.check_idle()
+
+
+def test_standing_agents_are_as_new_after_each_job(ferry, standing):
+    nodes = standing(3)
+
+    def descriptors():
+        return [len(os.listdir(f"/proc/{agent.pid}/fd")) for agent in nodes.agents]
+
+    fresh = descriptors()
+    for how, status in [(["return"], 0), (["crash"], 139), (["abort", 9], 9), (["return"], 0)]:
+        assert ferry.run(*nodes.options(), ENDS, *how).status == status
+    wait_until(lambda: descriptors() == fresh, "the agents to close what the jobs opened", 60)
+    assert [nodes.stop(index, signal.SIGTERM).status for index in range(3)] == [0, 0, 0]
+    ferry.check_nothing_left()
+
+
+def test_a_spare_that_restarts_rejoins_empty(ferry, standing):
+    nodes = standing(3)
+    job = ferry.start(*nodes.options(), "--spares", 1, ENDS, "never").wait_running()
+    nodes.stop(2)
+    nodes.start(2)
+    job.wait_for(lambda: job.node("n2")["pid"] == nodes.agents[2].pid, "the spare to rejoin")
+    assert (job.node("n2")["state"], job.node("n2")["ranks"]) == ("spare", [])
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
+
+
+def test_a_host_that_restarts_never_starts_its_ranks_again(ferry, standing):
+    nodes = standing(2)
+    job = ferry.start(*nodes.options(), "--node-timeout", 10, "sh", "-c",
+                      f"echo $FERRY_RANK >> starts; exec {ENDS} never").wait_running()
+    rank = job.rank(1)["pid"]
+    nodes.stop(1)
+    nodes.start(1)
+    finished = job.wait()
+    assert finished.status == 125 and "n1" in finished.stderr
+    assert sorted((ferry.folder / "starts").read_text().split()) == ["0", "1"]
+    assert not is_alive(rank)

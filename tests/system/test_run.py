@@ -1,0 +1,216 @@
+"""`ferry run` on stand-in nodes behaves as mpirun does, and leaves nothing behind."""
+
+import os
+import re
+import signal
+import stat
+from pathlib import Path
+
+import pytest
+
+from harness import FERRY, is_alive, program, wait_until
+
+ENDS = program("launch/ends")
+CPUS = "echo $FERRY_RANK $(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')"
+UNTIL_STOPPED = "echo ready; until [ -e stop ]; do sleep 0.05; done"
+
+
+def start_mpi_job(ferry, *options):
+    job = ferry.start("-n", 4, *options, ENDS, "never")
+    job.wait_for_output("ready", 4)
+    return job.wait_running()
+
+
+def finish(ferry, job):
+    (ferry.folder / "stop").touch()
+    return job.wait().ok()
+
+
+def state_of(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+
+
+def test_ranks_start_in_equal_blocks(ferry):
+    job = start_mpi_job(ferry, "--local", 4, "--spares", 1)
+    assert [(node["name"], node["ranks"]) for node in job.status()["nodes"]] == [
+        ("local0", [0, 1]), ("local1", [2]), ("local2", [3]), ("local3", [])]
+    assert finish(ferry, job).stderr == ""
+    ferry.check_nothing_left()
+
+
+def test_the_job_reaches_nodes_many_levels_down(ferry):
+    finished = ferry.run("--local", 300, "-n", 300, "sh", "-c", "echo $FERRY_RANK").ok()
+    assert sorted(map(int, finished.lines())) == list(range(300))
+    ferry.check_nothing_left()
+
+
+def test_options_stop_at_the_program(ferry):
+    words = ["-n", "--help", "--", "[1,2]", "", "a b", "-np"]
+    finished = ferry.run("-np", 1, "-local", 1, "printf", "<%s>", *words).ok()
+    assert finished.stdout == "".join(f"<{word}>" for word in words)
+
+
+def test_ranks_inherit_environment_folder_and_limits_but_no_ignored_signal(ferry):
+    script = 'echo "$KEPT $SET $(pwd) $(ulimit -Sn)"; env --list-signal-handling true 2>&1'
+    finished = ferry.execute("prlimit", "--nofile=700:", FERRY, "run", "--local", 2, "-x", "KEPT",
+                             "-x", "SET=a,b=c", "sh", "-c", script, env={"KEPT": "yes"}).ok()
+    assert finished.lines() == 2 * [f"yes a,b=c {ferry.folder} 700"]
+
+
+def test_only_rank_0_reads_input(ferry):
+    finished = ferry.run("--local", 2, "sh", "-c", "echo $FERRY_RANK $(cat)", input="tide").ok()
+    assert finished.lines() == ["0 tide", "1"]
+
+
+@pytest.mark.parametrize("how, status, words", [
+    (["abort", 7], 7, "rank 1 on node local0"),
+    (["abort", 256], 1, "rank 1 on node local0"),
+    (["exit", 3], 3, "rank 1 on node local0 exited with status 3"),
+    (["exit", 0], 1, "without calling MPI_Finalize"),
+    (["return", 5], 5, "exited with status 5"),
+    (["crash"], 139, "rank 1 on node local0 was killed by signal 11"),
+])
+def test_a_failing_rank_ends_the_job(ferry, how, status, words):
+    finished = ferry.run("--local", 2, "-n", 4, ENDS, *how)
+    assert (finished.status, finished.stdout) == (status, "last words\n")
+    said = [line for line in finished.stderr.splitlines() if line.startswith("ferry: ")]
+    assert len(said) == 1 and words in said[0], finished.stderr
+    ferry.check_nothing_left()
+
+
+@pytest.mark.parametrize("rank", [0, 3])
+def test_a_rank_that_never_reaches_mpi_init_ends_the_job(ferry, rank):
+    finished = ferry.run("--local", 2, "-n", 4, "sh", "-c",
+                         f"[ $FERRY_RANK = {rank} ] || exec {ENDS} never")
+    assert finished.status == 1 and f"rank {rank}" in finished.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupt_sends_term_and_then_kill(ferry, number):
+    job = ferry.start("--local", 2, "sh", "-c",
+                      "trap 'echo term' TERM; echo ready; while :; do sleep 1 & wait; done")
+    job.wait_for_output("ready", 2)
+    os.killpg(job.pid, number)
+    finished = job.wait()
+    assert (finished.status, finished.stdout.count("term")) == (128 + number, 2)
+    ferry.check_nothing_left()
+
+
+def test_user_signals_reach_every_rank_once(ferry):
+    job = ferry.start("--local", 2, "-n", 3, "sh", "-c",
+                      f"trap 'echo one' USR1; trap 'echo two' USR2; {UNTIL_STOPPED}")
+    job.wait_for_output("ready", 3)
+    for number, word in (signal.SIGUSR1, "one"), (signal.SIGUSR2, "two"):
+        os.kill(job.pid, number)
+        job.wait_for_output(word, 3)
+    assert finish(ferry, job).lines() == 3 * ["one"] + 3 * ["ready"] + 3 * ["two"]
+
+
+def test_the_job_can_be_suspended_and_continued(ferry):
+    job = start_mpi_job(ferry, "--local", 2)
+    pids = [job.pid, *(rank["pid"] for rank in job.status()["ranks"])]
+    os.kill(job.pid, signal.SIGTSTP)
+    wait_until(lambda: all(state_of(pid) == "T" for pid in pids), "all to stop")
+    os.kill(job.pid, signal.SIGCONT)
+    assert finish(ferry, job).stdout.count("done") == 4
+
+
+def test_a_time_limit_ends_the_job(ferry):
+    assert ferry.run("--timeout", 0.2, "sleep", 1000).status == 110
+    ferry.check_nothing_left()
+
+
+@pytest.mark.parametrize("mode", [[], ["--native"]])
+def test_children_and_temporary_files_of_ranks_go_with_the_job(ferry, mode):
+    ferry.run("--local", 2, *mode, "sh", "-c", "touch $TMPDIR/litter; setsid sleep 1000 &").ok()
+    ferry.check_nothing_left()
+
+
+def test_the_death_of_a_spare_is_no_error(ferry):
+    job = start_mpi_job(ferry, "--local", 3, "--spares", 1)
+    job.kill_node("local2")
+    job.wait_for(lambda: job.node("local2")["state"] == "lost", "the spare to be missed")
+    assert finish(ferry, job).stdout.count("done") == 4
+    ferry.check_nothing_left()
+
+
+@pytest.mark.parametrize("node", ["local0", "local1"])
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+def test_the_death_of_a_host_stops_the_job_before_the_node_timeout(ferry, node, number):
+    job = start_mpi_job(ferry, "--local", 2, "--node-timeout", 100_000)
+    os.kill(job.node(node)["pid"], number)
+    finished = job.wait()
+    assert finished.status == 125 and node in finished.stderr
+    ferry.check_nothing_left()
+
+
+def test_the_job_outlives_the_launcher_and_lets_go_of_its_pipes(ferry):
+    job = ferry.spawn("sh", "-c", f"setsid {FERRY} run --local 2 {ENDS} never 2>&1 | cat")
+    job.wait_for_output("ready", 2)
+    status = ferry.command("status", "--json").ok().json()
+    agent = status["nodes"][0]["pid"]
+    launcher = int(Path(f"/proc/{agent}/stat").read_text().rpartition(") ")[2].split()[1])
+    os.killpg(launcher, signal.SIGKILL)
+    job.wait()
+    assert all(is_alive(rank["pid"]) for rank in status["ranks"])
+    attached = ferry.spawn(FERRY, "attach")
+    assert finish(ferry, attached).stdout.count("done") == 2
+    ferry.check_nothing_left()
+
+
+def test_the_key_is_in_a_private_file_and_nowhere_else(ferry):
+    job = start_mpi_job(ferry, "--local", 2)
+    (contact,) = ferry.home.glob("jobs/*")
+    assert [stat.S_IMODE(path.stat().st_mode) for path in (contact, contact.parent)] == [0o600, 0o700]
+    for pid in ferry.processes():
+        shown = b"".join(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
+        for secret in re.findall(rb"[0-9a-f]{64}", shown):
+            assert secret.decode() in str(os.environ)
+    finish(ferry, job)
+
+
+def test_commands_pick_a_job_by_name_and_clear_stale_contacts(ferry):
+    first, second = (ferry.start("--job", name, "sh", "-c", UNTIL_STOPPED) for name in "ab")
+    for job in first, second:
+        job.wait_for_output("ready")
+    assert "several jobs" in ferry.command("status").stderr
+    assert ferry.run("--job", "a", "true").status == 2
+    agent = ferry.command("status", "--json", "--job", "b").ok().json()["nodes"][0]["pid"]
+    second.process.kill()
+    os.kill(agent, signal.SIGKILL)
+    wait_until(lambda: not is_alive(agent), "the agent to die")
+    assert ferry.command("status", "--json").ok().json()["job"] == "a"
+    finish(ferry, first)
+    ferry.check_nothing_left()
+
+
+class TestBinding:
+    """Cores are claimed across the machine, so these get a /dev/null, and so claims, of their own."""
+
+    @pytest.fixture
+    def two_cores(self, ferry):
+        cores = {Path(f"/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list").read_text():
+                 cpu for cpu in os.sched_getaffinity(0)}
+        if os.geteuid() != 0 or len(cores) < 2:
+            pytest.skip("needs root and two cores")
+        self.cpus = [str(cpu) for cpu in sorted(cores.values())[-2:]]
+        self.inside = ["taskset", "-c", ",".join(self.cpus), "unshare", "--mount", "sh", "-ec",
+                       f"mount -t tmpfs none {ferry.make_folder(ferry.root / 'dev')}; "
+                       f"mknod -m 666 {ferry.root}/dev/null c 1 3; "
+                       f'mount --bind {ferry.root}/dev/null /dev/null; exec "$@"', "sh"]
+
+    def cpus_of_ranks(self, ferry, *options, **keywords):
+        finished = ferry.run(*options, "sh", "-c", CPUS, inside=self.inside, **keywords).ok()
+        return sorted(line.split()[1:] for line in finished.lines())
+
+    def test_nodes_on_one_machine_take_different_cores(self, ferry, two_cores):
+        script = f"{CPUS}; touch $FERRY_RANK; until [ -e 0 -a -e 1 ]; do sleep 0.01; done"
+        finished = ferry.run("--local", 2, "sh", "-c", script, inside=self.inside).ok()
+        assert {line.partition(" ")[2] for line in finished.lines()} == set(self.cpus)
+
+    def test_a_rank_with_threads_gets_a_core_for_each(self, ferry, two_cores):
+        assert self.cpus_of_ranks(ferry, "-n", 1, env={"OMP_NUM_THREADS": "2"}) == [self.cpus]
+
+    @pytest.mark.parametrize("options", [("-n", 3, "--bind-to", "core"), ("-n", 2, "--bind-to", "none")])
+    def test_ranks_stay_unbound(self, ferry, two_cores, options):
+        assert self.cpus_of_ranks(ferry, "--local", 2, *options) == options[1] * [self.cpus]
