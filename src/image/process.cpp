@@ -1,19 +1,13 @@
 #include "image/process.h"
 
-#include <fcntl.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
-#include <csignal>
-
 #include "image/process_state.h"
+#include "image/threads/clocks.h"
 
 namespace ferry::image {
 namespace {
-
-// A socket's choice of signal has no effect without O_ASYNC, and travels with it: a place for a
-// mark.
-constexpr int transient_mark = SIGSTKFLT;
 
 // Consecutive within a job, because programs name files after their pid; spread between jobs; and
 // under the smallest usual pid_max, 32,768, for up to 16,384 processes.
@@ -26,7 +20,8 @@ keeper::Identity first_identity(const Launch& launch) {
   uname(&names);
   return {.pid = pid_for(launch),
           .host_name = names.nodename,
-          .scratch_path = fmt::format("/tmp/ferry-tmpdir.{}", geteuid())};
+          .scratch_path = fmt::format("/tmp/ferry-tmpdir.{}", geteuid()),
+          .clocks = host_clock_offsets()};
 }
 
 }  // namespace
@@ -36,6 +31,8 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch, Berth bert
   auto state = std::make_unique<State>();
   state->tethers = marks_of(berth.tethers);
   state->cpus = berth.cpus;
+  const std::optional<CpuFeatures> limit = cpu_limit_in(launch.environment);
+  state->cpu = {limit.value_or(host_cpu_features()), limit.has_value()};
   keeper::Orders orders{.arguments = launch.arguments,
                         .environment = launch.environment,
                         .working_directory = launch.working_directory,
@@ -74,14 +71,6 @@ std::optional<int> Process::wait_status() {
 
 void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
-}
-
-void mark_transient(int socket) {
-  fcntl(socket, F_SETSIG, transient_mark);
-}
-
-bool is_transient(int socket) {
-  return fcntl(socket, F_GETSIG) == transient_mark;
 }
 
 }  // namespace ferry::image

@@ -1,17 +1,24 @@
 // What a host knows about a process beyond what the kernel can tell it.
 #pragma once
 
+#include "image/cpu/features.h"
+#include "image/files/file.h"
 #include "image/kept.h"
 
 namespace ferry::image {
+
+struct CpuNeeds {
+  CpuFeatures features;
+  bool limited = false;  // else it may have come to use whatever its hosts had
+};
 
 struct Process::State {
   std::unique_ptr<Kept> kept;
   Result<keeper::Identity> identity;  // or why the process cannot move
   std::vector<TetherMark> tethers;
   std::vector<int> cpus;
+  CpuNeeds cpu;
+  std::vector<LeftCopy> left_copies;
 };
-
-bool is_transient(int socket);
 
 }  // namespace ferry::image

@@ -4,9 +4,6 @@
 // cancelling the streams. Errors are fit to show a user as the reason for a refusal or an abort.
 #pragma once
 
-#include <atomic>
-#include <functional>
-
 #include "base/stream.h"
 #include "image/process.h"
 
@@ -24,12 +21,13 @@ using Streams = std::span<const std::unique_ptr<Stream>>;
 class Departure {
  public:
   explicit Departure(Process& process);
-  ~Departure();
+  ~Departure();  // kills the process if it is still frozen
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
 
-  // Stops every thread, and gives up after a few seconds if one will not stop.
+  // Stops every thread, and gives up after a few seconds if one will not stop. After an error the
+  // process runs.
   Result<> freeze();
 
   // The frozen process. When this returns, the streams are free for the host's own use.
@@ -54,7 +52,9 @@ class Arrival {
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);
 
-  // After the commit: puts travelled files in place, takes the locks, and lets the threads go.
+  // After the commit: puts travelled files in place, takes the locks, and lets the threads go. It
+  // waits for locks that the source's copy still holds, so the source must be told to drop that
+  // first.
   Result<std::unique_ptr<Process>> release();
 
   struct State;

@@ -65,6 +65,7 @@ struct Hosted {
   std::string scratch_folder = fmt::format("/tmp/ferry-test-{:x}", random_number());
   Fd input;
   Fd output;
+  std::string unread;  // output from earlier hosts
   std::unique_ptr<Process> process;
 };
 

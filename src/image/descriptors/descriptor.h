@@ -1,0 +1,104 @@
+// A process's open descriptors, as the image holds them.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "image/files/file.h"
+#include "image/threads/timers.h"
+
+namespace ferry::image {
+
+// Shares its offset and flags with a descriptor of a lower number.
+struct Duplicate {
+  std::int32_t original = 0;
+};
+
+struct OpenTether {
+  std::int32_t number = 0;  // in the Berth
+};
+
+struct OpenFile {
+  FileIndex file = 0;
+  std::int64_t offset = 0;
+};
+
+// Opened again by name: a folder, a stateless device, or a file in /proc or /sys.
+struct OpenPath {
+  std::string path;
+  std::int64_t offset = 0;
+  std::uint64_t folder_inode = 0;  // an offset in a folder means nothing in another
+};
+
+struct PipeEnd {
+  std::uint64_t pipe = 0;
+  std::int32_t capacity = 0;
+  Bytes unread;
+};
+
+// Of a pair whose other end the process has too, or has closed.
+struct SocketEnd {
+  std::uint64_t self = 0;
+  std::uint64_t peer = 0;
+  std::int32_t type = 0;
+  std::int32_t send_buffer_bytes = 0;
+  std::uint8_t shut_down = 0;  // bit 0: for reading; bit 1: for writing
+  std::vector<Bytes> unread;
+};
+
+struct EventCounter {
+  std::uint64_t count = 0;
+  bool semaphore = false;
+};
+
+struct EventTimer {
+  std::int32_t clock = 0;
+  std::uint64_t ticks = 0;
+  Countdown countdown;
+};
+
+struct SignalReader {
+  std::uint64_t signals = 0;
+};
+
+struct Epoll {
+  struct Watch {
+    std::int32_t number = 0;
+    std::uint32_t events = 0;
+    std::uint64_t data = 0;
+  };
+  std::vector<Watch> watches;
+};
+
+using Target = std::variant<Duplicate, OpenTether, OpenFile, OpenPath, PipeEnd, SocketEnd,
+                            EventCounter, EventTimer, SignalReader, Epoll>;
+
+struct Lock {
+  enum class Kind : std::uint8_t { flock, of_process, of_description };
+  Kind kind = Kind::flock;
+  bool exclusive = false;
+  std::int64_t start = 0;
+  std::int64_t length = 0;    // zero: to the end, however far
+  std::uint64_t guarded = 0;  // a digest of what it protects
+};
+
+struct Descriptor {
+  std::int32_t number = 0;
+  std::int32_t flags = 0;  // as open takes them
+  Target target;
+  std::vector<Lock> locks;
+};
+
+// One descriptor of a process, while the source looks at it.
+struct Sighting {
+  int pid = 0;
+  int pidfd = -1;
+  int number = 0;
+  int flags = 0;
+  std::string link;  // in /proc
+  std::string name;  // what that link says
+  std::string info;  // from /proc/PID/fdinfo
+  struct stat status{};
+};
+
+}  // namespace ferry::image

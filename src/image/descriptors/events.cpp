@@ -1,0 +1,113 @@
+#include "image/descriptors/events.h"
+
+#include <linux/kcmp.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/signalfd.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include "image/files/devices.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr unsigned long set_timer_ticks = _IOW('T', 0, std::uint64_t);
+
+Result<Fd> made(int descriptor, const char* what) {
+  if (descriptor < 0) return fail_errno("cannot make {}", what);
+  return Fd(descriptor);
+}
+
+// "(SECONDS, NANOSECONDS)"
+Duration time_after(std::string_view info, std::string_view label) {
+  const auto words = words_of(value_after(info, label));
+  return std::chrono::seconds(leading_number(words.at(0).substr(1))) +
+         Duration(leading_number(words.at(1)));
+}
+
+EventTimer capture_timer(std::string_view info) {
+  EventTimer timer{static_cast<int>(leading_number(value_after(info, "clockid"))),
+                   leading_number(value_after(info, "ticks")),
+                   {time_after(info, "it_value"), time_after(info, "it_interval")}};
+  // A periodic one rests from when it expires until it is read.
+  if (timer.countdown.left == 0s && timer.ticks > 0)
+    timer.countdown.left = timer.countdown.interval;
+  return timer;
+}
+
+// "tfd: 5 events: 19 data: 74253d2500000009 ..."
+Result<Target> capture_epoll(const Sighting& seen, bool frozen) {
+  Epoll epoll;
+  for (const std::string_view line : lines_of(seen.info)) {
+    if (!line.starts_with("tfd:")) continue;
+    const auto words = words_of(line.substr(4));
+    const auto number = static_cast<std::uint32_t>(leading_number(words.at(0)));
+    const kcmp_epoll_slot slot{static_cast<std::uint32_t>(seen.number), number, 0};
+    if (frozen && syscall(SYS_kcmp, seen.pid, seen.pid, KCMP_EPOLL_TFD, number, &slot) != 0) {
+      return fail("its epoll descriptor {} watches a file that is no longer descriptor {}",
+                  seen.number, number);
+    }
+    epoll.watches.push_back({static_cast<int>(number),
+                             static_cast<std::uint32_t>(leading_number(words.at(2), 16)),
+                             leading_number(words.at(4), 16)});
+  }
+  return epoll;
+}
+
+}  // namespace
+
+Result<Target> capture_event_source(const Sighting& seen, bool frozen) {
+  // In a running process the number may have come to mean something else since its link was read.
+  const auto is = [&](std::string_view kind, std::string_view label) {
+    return seen.name.ends_with(kind) && !value_after(seen.info, label).empty();
+  };
+  if (is("[eventpoll]", "pos")) return capture_epoll(seen, frozen);
+  if (is("[timerfd]", "it_value")) return capture_timer(seen.info);
+  if (is("[signalfd]", "sigmask"))
+    return SignalReader{leading_number(value_after(seen.info, "sigmask"), 16)};
+  if (is("[eventfd]", "eventfd-count")) {
+    return EventCounter{leading_number(value_after(seen.info, "eventfd-count"), 16),
+                        value_after(seen.info, "eventfd-semaphore") == "1"};
+  }
+  return fail("it has {} open", describe_device(seen.name));
+}
+
+Result<Fd> make_event_source(const EventCounter& counter) {
+  Fd event = FERRY_TRY(
+      made(eventfd(0, EFD_CLOEXEC | (counter.semaphore ? EFD_SEMAPHORE : 0)), "an eventfd"));
+  if (eventfd_write(event.get(), counter.count) != 0) return fail_errno("cannot set an eventfd");
+  return event;
+}
+
+Result<Fd> make_event_source(const EventTimer& timer, Duration elapsed) {
+  Fd event = FERRY_TRY(made(timerfd_create(timer.clock, TFD_CLOEXEC), "a timerfd"));
+  const itimerspec setting = setting_after(timer.countdown, elapsed);
+  if (timerfd_settime(event.get(), 0, &setting, nullptr) != 0 ||
+      (timer.ticks > 0 && ioctl(event.get(), set_timer_ticks, &timer.ticks) != 0)) {
+    return fail_errno("cannot set a timerfd");
+  }
+  return event;
+}
+
+Result<Fd> make_event_source(const SignalReader& reader) {
+  sigset_t signals{};
+  std::memcpy(&signals, &reader.signals, sizeof reader.signals);
+  return made(signalfd(-1, &signals, SFD_CLOEXEC), "a signalfd");
+}
+
+Result<Fd> make_event_source(const Epoll&) {
+  return made(epoll_create1(EPOLL_CLOEXEC), "an epoll descriptor");
+}
+
+void restore_watches(Calls& calls, int number, const Epoll& epoll) {
+  for (const Epoll::Watch& watch : epoll.watches) {
+    const epoll_event event{watch.events, {.u64 = watch.data}};
+    calls.add(fmt::format("watch descriptor {}", watch.number), SYS_epoll_ctl, number,
+              EPOLL_CTL_ADD, watch.number, calls.place(event));
+  }
+}
+
+}  // namespace ferry::image

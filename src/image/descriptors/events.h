@@ -1,0 +1,18 @@
+// eventfd, timerfd, signalfd and epoll. /proc tells all their state.
+#pragma once
+
+#include "image/descriptors/descriptor.h"
+
+namespace ferry::image {
+
+Result<Target> capture_event_source(const Sighting& seen, bool frozen);
+
+Result<Fd> make_event_source(const EventCounter& counter);
+Result<Fd> make_event_source(const EventTimer& timer, Duration elapsed);
+Result<Fd> make_event_source(const SignalReader& reader);
+Result<Fd> make_event_source(const Epoll& epoll);
+
+// A watch belongs to a descriptor's number, so the process itself must add it.
+void restore_watches(Calls& calls, int number, const Epoll& epoll);
+
+}  // namespace ferry::image

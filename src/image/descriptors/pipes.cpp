@@ -1,0 +1,70 @@
+#include "image/descriptors/pipes.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "image/descriptors/borrow.h"
+
+namespace ferry::image {
+namespace {
+
+bool has_other_end(const Sighting& seen, const std::vector<Sighting>& all) {
+  return std::ranges::any_of(all, [&](const Sighting& other) {
+    return other.name == seen.name && (other.flags & O_ACCMODE) != (seen.flags & O_ACCMODE);
+  });
+}
+
+bool other_end_is_closed(int end) {
+  pollfd state{end};
+  return poll(&state, 1, 0) == 1;
+}
+
+Result<Pipe> make_pipe_of(int capacity) {
+  Pipe pipe = FERRY_TRY(make_pipe());
+  if (fcntl(pipe.write_end.get(), F_SETPIPE_SZ, capacity) < 0) {
+    return fail_errno("cannot make a pipe of {} bytes", capacity);
+  }
+  return pipe;
+}
+
+// Without taking it out, as the process may yet go on here.
+Result<Bytes> unread_bytes(int read_end, int capacity) {
+  int size = 0;
+  if (ioctl(read_end, FIONREAD, &size) != 0 || size == 0) return Bytes();
+  const Pipe copy = FERRY_TRY(make_pipe_of(capacity));
+  if (tee(read_end, copy.write_end.get(), size, SPLICE_F_NONBLOCK) != size)
+    return fail_errno("cannot copy a pipe");
+  Bytes bytes(size);
+  FERRY_TRY(read_exactly(copy.read_end.get(), bytes));
+  return bytes;
+}
+
+}  // namespace
+
+Result<Target> capture_pipe(const Sighting& seen, const std::vector<Sighting>& all, bool frozen) {
+  if ((seen.flags & O_DIRECT) != 0)
+    return fail("it has a pipe in packet mode (descriptor {})", seen.number);
+  const Fd end = FERRY_TRY(borrow(seen));
+  if (!has_other_end(seen, all) && !other_end_is_closed(end.get())) {
+    return fail("it has a pipe to another process (descriptor {})", seen.number);
+  }
+  PipeEnd pipe{seen.status.st_ino, fcntl(end.get(), F_GETPIPE_SZ)};
+  if (frozen && (seen.flags & O_ACCMODE) != O_WRONLY)
+    pipe.unread = FERRY_TRY(unread_bytes(end.get(), pipe.capacity));
+  return pipe;
+}
+
+Result<Fd> PipeMaker::open(const PipeEnd& end, int flags) {
+  Pipe& pipe = pipes_[end.pipe];
+  if (!pipe.read_end) pipe = FERRY_TRY(make_pipe_of(end.capacity));
+  if (std::ssize(end.unread) > end.capacity) return fail("the image's pipes are malformed");
+  int filled = 0;  // by an earlier reading end
+  ioctl(pipe.read_end.get(), FIONREAD, &filled);
+  if (filled == 0) FERRY_TRY(write_all(pipe.write_end.get(), end.unread));
+  return open_file(fmt::format("/proc/self/fd/{}", pipe.read_end.get()), flags);
+}
+
+}  // namespace ferry::image

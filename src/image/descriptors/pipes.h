@@ -1,0 +1,21 @@
+// Pipes within one process, with what waits in them.
+#pragma once
+
+#include <map>
+
+#include "image/descriptors/descriptor.h"
+
+namespace ferry::image {
+
+Result<Target> capture_pipe(const Sighting& seen, const std::vector<Sighting>& all, bool frozen);
+
+// An end that the process had closed is closed again when this is dropped.
+class PipeMaker {
+ public:
+  Result<Fd> open(const PipeEnd& end, int flags);
+
+ private:
+  std::map<std::uint64_t, Pipe> pipes_;
+};
+
+}  // namespace ferry::image

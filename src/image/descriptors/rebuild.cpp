@@ -1,0 +1,103 @@
+// Building the table of descriptors at the destination. The host opens each, and lends it.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "image/descriptors/events.h"
+#include "image/descriptors/pipes.h"
+#include "image/descriptors/sockets.h"
+#include "image/descriptors/table.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+// The others had their effect when the file was first opened.
+constexpr int lasting_flags =
+    O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DSYNC | O_DIRECT | O_NOATIME | O_PATH;
+
+Result<Fd> at_offset(Fd file, std::int64_t offset) {
+  if (offset != 0 && lseek(file.get(), offset, SEEK_SET) != offset)
+    return fail_errno("cannot seek in a file");
+  return file;
+}
+
+class Opener {
+ public:
+  Opener(int pid, const std::vector<Descriptor>& all, const DescriptorSources& sources)
+      : pid_(pid), all_(all), sources_(sources) {}
+
+  Result<Fd> open(const Descriptor& descriptor) {
+    flags_ = descriptor.flags & lasting_flags;
+    Fd opened = FERRY_TRY(
+        std::visit([this](const auto& target) { return open_target(target); }, descriptor.target));
+    fcntl(opened.get(), F_SETFL, flags_);
+    return opened;
+  }
+
+ private:
+  Result<Fd> open_target(const OpenTether& wanted) const {
+    const auto tether = std::ranges::find(sources_.tethers, wanted.number, &Tether::number);
+    if (tether == sources_.tethers.end())
+      return fail("the destination has no tether {}", wanted.number);
+    return Fd(fcntl(tether->descriptor.get(), F_DUPFD_CLOEXEC, 0));
+  }
+
+  Result<Fd> open_target(const OpenFile& file) const {
+    return at_offset(FERRY_TRY(sources_.files.open(file.file, flags_)), file.offset);
+  }
+
+  Result<Fd> open_target(const OpenPath& named) const {
+    Fd file(::open(seen_by(pid_, named.path).c_str(), flags_ | O_CLOEXEC));
+    struct stat status{};
+    if (!file || fstat(file.get(), &status) != 0)
+      return fail_errno("the destination cannot open {}", named.path);
+    if (named.offset != 0 && named.folder_inode != 0 && named.folder_inode != status.st_ino) {
+      return fail("it is listing {}, which is another folder at the destination", named.path);
+    }
+    return at_offset(std::move(file), named.offset);
+  }
+
+  static Result<Fd> open_target(const Duplicate&) { return fail("a duplicate cannot be opened"); }
+  Result<Fd> open_target(const PipeEnd& end) { return pipes_.open(end, flags_); }
+  Result<Fd> open_target(const SocketEnd& end) { return sockets_.open(end, all_); }
+  Result<Fd> open_target(const EventTimer& timer) const {
+    return make_event_source(timer, sources_.elapsed);
+  }
+  static Result<Fd> open_target(const auto& source) { return make_event_source(source); }
+
+  int pid_;
+  const std::vector<Descriptor>& all_;
+  const DescriptorSources& sources_;
+  int flags_ = 0;
+  PipeMaker pipes_;
+  SocketMaker sockets_;
+};
+
+}  // namespace
+
+Result<> restore_descriptors(Tracee& blank, const std::vector<Descriptor>& descriptors,
+                             const DescriptorSources& sources, Lender& lender) {
+  Calls calls(blank);
+  Opener opener(blank.pid(), descriptors, sources);
+  for (const Descriptor& descriptor : descriptors) {
+    if (const auto* duplicate = std::get_if<Duplicate>(&descriptor.target)) {
+      lender.duplicate(calls, duplicate->original, descriptor.number);
+    } else {
+      const Fd opened = FERRY_TRY(opener.open(descriptor));
+      lender.renumber(calls, FERRY_TRY(lender.lend(calls, opened.get())), descriptor.number);
+    }
+    calls.add(fmt::format("open descriptor {} (see ulimit -n)", descriptor.number), SYS_fcntl,
+              descriptor.number, F_SETFD, (descriptor.flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
+  }
+  lender.finish(calls);
+  for (const Descriptor& descriptor : descriptors) {
+    if (const auto* epoll = std::get_if<Epoll>(&descriptor.target))
+      restore_watches(calls, descriptor.number, *epoll);
+  }
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,178 @@
+#include "image/descriptors/sockets.h"
+
+#include <fcntl.h>
+#include <linux/netlink.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/unix_diag.h>
+#include <netdb.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "image/descriptors/borrow.h"
+#include "image/process.h"
+
+namespace ferry::image {
+namespace {
+
+// A socket's choice of signal has no effect without O_ASYNC, and stays with it: a place for a mark.
+constexpr int transient_mark = SIGSTKFLT;
+
+int option_of(int socket, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+void set_option(int socket, int name, int value) {
+  setsockopt(socket, SOL_SOCKET, name, &value, sizeof value);
+}
+
+// Such as " to 10.0.0.7 port 80".
+std::string describe_address(int socket) {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof storage;
+  const bool connected = getpeername(socket, address, &size) == 0;
+  if (!connected) getsockname(socket, address, &size);
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (address->sa_family == AF_UNIX ||
+      getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return "";
+  }
+  return fmt::format(" {} {} port {}", connected ? "to" : "on", host.data(), port.data());
+}
+
+bool is_half_of_a_pair(int socket) {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t own_size = sizeof storage;
+  socklen_t peer_size = sizeof storage;
+  return getsockname(socket, address, &own_size) == 0 && address->sa_family == AF_UNIX &&
+         getpeername(socket, address, &peer_size) == 0 &&
+         own_size + peer_size == 2 * sizeof(sa_family_t);
+}
+
+// Only the kernel's socket diagnostics know a socket's peer.
+Result<> ask_kernel_about(SocketEnd& end) {
+  struct {
+    nlmsghdr header;
+    unix_diag_req body;
+  } request{
+      {sizeof request, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST},
+      {AF_UNIX, 0, 0, ~0U, static_cast<std::uint32_t>(end.self), UDIAG_SHOW_PEER, {~0U, ~0U}}};
+  struct {
+    nlmsghdr header;
+    unix_diag_msg body;
+    std::array<rtattr, 64> attributes;
+  } reply{};
+  const Fd kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  send(kernel.get(), &request, sizeof request, 0);
+  long size =
+      recv(kernel.get(), &reply, sizeof reply, 0) - long{offsetof(decltype(reply), attributes)};
+  if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
+    return fail("it has a socket pair, which moves only with the kernel module unix_diag");
+  }
+  for (rtattr* entry = reply.attributes.data(); RTA_OK(entry, size);
+       entry = RTA_NEXT(entry, size)) {
+    if (entry->rta_type == UNIX_DIAG_PEER)
+      std::memcpy(&end.peer, RTA_DATA(entry), sizeof(std::uint32_t));
+    if (entry->rta_type == UNIX_DIAG_SHUTDOWN) std::memcpy(&end.shut_down, RTA_DATA(entry), 1);
+  }
+  return {};
+}
+
+// Without taking it out, as the process may yet go on here.
+Result<std::vector<Bytes>> unread_messages(int socket, const SocketEnd& end) {
+  const int peek_offset = option_of(socket, SO_PEEK_OFF);
+  set_option(socket, SO_PEEK_OFF, 0);
+  std::vector<Bytes> messages;
+  Bytes buffer(mebibyte);
+  int flags = 0;
+  for (;;) {
+    iovec body{buffer.data(), buffer.size()};
+    msghdr header{.msg_iov = &body, .msg_iovlen = 1};
+    const ssize_t size = recvmsg(socket, &header, MSG_PEEK | MSG_DONTWAIT);
+    if (size < 0 || (size == 0 && (end.shut_down & 1) != 0)) break;
+    flags |= header.msg_flags;
+    messages.emplace_back(buffer.begin(), buffer.begin() + size);
+  }
+  set_option(socket, SO_PEEK_OFF, peek_offset);
+  if ((flags & (MSG_CTRUNC | MSG_TRUNC)) != 0)
+    return fail("it has descriptors or a huge message in a socket");
+  return messages;
+}
+
+Result<> fill(const SocketEnd& end, int sender) {
+  for (const Bytes& message : end.unread) {
+    if (send(sender, message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) !=
+        std::ssize(message)) {
+      return fail("cannot put back what waited in a socket pair");
+    }
+  }
+  return {};
+}
+
+void finish(const SocketEnd& end, int socket) {
+  set_option(socket, SO_SNDBUF, end.send_buffer_bytes / 2);  // the kernel doubles it
+  if (end.shut_down != 0) shutdown(socket, end.shut_down - 1);
+}
+
+const SocketEnd* find_end(const std::vector<Descriptor>& all, std::uint64_t inode) {
+  for (const Descriptor& descriptor : all) {
+    const auto* end = std::get_if<SocketEnd>(&descriptor.target);
+    if (end != nullptr && end->self == inode) return end;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void mark_transient(int socket) {
+  fcntl(socket, F_SETSIG, transient_mark);
+}
+
+// One that cannot be borrowed has just been closed.
+bool is_transient(const Sighting& seen) {
+  const Result<Fd> socket = borrow(seen);
+  return socket ? fcntl(socket->get(), F_GETSIG) == transient_mark
+                : socket.error().error_number == EBADF;
+}
+
+Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>& all, bool frozen) {
+  const Fd socket = FERRY_TRY(borrow(seen));
+  const auto foreign = [&] {
+    return fail("it has a foreign socket{} (descriptor {})", describe_address(socket.get()),
+                seen.number);
+  };
+  if (!is_half_of_a_pair(socket.get())) return foreign();
+  SocketEnd end{.self = seen.status.st_ino,
+                .type = option_of(socket.get(), SO_TYPE),
+                .send_buffer_bytes = option_of(socket.get(), SO_SNDBUF)};
+  FERRY_TRY(ask_kernel_about(end));
+  const std::string peer = fmt::format("socket:[{}]", end.peer);
+  if (end.peer != 0 && std::ranges::count(all, peer, &Sighting::name) == 0) return foreign();
+  if (frozen) end.unread = FERRY_TRY(unread_messages(socket.get(), end));
+  return end;
+}
+
+Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>& all) {
+  if (auto waiting = second_ends_.extract(end.self)) return std::move(waiting.mapped());
+  auto [first, second] = FERRY_TRY(make_socket_pair(end.type));
+  for (const Fd* socket : {&first, &second}) set_option(socket->get(), SO_SNDBUF, 64 * mebibyte);
+  FERRY_TRY(fill(end, second.get()));
+  if (const SocketEnd* peer = find_end(all, end.peer)) {
+    FERRY_TRY(fill(*peer, first.get()));
+    finish(*peer, second.get());
+    second_ends_[end.peer] = std::move(second);
+  }
+  finish(end, first.get());
+  return std::move(first);
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,24 @@
+// Socket pairs within one process, with what waits in them. Event libraries wake themselves so.
+#pragma once
+
+#include <map>
+
+#include "image/descriptors/descriptor.h"
+
+namespace ferry::image {
+
+// Whether mark_transient() was called on it.
+bool is_transient(const Sighting& seen);
+
+// An error for any other socket.
+Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>& all, bool frozen);
+
+class SocketMaker {
+ public:
+  Result<Fd> open(const SocketEnd& end, const std::vector<Descriptor>& all);
+
+ private:
+  std::map<std::uint64_t, Fd> second_ends_;
+};
+
+}  // namespace ferry::image

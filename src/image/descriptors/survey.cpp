@@ -1,0 +1,127 @@
+// Reading the table of descriptors at the source.
+#include <fcntl.h>
+#include <linux/kcmp.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "image/descriptors/events.h"
+#include "image/descriptors/locks.h"
+#include "image/descriptors/pipes.h"
+#include "image/descriptors/sockets.h"
+#include "image/descriptors/table.h"
+#include "image/files/devices.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+Result<Sighting> sight(const Kept& process, int number) {
+  Sighting seen{process.pid(), process.pidfd(), number};
+  seen.link = proc_path(seen.pid, fmt::format("fd/{}", number));
+  seen.name = FERRY_TRY(read_link(seen.link));
+  seen.info = FERRY_TRY(read_proc(seen.pid, fmt::format("fdinfo/{}", number)));
+  seen.flags = static_cast<int>(leading_number(value_after(seen.info, "flags"), 8));
+  if (stat(seen.link.c_str(), &seen.status) != 0) return fail_errno("cannot reach {}", seen.name);
+  return seen;
+}
+
+bool same_inode(const Sighting& seen, std::uint64_t device, std::uint64_t inode) {
+  return seen.status.st_dev == device && seen.status.st_ino == inode;
+}
+
+class Surveyor {
+ public:
+  Surveyor(std::vector<Sighting> all, const std::vector<TetherMark>& tethers, FileTable& files,
+           bool frozen)
+      : all_(std::move(all)), tethers_(tethers), files_(files), frozen_(frozen) {}
+
+  Result<std::vector<Descriptor>> run() {
+    std::vector<Descriptor> descriptors;
+    for (const Sighting& seen : all_) {
+      if (is_lent(seen)) {
+        if (frozen_) return fail("it still has a link to another process open");
+        continue;
+      }
+      Descriptor descriptor{seen.number, seen.flags, FERRY_TRY(target_of(seen))};
+      if (!std::holds_alternative<Duplicate>(descriptor.target))
+        descriptor.locks = FERRY_TRY(capture_locks(seen));
+      descriptors.push_back(std::move(descriptor));
+    }
+    return descriptors;
+  }
+
+ private:
+  bool is_lent(const Sighting& seen) const {
+    if (S_ISSOCK(seen.status.st_mode)) return !tether_of(seen) && is_transient(seen);
+    return seen.name.starts_with(fmt::format("/memfd:{} ", transient_memfd_name));
+  }
+
+  // Of two tethers to one pipe, the one with the same number.
+  std::optional<int> tether_of(const Sighting& seen) const {
+    std::optional<int> found;
+    for (const TetherMark& tether : tethers_) {
+      const bool matches = same_inode(seen, tether.device, tether.inode) &&
+                           (seen.flags & O_ACCMODE) == tether.access_mode;
+      if (matches && (!found || tether.number == seen.number)) found = tether.number;
+    }
+    return found;
+  }
+
+  std::optional<int> original_of(const Sighting& seen) const {
+    for (const Sighting& other : std::span(all_.data(), &seen)) {
+      if (same_inode(other, seen.status.st_dev, seen.status.st_ino) && other.name == seen.name &&
+          syscall(SYS_kcmp, seen.pid, seen.pid, KCMP_FILE, seen.number, other.number) == 0) {
+        return other.number;
+      }
+    }
+    return std::nullopt;
+  }
+
+  Result<Target> target_of(const Sighting& seen) {
+    if (const auto tether = tether_of(seen)) return OpenTether{*tether};
+    if (const auto original = original_of(seen)) return Duplicate{*original};
+    if (seen.name.starts_with("anon_inode:")) return capture_event_source(seen, frozen_);
+    if (seen.name.starts_with("pipe:")) return capture_pipe(seen, all_, frozen_);
+    if (S_ISSOCK(seen.status.st_mode)) return capture_socket(seen, all_, frozen_);
+    if (S_ISFIFO(seen.status.st_mode)) return fail("it has the named pipe {} open", seen.name);
+    return file_or_path(seen);
+  }
+
+  Result<Target> file_or_path(const Sighting& seen) {
+    const auto offset = static_cast<std::int64_t>(leading_number(value_after(seen.info, "pos")));
+    const mode_t mode = seen.status.st_mode;
+    const bool of_kernel = seen.name.starts_with("/proc/") || seen.name.starts_with("/sys/");
+    if (S_ISREG(mode) && !of_kernel) {
+      const bool written = (seen.flags & O_ACCMODE) != O_RDONLY;
+      return OpenFile{FERRY_TRY(files_.add_open(seen.number, seen.name, seen.status, written)),
+                      offset};
+    }
+    if (!of_kernel && !S_ISDIR(mode) &&
+        !(S_ISCHR(mode) && is_stateless_device(seen.status.st_rdev))) {
+      return fail("it has {} open", describe_device(seen.name));
+    }
+    if (seen.name.ends_with(" (deleted)")) return fail("it has {} open", seen.name);
+    return OpenPath{seen.name, offset, S_ISDIR(mode) && !of_kernel ? seen.status.st_ino : 0};
+  }
+
+  const std::vector<Sighting> all_;
+  const std::vector<TetherMark>& tethers_;
+  FileTable& files_;
+  bool frozen_;
+};
+
+}  // namespace
+
+Result<std::vector<Descriptor>> survey_descriptors(const Kept& process,
+                                                   const std::vector<TetherMark>& tethers,
+                                                   FileTable& files, bool frozen) {
+  std::vector<Sighting> all;
+  for (const int number : FERRY_TRY(list_proc(process.pid(), "fd"))) {
+    Result<Sighting> seen = sight(process, number);
+    if (seen || frozen) all.push_back(FERRY_TRY(std::move(seen)));  // else it was just closed
+  }
+  return Surveyor(std::move(all), tethers, files, frozen).run();
+}
+
+}  // namespace ferry::image

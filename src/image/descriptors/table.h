@@ -1,0 +1,27 @@
+// The whole table of descriptors: reading it, and building it again.
+#pragma once
+
+#include "image/descriptors/descriptor.h"
+#include "image/files/file_table.h"
+#include "image/files/landing.h"
+#include "image/trace/lender.h"
+
+namespace ferry::image {
+
+// An error names a descriptor that cannot move. Unless the process is `frozen`, transient ones are
+// overlooked, and what waits in pipes and sockets is left out.
+Result<std::vector<Descriptor>> survey_descriptors(const Kept& process,
+                                                   const std::vector<TetherMark>& tethers,
+                                                   FileTable& files, bool frozen);
+
+struct DescriptorSources {
+  const std::vector<Tether>& tethers;
+  const Landing& files;
+  Duration elapsed;  // since the freeze
+};
+
+// All but the locks. The lender must have made way, and is used up.
+Result<> restore_descriptors(Tracee& blank, const std::vector<Descriptor>& descriptors,
+                             const DescriptorSources& sources, Lender& lender);
+
+}  // namespace ferry::image

@@ -1,0 +1,96 @@
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "image/destination/blank.h"
+#include "image/destination/fit.h"
+#include "image/files/scratch.h"
+#include "image/memory/pages.h"
+#include "image/proc.h"
+#include "image/trace/tracer.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+namespace {
+
+// On one machine the clocks go on exactly; between two they lose the time that the manifest took.
+keeper::Identity identity_here(const Requirements& requirements) {
+  keeper::Identity identity = requirements.identity;
+  if (requirements.files.boot_id != boot_id())
+    identity.clocks = offsets_to_continue(requirements.clocks);
+  return identity;
+}
+
+CpuNeeds needs_after_running_here(CpuNeeds needs) {
+  if (!needs.limited) needs.features = combined_features(needs.features, host_cpu_features());
+  return needs;
+}
+
+}  // namespace
+
+struct Arrival::State {
+  std::unique_ptr<Process::State> process = std::make_unique<Process::State>();
+  std::vector<Tether> tethers;
+  std::optional<Landing> files;
+  std::optional<Blank> blank;
+  std::optional<Image> image;  // once all has been received
+  Tracer tracer;               // whose end kills a process that was not released
+
+  Result<> start_blank(const Berth& berth) {
+    auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
+    Berth bare{.cpus = berth.cpus, .scratch_folder = berth.scratch_folder};
+    bare.tethers.push_back({0, std::move(theirs)});
+    process->kept = FERRY_TRY(Kept::start({.identity = *process->identity}, bare));
+    files.emplace(*process->kept, process->identity->scratch_path);
+    blank.emplace(*process, FERRY_TRY(RemoteMemory::open(process->kept->pid())), std::move(ours));
+    return tracer.run([this] { return blank->empty(); });
+  }
+};
+
+Arrival::Arrival(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Arrival::~Arrival() = default;
+
+Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Berth berth) {
+  const auto requirements = FERRY_TRY(decode<Requirements>(manifest.requirements));
+  auto state = std::make_unique<State>();
+  Process::State& process = *state->process;
+  process.identity = identity_here(requirements);
+  FERRY_TRY(check_fit(requirements));
+  process.tethers = marks_of(berth.tethers);
+  process.cpus = berth.cpus;
+  process.cpu = needs_after_running_here(requirements.cpu);
+  if (const auto started = state->start_blank(berth); !started) {
+    return fail("at the destination: {}", started.error().message);
+  }
+  state->tethers = std::move(berth.tethers);
+  return std::make_unique<Arrival>(std::move(state));
+}
+
+Result<> Arrival::receive(Streams streams) {
+  FERRY_CHECK(!streams.empty());
+  State& state = *state_;
+  Stream& stream = *streams.front();
+  Image image = FERRY_TRY(receive_message<Image>(stream));
+  FERRY_TRY(receive_folder(
+      stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
+  FERRY_TRY(state.files->receive(stream, image.belongings.files));
+  FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
+  FERRY_TRY(receive_pages(state.blank->memory(), streams));
+  FERRY_TRY(
+      state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
+  state.files->restrict_access();
+  state.tethers.clear();
+  state.image = std::move(image);
+  return {};
+}
+
+Result<std::unique_ptr<Process>> Arrival::release() {
+  State& state = *state_;
+  FERRY_CHECK(state.image && state.process);
+  state.process->left_copies = FERRY_TRY(state.files->publish());
+  state.files.reset();
+  FERRY_TRY(state.tracer.run([&] { return state.blank->let_go(*state.image); }));
+  return std::make_unique<Process>(std::move(state.process));
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,74 @@
+#include "image/destination/blank.h"
+
+#include <filesystem>
+
+#include "image/descriptors/locks.h"
+#include "image/proc.h"
+#include "image/threads/interrupted_call.h"
+
+namespace ferry::image {
+
+Result<> Blank::empty() {
+  FERRY_TRY(tracee_.stop());
+  FERRY_TRY(tracee_.plant_stub());
+  parked_vdso_ = FERRY_TRY(clear_address_space(tracee_));
+  return {};
+}
+
+Result<> Blank::make_room(const Image& image, const Landing& files) {
+  FERRY_TRY(restore_attributes(tracee_, image.attributes));
+  return lay_out(tracee_, image.belongings.layout, parked_vdso_, files, lender_);
+}
+
+Result<> Blank::finish(const Image& image, const Landing& files,
+                       const std::vector<Tether>& tethers) {
+  Calls calls(tracee_);
+  seal_layout(calls, image.belongings.layout);
+  FERRY_TRY(restore_landmarks(calls, image.landmarks, files, lender_));
+  restore_signal_actions(calls, image.signal_actions);
+  std::set<int> numbers;
+  for (const Descriptor& descriptor : image.belongings.descriptors)
+    numbers.insert(descriptor.number);
+  lender_.make_way(calls, numbers);
+  FERRY_TRY(calls.run());
+  FERRY_TRY(memory().store(stub::cpu_times, image.cpu_times));
+  FERRY_TRY(restore_threads(image));
+  FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
+  const DescriptorSources sources{tethers, files, now() - image.frozen_at.monotonic};
+  return restore_descriptors(tracee_, image.belongings.descriptors, sources, lender_);
+}
+
+Result<> Blank::restore_threads(const Image& image) {
+  const int own_pid = process_.identity->pid;
+  host_ids_ = FERRY_TRY(create_threads(tracee_, image.threads));
+  for (std::size_t i = 0; i < image.threads.size(); ++i) {
+    FERRY_TRY(restore_thread(tracee_, host_ids_.at(i), image.threads[i], own_pid, process_.cpus));
+  }
+  Calls calls(tracee_);
+  restore_pending_signals(calls, image.pending_signals, own_pid, std::nullopt);
+  FERRY_TRY(create_timers(calls, image.timers));
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+Result<> Blank::let_go(const Image& image) {
+  FERRY_TRY(take_locks(tracee_, image.belongings.descriptors));
+  const std::string& folder = image.belongings.working_directory;
+  std::error_code ignored;  // chdir reports it
+  if (!folder.starts_with(process_.identity->scratch_path))
+    std::filesystem::create_directories(folder, ignored);
+  Calls calls(tracee_);
+  calls.add("enter " + folder, SYS_chdir, calls.place_text(folder));
+  start_timers(calls, image.timers, now() - image.frozen_at.monotonic);
+  FERRY_TRY(calls.run());
+  restore_limits(tracee_.pid(), image.attributes);
+  for (std::size_t i = 0; i < image.threads.size(); ++i) {
+    if (const auto deadline = image.threads[i].call_deadline) {
+      FERRY_TRY(
+          set_time_left(memory(), tracee_.threads().at(host_ids_[i]).registers, *deadline - now()));
+    }
+  }
+  return tracee_.let_go();
+}
+
+}  // namespace ferry::image

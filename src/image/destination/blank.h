@@ -1,0 +1,40 @@
+// An empty process in new namespaces, which becomes the one that moves. Only for use on a Tracer's
+// thread.
+#pragma once
+
+#include "image/descriptors/table.h"
+#include "image/image.h"
+
+namespace ferry::image {
+
+// The steps, in order.
+class Blank {
+ public:
+  Blank(const Process::State& process, RemoteMemory memory, Fd lending_socket)
+      : process_(process),
+        tracee_(process.kept->pid(), std::move(memory)),
+        lender_(std::move(lending_socket)) {}
+
+  Result<> empty();
+  Result<> make_room(const Image& image, const Landing& files);
+
+  // The pages come here.
+  const RemoteMemory& memory() const { return tracee_.memory(); }
+
+  Result<> finish(const Image& image, const Landing& files, const std::vector<Tether>& tethers);
+
+  // After the commit.
+  Result<> let_go(const Image& image);
+
+ private:
+  Result<> restore_threads(const Image& image);
+  Duration now() const { return read_clocks(process_.identity->clocks).monotonic; }
+
+  const Process::State& process_;
+  Tracee tracee_;
+  Lender lender_;
+  std::vector<Range> parked_vdso_;
+  std::vector<int> host_ids_;
+};
+
+}  // namespace ferry::image

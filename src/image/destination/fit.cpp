@@ -1,0 +1,45 @@
+#include "image/destination/fit.h"
+
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include "image/memory/vdso.h"
+
+namespace ferry::image {
+namespace {
+
+Result<> check_vdso(std::uint64_t signature) {
+  if (signature == vdso_signature()) return {};
+  utsname names{};
+  uname(&names);
+  return fail(
+      "the destination's kernel, {}, has a different vDSO; nodes need the same kernel build",
+      names.release);
+}
+
+// A missing one is made after the commit.
+Result<> check_working_directory(const Requirements& requirements) {
+  const std::string& path = requirements.working_directory;
+  if (path.starts_with(requirements.identity.scratch_path) || access(path.c_str(), X_OK) == 0)
+    return {};
+  if (errno != ENOENT) return fail_errno("the destination cannot enter {}", path);
+  FERRY_TRY(writable_ancestor(path));
+  return {};
+}
+
+}  // namespace
+
+Result<> check_fit(const Requirements& requirements) {
+  FERRY_TRY(check_cpu(requirements.cpu.features));
+  FERRY_TRY(check_vdso(requirements.vdso_signature));
+  for (const File& file : requirements.files.files) {
+    if (file.kind == FileKind::named) FERRY_TRY(judge(file, requirements.files));
+  }
+  for (const std::string& path : requirements.paths) {
+    if (access(path.c_str(), F_OK) != 0)
+      return fail_errno("it has {} open, which the destination cannot reach", path);
+  }
+  return check_working_directory(requirements);
+}
+
+}  // namespace ferry::image

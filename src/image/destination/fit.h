@@ -1,0 +1,11 @@
+// Whether this host can run a process, found out while that still runs at its source.
+#pragma once
+
+#include "image/image.h"
+
+namespace ferry::image {
+
+// An error names what does not fit.
+Result<> check_fit(const Requirements& requirements);
+
+}  // namespace ferry::image

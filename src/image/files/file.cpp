@@ -1,0 +1,96 @@
+#include "image/files/file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/fd.h"
+#include "image/threads/clocks.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+namespace {
+
+class DigestCache {
+ public:
+  std::optional<std::uint64_t> find(const struct stat& status) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = digests_.find(key_of(status));
+    return entry != digests_.end() ? std::optional(entry->second) : std::nullopt;
+  }
+
+  void add(const struct stat& status, std::uint64_t digest) {
+    // A file that has only just changed can change again within the same tick of its clock.
+    if (std::chrono::system_clock::now().time_since_epoch() < to_duration(status.st_ctim) + 2s)
+      return;
+    const std::lock_guard lock(mutex_);
+    if (digests_.size() == entries_max) digests_.clear();
+    digests_[key_of(status)] = digest;
+  }
+
+ private:
+  static constexpr std::size_t entries_max = 4096;
+  using Key = std::tuple<dev_t, ino_t, off_t, Duration>;
+
+  static Key key_of(const struct stat& status) {
+    return {status.st_dev, status.st_ino, status.st_size, to_duration(status.st_ctim)};
+  }
+
+  std::mutex mutex_;
+  std::map<Key, std::uint64_t> digests_;
+};
+
+Result<std::uint64_t> read_digest(const std::string& path, std::uint64_t size) {
+  const Fd file = FERRY_TRY(open_file(path, O_RDONLY));
+  Bytes buffer(std::min(size, block_bytes_max));
+  std::uint64_t digest = 0;
+  for (std::uint64_t done = 0; done < size; done += buffer.size()) {
+    buffer.resize(std::min(buffer.size(), size - done));
+    if (!read_exactly(file.get(), buffer)) return fail("{} changed while it was read", path);
+    digest = digest_of(buffer, digest);
+  }
+  return digest;
+}
+
+}  // namespace
+
+Stamp stamp_of(const struct stat& status) {
+  return {status.st_ino, static_cast<std::uint64_t>(status.st_size), to_duration(status.st_mtim)};
+}
+
+// There are fewer kinds of local file system than of networked ones.
+bool is_networked(const std::string& path) {
+  constexpr long zfs = 0x2fc12fc1;
+  constexpr long bcachefs = 0xca451a4e;
+  constexpr std::array<long, 12> local{EXT4_SUPER_MAGIC,
+                                       XFS_SUPER_MAGIC,
+                                       BTRFS_SUPER_MAGIC,
+                                       TMPFS_MAGIC,
+                                       RAMFS_MAGIC,
+                                       OVERLAYFS_SUPER_MAGIC,
+                                       SQUASHFS_MAGIC,
+                                       F2FS_SUPER_MAGIC,
+                                       HUGETLBFS_MAGIC,
+                                       EROFS_SUPER_MAGIC_V1,
+                                       zfs,
+                                       bcachefs};
+  struct statfs status{};
+  return statfs(path.c_str(), &status) == 0 && std::ranges::count(local, status.f_type) == 0;
+}
+
+Result<std::uint64_t> file_digest(const std::string& path) {
+  static DigestCache cache;
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
+  if (const auto known = cache.find(status)) return *known;
+  const std::uint64_t digest = FERRY_TRY(read_digest(path, status.st_size));
+  cache.add(status, digest);
+  return digest;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,61 @@
+// A regular file that a process has open or mapped.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace ferry::image {
+
+using FileIndex = std::uint32_t;
+
+enum class FileKind : std::uint8_t {
+  named,
+  scratch,        // in the process's scratch folder, which travels as a whole
+  unlinked,       // always travels
+  memfd,          // likewise
+  shared_memory,  // only mapped, so its contents travel as pages
+};
+
+// Changes whenever the file does.
+struct Stamp {
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  Duration modified{};
+
+  bool operator==(const Stamp&) const = default;
+};
+Stamp stamp_of(const struct stat& status);
+
+struct File {
+  std::string path;
+  FileKind kind = FileKind::named;
+  Stamp stamp;
+  std::uint64_t device = 0;
+  std::uint32_t mode = 0;
+  std::uint32_t seals = 0;
+  bool networked = false;
+  bool written = false;   // the process can
+  bool executed = false;  // a program or a library
+  std::optional<std::uint64_t> digest;
+};
+
+// What a file that travelled has left on an earlier host. Only this may be replaced on its return.
+struct LeftCopy {
+  std::string path;
+  Stamp stamp;
+
+  bool operator==(const LeftCopy&) const = default;
+};
+
+// Whether other machines may see the file system that `path` is on.
+bool is_networked(const std::string& path);
+
+// Of the contents. Remembered, so that a host reads each library once.
+Result<std::uint64_t> file_digest(const std::string& path);
+
+}  // namespace ferry::image

@@ -1,0 +1,168 @@
+#include "image/files/file_table.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "image/files/contents.h"
+#include "image/files/devices.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+// Larger data files are compared by size and time: reading them would take longer than the move.
+constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
+
+// NFS keeps an unlinked file under a hidden name until this machine closes it.
+bool is_unlinked(const std::string& path) {
+  return path.ends_with(" (deleted)") || path.find("/.nfs0") != path.npos;
+}
+
+bool has_open_for_writing(int pid, const File& file) {
+  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    struct stat status{};
+    if (read_link(link) != file.path || lstat(link.c_str(), &status) != 0) continue;
+    const bool writable = (status.st_mode & S_IWUSR) != 0;
+    if (writable && stat(link.c_str(), &status) == 0 && status.st_dev == file.device) return true;
+  }
+  return false;
+}
+
+// A file that two processes share on one machine would become two files.
+Result<> check_unshared(int pid, const File& file) {
+  for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
+    if (other == 0 || other == pid || other == getpid() || !has_open_for_writing(other, file))
+      continue;
+    return fail(
+        "the destination cannot see {}, and process {} here writes to it; put the file on a "
+        "shared file system",
+        file.path, other);
+  }
+  return {};
+}
+
+}  // namespace
+
+FileKind FileTable::kind_at(const std::string& path) const {
+  return path.starts_with(scratch_path_ + "/") ? FileKind::scratch : FileKind::named;
+}
+
+FileIndex FileTable::add(const std::string& path, FileKind kind, const struct stat& status,
+                         std::string source) {
+  const auto known = std::ranges::find_if(files_, [&](const File& file) {
+    return file.stamp.inode == status.st_ino && file.device == status.st_dev;
+  });
+  if (known != files_.end()) return known - files_.begin();
+  files_.push_back({.path = path,
+                    .kind = kind,
+                    .stamp = stamp_of(status),
+                    .device = status.st_dev,
+                    .mode = status.st_mode & ALLPERMS,
+                    .networked = is_networked(source)});
+  sources_.push_back(std::move(source));
+  return files_.size() - 1;
+}
+
+std::optional<FileIndex> FileTable::add_by_path(const std::string& path) {
+  if (const auto known = find(path)) return known;
+  const std::string source = seen_by(pid_, path);
+  struct stat status{};
+  if (stat(source.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  return add(path, kind_at(path), status, source);
+}
+
+Result<FileIndex> FileTable::add_open(int number, const std::string& path,
+                                      const struct stat& status, bool written) {
+  struct stat named{};
+  const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
+                         named.st_ino == status.st_ino;
+  if (!reachable && written && status.st_nlink > 0 && path.find("/.nfs0") == path.npos) {
+    return fail("it writes to {}, which now has another name", path);
+  }
+  const FileKind kind = reachable                     ? kind_at(path)
+                        : path.starts_with("/memfd:") ? FileKind::memfd
+                                                      : FileKind::unlinked;
+  const std::string source = proc_path(pid_, fmt::format("fd/{}", number));
+  const FileIndex index = add(path, kind, status, reachable ? seen_by(pid_, path) : source);
+  files_[index].written |= written;
+  if (kind == FileKind::memfd) {
+    files_[index].seals =
+        std::max(0, fcntl(FERRY_TRY(open_file(source, O_RDONLY)).get(), F_GET_SEALS));
+  }
+  return index;
+}
+
+Result<std::optional<FileIndex>> FileTable::add_mapped(const Mapped& mapped) {
+  if (is_unlinked(mapped.path) || !mapped.path.starts_with('/')) {
+    for (FileIndex index = 0; index < files_.size(); ++index) {
+      if (files_[index].path == mapped.path && files_[index].stamp.inode == mapped.inode)
+        return index;
+    }
+    return std::nullopt;
+  }
+  const std::optional<FileIndex> index = add_by_path(mapped.path);
+  // Another machine may have replaced or removed it, unknown to this kernel.
+  if (!index || (files_[*index].networked && files_[*index].stamp.inode != mapped.inode)) {
+    if (!mapped.shared) return std::nullopt;
+    if (mapped.path.starts_with("/dev/"))
+      return fail("it has mapped {}", describe_device(mapped.path));
+    return fail("it has mapped {}, which is no longer there", mapped.path);
+  }
+  files_[*index].written |= mapped.written;
+  files_[*index].executed |= mapped.executed;
+  return index;
+}
+
+FileIndex FileTable::add_shared_memory(std::uint64_t inode, std::uint64_t size) {
+  struct stat status{};
+  status.st_ino = inode;
+  status.st_mode = 0600;
+  const FileIndex index = add("shared memory", FileKind::shared_memory, status, "");
+  files_[index].stamp.size = std::max(files_[index].stamp.size, size);
+  return index;
+}
+
+void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
+  for (const LeftCopy& copy : copies) add_by_path(copy.path);
+}
+
+std::optional<FileIndex> FileTable::find(const std::string& path) const {
+  const auto known = std::ranges::find(files_, path, &File::path);
+  if (known == files_.end()) return std::nullopt;
+  return known - files_.begin();
+}
+
+Result<std::vector<File>> FileTable::describe() const {
+  std::vector<File> files = files_;
+  for (FileIndex index = 0; index < files.size(); ++index) {
+    File& file = files[index];
+    if (file.kind != FileKind::named || file.written) continue;
+    if (file.executed || file.stamp.size <= digested_bytes_max)
+      file.digest = FERRY_TRY(file_digest(sources_[index]));
+  }
+  return files;
+}
+
+Result<> FileTable::sync() const {
+  for (FileIndex index = 0; index < files_.size(); ++index) {
+    const File& file = files_[index];
+    if (file.kind != FileKind::named || !file.written || !file.networked) continue;
+    const Fd descriptor = FERRY_TRY(open_file(sources_[index], O_WRONLY));
+    if (fsync(descriptor.get()) != 0) return fail_errno("cannot write out {}", file.path);
+  }
+  return {};
+}
+
+Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) const {
+  for (const FileIndex index : wanted) {
+    if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
+    if (files_[index].kind == FileKind::named) FERRY_TRY(check_unshared(pid_, files_[index]));
+    FERRY_TRY(send_contents(stream, sources_[index], files_[index].stamp.size));
+  }
+  return {};
+}
+
+}  // namespace ferry::image

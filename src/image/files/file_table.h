@@ -1,0 +1,58 @@
+// The source's list of a process's files, each once however often it is open or mapped.
+#pragma once
+
+#include <vector>
+
+#include "base/stream.h"
+#include "image/files/file.h"
+
+namespace ferry::image {
+
+class FileTable {
+ public:
+  FileTable(int pid, std::string scratch_path)
+      : pid_(pid), scratch_path_(std::move(scratch_path)) {}
+
+  // `path` is as /proc shows it. Descriptors come before mappings, for only through a descriptor
+  // can an unlinked file be read.
+  Result<FileIndex> add_open(int number, const std::string& path, const struct stat& status,
+                             bool written);
+
+  struct Mapped {
+    std::string path;
+    std::uint64_t inode = 0;
+    bool shared = false;
+    bool written = false;
+    bool executed = false;
+  };
+  // Nothing if the file cannot be reached any more.
+  Result<std::optional<FileIndex>> add_mapped(const Mapped& mapped);
+  FileIndex add_shared_memory(std::uint64_t inode, std::uint64_t size);
+
+  // A file that has travelled once stays with the process, open or not.
+  void add_travelled(const std::vector<LeftCopy>& copies);
+
+  std::optional<FileIndex> find(const std::string& path) const;
+
+  // With digests for those of which another host may have a copy of its own.
+  Result<std::vector<File>> describe() const;
+
+  // Puts what the process has written where other hosts can see it.
+  Result<> sync() const;
+
+  // The contents of the files that the destination has asked for.
+  Result<> send(Stream& stream, const std::vector<FileIndex>& wanted) const;
+
+ private:
+  FileIndex add(const std::string& path, FileKind kind, const struct stat& status,
+                std::string source);
+  std::optional<FileIndex> add_by_path(const std::string& path);
+  FileKind kind_at(const std::string& path) const;
+
+  int pid_;
+  std::string scratch_path_;
+  std::vector<File> files_;
+  std::vector<std::string> sources_;  // for each file, where the host can open it
+};
+
+}  // namespace ferry::image

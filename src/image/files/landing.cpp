@@ -1,0 +1,149 @@
+#include "image/files/landing.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/random.h"
+#include "image/files/contents.h"
+#include "image/proc.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+namespace {
+
+// Two processes that bring different files to one path must collide before either commits. An
+// abstract socket's name is a lock that leaves nothing behind. Readers need not exclude each other.
+Result<Fd> reserve(const File& file, const std::string& folder) {
+  struct stat status{};
+  stat(folder.c_str(), &status);
+  const std::uint64_t key = digest_of(as_bytes(file.path), status.st_dev);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "ferry-file-{:x}", key);
+  Fd lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(lock.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return lock;
+  if (lock && !file.written) return lock;
+  return fail("another process is bringing its own {} to the destination", file.path);
+}
+
+// NFS cannot rename without replacing.
+int rename_to_free_name(const std::string& from, const std::string& to) {
+  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return 0;
+  if (errno != EINVAL) return -1;
+  if (access(to.c_str(), F_OK) != 0) return rename(from.c_str(), to.c_str());
+  errno = EEXIST;
+  return -1;
+}
+
+std::string memfd_name(std::string_view path) {
+  if (path.starts_with("/memfd:")) path.remove_prefix(path.find(':') + 1);
+  return std::string(path.substr(0, std::min<std::size_t>(path.rfind(" (deleted)"), 200)));
+}
+
+}  // namespace
+
+Landing::~Landing() {
+  for (const Place& place : places_) {
+    if (place.reservation) unlink(place.path.c_str());
+  }
+}
+
+Result<> Landing::receive(Stream& stream, const FileList& list) {
+  left_copies_ = list.left_copies;
+  std::vector<FileIndex> wanted;
+  for (const File& file : list.files) {
+    places_.push_back(FERRY_TRY(place(file, list)));
+    if (places_.back().made && file.kind != FileKind::shared_memory)
+      wanted.push_back(places_.size() - 1);
+  }
+  FERRY_TRY(send_message(stream, wanted));
+  for (const FileIndex index : wanted) {
+    const Place& place = places_[index];
+    FERRY_TRY(receive_contents(stream, place.made.get(), place.file.stamp, place.file.path));
+  }
+  return {};
+}
+
+Result<Landing::Place> Landing::place(const File& file, const FileList& list) {
+  if (file.kind == FileKind::scratch) return Place{file, seen_by(blank_.pid(), file.path)};
+  return file.kind == FileKind::named ? place_named(file, list) : place_nameless(file);
+}
+
+Result<Landing::Place> Landing::place_named(const File& file, const FileList& list) {
+  const Verdict verdict = FERRY_TRY(judge(file, list));
+  Place place{file, file.path};
+  if (verdict == Verdict::same_file) return place;
+  if (struct stat here{}; stat(file.path.c_str(), &here) == 0) {
+    place.replaces = stamp_of(here);
+    // An equal copy is the process's own only if the process left it here.
+    const bool own = std::erase(left_copies_, LeftCopy{file.path, *place.replaces}) > 0;
+    if (verdict == Verdict::equal_copy && !own) return place;
+  }
+  left_copies_.push_back({file.path, file.stamp});
+  if (verdict == Verdict::equal_copy) return place;
+  const std::string folder = FERRY_TRY(writable_ancestor(file.path));
+  place.reservation = FERRY_TRY(reserve(file, folder));
+  place.path = fmt::format("{}/.ferry-{:016x}", folder, random_number());
+  blank_.ask(keeper::Litter{place.path});
+  place.made = FERRY_TRY(open_file(place.path, O_WRONLY | O_CREAT | O_EXCL));
+  return place;
+}
+
+Result<Landing::Place> Landing::place_nameless(const File& file) const {
+  Fd made;
+  if (file.kind == FileKind::unlinked) {
+    made.reset(
+        ::open(seen_by(blank_.pid(), scratch_path_).c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  }
+  if (!made)
+    made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0) {
+    return fail_errno("cannot store {}", file.path);
+  }
+  return Place{file, fmt::format("/proc/self/fd/{}", made.get()), std::move(made)};
+}
+
+Result<Fd> Landing::open(FileIndex index, int flags) const {
+  if (index >= places_.size()) return fail("the image refers to a file that it does not list");
+  Fd file(::open(places_[index].path.c_str(), flags | O_CLOEXEC));
+  if (!file) return fail_errno("the destination cannot open {}", places_[index].file.path);
+  return file;
+}
+
+void Landing::restrict_access() {
+  for (Place& place : places_) {
+    if (!place.made) continue;
+    if (place.file.kind == FileKind::named) fchmod(place.made.get(), place.file.mode);
+    if (place.file.seals != 0) fcntl(place.made.get(), F_ADD_SEALS, place.file.seals);
+    place.made.reset();
+  }
+}
+
+Result<> Landing::publish(const Place& place) const {
+  const std::string& path = place.file.path;
+  std::error_code ignored;  // the renaming reports it
+  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
+  struct stat here{};
+  const bool replace = stat(path.c_str(), &here) == 0 && stamp_of(here) == place.replaces;
+  if ((replace ? rename(place.path.c_str(), path.c_str())
+               : rename_to_free_name(place.path, path)) == 0) {
+    return {};
+  }
+  // A reader loses nothing if its copy stays without a name.
+  if (errno == EEXIST && !place.file.written) return {};
+  return fail_errno("cannot put {} in place", path);
+}
+
+Result<std::vector<LeftCopy>> Landing::publish() {
+  for (const Place& place : places_) {
+    if (place.reservation) FERRY_TRY(publish(place));
+  }
+  return left_copies_;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,66 @@
+#include "image/files/verdict.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+// Machines made from one disk image have the same inode numbers, but on local file systems.
+bool is_same_file(const File& file, const FileList& list, const struct stat& here) {
+  if (here.st_ino != file.stamp.inode) return false;
+  if (list.boot_id == boot_id() && here.st_dev == file.device) return true;
+  return file.networked || is_networked(file.path);
+}
+
+Result<bool> is_equal_copy(const File& file, const Stamp& here) {
+  if (file.written || here.size != file.stamp.size) return false;
+  if (!file.digest) return here.modified == file.stamp.modified;
+  return FERRY_TRY(file_digest(file.path)) == *file.digest;
+}
+
+Result<Verdict> if_room(const File& file, Verdict verdict) {
+  const std::string folder = FERRY_TRY(writable_ancestor(file.path));
+  std::error_code error;
+  const std::uintmax_t room = std::filesystem::space(folder, error).available;
+  if (room >= file.stamp.size) return verdict;
+  return fail("{} needs {} bytes, and {} at the destination has room for {}", file.path,
+              file.stamp.size, folder, room);
+}
+
+}  // namespace
+
+Result<std::string> writable_ancestor(const std::string& path) {
+  std::filesystem::path folder = std::filesystem::path(path).parent_path();
+  while (folder.has_relative_path() && access(folder.c_str(), F_OK) != 0)
+    folder = folder.parent_path();
+  if (access(folder.c_str(), W_OK | X_OK) != 0) {
+    return fail_errno("the destination lacks {}, and cannot make it in {}", path, folder.native());
+  }
+  return folder.native();
+}
+
+Result<Verdict> judge(const File& file, const FileList& list) {
+  struct stat here{};
+  if (stat(file.path.c_str(), &here) != 0) {
+    if (errno != ENOENT) return fail_errno("the destination cannot reach {}", file.path);
+    if (file.executed) return fail("the destination lacks the program or library {}", file.path);
+    return if_room(file, Verdict::missing);
+  }
+  if (is_same_file(file, list, here)) return Verdict::same_file;
+  if (S_ISREG(here.st_mode) && FERRY_TRY(is_equal_copy(file, stamp_of(here))))
+    return Verdict::equal_copy;
+  if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here)}) > 0) {
+    return if_room(file, Verdict::left_copy);
+  }
+  if (file.executed)
+    return fail("the program or library {} is different at the destination", file.path);
+  return fail("the destination has a different file at {}, which ferry will not overwrite",
+              file.path);
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,49 @@
+// All of a frozen process but the contents of its memory and its files.
+//
+// On the first stream go the image and the scratch folder; back comes the list of files that must
+// travel; their contents follow; and then pages go on all streams.
+#pragma once
+
+#include "image/descriptors/descriptor.h"
+#include "image/files/verdict.h"
+#include "image/memory/address_space.h"
+#include "image/process_state.h"
+#include "image/threads/attributes.h"
+#include "image/threads/clocks.h"
+#include "image/threads/cpu_times.h"
+#include "image/threads/thread.h"
+
+namespace ferry::image {
+
+// What can be learnt, if only for the moment, while the process runs.
+struct Belongings {
+  std::vector<Descriptor> descriptors;
+  Layout layout;
+  FileList files;
+  std::string working_directory;
+};
+
+struct Image {
+  Belongings belongings;
+  Landmarks landmarks;
+  std::vector<Thread> threads;  // the main one first
+  SignalActions signal_actions{};
+  PendingSignals pending_signals;
+  Timers timers;
+  Attributes attributes;
+  CpuTimes cpu_times;
+  ClockReadings frozen_at;
+};
+
+// Manifest::requirements.
+struct Requirements {
+  keeper::Identity identity;
+  ClockReadings clocks;
+  CpuNeeds cpu;
+  std::uint64_t vdso_signature = 0;
+  FileList files;
+  std::string working_directory;
+  std::vector<std::string> paths;  // that must exist
+};
+
+}  // namespace ferry::image

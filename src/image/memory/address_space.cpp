@@ -1,0 +1,112 @@
+#include "image/memory/address_space.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr Address user_space_end = 0x7fff'ffff'f000;
+
+// Keeps the distances between the parts.
+std::vector<Range> move_vdso(Calls& calls, std::vector<Range> parts, Address target) {
+  const std::uint64_t distance = target - parts.front().start;
+  for (Range& part : parts) {
+    calls.add("move the vDSO", SYS_mremap, part.start, part.size, part.size,
+              MREMAP_MAYMOVE | MREMAP_FIXED, part.start + distance);
+    part.start += distance;
+  }
+  return parts;
+}
+
+// Unlike a private one, a shared mapping cannot be filled from outside unless it is writable.
+bool opened_for_filling(const Mapping& mapping) {
+  return (mapping.flags & MAP_SHARED) != 0 && mapping.contents == Contents::all_pages;
+}
+
+void map(Calls& calls, const Mapping& mapping, int descriptor) {
+  const auto [start, size] = mapping.range;
+  const int protection = opened_for_filling(mapping) ? PROT_READ | PROT_WRITE : mapping.protection;
+  calls.add(fmt::format("map {} bytes at {:#x}", size, start), SYS_mmap, start, size, protection,
+            mapping.flags | MAP_FIXED_NOREPLACE | (mapping.file ? 0 : MAP_ANONYMOUS), descriptor,
+            mapping.file ? mapping.offset : 0);
+  for (const int advice : mapping.advice) calls.attempt(SYS_madvise, start, size, advice);
+}
+
+}  // namespace
+
+Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files) {
+  Calls calls(tracee);
+  calls.add("find the end of the heap", SYS_brk, 0);
+  const Address heap_end = FERRY_TRY(calls.run());
+  const auto stat = FERRY_TRY(read_stat(tracee.pid()));
+  return Landmarks{.addresses = {stat[26], stat[27], stat[45], stat[46], stat[47], heap_end,
+                                 stat[28], stat[48], stat[49], stat[50], stat[51]},
+                   .auxiliary_vector = FERRY_TRY(read_proc(tracee.pid(), "auxv")),
+                   .executable = files.find(FERRY_TRY(read_link(proc_path(tracee.pid(), "exe"))))};
+}
+
+Result<std::vector<Range>> clear_address_space(Tracee& blank) {
+  Calls calls(blank);
+  const Address middle = (stub::parking + stub::end) / 2;
+  const auto parked = move_vdso(calls, FERRY_TRY(kernel_mappings(blank.pid())), middle);
+  calls.add("clear memory", SYS_munmap, 0, stub::code);
+  calls.add("clear memory", SYS_munmap, stub::end, user_space_end - stub::end);
+  FERRY_TRY(calls.run());
+  return parked;
+}
+
+Result<> lay_out(Tracee& blank, const Layout& layout, const std::vector<Range>& parked,
+                 const Landing& files, Lender& lender) {
+  Calls calls(blank);
+  move_vdso(calls, parked, layout.vdso);
+  // A library's mappings follow one another, and share a descriptor.
+  std::pair<FileIndex, int> lent;
+  int descriptor = -1;
+  for (const Mapping& mapping : layout.mappings) {
+    const int mode = mapping.file_writable || opened_for_filling(mapping) ? O_RDWR : O_RDONLY;
+    if (mapping.file && (descriptor < 0 || lent != std::pair(*mapping.file, mode))) {
+      if (descriptor >= 0) lender.close(calls, descriptor);
+      lent = {*mapping.file, mode};
+      const Fd file = FERRY_TRY(files.open(*mapping.file, mode));
+      descriptor = FERRY_TRY(lender.lend(calls, file.get()));
+    }
+    map(calls, mapping, mapping.file ? descriptor : -1);
+  }
+  if (descriptor >= 0) lender.close(calls, descriptor);
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+void seal_layout(Calls& calls, const Layout& layout) {
+  for (const Mapping& mapping : layout.mappings) {
+    const auto [start, size] = mapping.range;
+    if (opened_for_filling(mapping)) {
+      calls.add("protect shared memory", SYS_mprotect, start, size, mapping.protection);
+    }
+    if (mapping.locked) calls.attempt(SYS_mlock2, start, size, MLOCK_ONFAULT);
+  }
+}
+
+Result<> restore_landmarks(Calls& calls, const Landmarks& landmarks, const Landing& files,
+                           Lender& lender) {
+  prctl_mm_map map{};
+  std::memcpy(&map, landmarks.addresses.data(), sizeof landmarks.addresses);
+  map.auxv = reinterpret_cast<__u64*>(calls.place_bytes(as_bytes(landmarks.auxiliary_vector)));
+  map.auxv_size = landmarks.auxiliary_vector.size();
+  map.exe_fd = -1;
+  calls.add("restore the heap's bounds", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, calls.place(map),
+            sizeof map);
+  if (!landmarks.executable) return {};
+  const Fd executable = FERRY_TRY(files.open(*landmarks.executable, O_RDONLY));
+  const int descriptor = FERRY_TRY(lender.lend(calls, executable.get()));
+  map.exe_fd = descriptor;
+  calls.attempt(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, calls.place(map), sizeof map);
+  lender.close(calls, descriptor);
+  return {};
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,36 @@
+// The shape of a process's memory: what is mapped where, and from which files.
+#pragma once
+
+#include "image/files/file_table.h"
+#include "image/trace/remote_memory.h"
+
+namespace ferry::image {
+
+// Which of a mapping's pages the destination cannot get from a file.
+enum class Contents : std::uint8_t { none, changed_pages, all_pages };
+
+struct Mapping {
+  Range range;
+  std::int32_t protection = 0;
+  std::int32_t flags = 0;  // for mmap
+  std::optional<FileIndex> file;
+  std::uint64_t offset = 0;
+  bool file_writable = false;
+  std::vector<std::int32_t> advice;  // for madvise
+  bool locked = false;
+  Contents contents = Contents::none;
+};
+
+struct Layout {
+  std::vector<Mapping> mappings;
+  Address vdso = 0;
+  std::uint64_t private_bytes = 0;  // what its pages will take at the destination
+};
+
+// An error names a mapping that cannot move. Transient ones are overlooked unless `frozen`.
+Result<Layout> survey_mappings(int pid, FileTable& files, bool frozen);
+
+// The vDSO, and the kernel's data that lie at a fixed distance from it. The vDSO comes first.
+Result<std::vector<Range>> kernel_mappings(int pid);
+
+}  // namespace ferry::image

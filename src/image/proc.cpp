@@ -1,0 +1,92 @@
+#include "image/proc.h"
+
+#include <algorithm>
+#include <charconv>
+#include <filesystem>
+
+#include "base/text.h"
+
+namespace ferry::image {
+
+std::string proc_path(int pid, std::string_view name) {
+  return fmt::format("/proc/{}/{}", pid, name);
+}
+
+Result<std::string> read_proc(int pid, std::string_view name) {
+  return read_file(proc_path(pid, name));
+}
+
+Result<std::string> read_link(const std::string& path) {
+  std::error_code error;
+  std::string target = std::filesystem::read_symlink(path, error);
+  if (!error) return target;
+  errno = error.value();
+  return fail_errno("cannot read {}", path);
+}
+
+std::string seen_by(int pid, std::string_view path) {
+  return fmt::format("/proc/{}/root{}", pid, path);
+}
+
+Result<std::vector<int>> list_proc(int pid, std::string_view folder) {
+  std::vector<int> numbers;
+  std::error_code error;
+  std::filesystem::directory_iterator entry(proc_path(pid, folder), error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
+    numbers.push_back(static_cast<int>(leading_number(entry->path().filename().native())));
+  }
+  if (error) return fail("cannot list {}: {}", proc_path(pid, folder), error.message());
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+std::string_view value_after(std::string_view text, std::string_view label) {
+  std::size_t start = text.find(label);
+  while (start != text.npos && start != 0 && text[start - 1] != '\n') {
+    start = text.find(label, start + 1);
+  }
+  if (start == text.npos) return {};
+  const std::string_view line = text.substr(start, text.find('\n', start) - start);
+  return line.substr(std::min(line.size(), line.find_first_not_of(" \t:", label.size())));
+}
+
+std::vector<std::string_view> lines_of(std::string_view text) {
+  // Not split(), which looks at one character at a time: smaps runs to hundreds of kilobytes.
+  std::vector<std::string_view> lines;
+  for (std::size_t start = 0; start < text.size();) {
+    const std::string_view line = text.substr(start, text.find('\n', start) - start);
+    if (!line.empty()) lines.push_back(line);
+    start += line.size() + 1;
+  }
+  return lines;
+}
+
+std::vector<std::string_view> words_of(std::string_view text) {
+  return split(text, " \t\n");
+}
+
+std::uint64_t leading_number(std::string_view text, int base) {
+  if (text.starts_with('-')) return -leading_number(text.substr(1), base);
+  if (text.starts_with("0x")) text.remove_prefix(2);
+  std::uint64_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number, base);
+  return number;
+}
+
+Result<std::vector<std::uint64_t>> read_stat(int pid) {
+  constexpr std::size_t fields_min = 52;
+  const std::string text = FERRY_TRY(read_proc(pid, "stat"));
+  std::vector<std::uint64_t> fields(3);  // the name, in brackets, may hold anything
+  for (const auto word : words_of(std::string_view(text).substr(text.rfind(')') + 1))) {
+    fields.push_back(leading_number(word));
+  }
+  if (fields.size() < fields_min) return fail("{} is too short", proc_path(pid, "stat"));
+  return fields;
+}
+
+const std::string& boot_id() {
+  static const std::string id = read_file("/proc/sys/kernel/random/boot_id").value_or("");
+  return id;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,36 @@
+// Reading what /proc says about a process.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace ferry::image {
+
+std::string proc_path(int pid, std::string_view name);
+Result<std::string> read_proc(int pid, std::string_view name);
+Result<std::string> read_link(const std::string& path);
+
+// A path as the process sees it, made usable by the host.
+std::string seen_by(int pid, std::string_view path);
+
+// The numbers in a folder such as "fd" or "task", in ascending order.
+Result<std::vector<int>> list_proc(int pid, std::string_view folder);
+
+// What follows `label` on the first line that starts with it; empty if there is none.
+std::string_view value_after(std::string_view text, std::string_view label);
+std::vector<std::string_view> lines_of(std::string_view text);
+std::vector<std::string_view> words_of(std::string_view text);
+
+// The number that `text` starts with, or 0. The kernel's text needs no stricter reading.
+std::uint64_t leading_number(std::string_view text, int base = 10);
+
+// /proc/PID/stat, indexed as in proc(5).
+Result<std::vector<std::uint64_t>> read_stat(int pid);
+
+// Different on every machine, and after every boot.
+const std::string& boot_id();
+
+}  // namespace ferry::image

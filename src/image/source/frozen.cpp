@@ -1,0 +1,107 @@
+#include "image/source/frozen.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "image/threads/interrupted_call.h"
+
+namespace ferry::image {
+
+Result<> Frozen::stop() {
+  const Result<> stopped = tracee_.stop();
+  for (auto& [thread, context] : tracee_.threads()) {
+    hide_interruption(context.registers);
+    FERRY_TRY(abort_restartable_sequence(memory(), thread, context.registers));
+  }
+  FERRY_TRY(stopped);
+  FERRY_TRY(tracee_.plant_stub());
+  const Duration stopped_at = now().monotonic;
+  for (auto& [thread, context] : tracee_.threads()) {
+    const auto deadline = FERRY_TRY(suspend_call(memory(), context.registers, stopped_at, {}));
+    if (deadline) call_deadlines_[thread] = *deadline;
+  }
+  return {};
+}
+
+// These fail only if the process has been killed.
+void Frozen::thaw() {
+  for (const auto& [thread, deadline] : call_deadlines_) {
+    std::ignore =
+        set_time_left(memory(), tracee_.threads().at(thread).registers, deadline - now().monotonic);
+  }
+  call_deadlines_.clear();
+  std::ignore = tracee_.let_go();
+}
+
+std::vector<int> Frozen::host_ids() {
+  std::vector<int> ids{tracee_.pid()};
+  for (const auto& [thread, context] : tracee_.threads()) {
+    if (thread != tracee_.pid()) ids.push_back(thread);
+  }
+  return ids;
+}
+
+Result<std::vector<Thread>> Frozen::capture_threads() {
+  std::vector<Thread> threads;
+  for (const int id : host_ids()) {
+    threads.push_back(FERRY_TRY(capture_thread(tracee_, id, process_.cpus)));
+    if (call_deadlines_.contains(id)) threads.back().call_deadline = call_deadlines_[id];
+  }
+  return threads;
+}
+
+// Timers run on. One that expires in between would be seen twice or not at all, so they count only
+// when the same signals are pending before and after.
+Result<> Frozen::capture_timers_and_signals(Image& image) {
+  const auto pending_signals = [&]() -> Result<std::vector<PendingSignals>> {
+    std::vector<PendingSignals> queues;
+    for (const int id : host_ids()) queues.push_back(FERRY_TRY(capture_pending_signals(id, false)));
+    queues.push_back(FERRY_TRY(capture_pending_signals(tracee_.pid(), true)));
+    return queues;
+  };
+  constexpr int attempts_max = 100;
+  for (int attempt = 0; attempt < attempts_max; ++attempt) {
+    const auto queues = FERRY_TRY(pending_signals());
+    image.timers = FERRY_TRY(capture_timers(tracee_));
+    image.frozen_at = now();
+    const auto later = FERRY_TRY(pending_signals());
+    if (!std::ranges::equal(queues, later, {}, &PendingSignals::size, &PendingSignals::size))
+      continue;
+    for (std::size_t i = 0; i < image.threads.size(); ++i)
+      image.threads[i].pending_signals = queues[i];
+    image.pending_signals = queues.back();
+    return {};
+  }
+  return fail("signals keep coming in for it");
+}
+
+Result<CpuTimes> Frozen::capture_cpu_times(const std::vector<Thread>& threads) {
+  Calls calls(tracee_);
+  const Address usage = calls.place(rusage{});
+  const Address total = calls.place(timespec{});
+  calls.add("read the CPU time", SYS_getrusage, RUSAGE_SELF, usage);
+  calls.add("read the CPU time", SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, total);
+  FERRY_TRY(calls.run());
+  const CpuTimes earlier = FERRY_TRY(memory().load<CpuTimes>(stub::cpu_times));
+  CpuTimes times{earlier.moves + 1, earlier.total + to_duration(calls.fetch<timespec>(total)),
+                 earlier.user + to_duration(calls.fetch<rusage>(usage).ru_utime),
+                 earlier.system + to_duration(calls.fetch<rusage>(usage).ru_stime)};
+  for (std::size_t i = 0; i < std::min(threads.size(), times.threads.size()); ++i) {
+    times.threads[i] = {threads[i].id, threads[i].cpu_time + earlier.of_thread(threads[i].id)};
+  }
+  return times;
+}
+
+Result<Image> Frozen::capture(const FileTable& files) {
+  Image image;
+  image.threads = FERRY_TRY(capture_threads());
+  image.landmarks = FERRY_TRY(capture_landmarks(tracee_, files));
+  image.signal_actions = FERRY_TRY(capture_signal_actions(tracee_));
+  image.attributes = FERRY_TRY(capture_attributes(tracee_));
+  image.cpu_times = FERRY_TRY(capture_cpu_times(image.threads));
+  FERRY_TRY(capture_timers_and_signals(image));
+  return image;
+}
+
+}  // namespace ferry::image

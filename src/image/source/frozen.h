@@ -1,0 +1,35 @@
+// A process that the source has stopped, and that can go on here as if it never had been. Only for
+// use on a Tracer's thread.
+#pragma once
+
+#include "image/image.h"
+
+namespace ferry::image {
+
+class Frozen {
+ public:
+  Frozen(const Process::State& process, RemoteMemory memory)
+      : process_(process), tracee_(process.kept->pid(), std::move(memory)) {}
+
+  // thaw() must follow a failure too.
+  Result<> stop();
+  void thaw();
+
+  // All but the belongings, from which `files` comes.
+  Result<Image> capture(const FileTable& files);
+
+  const RemoteMemory& memory() const { return tracee_.memory(); }
+
+ private:
+  Result<std::vector<Thread>> capture_threads();
+  Result<> capture_timers_and_signals(Image& image);
+  Result<CpuTimes> capture_cpu_times(const std::vector<Thread>& threads);
+  std::vector<int> host_ids();
+  ClockReadings now() const { return read_clocks(process_.identity->clocks); }
+
+  const Process::State& process_;
+  Tracee tracee_;
+  std::map<int, Duration> call_deadlines_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,24 @@
+#include "image/source/survey.h"
+
+#include "image/descriptors/table.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+
+Result<Survey> survey(const Process::State& process, bool frozen) {
+  const int pid = process.kept->pid();
+  FERRY_TRY(check_unattached(pid));
+  FileTable table(pid, process.identity->scratch_path);
+  Belongings belongings;
+  belongings.descriptors =
+      FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
+  belongings.layout = FERRY_TRY(survey_mappings(pid, table, frozen));
+  table.add_travelled(process.left_copies);
+  belongings.files = {boot_id(), FERRY_TRY(table.describe()), process.left_copies};
+  belongings.working_directory = FERRY_TRY(read_link(proc_path(pid, "cwd")));
+  if (belongings.working_directory.ends_with(" (deleted)"))
+    return fail("its working directory has been removed");
+  return Survey{std::move(belongings), std::move(table)};
+}
+
+}  // namespace ferry::image

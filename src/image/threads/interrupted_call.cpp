@@ -1,0 +1,227 @@
+#include "image/threads/interrupted_call.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+
+#include "image/threads/clocks.h"
+
+namespace ferry::image {
+namespace {
+
+// What the kernel leaves as the result of a call that it means to restart.
+constexpr std::int64_t restart_first = -512;
+constexpr std::int64_t restart_unless_handled = -514;  // EINTR if a signal's handler runs first
+constexpr std::int64_t restart_from_block = -516;      // needs state that stays in this kernel
+
+constexpr std::size_t red_zone_bytes = 128;
+constexpr Duration as_good_as_for_ever = 24h * 365;
+
+// Lies on the thread's stack while its call goes through the stub. Programs may rely on a system
+// call keeping its arguments' registers, so the stub puts those back.
+struct Detour {
+  std::uint64_t rdi, rsi, rdx, r10, rip;
+  std::uint64_t bytes_done;  // added to the result
+  std::uint64_t number;
+  Duration deadline;
+  timespec time_left;
+};
+static_assert(sizeof(Detour) + red_zone_bytes == 208, "the stub pops it");
+
+enum class Form { milliseconds, timespec, updated_timespec, updated_timeval };
+
+struct Timeout {
+  unsigned long long Registers::* argument;
+  Form form;
+  unsigned long long Registers::* remainder =
+      nullptr;  // where the kernel may have put what is left
+};
+
+std::optional<Timeout> relative_timeout_of(const Registers& registers) {
+  switch (registers.orig_rax) {
+    case SYS_poll:
+      return Timeout{&Registers::rdx, Form::milliseconds};
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+      return Timeout{&Registers::r10, Form::milliseconds};
+    case SYS_epoll_pwait2:
+    case SYS_semtimedop:
+      return Timeout{&Registers::r10, Form::timespec};
+    case SYS_rt_sigtimedwait:
+      return Timeout{&Registers::rdx, Form::timespec};
+    case SYS_nanosleep:
+      return Timeout{&Registers::rdi, Form::timespec, &Registers::rsi};
+    case SYS_clock_nanosleep:
+      if ((registers.rsi & TIMER_ABSTIME) != 0) return std::nullopt;
+      return Timeout{&Registers::rdx, Form::timespec, &Registers::r10};
+    case SYS_futex:
+      if ((static_cast<int>(registers.rsi) & FUTEX_CMD_MASK) != FUTEX_WAIT) return std::nullopt;
+      return Timeout{&Registers::r10, Form::timespec};
+    case SYS_ppoll:
+      return Timeout{&Registers::rdx, Form::updated_timespec};
+    case SYS_pselect6:
+      return Timeout{&Registers::r8, Form::updated_timespec};
+    case SYS_select:
+      return Timeout{&Registers::r8, Form::updated_timeval};
+    default:
+      return std::nullopt;
+  }
+}
+
+std::int64_t result_of(const Registers& registers) {
+  return static_cast<std::int64_t>(registers.rax);
+}
+
+bool in_call(const Registers& registers) {
+  return static_cast<std::int64_t>(registers.orig_rax) >= 0;
+}
+
+bool on_detour(const Registers& registers) {
+  return registers.rip == stub::after_detour_call;
+}
+
+// After SIGSTOP and SIGCONT a sleep goes on as restart_syscall, and its own number is lost. The
+// arguments are still there, and the C library loads the number shortly before the call.
+Result<std::uint64_t> recover_number(const RemoteMemory& memory, const Registers& registers) {
+  if (on_detour(registers)) return FERRY_TRY(memory.load<Detour>(registers.rsp)).number;
+  using Code = std::array<char, 7>;  // mov $NUMBER, %eax; syscall
+  const Code code = FERRY_TRY(memory.load<Code>(registers.rip - sizeof(Code)));
+  for (const int number : {SYS_poll, SYS_nanosleep, SYS_clock_nanosleep, SYS_futex}) {
+    if (code == Code{'\xb8', static_cast<char>(number), 0, 0, 0, '\x0f', '\x05'}) return number;
+  }
+  const auto is_pointer = [](std::uint64_t value) { return value > 0xffff && value >> 47 == 0; };
+  const int command =
+      static_cast<int>(registers.rsi) & ~(FUTEX_PRIVATE_FLAG | FUTEX_CLOCK_REALTIME);
+  if (registers.rdi <= CLOCK_TAI && registers.rsi == 0 && is_pointer(registers.rdx)) {
+    return SYS_clock_nanosleep;
+  }
+  if ((command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET) && is_pointer(registers.r10)) {
+    return SYS_futex;
+  }
+  if (registers.rsi <= 0xffff) return SYS_poll;
+  return fail("a thread was stopped and continued in a sleep that cannot be told; try again later");
+}
+
+// A thread that was just continued may be about to call restart_syscall, which means nothing to
+// another kernel. Puts it back to where it was stopped.
+Result<> undo_restart(const RemoteMemory& memory, Registers& registers) {
+  constexpr std::uint16_t system_call_instruction = 0x050f;
+  if (registers.rax != SYS_restart_syscall) return {};
+  if (FERRY_TRY(memory.load<std::uint16_t>(registers.rip)) != system_call_instruction) return {};
+  registers.rip += sizeof system_call_instruction;
+  registers.orig_rax = SYS_restart_syscall;
+  registers.rax = restart_from_block;
+  return {};
+}
+
+Result<> take_detour(const RemoteMemory& memory, Registers& registers, Duration deadline) {
+  const Detour detour{registers.rdi,      registers.rsi, registers.rdx,
+                      registers.r10,      registers.rip, 0,
+                      registers.orig_rax, deadline,      {}};
+  const Address address = registers.rsp - red_zone_bytes - sizeof detour;
+  FERRY_TRY(memory.store(address, detour));
+  registers.rsp = address;
+  registers.rip = stub::after_detour_call;
+  return {};
+}
+
+// A blocking write to a pipe or socket returns early once it has written anything at all. Where a
+// write was short for another reason, the rest fails and the result stays the same.
+Result<> continue_write(const RemoteMemory& memory, Registers& registers) {
+  const std::uint64_t done = registers.rax;
+  if (!on_detour(registers)) FERRY_TRY(take_detour(memory, registers, {}));
+  Detour detour = FERRY_TRY(memory.load<Detour>(registers.rsp));
+  detour.bytes_done += done;
+  FERRY_TRY(memory.store(registers.rsp, detour));
+  registers.rsi += done;
+  registers.rdx -= done;
+  registers.rax = restart_unless_handled;
+  return {};
+}
+
+template <class Time>
+Result<Duration> load_duration(const RemoteMemory& memory, Address address) {
+  if (address == 0) return as_good_as_for_ever;
+  const Time time = FERRY_TRY(memory.load<Time>(address));
+  return time.tv_sec < as_good_as_for_ever / 1s ? to_duration(time) : as_good_as_for_ever;
+}
+
+Result<Duration> time_left(const RemoteMemory& memory, const Registers& registers,
+                           const Timeout& timeout, Duration slept) {
+  const std::uint64_t argument = registers.*timeout.argument;
+  if (timeout.form == Form::updated_timeval) return load_duration<timeval>(memory, argument);
+  if (timeout.form == Form::updated_timespec) return load_duration<timespec>(memory, argument);
+  if (timeout.remainder != nullptr && registers.*timeout.remainder != 0) {
+    return load_duration<timespec>(memory, registers.*timeout.remainder);
+  }
+  const int milliseconds = static_cast<int>(argument);
+  const Duration whole = timeout.form == Form::timespec
+                             ? FERRY_TRY(load_duration<timespec>(memory, argument))
+                         : milliseconds < 0 ? as_good_as_for_ever
+                                            : milliseconds * 1ms;
+  // A longer sleep than the whole timeout was an earlier call's.
+  return whole < as_good_as_for_ever && slept < whole ? whole - slept : whole;
+}
+
+}  // namespace
+
+void hide_interruption(Registers& registers) {
+  // These fail at any stop of the thread, even if no handler runs.
+  constexpr std::array<std::uint64_t, 16> unrestarted{
+      SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_rt_sigtimedwait,
+      SYS_semop,      SYS_semtimedop,  SYS_read,         SYS_readv,
+      SYS_write,      SYS_writev,      SYS_recvfrom,     SYS_recvmsg,
+      SYS_sendto,     SYS_sendmsg,     SYS_accept,       SYS_accept4};
+  if (result_of(registers) == -EINTR && std::ranges::count(unrestarted, registers.orig_rax) > 0) {
+    registers.rax = restart_unless_handled;
+  }
+}
+
+Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registers& registers,
+                                             Duration now, Duration slept) {
+  FERRY_TRY(undo_restart(memory, registers));
+  if (!in_call(registers)) return std::nullopt;
+  if (registers.orig_rax == SYS_write && result_of(registers) > 0 &&
+      registers.rax < registers.rdx) {
+    FERRY_TRY(continue_write(memory, registers));
+  }
+  if (result_of(registers) > restart_first || result_of(registers) < restart_from_block)
+    return std::nullopt;
+  if (registers.orig_rax == SYS_restart_syscall) {
+    registers.orig_rax = FERRY_TRY(recover_number(memory, registers));
+  }
+  if (result_of(registers) == restart_from_block) registers.rax = restart_unless_handled;
+  const std::optional<Timeout> timeout = relative_timeout_of(registers);
+  if (!timeout) return std::nullopt;
+  if (on_detour(registers)) return FERRY_TRY(memory.load<Detour>(registers.rsp)).deadline;
+  const Duration left = FERRY_TRY(time_left(memory, registers, *timeout, slept));
+  if (left == as_good_as_for_ever) return std::nullopt;
+  if (timeout->form == Form::milliseconds || timeout->form == Form::timespec) {
+    FERRY_TRY(take_detour(memory, registers, now + left));
+  }
+  return now + left;
+}
+
+Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duration left) {
+  const std::optional<Timeout> timeout = relative_timeout_of(registers);
+  if (!timeout) return fail("the image gives a timeout to a call that takes none");
+  auto& argument = registers.*timeout->argument;
+  left = std::max(left, Duration::zero());
+  switch (timeout->form) {
+    case Form::milliseconds:
+      argument = std::chrono::ceil<std::chrono::milliseconds>(left).count();
+      return {};
+    case Form::updated_timeval:
+      return memory.store(argument, to_timeval(left));
+    case Form::timespec:
+      argument = registers.rsp + offsetof(Detour, time_left);
+      break;
+    case Form::updated_timespec:
+      break;
+  }
+  return memory.store(argument, to_timespec(left));
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,66 @@
+#include "image/threads/signals.h"
+
+#include <bit>
+
+namespace ferry::image {
+namespace {
+
+constexpr std::size_t signal_set_bytes = 8;
+
+bool has_action(int number) {
+  return number != SIGKILL && number != SIGSTOP;
+}
+
+Address action_at(Address table, int number) {
+  return table + (number - 1) * sizeof(SignalActions::value_type);
+}
+
+}  // namespace
+
+Result<SignalActions> capture_signal_actions(Tracee& tracee) {
+  Calls calls(tracee);
+  const Address table = calls.place(SignalActions{});
+  for (int number = 1; number < NSIG; ++number) {
+    calls.add("read a signal's action", SYS_rt_sigaction, number, 0, action_at(table, number),
+              signal_set_bytes);
+  }
+  FERRY_TRY(calls.run());
+  return calls.fetch<SignalActions>(table);
+}
+
+void restore_signal_actions(Calls& calls, const SignalActions& actions) {
+  const Address table = calls.place(actions);
+  for (int number = 1; number < NSIG; ++number) {
+    if (!has_action(number)) continue;
+    calls.add("set a signal's action", SYS_rt_sigaction, number, action_at(table, number), 0,
+              signal_set_bytes);
+  }
+}
+
+Result<PendingSignals> capture_pending_signals(int thread, bool shared) {
+  PendingSignals signals;
+  __ptrace_peeksiginfo_args query{.flags = shared ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U,
+                                  .nr = 1};
+  for (;; ++query.off) {
+    siginfo_t signal{};
+    FERRY_TRY(trace(PTRACE_PEEKSIGINFO, thread, &query, &signal));
+    if (signal.si_signo == 0) return signals;
+    // Whoever pauses this copy will continue this copy, not the one that has moved.
+    if (has_action(signal.si_signo))
+      signals.push_back(std::bit_cast<PendingSignals::value_type>(signal));
+  }
+}
+
+void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pid,
+                             std::optional<int> thread) {
+  for (const auto& signal : signals) {
+    const int number = std::bit_cast<siginfo_t>(signal).si_signo;
+    if (thread) {
+      calls.add("queue a signal", SYS_rt_tgsigqueueinfo, pid, *thread, number, calls.place(signal));
+    } else {
+      calls.add("queue a signal", SYS_rt_sigqueueinfo, pid, number, calls.place(signal));
+    }
+  }
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,26 @@
+// Signal handlers, and signals that wait to be delivered.
+#pragma once
+
+#include <optional>
+
+#include "image/trace/calls.h"
+
+namespace ferry::image {
+
+// The kernel's struct sigaction, for signals 1 to 64.
+using SignalActions = std::array<std::array<std::uint64_t, 4>, 64>;
+
+Result<SignalActions> capture_signal_actions(Tracee& tracee);
+void restore_signal_actions(Calls& calls, const SignalActions& actions);
+
+using PendingSignals = std::vector<std::array<std::byte, sizeof(siginfo_t)>>;
+
+// Those sent to the thread, or with `shared` those sent to its process.
+Result<PendingSignals> capture_pending_signals(int thread, bool shared);
+
+// Only a thread itself may queue a signal that claims to be from the kernel. For shared signals
+// `calls` are the main thread's, and there is no `thread`. The ids are the process's own.
+void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pid,
+                             std::optional<int> thread);
+
+}  // namespace ferry::image

@@ -1,0 +1,131 @@
+#include "image/threads/thread.h"
+
+#include <linux/capability.h>
+#include <linux/sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <bit>
+
+#include "image/proc.h"
+#include "image/threads/binding.h"
+#include "image/threads/clocks.h"
+
+namespace ferry::image {
+namespace {
+
+// Before Linux 5.13 the kernel does not tell, and the C libraries of that time register none.
+RseqArea rseq_area_of(int thread) {
+  constexpr int get_rseq_configuration = 0x420f;
+  RseqArea area;
+  std::ignore = trace(get_rseq_configuration, thread, sizeof area, &area);
+  return area;
+}
+
+// What only the thread itself can ask for.
+Result<> capture_from_inside(Tracee& tracee, int host_id, Thread& thread) {
+  Calls calls(tracee, host_id);
+  const Address stack = calls.place(thread.signal_stack);
+  const Address id_address = calls.place(thread.id_address);
+  const Address list = calls.place(thread.robust_list);
+  const Address name = calls.place(std::array<char, 16>{});
+  const Address cpu_time = calls.place(timespec{});
+  calls.add("read a signal stack", SYS_sigaltstack, 0, stack);
+  calls.add("read a thread's id address", SYS_prctl, PR_GET_TID_ADDRESS, id_address);
+  calls.add("read a robust list", SYS_get_robust_list, 0, list, list + offsetof(Range, size));
+  calls.add("read a thread's name", SYS_prctl, PR_GET_NAME, name);
+  calls.add("read a thread's CPU time", SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, cpu_time);
+  calls.add("read a thread's id", SYS_gettid);
+  thread.id = static_cast<int>(FERRY_TRY(calls.run()));
+  thread.signal_stack = calls.fetch<decltype(thread.signal_stack)>(stack);
+  thread.signal_stack[1] &= ~std::uint64_t{SS_ONSTACK};  // the kernel tells by the stack pointer
+  thread.id_address = calls.fetch<Address>(id_address);
+  thread.robust_list = calls.fetch<Range>(list);
+  thread.name = calls.fetch<std::array<char, 16>>(name).data();
+  thread.cpu_time = to_duration(calls.fetch<timespec>(cpu_time));
+  return {};
+}
+
+// A fork of the keeper has every capability in its user namespace. A program run by root has too.
+void drop_capabilities(Calls& calls) {
+  if (geteuid() == 0) return;
+  const __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  const std::array<__user_cap_data_struct, 2> none{};
+  calls.add("drop capabilities", SYS_capset, calls.place(header), calls.place(none));
+}
+
+}  // namespace
+
+Result<int> own_thread_id(int thread) {
+  const std::string status = FERRY_TRY(read_proc(thread, "status"));
+  const auto ids = words_of(value_after(status, "NSpid"));
+  if (ids.empty()) return fail("the kernel does not tell thread {}'s own id", thread);
+  return static_cast<int>(leading_number(ids.back()));
+}
+
+Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Registers& registers) {
+  struct Sequence {
+    std::uint64_t version_and_flags;
+    Range code;
+    Address abort_handler;
+  };
+  const Address area = rseq_area_of(thread).address;
+  const Address current = area == 0 ? 0 : FERRY_TRY(memory.load<Address>(area + 8));
+  if (current == 0) return {};
+  const Sequence sequence = FERRY_TRY(memory.load<Sequence>(current));
+  if (sequence.code.contains(registers.rip)) registers.rip = sequence.abort_handler;
+  return {};
+}
+
+Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int>& cpus) {
+  const Context& context = tracee.threads().at(host_id);
+  Thread thread{.registers = std::bit_cast<decltype(Thread::registers)>(context.registers),
+                .vector_registers = FERRY_TRY(capture_vector_registers(host_id)),
+                .blocked_signals = context.blocked_signals,
+                .rseq = rseq_area_of(host_id),
+                .cpu_places = capture_binding(host_id, cpus),
+                .niceness = getpriority(PRIO_PROCESS, host_id)};
+  FERRY_TRY(capture_from_inside(tracee, host_id, thread));
+  return thread;
+}
+
+Result<std::vector<int>> create_threads(Tracee& blank, const std::vector<Thread>& threads) {
+  if (threads.empty()) return fail("the image has no thread");
+  Calls calls(blank);
+  for (const Thread& thread : std::span(threads).subspan(1)) {
+    const clone_args arguments{
+        .flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM,
+        .set_tid = calls.place(thread.id),
+        .set_tid_size = 1};
+    calls.add(fmt::format("start thread {}", thread.id), SYS_clone3, calls.place(arguments),
+              sizeof arguments);
+  }
+  FERRY_TRY(calls.run());
+  std::vector<int> host_ids = blank.take_newborn();
+  host_ids.insert(host_ids.begin(), blank.pid());
+  return host_ids;
+}
+
+Result<> restore_thread(Tracee& blank, int host_id, const Thread& thread, int own_pid,
+                        const std::vector<int>& cpus) {
+  restore_binding(host_id, thread.cpu_places, cpus);
+  setpriority(PRIO_PROCESS, host_id, thread.niceness);  // a host that is nicer still has its way
+  Calls calls(blank, host_id);
+  calls.add("set a thread's id address", SYS_set_tid_address, thread.id_address);
+  calls.add("set a robust list", SYS_set_robust_list, thread.robust_list.start,
+            thread.robust_list.size);
+  calls.add("set a signal stack", SYS_sigaltstack, calls.place(thread.signal_stack), 0);
+  calls.add("name a thread", SYS_prctl, PR_SET_NAME, calls.place_text(thread.name));
+  if (const auto [address, size, signature] = thread.rseq; address != 0) {
+    calls.add("register restartable sequences", SYS_rseq, address, size, 0, signature);
+  }
+  restore_pending_signals(calls, thread.pending_signals, own_pid, thread.id);
+  drop_capabilities(calls);
+  FERRY_TRY(calls.run());
+  blank.threads().at(host_id) = {std::bit_cast<Registers>(thread.registers),
+                                 thread.blocked_signals};
+  return restore_vector_registers(host_id, thread.vector_registers);
+}
+
+}  // namespace ferry::image

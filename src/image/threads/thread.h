@@ -1,0 +1,48 @@
+// What the kernel keeps for each thread.
+#pragma once
+
+#include "image/threads/signals.h"
+#include "image/threads/vector_registers.h"
+
+namespace ferry::image {
+
+// Where the kernel tells a thread its CPU (restartable sequences).
+struct RseqArea {
+  Address address = 0;
+  std::uint32_t size = 0;
+  std::uint32_t signature = 0;
+};
+
+struct Thread {
+  std::int32_t id = 0;  // as the process knows it
+  std::string name;
+  std::array<std::uint64_t, sizeof(Registers) / 8> registers{};
+  VectorRegisters vector_registers;
+  std::optional<Duration> call_deadline;
+  std::uint64_t blocked_signals = 0;
+  PendingSignals pending_signals;
+  std::array<std::uint64_t, 3> signal_stack{};
+  Address id_address = 0;  // cleared when it ends, for pthread_join
+  Range robust_list;
+  RseqArea rseq;
+  std::vector<std::uint32_t> cpu_places;  // in its host's list of CPUs; none: all of them
+  std::int32_t niceness = 0;
+  Duration cpu_time{};  // on this host
+};
+
+Result<int> own_thread_id(int thread);
+
+// A thread that is stopped in a restartable sequence must go on at the sequence's abort handler.
+Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Registers& registers);
+
+// All but its deadline and its pending signals. `cpus` are those of the process's berth.
+Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int>& cpus);
+
+// Gives a blank process all its threads, of which the main one comes first. Returns their host ids.
+Result<std::vector<int>> create_threads(Tracee& blank, const std::vector<Thread>& threads);
+
+// Memory and signal actions must be in place. The thread loses the blank process's privileges.
+Result<> restore_thread(Tracee& blank, int host_id, const Thread& thread, int own_pid,
+                        const std::vector<int>& cpus);
+
+}  // namespace ferry::image

@@ -1,0 +1,123 @@
+#include "image/threads/timers.h"
+
+#include <sys/time.h>
+
+#include <algorithm>
+
+#include "image/proc.h"
+#include "image/threads/clocks.h"
+#include "image/threads/thread.h"
+
+namespace ferry::image {
+namespace {
+
+// The kernel hands out ids in order, so getting one back takes that many calls.
+constexpr int timer_id_max = 100'000;
+
+bool counts_cpu_time(int clock) {
+  return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
+}
+
+// "ID: 0", "signal: 14/00000000004a3f10", "notify: signal/tid.1234" and "ClockID: 1".
+Result<PosixTimer> parse_timer(std::string_view text) {
+  const std::string_view signal = value_after(text, "signal");
+  const std::string_view notify = value_after(text, "notify");
+  PosixTimer timer{.id = static_cast<int>(leading_number(value_after(text, "ID"))),
+                   .clock = static_cast<int>(leading_number(value_after(text, "ClockID"))),
+                   .notification = notify.starts_with("none") ? SIGEV_NONE : SIGEV_SIGNAL,
+                   .signal = static_cast<int>(leading_number(signal)),
+                   .value = leading_number(signal.substr(signal.find('/') + 1), 16)};
+  if (const std::size_t mark = notify.find("/tid."); mark != notify.npos) {
+    timer.notification = SIGEV_THREAD_ID;
+    timer.thread =
+        FERRY_TRY(own_thread_id(static_cast<int>(leading_number(notify.substr(mark + 5)))));
+  }
+  if (timer.id > timer_id_max) return fail("it has made over {} POSIX timers", timer_id_max);
+  constexpr int clock_of_its_creator = -2;
+  if (timer.clock == clock_of_its_creator && timer.thread != 0) timer.clock = ~timer.thread * 8 | 6;
+  return timer;
+}
+
+Result<std::vector<PosixTimer>> list_posix_timers(int pid) {
+  const std::string text = FERRY_TRY(read_proc(pid, "timers"));
+  std::vector<PosixTimer> timers;
+  for (const std::string_view line : lines_of(text)) {
+    if (line.starts_with("ID:")) timers.push_back(FERRY_TRY(parse_timer(line.data())));
+  }
+  std::ranges::sort(timers, {}, &PosixTimer::id);
+  return timers;
+}
+
+template <class Setting>
+Countdown countdown_at(const Calls& calls, Address address) {
+  const auto setting = calls.fetch<Setting>(address);
+  return {to_duration(setting.it_value), to_duration(setting.it_interval)};
+}
+
+}  // namespace
+
+Result<Timers> capture_timers(Tracee& tracee) {
+  Timers timers{.posix_timers = FERRY_TRY(list_posix_timers(tracee.pid()))};
+  Calls calls(tracee);
+  std::vector<Address> answers;
+  for (const int which : {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF}) {
+    calls.add("read a timer", SYS_getitimer, which, answers.emplace_back(calls.place(itimerval{})));
+  }
+  for (const PosixTimer& timer : timers.posix_timers) {
+    calls.add("read a timer", SYS_timer_gettime, timer.id,
+              answers.emplace_back(calls.place(itimerspec{})));
+  }
+  FERRY_TRY(calls.run());
+  auto answer = answers.begin();
+  for (Countdown& timer : timers.interval_timers) timer = countdown_at<itimerval>(calls, *answer++);
+  for (auto& timer : timers.posix_timers)
+    timer.countdown = countdown_at<itimerspec>(calls, *answer++);
+  return timers;
+}
+
+Result<> create_timers(Calls& calls, const Timers& timers) {
+  const Address id = calls.place(0);
+  const Address silent = calls.place(sigevent{.sigev_notify = SIGEV_NONE});
+  int next_id = 0;
+  for (const PosixTimer& timer : timers.posix_timers) {
+    if (timer.id > timer_id_max) return fail("the image's timers are malformed");
+    for (; next_id < timer.id; ++next_id) {
+      calls.add("make a timer", SYS_timer_create, CLOCK_MONOTONIC, silent, id);
+      calls.add("delete a timer", SYS_timer_delete, next_id);
+    }
+    sigevent event{.sigev_signo = timer.signal, .sigev_notify = timer.notification};
+    event.sigev_value.sival_ptr = reinterpret_cast<void*>(timer.value);
+    event._sigev_un._tid = timer.thread;
+    calls.add("make a timer", SYS_timer_create, timer.clock, calls.place(event), id);
+    calls.add("give a timer its old id", SYS_timer_getoverrun, next_id++);
+  }
+  return {};
+}
+
+itimerspec setting_after(const Countdown& countdown, Duration elapsed) {
+  const Duration left =
+      countdown.left == 0s ? 0s : std::max<Duration>(countdown.left - elapsed, 1ns);
+  return {to_timespec(countdown.interval), to_timespec(left)};
+}
+
+void start_timers(Calls& calls, const Timers& timers, Duration elapsed) {
+  for (const int which : {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF}) {
+    const Countdown& countdown = timers.interval_timers[which];
+    // A periodic ITIMER_REAL rests at zero until its signal is taken. Stopping it clears its
+    // interval.
+    if (countdown.left == 0s && (which != ITIMER_REAL || countdown.interval == 0s)) continue;
+    const Duration left = countdown.left == 0s
+                              ? countdown.interval
+                              : countdown.left - (which == ITIMER_REAL ? elapsed : 0s);
+    const itimerval setting{to_timeval(countdown.interval),
+                            to_timeval(std::max<Duration>(left, 1us))};
+    calls.add("start a timer", SYS_setitimer, which, calls.place(setting), 0);
+  }
+  for (const PosixTimer& timer : timers.posix_timers) {
+    const itimerspec setting =
+        setting_after(timer.countdown, counts_cpu_time(timer.clock) ? 0s : elapsed);
+    calls.add("start a timer", SYS_timer_settime, timer.id, 0, calls.place(setting), 0);
+  }
+}
+
+}  // namespace ferry::image

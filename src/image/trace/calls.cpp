@@ -1,0 +1,46 @@
+#include "image/trace/calls.h"
+
+namespace ferry::image {
+
+Address Calls::place_bytes(ByteView bytes) {
+  const Address address = stub::call_data + data_.size();
+  data_.insert(data_.end(), bytes.begin(), bytes.end());
+  data_.resize((data_.size() + 7) / 8 * 8);
+  return address;
+}
+
+Address Calls::place_text(const std::string& text) {
+  return place_bytes(as_bytes({text.c_str(), text.size() + 1}));
+}
+
+Result<std::uint64_t> Calls::run() {
+  constexpr std::size_t entries_max = (stub::parking - stub::call_table) / sizeof(Entry) - 1;
+  const std::vector<Entry> entries = std::exchange(entries_, {});
+  const std::vector<std::string> purposes = std::exchange(purposes_, {});
+  if (data_.size() > stub::call_table - stub::call_data) {
+    return fail("it has too many descriptors, threads, timers or queued signals");
+  }
+  FERRY_TRY(tracee_.memory().write(stub::call_data, data_));
+  std::uint64_t result = 0;
+  for (std::size_t first = 0; first < entries.size(); first += entries_max) {
+    const std::size_t count = std::min(entries_max, entries.size() - first);
+    result = FERRY_TRY(run_some({&entries[first], count}, {&purposes[first], count}));
+  }
+  FERRY_TRY(tracee_.memory().read(stub::call_data, data_));
+  return result;
+}
+
+Result<std::uint64_t> Calls::run_some(std::span<const Entry> entries,
+                                      std::span<const std::string> purposes) {
+  static_assert(sizeof(Entry) == 72, "the stub steps through the table");
+  const RemoteMemory& memory = tracee_.memory();
+  const Address end = stub::call_table + entries.size_bytes();
+  FERRY_TRY(memory.write(stub::call_table, std::as_bytes(entries)));
+  FERRY_TRY(memory.store(end, Entry{}));
+  const Address reached = FERRY_TRY(tracee_.run_calls(thread_));
+  if (reached == end) return FERRY_TRY(memory.load<Entry>(end - sizeof(Entry))).result;
+  errno = static_cast<int>(-FERRY_TRY(memory.load<Entry>(reached)).result);
+  return fail_errno("cannot {}", purposes[(reached - stub::call_table) / sizeof(Entry)]);
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,104 @@
+// Making a stopped thread run the stub.
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "image/memory/vdso.h"
+#include "image/trace/tracee.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr int stub_done_signal = SIGSTKFLT;
+constexpr int system_call_stop = SIGTRAP | 0x80;
+
+bool holds_stub(const RemoteMemory& memory) {
+  Bytes present(stub::machine_code().size());
+  return memory.read(stub::code, present) && std::ranges::equal(present, stub::machine_code());
+}
+
+}  // namespace
+
+Result<> Tracee::take_over(int thread, Registers registers) const {
+  const std::uint64_t blocked = ~(1ULL << (stub_done_signal - 1));
+  registers.orig_rax = -1;  // or the kernel would restart the program's own call first
+  FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof blocked, &blocked));
+  return trace(PTRACE_SETREGS, thread, 0L, &registers);
+}
+
+Result<> Tracee::resume(int thread, int request, int awaited_signal) {
+  for (long signal = 0;;) {
+    FERRY_TRY(trace(request, thread, 0L, signal));
+    int status = 0;
+    // Any thread's end counts: a killed leader is not reported until all the others have been.
+    for (int reporter = 0; reporter != thread;) {
+      reporter = TEMP_FAILURE_RETRY(waitpid(-1, &status, __WALL | __WNOTHREAD));
+      if (reporter < 0 || !WIFSTOPPED(status)) return fail("the process has ended");
+      if (reporter != thread) threads_[reporter] = threads_.at(thread);
+    }
+    const int event = status >> 16;
+    if (event == 0 && WSTOPSIG(status) == awaited_signal) return {};
+    if (event == PTRACE_EVENT_CLONE) FERRY_TRY(adopt_newborn(thread));
+    // SIGSTOP cannot be blocked. Once delivered it is remembered, and takes effect at let_go().
+    signal = event == 0 && WSTOPSIG(status) == SIGSTOP ? SIGSTOP : 0;
+    if (event == 0 && signal == 0) return fail("signal {} hit ferry's stub", WSTOPSIG(status));
+  }
+}
+
+Result<> Tracee::adopt_newborn(int parent) {
+  unsigned long id = 0;
+  FERRY_TRY(trace(PTRACE_GETEVENTMSG, parent, 0L, &id));
+  const int thread = static_cast<int>(id);
+  // Its first stop may have been reported already.
+  if (!threads_.contains(thread) && TEMP_FAILURE_RETRY(waitpid(thread, nullptr, __WALL)) < 0) {
+    return fail("the process has ended");
+  }
+  threads_[thread] = threads_.at(parent);
+  newborn_.push_back(thread);
+  return {};
+}
+
+// Before there is a stub, by way of a system call instruction that the process already has.
+Result<> Tracee::map_directly(Address instruction, Range range, int protection) {
+  Registers registers = threads_.at(pid_).registers;
+  registers.rip = instruction;
+  registers.rax = SYS_mmap;
+  registers.rdi = range.start;
+  registers.rsi = range.size;
+  registers.rdx = protection;
+  registers.r10 = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
+  registers.r8 = -1;
+  registers.r9 = 0;
+  FERRY_TRY(take_over(pid_, registers));
+  FERRY_TRY(resume(pid_, PTRACE_SYSCALL, system_call_stop));  // its entry
+  FERRY_TRY(resume(pid_, PTRACE_SYSCALL, system_call_stop));  // its exit
+  FERRY_TRY(trace(PTRACE_GETREGS, pid_, 0L, &registers));
+  if (registers.rax == range.start) return {};
+  errno = -static_cast<int>(registers.rax);
+  return fail_errno("cannot map ferry's stub at {:#x}", range.start);
+}
+
+Result<> Tracee::plant_stub() {
+  if (holds_stub(memory_)) return {};
+  const Address instruction = FERRY_TRY(vdso_of(pid_)).start + FERRY_TRY(vdso_system_call_offset());
+  FERRY_TRY(map_directly(instruction, {stub::cpu_times, stub::parking - stub::cpu_times},
+                         PROT_READ | PROT_WRITE));
+  FERRY_TRY(map_directly(instruction, {stub::code, page_bytes}, PROT_READ | PROT_EXEC));
+  return memory_.write(stub::code, stub::machine_code());
+}
+
+Result<Address> Tracee::run_calls(int thread) {
+  Registers registers = threads_.at(thread).registers;
+  registers.rip = stub::run_calls;
+  registers.rbx = stub::call_table;
+  FERRY_TRY(take_over(thread, registers));
+  do {  // until the signal is the stub's own, which it sends with tkill
+    FERRY_TRY(resume(thread, PTRACE_CONT, stub_done_signal));
+    FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &registers));
+  } while (registers.orig_rax != SYS_tkill);
+  return registers.rbx;
+}
+
+}  // namespace ferry::image

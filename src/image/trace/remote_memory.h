@@ -1,0 +1,47 @@
+// Another process's memory, whatever its protection.
+#pragma once
+
+#include "base/fd.h"
+#include "image/trace/stub.h"
+
+namespace ferry::image {
+
+struct Range {
+  Address start = 0;
+  std::uint64_t size = 0;
+
+  Address end() const { return start + size; }
+  bool contains(Address address) const { return address - start < size; }
+};
+
+class RemoteMemory {
+ public:
+  static Result<RemoteMemory> open(int pid);
+
+  Result<> read(Address address, MutableByteView bytes) const;
+  Result<> write(Address address, ByteView bytes) const;
+
+  // Up to 1,024 ranges, which lie one after another in `bytes`.
+  Result<> gather(std::span<const Range> ranges, MutableByteView bytes) const;
+  Result<> scatter(std::span<const Range> ranges, ByteView bytes) const;
+
+  template <class T>
+  Result<T> load(Address address) const {
+    T value{};
+    FERRY_TRY(read(address, std::as_writable_bytes(std::span(&value, 1))));
+    return value;
+  }
+
+  template <class T>
+  Result<> store(Address address, const T& value) const {
+    return write(address, std::as_bytes(std::span(&value, 1)));
+  }
+
+ private:
+  RemoteMemory(int pid, Fd file) : pid_(pid), file_(std::move(file)) {}
+
+  int pid_;
+  Fd file_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,110 @@
+// Stopping every thread of a running process, and letting them go again.
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "image/memory/vdso.h"
+#include "image/proc.h"
+#include "image/trace/tracee.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr Duration stop_timeout = 5s;
+constexpr Duration poll_interval = 20us;
+
+bool has_ended(int thread) {
+  const auto status = read_proc(thread, "status");
+  return !status || value_after(*status, "State").find_first_of("ZX") == 0;
+}
+
+Result<Context> context_of(int thread) {
+  Context context;
+  FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &context.registers));
+  FERRY_TRY(trace(PTRACE_GETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
+  return context;
+}
+
+}  // namespace
+
+Result<> Tracee::stop() {
+  const Instant deadline = Clock::now() + stop_timeout;
+  const Range vdso = FERRY_TRY(vdso_of(pid_));
+  // A thread that still runs may start another.
+  for (std::vector<int> fresh; !(fresh = FERRY_TRY(seize_new_threads())).empty();) {
+    FERRY_TRY(await_stops(fresh, deadline));
+    for (const int thread : fresh) FERRY_TRY(leave_vdso(thread, vdso, deadline));
+  }
+  if (!threads_.contains(pid_)) return fail("its main thread has ended");
+  for (const auto& [thread, context] : threads_) {
+    FERRY_TRY(trace(PTRACE_SETOPTIONS, thread, 0L,
+                    long{PTRACE_O_EXITKILL | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE}));
+  }
+  return {};
+}
+
+Result<std::vector<int>> Tracee::seize_new_threads() const {
+  std::vector<int> seized;
+  for (const int thread : FERRY_TRY(list_proc(pid_, "task"))) {
+    if (threads_.contains(thread)) continue;
+    if (const auto attached = trace(PTRACE_SEIZE, thread)) {
+      std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
+      seized.push_back(thread);
+    } else if (seized.empty() && !has_ended(thread)) {  // else in the next round, once those stop
+      return fail("{}; is a debugger attached, or kernel.yama.ptrace_scope 3?",
+                  attached.error().message);
+    }
+  }
+  return seized;
+}
+
+// Polls, because a thread in a call to a dead file server would never stop.
+Result<> Tracee::await_stops(std::vector<int> threads, Instant deadline) {
+  while (!threads.empty()) {
+    int status = 0;
+    const int thread = waitpid(-1, &status, __WALL | __WNOTHREAD | WNOHANG);
+    if (thread < 0) return fail("the process has ended");
+    if (thread == 0) {
+      if (Clock::now() > deadline) {
+        return fail(
+            "thread {} did not stop within {} s; it may be waiting for a disk or a file server",
+            threads.front(), to_seconds(stop_timeout));
+      }
+      std::this_thread::sleep_for(poll_interval);
+    } else if (WIFSTOPPED(status) && status >> 16 != PTRACE_EVENT_STOP) {
+      // A signal came first. The thread takes it, and stops before it runs the handler.
+      std::ignore = trace(PTRACE_INTERRUPT, thread);
+      std::ignore = trace(PTRACE_CONT, thread, 0L, long{WSTOPSIG(status)});
+    } else {
+      if (WIFSTOPPED(status)) threads_[thread] = FERRY_TRY(context_of(thread));
+      std::erase(threads, thread);
+    }
+  }
+  return {};
+}
+
+// A thread in the middle of reading the clock would mix two machines' times.
+Result<> Tracee::leave_vdso(int thread, Range vdso, Instant deadline) {
+  while (threads_.contains(thread) && vdso.contains(threads_[thread].registers.rip)) {
+    if (Clock::now() > deadline) return fail("thread {} does not leave the vDSO", thread);
+    threads_.erase(thread);
+    FERRY_TRY(trace(PTRACE_CONT, thread));
+    std::this_thread::sleep_for(poll_interval);
+    std::ignore = trace(PTRACE_INTERRUPT, thread);
+    FERRY_TRY(await_stops({thread}, deadline));
+  }
+  return {};
+}
+
+Result<> Tracee::let_go() {
+  for (const auto& [thread, context] : threads_) {
+    FERRY_TRY(trace(PTRACE_SETREGS, thread, 0L, &context.registers));
+    FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
+  }
+  // The first to run may end the whole process, which is its right.
+  for (const auto& [thread, context] : threads_) std::ignore = trace(PTRACE_DETACH, thread);
+  threads_.clear();
+  return {};
+}
+
+}  // namespace ferry::image

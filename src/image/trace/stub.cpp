@@ -1,0 +1,71 @@
+#include "image/trace/stub.h"
+
+asm(R"(
+  .pushsection .rodata
+  .hidden ferry_stub_start, ferry_stub_end
+  .globl ferry_stub_start, ferry_stub_end
+ferry_stub_start:
+
+  # run_calls: makes the system calls in the table at %rbx (Calls::Entry), up to a negative number
+  # or a failure that is not allowed. It uses no stack.
+1:mov (%rbx), %rax
+  test %rax, %rax
+  js 3f
+  mov 8(%rbx), %rdi
+  mov 16(%rbx), %rsi
+  mov 24(%rbx), %rdx
+  mov 32(%rbx), %r10
+  mov 40(%rbx), %r8
+  mov 48(%rbx), %r9
+  syscall
+  mov %rax, 64(%rbx)
+  cmp $-4095, %rax
+  jb 2f
+  cmpq $0, 56(%rbx)
+  je 3f
+2:add $72, %rbx
+  jmp 1b
+
+  # tkill(gettid(), SIGSTKFLT) stops it for the tracer. A breakpoint would do too, but the kernel
+  # would reset a SIGTRAP that the program ignores.
+3:mov $186, %eax
+  syscall
+  mov %eax, %edi
+  mov $16, %esi
+  mov $200, %eax
+  syscall
+  jmp 3b
+
+  # The detour: the rest of an interrupted system call, with changed arguments. The stack holds a
+  # Detour (threads/interrupted_call.cpp) with the program's own.
+  .org ferry_stub_start + 0x80
+  syscall
+  mov 40(%rsp), %rcx
+  test %rcx, %rcx
+  jz 5f
+  test %rax, %rax
+  jns 4f
+  xor %eax, %eax
+4:add %rcx, %rax
+5:mov (%rsp), %rdi
+  mov 8(%rsp), %rsi
+  mov 16(%rsp), %rdx
+  mov 24(%rsp), %r10
+  mov 32(%rsp), %rcx
+  lea 208(%rsp), %rsp
+  jmp *%rcx
+
+  .org ferry_stub_start + 0xc0
+ferry_stub_end:
+  .popsection
+)");
+
+extern "C" const std::byte ferry_stub_start[], ferry_stub_end[];
+
+namespace ferry::image::stub {
+
+ByteView machine_code() {
+  return {ferry_stub_start, ferry_stub_end};
+}
+
+}  // namespace ferry::image::stub

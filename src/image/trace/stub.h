@@ -1,0 +1,30 @@
+// The only part of ferry's capture that lives in the process: a page of code and a workspace, at an
+// address that neither the kernel's allocator nor a sanitizer picks. Each host maps its own.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace ferry::image {
+
+using Address = std::uint64_t;
+constexpr std::size_t page_bytes = 4096;
+
+namespace stub {
+
+constexpr Address code = 0x2000'0000'0000;
+constexpr Address cpu_times = code + page_bytes;  // writable from here up to `parking`
+constexpr Address call_data = cpu_times + 64 * kibibyte;
+constexpr Address call_table = call_data + 2 * mebibyte;
+constexpr Address parking = call_table + 2 * mebibyte;  // for the vDSO, while memory is replaced
+constexpr Address end = parking + mebibyte;
+
+// Places in the code, as stub.cpp pins them.
+constexpr Address run_calls = code;
+constexpr Address after_detour_call = code + 0x82;
+
+ByteView machine_code();
+
+}  // namespace stub
+}  // namespace ferry::image

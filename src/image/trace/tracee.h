@@ -1,0 +1,70 @@
+// A process whose threads are all held by ptrace. Only for use on a Tracer's thread. If that thread
+// ends first, the process is killed: a copy that was not let go on purpose must never run.
+#pragma once
+
+#include <sys/ptrace.h>
+#include <sys/user.h>
+
+#include <csignal>
+#include <map>
+
+#include "base/time.h"
+#include "image/trace/remote_memory.h"
+
+namespace ferry::image {
+
+using Registers = user_regs_struct;
+
+// How a thread goes on when it is let go.
+struct Context {
+  Registers registers{};
+  std::uint64_t blocked_signals = 0;
+};
+
+// ptrace(2), with its arguments made uniform.
+template <class First = long, class Second = long>
+Result<> trace(int request, int thread, First address = 0, Second data = 0) {
+  if (ptrace(static_cast<__ptrace_request>(request), thread, address, data) >= 0) return {};
+  if (errno == ESRCH) return fail("the process has ended");
+  return fail_errno("cannot control thread {} (ptrace request {:#x})", thread, request);
+}
+
+class Tracee {
+ public:
+  Tracee(int pid, RemoteMemory memory) : pid_(pid), memory_(std::move(memory)) {}
+
+  // After a failure too, let_go() must follow for the threads that did stop.
+  Result<> stop();
+  Result<> let_go();
+
+  int pid() const { return pid_; }
+  const RemoteMemory& memory() const { return memory_; }
+
+  // By the host's thread ids.
+  std::map<int, Context>& threads() { return threads_; }
+
+  // Maps the stub, unless an earlier move has.
+  Result<> plant_stub();
+
+  // Has a thread work through the stub's table. Returns the address of the entry where it stopped.
+  Result<Address> run_calls(int thread);
+
+  // Threads that those calls have made, in order.
+  std::vector<int> take_newborn() { return std::exchange(newborn_, {}); }
+
+ private:
+  Result<std::vector<int>> seize_new_threads() const;
+  Result<> await_stops(std::vector<int> threads, Instant deadline);
+  Result<> leave_vdso(int thread, Range vdso, Instant deadline);
+  Result<> resume(int thread, int request, int awaited_signal);
+  Result<> adopt_newborn(int parent);
+  Result<> take_over(int thread, Registers registers) const;
+  Result<> map_directly(Address instruction, Range range, int protection);
+
+  int pid_;
+  RemoteMemory memory_;
+  std::map<int, Context> threads_;
+  std::vector<int> newborn_;
+};
+
+}  // namespace ferry::image

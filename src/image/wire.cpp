@@ -1,0 +1,49 @@
+#include "image/wire.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace ferry::image {
+namespace {
+
+constexpr std::size_t message_bytes_max = 256 * mebibyte;
+
+// The size has a check of its own: a reader that trusted a wrong one would wait for ever.
+struct Header {
+  std::uint32_t size = 0;
+  std::uint32_t size_inverted = 0;
+  std::uint64_t digest = 0;
+};
+
+}  // namespace
+
+std::uint64_t digest_of(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Result<> send_block(Stream& stream, ByteView bytes) {
+  if (bytes.size() > message_bytes_max) {
+    return fail("its description takes {} bytes, of {} at most", bytes.size(), message_bytes_max);
+  }
+  const auto size = static_cast<std::uint32_t>(bytes.size());
+  const Header header{size, ~size, digest_of(bytes)};
+  FERRY_TRY(stream.write(std::as_bytes(std::span(&header, 1))));
+  return stream.write(bytes);
+}
+
+Result<ByteView> receive_block(Stream& stream, Bytes& buffer) {
+  Header header;
+  FERRY_TRY(stream.read(std::as_writable_bytes(std::span(&header, 1))));
+  if (header.size != ~header.size_inverted || header.size > message_bytes_max) {
+    return fail("the image was damaged on its way: a block has an impossible size");
+  }
+  if (buffer.size() < header.size) buffer.resize(header.size);
+  const MutableByteView bytes = std::span(buffer).first(header.size);
+  FERRY_TRY(stream.read(bytes));
+  if (digest_of(bytes) != header.digest) {
+    return fail("the image was damaged on its way: a block does not match its digest");
+  }
+  return bytes;
+}
+
+}  // namespace ferry::image

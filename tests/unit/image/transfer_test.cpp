@@ -1,0 +1,144 @@
+// Moves and aborts as a whole. tests/programs/state has a program for each kind of state.
+#include <sys/wait.h>
+
+#include "unit/image/moving.h"
+
+namespace ferry::image {
+namespace {
+
+using testing::HasSubstr;
+
+// Checks itself all the time, so that it can be frozen anywhere.
+const std::string busy_script = R"(
+import hashlib
+data = os.urandom(8 << 20)
+digest = hashlib.md5(data).digest()
+identity = os.getpid(), socket.gethostname(), os.getcwd(), os.readlink('/proc/self/exe')
+running = True
+def spin():
+    own, last = threading.get_native_id(), 0
+    while running:
+        now = time.monotonic()
+        assert now >= last and int(os.readlink('/proc/thread-self').split('/')[-1]) == own
+        last = now
+threads = [threading.Thread(target=spin) for _ in range(2)]
+for thread in threads: thread.start()
+ready(); input()
+running = False
+for thread in threads: thread.join()
+assert identity == (os.getpid(), socket.gethostname(), os.getcwd(), os.readlink('/proc/self/exe'))
+print(hashlib.md5(data).digest() == digest)
+)";
+
+TEST(Transfer, ManyMovesChangeNothing) {
+  Hosted hosted = python(busy_script);
+  for (int moves = 0; moves < 20; ++moves) move(hosted, Route(1 + moves % 3));
+  EXPECT_EQ(finish(hosted), "True\n");
+  EXPECT_EQ(hosted.wait(), 0);
+}
+
+TEST(Transfer, AbortAfterTheCopyLeavesNoTrace) {
+  Hosted hosted = python(busy_script);
+  for (int aborts = 0; aborts < 5; ++aborts) {
+    Move attempt(hosted);
+    Route route;
+    must(attempt.copy(route));
+    attempt.arrival.reset();
+    attempt.departure.thaw();
+    EXPECT_EQ(must(read_to_end(attempt.destination.output.get())), "");
+  }
+  EXPECT_EQ(finish(hosted), "True\n");
+}
+
+TEST(Transfer, FlippedBitIsNoticedWhereverItIs) {
+  Hosted hosted = python(busy_script);
+  for (std::uint64_t position = 1; position < 8 * mebibyte; position *= 5) {
+    Move attempt(hosted);
+    Route route;
+    route.first().flip_at = position;
+    EXPECT_THAT(error_of(attempt.copy(route)), HasSubstr("damaged")) << position;
+    attempt.departure.thaw();
+  }
+  EXPECT_EQ(finish(hosted), "True\n");
+}
+
+TEST(Transfer, FrozenProcessDiesUnlessThawed) {
+  Hosted hosted = python(busy_script);
+  must(Departure(*hosted.process).freeze());
+  EXPECT_EQ(hosted.wait(), SIGKILL);
+}
+
+TEST(Transfer, DeathWhileFrozenIsNoticed) {
+  Hosted hosted = python(busy_script);
+  Move attempt(hosted);
+  must(attempt.prepare());
+  must(attempt.departure.freeze());
+  kill(hosted.process->pid(), SIGKILL);
+  EXPECT_EQ(hosted.wait(), SIGKILL);
+  EXPECT_FALSE(Route().copy(attempt.departure, *attempt.arrival));
+  attempt.departure.thaw();
+}
+
+TEST(Transfer, UntouchedAndZeroPagesStayBehind) {
+  Hosted hosted = python(R"(
+memory = mmap.mmap(-1, 1 << 30, flags=mmap.MAP_PRIVATE)
+memory[:64 << 20] = bytes(64 << 20)
+memory[-1] = 7
+ready(); input()
+print(memory[0], memory[-1]))");
+  Move attempt(hosted);
+  Route route;
+  must(attempt.copy(route));
+  must(attempt.commit());
+  EXPECT_LT(route.first().written, 20 * mebibyte);
+  EXPECT_EQ(finish(hosted), "0 7\n");
+}
+
+void await_in_status(int pid, std::string_view text) {
+  while (must(read_file(fmt::format("/proc/{}/status", pid))).find(text) == std::string::npos)
+    usleep(1000);
+}
+
+// The kernel then carries the call on as restart_syscall, which no other process can.
+TEST(Transfer, SleepSurvivesThatWasStoppedAndContinued) {
+  Hosted hosted = python(R"(
+wanted = (ctypes.c_int * 2)(0, select.POLLIN)
+poll = ctypes.CDLL(None).poll
+ready(); print(poll(wanted, 1, 600_000)))");
+  for (int moves = 0; moves < 2; ++moves) {
+    const int pid = hosted.process->pid();
+    await_in_status(pid, "(sleeping)");
+    kill(pid, SIGSTOP);
+    await_in_status(pid, "(stopped)");
+    kill(pid, SIGCONT);
+    await_in_status(pid, "(sleeping)");
+    move(hosted);
+  }
+  EXPECT_EQ(finish(hosted), "1\n");
+}
+
+TEST(Transfer, PausedProcessStaysPausedAfterAnAbort) {
+  Hosted hosted = python(busy_script);
+  const int pid = hosted.process->pid();
+  kill(pid, SIGSTOP);
+  await_in_status(pid, "(stopped)");
+  Departure departure(*hosted.process);
+  must(departure.freeze());
+  departure.thaw();
+  await_in_status(pid, "(stopped)");
+  kill(pid, SIGCONT);
+  EXPECT_EQ(finish(hosted), "True\n");
+}
+
+TEST(Transfer, MovedProcessHasTheCapabilitiesThatItHad) {
+  Hosted hosted = python(R"(
+def capabilities(): return [line for line in open('/proc/self/status') if line.startswith('CapPrm')]
+before = capabilities()
+ready(); input()
+print(capabilities() == before))");
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "True\n");
+}
+
+}  // namespace
+}  // namespace ferry::image
