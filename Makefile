@@ -1,17 +1,24 @@
 # A thin front for CMake. README.md and CONTRIBUTING.md say what each target is for.
 BUILD ?= build
+PREFIX ?= $(HOME)/.local
 PYTHON ?= /usr/bin/python3
 MAKEFLAGS += --no-print-directory
 
 configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
-.PHONY: all examples demo bench everything test unit system sanitize lint format clean
+.PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
 
 all:
 	@scripts/install-packages build
 	@$(call configure,OFF,OFF)
 	@cmake --build $(BUILD)
+
+install: all
+	cmake --install $(BUILD) --prefix $(PREFIX)
+
+deb: all
+	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 examples:
 	@scripts/install-packages build examples

@@ -17,7 +17,11 @@ set(FERRY_BIN_DIR ${CMAKE_BINARY_DIR}/bin)
 set(FERRY_LIB_DIR ${CMAKE_BINARY_DIR}/lib/ferry)
 
 add_compile_options(
-  "$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow;-Werror;-Wno-missing-field-initializers>")
+  "$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow;-Wno-missing-field-initializers>")
+# Only for developers: a new warning from another compiler must not stop an installation.
+if(FERRY_BUILD_TESTS)
+  add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-Werror>)
+endif()
 # GCC 12 takes every moved std::variant that can hold a string for uninitialised.
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
 # Clang warns of what libstdc++ 12 itself uses in its stable sorts.

@@ -1,0 +1,36 @@
+# The build tree has the shape of an installation, and ferry finds its parts from its own path. So
+# installing is copying, and the result can be moved. The folders' names are therefore fixed.
+set(share ${CMAKE_BINARY_DIR}/share)
+
+find_package(Python3 COMPONENTS Interpreter)
+find_program(SCDOC scdoc)
+if(Python3_FOUND AND SCDOC)
+  file(GLOB prose CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/man/*.scd)
+  add_custom_command(OUTPUT ${share}/man/man1/ferry.1
+    COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/make_manuals.py $<TARGET_FILE:ferry>
+      ${SCDOC} ${share}
+    DEPENDS ferry make_manuals.py completion.bash ${prose}
+    COMMENT "Making the man pages and the bash completion")
+  add_custom_target(manuals ALL DEPENDS ${share}/man/man1/ferry.1)
+else()
+  message(WARNING "Without python3 and scdoc there will be no man pages and no bash completion.")
+endif()
+
+configure_file(modulefile.tcl ${share}/modulefiles/ferry/${PROJECT_VERSION} @ONLY)
+
+install(TARGETS ferry DESTINATION bin)
+install(DIRECTORY ${FERRY_LIB_DIR} DESTINATION lib USE_SOURCE_PERMISSIONS)
+install(DIRECTORY ${share} DESTINATION .)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples/slurm/
+  DESTINATION share/doc/ferry PATTERN man EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The ferry developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "moves ranks of a running MPI job to other machines")
+set(CPACK_PACKAGE_DESCRIPTION
+  "ferry runs an unmodified MPI program and can empty any of its nodes while it runs.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "openssh-client, slurm-client")
+include(CPack)

@@ -1,0 +1,43 @@
+"""Copy this into a Spack repository as packages/ferry/package.py. Then, in ferry's source folder:
+
+    spack dev-build ferry@0.1.0
+"""
+
+from spack.package import *
+
+try:
+    from spack_repo.builtin.build_systems.cmake import CMakePackage
+except ImportError:
+    pass  # before Spack 1.0 it came from spack.package
+
+
+class Ferry(CMakePackage):
+    """Moves ranks of a running, unmodified MPI job to other machines."""
+
+    has_code = False  # there is no archive to fetch: it is built from a checkout
+
+    version("0.1.0")
+
+    requires("platform=linux target=x86_64:")
+    conflicts("%gcc@:11", msg="ferry needs C++20 as GCC 12 has it")
+
+    depends_on("c", type="build")
+    depends_on("cxx", type="build")
+    depends_on("cmake@3.25:", type="build")
+    depends_on("pkgconfig", type="build")
+    depends_on("python@3.8:", type="build")
+    depends_on("scdoc", type="build")
+
+    depends_on("asio@1.22:")
+    depends_on("cli11@2.1:")
+    depends_on("fmt@9")
+    depends_on("libfabric")
+    depends_on("nlohmann-json")
+    depends_on("openmpi@4.1")
+    depends_on("openssl@3:")
+    depends_on("pmix")
+    depends_on("tl-expected")
+    depends_on("xxhash")
+
+    def cmake_args(self):
+        return [self.define("FERRY_BUILD_EXAMPLES", False), self.define("FERRY_BUILD_TESTS", False)]

@@ -1,0 +1,85 @@
+"""What `cmake --install` and CPack make works wherever it is put, and is documented in full."""
+
+import re
+import subprocess
+
+import pytest
+
+from harness import BUILD, FERRY, SOURCE, program
+
+
+def output_of(*command, **options):
+    return subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def check_runs_a_job(ferry, prefix):
+    job = ferry.execute(prefix / "bin/ferry", "run", "--local", 2, "sh", "-c",
+                        f"cat /proc/self/maps; exec {program('launch/ends')} return").ok()
+    assert f"{prefix}/lib/ferry/libferry.so" in job.stdout and str(BUILD) not in job.stdout
+
+
+@pytest.fixture
+def prefix(ferry):
+    """Installed under one name, and then moved."""
+    first = ferry.folder / "first"
+    output_of("cmake", "--install", BUILD, "--prefix", first)
+    return first.rename(ferry.folder / "moved")
+
+
+def test_an_installation_can_be_moved(ferry, prefix):
+    check_runs_a_job(ferry, prefix)
+
+
+def test_the_module_file_finds_the_installation(ferry, prefix):
+    script = (f". /usr/share/modules/init/bash; module use {prefix}/share/modulefiles; "
+              "module load ferry; type -p ferry; man -w ferry-run")
+    assert ferry.execute("bash", "-c", script).ok().stdout.split() == [
+        f"{prefix}/bin/ferry", f"{prefix}/share/man/man1/ferry-run.1"]
+
+
+def test_the_debian_package(ferry):
+    output_of("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", ferry.root / "package")
+    (package,) = (ferry.root / "package").glob("ferry_*.deb")
+    assert "libssl3" in output_of("dpkg-deb", "--field", package, "Depends")
+    output_of("dpkg-deb", "--extract", package, ferry.folder / "root")
+    check_runs_a_job(ferry, ferry.folder / "root/usr")
+
+
+def test_the_spack_recipe_has_this_version():
+    version = output_of(FERRY, "--version").split()[1]
+    assert f'version("{version}")' in (SOURCE / "packaging/spack/package.py").read_text()
+
+
+def complete(ferry, *words):
+    script = (f". {BUILD}/share/bash-completion/completions/ferry; COMP_WORDS=(ferry \"$@\"); "
+              'COMP_CWORD=$#; _ferry ferry "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; '
+              'echo "${COMPREPLY[@]}"')
+    return set(ferry.execute("bash", "-c", script, "bash", *words).ok().stdout.split())
+
+
+def test_no_flag_is_missing_from_the_man_pages_or_the_completion(ferry):
+    """The flags are taken from the source, since the manuals are made from --help."""
+    source = "".join(path.read_text() for path in (SOURCE / "src/cli").rglob("*.[ch]*"))
+    declared = set(",".join(re.findall(r'(?:flag|option|choice)\(\s*"(-[^"]*)"', source)).split(","))
+    commands = re.findall(r'\{"([a-z]+)",', (SOURCE / "src/cli/main.cpp").read_text())
+    assert {"--spares", "--bandwidth"} < declared and "run" in commands
+
+    def manual(page):
+        return output_of("groff", "-man", "-Tascii", "-P-cbou", BUILD / f"share/man/man1/{page}.1")
+
+    completed = set()
+    for command in commands:
+        assert f"ferry-{command}(1)" in manual("ferry") and command in complete(ferry, "")
+        flags = complete(ferry, command, "-")
+        assert flags <= set(re.split(r"[\s,]+", manual(f"ferry-{command}")))
+        completed |= flags
+    assert completed == declared | {"-h", "--help"}
+
+
+def test_completion_knows_choices_jobs_and_nodes(ferry):
+    job = ferry.start("--local", 2, "--job", "tides", program("launch/ends"), "never").wait_running()
+    assert complete(ferry, "run", "--launcher", "s") == {"ssh", "slurm"}
+    assert complete(ferry, "status", "--job", "") == {"tides"}
+    assert complete(ferry, "drain", "") == complete(ferry, "move", "0", "--to", "") == {"local0", "local1"}
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
