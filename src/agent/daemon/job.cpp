@@ -8,6 +8,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/request.h"
 #include "agent/hosting/ranks.h"
+#include "agent/moves/moves.h"
 #include "agent/switchboard/switchboard.h"
 #include "agent/tree/tree.h"
 #include "base/log.h"
@@ -33,6 +34,7 @@ struct Job::Parts {
         output(context, tree),
         ranks(context, output, rank_handlers()),
         switchboard(context, ranks, tree),
+        moves(context, ranks, output, tree, switchboard, commands),
         contact_check(loop) {
     output.on_settled([this] { leave_if_finished(); });
     commands.subscribe<protocol::LaunchRequest>(
@@ -64,15 +66,18 @@ struct Job::Parts {
     protocol::NodeReport report{
         .node = context.self, .incarnation = context.incarnation, .pid = getpid()};
     report.ranks = ranks.reports();
+    moves.describe(report);
     return report;
   }
 
   void route(Rank rank, const protocol::FromRank& message) {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) switchboard.dial(rank, *dial);
+    moves.on_rank_message(rank, message);
   }
 
   void note_change(Rank rank) {
     switchboard.on_rank_change(rank);
+    moves.on_rank_change(rank);
     tree.report_now();
     leave_if_finished();
   }
@@ -106,6 +111,7 @@ struct Job::Parts {
   void end() {
     ending = true;
     invitations.clear();
+    moves.end();
     ranks.end_all();
     leave_if_finished();
   }
@@ -131,6 +137,7 @@ struct Job::Parts {
   Output output;
   Ranks ranks;
   Switchboard switchboard;
+  Moves moves;
   std::map<NodeId, net::Pending> invitations;
   net::Timer contact_check;
 };
@@ -171,7 +178,9 @@ void Job::adopt_command(std::shared_ptr<net::Connection> connection) {
   parts_->commands.adopt(std::move(connection));
 }
 
-void Job::adopt_stream(NodeId /*caller*/, std::uint64_t /*ticket*/, std::unique_ptr<Stream>) {}
+void Job::adopt_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
+  parts_->moves.on_stream(caller, ticket, std::move(stream));
+}
 
 void Job::adopt_link(Fd socket, ByteView unchecked_hello) {
   parts_->switchboard.answer(std::move(socket), unchecked_hello);
