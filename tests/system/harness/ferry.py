@@ -26,9 +26,10 @@ def _can_become_nobody():
 class Job(Running):
     """A `ferry run` in the background. `command` runs ferry's other commands beside it."""
 
-    def __init__(self, command, *arguments, **options):
+    def __init__(self, command, inside, *arguments, **options):
         super().__init__(*arguments, **options)
-        self.ferry = command
+        self.ferry = functools.partial(command, inside=inside)
+        self.inside = inside
 
     def status(self):
         return self.ferry("status", "--json").ok().json()
@@ -105,7 +106,7 @@ class Ferry:
         return self.command("run", *arguments, **options)
 
     def start(self, *arguments, inside=(), **options):
-        kind = functools.partial(Job, functools.partial(self.command, inside=inside))
+        kind = functools.partial(Job, self.command, inside)
         return self.spawn(FERRY, "run", *arguments, inside=inside, kind=kind, **options)
 
     def mpirun(self, *arguments, **options):

@@ -1,0 +1,55 @@
+"""An example that runs while a test disturbs it, and must end as if nothing had happened."""
+
+from .hold_points import HoldPoints
+from .paths import FERRY, SOURCE, example
+
+# Settings that spare the cores and change no result.
+PACE = {"traffic": ["--rate", "3K"], "ocean": ["--pause", 0.002]}
+
+
+class Trial:
+    """`layout` is for `ferry run` and must begin with -n. `timing` must not affect the output."""
+
+    def __init__(self, ferry, layout, name="traffic", settings=(), timing=None, start=None,
+                 holds=None):
+        self.ferry, self.name = ferry, name
+        self.holds = holds or HoldPoints(ferry)
+        self._ranks = layout.split()[1]
+        self._program = [example(name), "--progress", 50, *settings]
+        self._evidence = ["--history", "history.nc"] if name == "ocean" else ["--record", "record"]
+        self.job = (start or ferry.start)(
+            *layout.split(), *self._program, *self._evidence, "--until", "stop",
+            *(PACE[name] if timing is None else timing), env=self.holds.environment)
+        self.job.wait_for_output("step 1 ")
+        self.job.wait_running()
+
+    def begin(self, *arguments):
+        """One of ferry's commands, in the background."""
+        return self.ferry.spawn(FERRY, *arguments, "--json", inside=self.job.inside)
+
+    def placement(self):
+        return [rank["node"] for rank in self.job.status()["ranks"]]
+
+    def wait_for_progress(self):
+        self.job.wait_for_output("step ", self.job.stdout.count("step ") + 2)
+
+    def finish(self):
+        """Compares the output and the files with those of Open MPI's own run of as many steps."""
+        (self.ferry.folder / "stop").touch()
+        run = self.job.wait().ok()
+        steps = next(line for line in run.stdout.splitlines() if line.startswith("steps "))
+        history = ["--history", "expected.nc"] if self.name == "ocean" else []
+        expected = self.ferry.mpirun("-n", self._ranks, *self._program, *history, "--steps",
+                                     steps.split()[1]).ok()
+        assert by_rank(run.stdout) == by_rank(expected.stdout)
+        if history:
+            files = [(self.ferry.folder / name).read_bytes() for name in ("history.nc", "expected.nc")]
+            assert files[0] == files[1]
+        else:
+            self.ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
+
+
+def by_rank(output):
+    """Each rank's lines in their order. Lines that name no rank are rank 0's."""
+    return sorted(output.splitlines(),
+                  key=lambda line: int(line.split()[1]) if line.startswith("rank ") else 0)
