@@ -1,0 +1,57 @@
+# The commit of a move
+
+**Problem.** A rank must run at the destination or at the source, never both, and never neither while
+the source lives. With two parties the last message can always be the one that is lost.
+
+## The vote
+
+Only reasoned about, and rejected:
+
+| Option | Why not |
+|---|---|
+| The source decides, and says so | If the word is lost the rank is nowhere until the two can talk again |
+| The witness alone decides | A dead witness would block a move between two healthy nodes |
+| Paxos among the three | One value and two fixed proposers need no rounds. And a majority for "commit" is not enough: the destination has to be alive to use it |
+
+So the destination needs the source's consent and one grant, from source or witness. The source needs
+the destination's concession, or its own refusal and the witness's. docs/architecture.md has the rules.
+
+## What checking the first draft changed
+
+The draft was checked by hand before it was built. These came out of that, and each has a unit test.
+
+1. **A witness that forgets could vote twice.** No table may grow with the number of moves, so the
+   witness drops a closed vote. Then: it grants the abort, the source resumes and closes, a delayed copy
+   of the invitation opens the vote again, and a paused destination wakes and is granted the commit. Two
+   incarnations. The draft's incarnation numbers cover restarts only. Remembering closed votes for some
+   time would rest safety on a clock. Instead every acceptance issues a new *seat*, and the consent
+   names the one seat that counts. The same hole let a destination that had run the rank and forgotten
+   the move concede it after a delayed `Prepare`; the same cure closes it.
+2. **A grant is not a commit.** A destination that holds a grant it has not yet seen may still concede.
+   So the source kills its copy only on the destination's word, never on the witness's grant.
+3. **That word needs other roads.** With source and destination cut apart the rank runs, but the
+   source's copy keeps its file locks and the drain cannot end. The destination therefore testifies to
+   the witness when it has to repeat itself, and the source also asks the root for the rank's epoch.
+4. **Doubt must end.** The source still reports a frozen rank as its own, so the tree sees nothing wrong
+   when the destination dies just after a grant. The source stops the job after the node timeout, but
+   only on an answer from the root: a source that is merely cut off would otherwise stop a healthy job
+   when it came back.
+5. **With no witness the source may abort until its own grant**, as nobody else can grant.
+
+What remains cannot be removed: a destination that dies between a grant and its word may or may not have
+run the rank. The window is one round trip. The job then stops with status 125.
+
+## Telling slow from silent
+
+The source must give up on a silent destination in 2.5 s, yet a copy may take minutes.
+
+- Heartbeats as control messages: at two a second each way, a 5 s copy alone would take 20 of the 32
+  messages that a move may cost beyond its channels.
+- Progress of the copy: says nothing during a long prepare, and at a low `--bandwidth` the kernel's
+  buffers go on taking bytes for a paused node for many seconds.
+- Chosen: one byte echoed five times a second on a stream beside the state's. It also carries the
+  phase, which the destination needs to name it if the source dies. It is counted as part of the state
+  stream and not in `control_messages`. Unthrottled progress counts as a pulse too, lest a full link
+  starve it.
+
+An undisturbed move takes 15 messages among the three parties, however long it lasts.

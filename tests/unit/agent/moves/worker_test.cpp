@@ -1,0 +1,42 @@
+#include "agent/moves/worker.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+namespace ferry::agent {
+namespace {
+
+TEST(Worker, AnswersInOrderOnTheLoop) {
+  net::Loop loop;
+  Worker worker(loop);
+  std::vector<std::string> heard;
+  worker.run([] { return Result<>(); });
+  for (const char* word : {"one", "two"}) {
+    worker.run([word] { return Result<>(fail("{}", word)); },
+               [&](const Result<>& result) {
+                 heard.push_back(result.error().message);
+                 if (heard.size() == 2) loop.stop();
+               });
+  }
+  loop.run();
+  EXPECT_THAT(heard, testing::ElementsAre("one", "two"));
+}
+
+TEST(Worker, FinishesItsQueueAfterItAndItsLoopAreGone) {
+  const auto gate = std::make_shared<std::promise<void>>();
+  const auto finished = std::make_shared<std::promise<void>>();
+  std::future<void> end = finished->get_future();
+  {
+    net::Loop loop;
+    Worker worker(loop);
+    worker.run([opened = gate->get_future().share()] { return opened.wait(), Result<>(); },
+               [](const Result<>&) { FAIL(); });
+    worker.run([finished] { return finished->set_value(), Result<>(); });
+  }
+  gate->set_value();
+  EXPECT_EQ(end.wait_for(60s), std::future_status::ready);
+}
+
+}  // namespace
+}  // namespace ferry::agent
