@@ -37,7 +37,8 @@ class Driver {
   virtual std::string describe_parties() const = 0;
 
  private:
-  static constexpr Duration pause_noticed = 500ms;
+  // It wakes this often, and takes waking this much too late for a pause.
+  static constexpr Duration watchfulness = 400ms;
 
   void run() {
     if (std::exchange(busy_, true)) return;
@@ -80,18 +81,16 @@ class Driver {
   }
 
   void await_deadline() {
-    const Instant deadline = machine_.deadline();
     rested_at_ = Clock::now();
-    wake_at_ = protocol::move::never;
-    if (deadline == protocol::move::never) return timer_.cancel();
-    wake_at_ = std::max(rested_at_, deadline + stood_still_);
+    const Instant latest = rested_at_ - stood_still_ + watchfulness;
+    wake_at_ = std::max(rested_at_, std::min(machine_.deadline(), latest) + stood_still_);
     timer_.at(wake_at_, [this] { feed([](Machine& machine, Instant now) { machine.tick(now); }); });
   }
 
   // An agent that was itself paused must not take that time for the other end's silence.
   void skip_pause() {
     const Instant now = Clock::now();
-    if (now - pause_noticed > std::exchange(wake_at_, protocol::move::never)) {
+    if (now - watchfulness > std::exchange(wake_at_, protocol::move::never)) {
       stood_still_ += now - rested_at_;
     }
   }

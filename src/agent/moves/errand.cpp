@@ -269,6 +269,9 @@ void Errand::complete() {
     });
     if (!left && !site_.hosts(rank)) completion.elsewhere.push_back(rank);
   }
+  if (!completion.failure.empty() && std::ranges::all_of(callers_, &Caller::expired)) {
+    say("{} failed: {}", terms_.cause, completion.failure);
+  }
   for (const Caller& caller : callers_) answer(caller, completion);
 }
 

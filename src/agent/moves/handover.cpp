@@ -27,9 +27,10 @@ std::string Handover::find_duty() {
   if (!site_.leaving.empty()) {
     return fmt::format("the move of rank {} to end", site_.leaving.begin()->first);
   }
-  // A source that has consented may need to hear from here before it can go on.
+  // A source that has consented may need to hear from here before it can go on, unless the root
+  // can tell it that the rank has arrived.
   for (const auto& [id, incoming] : incoming_) {
-    if (incoming.machine().phase() < protocol::MovePhase::commit) continue;
+    if (incoming.adopted() || incoming.machine().phase() < protocol::MovePhase::commit) continue;
     return fmt::format("{} to end its move of rank {}", site_.name_of(incoming.report().source),
                        incoming.rank());
   }

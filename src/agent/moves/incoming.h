@@ -22,6 +22,7 @@ class Incoming final : public Driver<move::Destination> {
   // Takes the stream if the ticket is this move's.
   void offer_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>& stream);
 
+  bool adopted() const { return adopted_; }
   bool finished() const { return machine().done() && at_rest(); }
   Rank rank() const { return request_.rank; }
   protocol::MoveReport report() const;

@@ -111,9 +111,7 @@ void Moves::describe(protocol::NodeReport& report) const {
   }
   // One that has failed stays listed until its source is heard from, as that may have died.
   for (const auto& [id, incoming] : incoming_) {
-    if (!site_.hosts(incoming.rank()) && !incoming.finished()) {
-      report.moves.push_back(incoming.report());
-    }
+    if (!incoming.adopted() && !incoming.finished()) report.moves.push_back(incoming.report());
   }
 }
 

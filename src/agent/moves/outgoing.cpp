@@ -48,6 +48,7 @@ void Outgoing::act(const move::Send& send) {
 }
 
 void Outgoing::act(Source::Inspect) {
+  if (!cargo_->process) return abort("the rank exited", Remedy::none);
   worker_.run(
       [cargo = cargo_]() -> Result<> {
         cargo->manifest = FERRY_TRY(cargo->departure.emplace(*cargo->process).inspect());
