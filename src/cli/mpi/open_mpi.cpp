@@ -57,7 +57,12 @@ void describe_one_machine(const protocol::JobSpec& spec, Variables& variables) {
 
 void set_up_open_mpi(const protocol::JobSpec& spec, Variables& variables) {
   use_ferry_as_launcher(spec, variables);
-  if (spec.native) return describe_one_machine(spec, variables);
+  if (spec.native) {
+    // Debian switches off the only one-sided component that works over TCP. Others still outrank
+    // it.
+    variables.suggest("OMPI_MCA_osc", "^ucx");
+    return describe_one_machine(spec, variables);
+  }
   use_ferry_as_network(variables);
   keep_nothing_of_the_node(variables);
 }

@@ -44,6 +44,8 @@ void prepare(std::string_view version) {
 
 // A profiling tool's MPI_Init calls PMPI_Init, so these calls can nest.
 bool wrapped = false;
+// They may go on after MPI_Finalize.
+bool has_sessions = false;
 
 template <class... Arguments>
 int initialize(const char* name, Arguments... arguments) {
@@ -62,7 +64,26 @@ int initialize(const char* name, Arguments... arguments) {
   return status;
 }
 
+int finalize(const char* name) {
+  const int status = find_next<int()>(name)();
+  if (!has_sessions) leave_job_together();
+  return status;
+}
+
+int open_session(const char* name, std::intptr_t info, std::intptr_t handler, void* session) {
+  has_sessions = true;
+  return initialize(name, info, handler, session);
+}
+
 }  // namespace
+
+FERRY_EXPORT int MPI_Finalize() {
+  return finalize("MPI_Finalize");
+}
+
+FERRY_EXPORT int PMPI_Finalize() {
+  return finalize("PMPI_Finalize");
+}
 
 FERRY_EXPORT int MPI_Init(int* argc, char*** argv) {
   return initialize("MPI_Init", argc, argv);
@@ -82,11 +103,11 @@ FERRY_EXPORT int PMPI_Init_thread(int* argc, char*** argv, int required, int* pr
 
 // A handle is an int in some libraries and a pointer in others; a register holds either.
 FERRY_EXPORT int MPI_Session_init(std::intptr_t info, std::intptr_t handler, void* session) {
-  return initialize("MPI_Session_init", info, handler, session);
+  return open_session("MPI_Session_init", info, handler, session);
 }
 
 FERRY_EXPORT int PMPI_Session_init(std::intptr_t info, std::intptr_t handler, void* session) {
-  return initialize("PMPI_Session_init", info, handler, session);
+  return open_session("PMPI_Session_init", info, handler, session);
 }
 
 }  // namespace ferry::rank::mpi

@@ -16,7 +16,7 @@ void prepare_open_mpi_5(std::string_view /*version*/) {
   if (pmi::job_is_native()) return;
   setenv("OMPI_MCA_pml", "ob1", 1);
   setenv("OMPI_MCA_btl", "self,ofi", 1);
-  setenv("OMPI_MCA_btl_ofi_mode", "1", 1);  // messages only
+  setenv("OMPI_MCA_btl_ofi_mode", "2", 1);  // both messages and remote memory
   setenv("OMPI_MCA_btl_ofi_disable_sep", "1", 1);
   setenv("OMPI_MCA_opal_common_ofi_provider_include", protocol::provider_name, 1);
   setenv("OMPI_MCA_osc", "sm,rdma", 1);

@@ -8,6 +8,7 @@
 #include "rank/endpoint.h"
 #include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/store.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -59,6 +60,11 @@ void end_start_up() {
 void leave_job() {
   stop_if_ferry_was_missed();
   if (!left.exchange(true)) Endpoint::instance().finalize();
+}
+
+void leave_job_together() {
+  if (!left) pmi::Store::instance().barrier();
+  leave_job();
 }
 
 void abort_job(int exit_status) {

@@ -18,6 +18,10 @@ void end_start_up();
 void leave_job();
 [[noreturn]] void abort_job(int exit_status);
 
+// After MPI_Finalize. MPICH tells its launcher only at exit, and waits for no other rank, though
+// one may yet have to fetch a message from this.
+void leave_job_together();
+
 // Open MPI's last barrier is the launcher's. Ranks that have not reached it may still need this one
 // to answer them, so it must go on serving its messages while it waits.
 void keep_library_going();

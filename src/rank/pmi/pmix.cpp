@@ -16,6 +16,7 @@ namespace ferry::rank::pmi {
 namespace {
 
 bool taken_over = false;
+int users = 0;  // PMIx_Init and PMIx_Finalize nest
 
 // Open MPI publishes strings, byte objects, and numbers, which lie at the start of the union.
 std::string_view payload_of(const pmix_value_t& value) {
@@ -83,6 +84,7 @@ void take_over_pmix() {
 FERRY_EXPORT pmix_status_t PMIx_Init(pmix_proc_t* self, pmix_info_t* info, std::size_t count) {
   const pmix_status_t status = FERRY_REAL(PMIx_Init)(self, info, count);
   if (!taken_over || (status != PMIX_SUCCESS && status != PMIX_ERR_UNREACH)) return status;
+  ++users;
   mpi::note_launcher_found();
   if (self == nullptr) return PMIX_SUCCESS;
   *self = {.rank = Endpoint::instance().rank()};
@@ -91,7 +93,7 @@ FERRY_EXPORT pmix_status_t PMIx_Init(pmix_proc_t* self, pmix_info_t* info, std::
 }
 
 FERRY_EXPORT pmix_status_t PMIx_Finalize(const pmix_info_t* info, std::size_t count) {
-  if (taken_over) mpi::leave_job();
+  if (taken_over && --users == 0) mpi::leave_job();
   return FERRY_REAL(PMIx_Finalize)(info, count);
 }
 

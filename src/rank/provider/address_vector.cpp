@@ -1,10 +1,17 @@
 #include "rank/provider/address_vector.h"
 
 #include <cstring>
+#include <utility>
 
 #include "rank/provider/object.h"
 
 namespace ferry::rank::provider {
+
+int write_name(Rank rank, void* name, std::size_t* bytes) {
+  if (std::exchange(*bytes, sizeof rank) < sizeof rank) return -FI_ETOOSMALL;
+  std::memcpy(name, &rank, sizeof rank);
+  return 0;
+}
 
 int AddressVector::open(fid_domain* /*domain*/, fi_av_attr* attributes, fid_av** av,
                         void* context) noexcept {
@@ -14,6 +21,9 @@ int AddressVector::open(fid_domain* /*domain*/, fi_av_attr* attributes, fid_av**
     table.insert = [](fid_av* self, const void* names, std::size_t count, fi_addr_t* addresses,
                       std::uint64_t, void*) noexcept {
       return static_cast<AddressVector*>(self)->insert(names, count, addresses);
+    };
+    table.lookup = [](fid_av* self, fi_addr_t address, void* name, std::size_t* bytes) noexcept {
+      return write_name(static_cast<AddressVector*>(self)->rank_at(address), name, bytes);
     };
     table.remove = [](fid_av*, fi_addr_t*, std::size_t, std::uint64_t) noexcept { return 0; };
     return table;

@@ -9,6 +9,9 @@
 
 namespace ferry::rank::provider {
 
+// `bytes` is the room on the way in, and the size of a name on the way out.
+int write_name(Rank rank, void* name, std::size_t* bytes);
+
 class AddressVector : public fid_av {
  public:
   using Handle = fid_av;

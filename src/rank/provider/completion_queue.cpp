@@ -67,7 +67,7 @@ void CompletionQueue::poll_into_backlog() {
   std::array<Completion, batch_entries> batch;
   for (const Completion& completion :
        std::span(batch.data(), endpoint_.poll(Lane::tagged, batch))) {
-    if (completion.context != nullptr) push(entry_for(completion));
+    if (is_for_reader(completion)) push(entry_for(completion));
   }
 }
 
@@ -78,7 +78,7 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
   const std::span room(batch.data(), std::min(count, batch.size()));
   ssize_t stored = 0;
   for (const Completion& completion : room.first(endpoint_.poll(Lane::tagged, room))) {
-    if (completion.context == nullptr) continue;  // a send that asked for no completion
+    if (!is_for_reader(completion)) continue;
     const fi_cq_err_entry entry = entry_for(completion);
     if (entry.err != 0 || has_backlog_) {
       push(entry);
@@ -112,6 +112,13 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry& entry) {
   return 1;
 }
 
+// Takes those that are not. A null context is that of a send which asked for no completion.
+bool CompletionQueue::is_for_reader(const Completion& completion) {
+  if (completion.context != &remote_memory_) return completion.context != nullptr;
+  remote_memory_.serve(completion);
+  return false;
+}
+
 fi_cq_err_entry CompletionQueue::entry_for(const Completion& completion) {
   if (completion.kind == Completion::Kind::sent) {
     return {.op_context = completion.context, .flags = FI_SEND | kind_of(completion.label)};
@@ -120,6 +127,7 @@ fi_cq_err_entry CompletionQueue::entry_for(const Completion& completion) {
   fi_cq_err_entry entry = receive_entry(completion.context, completion.label, bytes);
   entry.buf = completion.buffer.data();
   entry.olen = completion.message_bytes - bytes;
+  if (RemoteMemory::is_answer(completion.label)) entry.flags = FI_RMA | FI_READ;
   if (entry.olen > 0) entry.err = FI_ETRUNC;
   if (completion.kind == Completion::Kind::cancelled) entry.err = FI_ECANCELED;
   if (completion.context == &multi_receive_) multi_receive_.complete(entry);

@@ -10,6 +10,7 @@
 
 #include "rank/endpoint.h"
 #include "rank/provider/multi_receive.h"
+#include "rank/provider/remote_memory.h"
 
 namespace ferry::rank::provider {
 
@@ -27,6 +28,7 @@ class CompletionQueue : public fid_cq {
   void poll_into_backlog();
 
   MultiReceive& multi_receive() { return multi_receive_; }
+  RemoteMemory& remote_memory() { return remote_memory_; }
 
  private:
   static constexpr std::size_t batch_entries = 16;
@@ -34,12 +36,14 @@ class CompletionQueue : public fid_cq {
   ssize_t read(void* entries, std::size_t count);
   ssize_t read_backlog(void* entries, std::size_t count);
   ssize_t read_error(fi_cq_err_entry& entry);
+  bool is_for_reader(const Completion& completion);
   fi_cq_err_entry entry_for(const Completion& completion);
   void store(const fi_cq_err_entry& entry, void* entries, std::size_t index) const;
 
   Endpoint& endpoint_ = Endpoint::instance();
   std::size_t entry_bytes_ = 0;
   MultiReceive multi_receive_;
+  RemoteMemory remote_memory_;
 
   std::mutex mutex_;
   std::deque<fi_cq_err_entry> backlog_;  // at most one for each operation that the caller has begun

@@ -15,6 +15,10 @@ namespace {
 
 constexpr std::uint64_t capabilities = FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_MULTI_RECV |
                                        FI_DIRECTED_RECV | FI_LOCAL_COMM | FI_REMOTE_COMM;
+// Offered only on request. They are made of messages, and an MPI that can do that itself does it
+// better.
+constexpr std::uint64_t memory_capabilities =
+    FI_RMA | FI_ATOMIC | FI_READ | FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE;
 constexpr std::size_t queue_entries = 1 << 20;  // a hint only: no operation is ever refused
 
 // libfabric releases all of this with free().
@@ -29,11 +33,12 @@ T* released_by_libfabric(const T& value) {
 // agreed, MPI would get ferry wrapped in one of them.
 bool can_satisfy(const fi_info& hints) {
   const fi_ep_type type = hints.ep_attr != nullptr ? hints.ep_attr->type : FI_EP_UNSPEC;
-  return (type == FI_EP_RDM || type == FI_EP_UNSPEC) && (hints.caps & ~capabilities) == 0;
+  return (type == FI_EP_RDM || type == FI_EP_UNSPEC) &&
+         (hints.caps & ~(capabilities | memory_capabilities)) == 0;
 }
 
 fi_tx_attr transmit_attributes(const fi_info& hints) {
-  return {.caps = capabilities,
+  return {.caps = capabilities | hints.caps,
           .op_flags = hints.tx_attr != nullptr ? hints.tx_attr->op_flags : 0,
           .msg_order = FI_ORDER_SAS,
           .inject_size = Endpoint::inject_bytes_max,
@@ -42,7 +47,7 @@ fi_tx_attr transmit_attributes(const fi_info& hints) {
 }
 
 fi_rx_attr receive_attributes(const fi_info& hints) {
-  return {.caps = capabilities,
+  return {.caps = capabilities | hints.caps,
           .op_flags = hints.rx_attr != nullptr ? hints.rx_attr->op_flags : 0,
           .msg_order = FI_ORDER_SAS,
           .size = queue_entries,
@@ -58,13 +63,16 @@ fi_ep_attr endpoint_attributes() {
 }
 
 fi_domain_attr domain_attributes(const fi_info& hints) {
-  const bool table = hints.domain_attr != nullptr && hints.domain_attr->av_type == FI_AV_TABLE;
+  const fi_domain_attr wanted =
+      hints.domain_attr != nullptr ? *hints.domain_attr : fi_domain_attr{};
   return {.name = strdup(protocol::provider_name),
-          .threading = FI_THREAD_SAFE,
+          // Every level is served, but MPICH insists on hearing the one that it asked for.
+          .threading = wanted.threading == FI_THREAD_UNSPEC ? FI_THREAD_SAFE : wanted.threading,
           .control_progress = FI_PROGRESS_AUTO,
           .data_progress = FI_PROGRESS_MANUAL,
           .resource_mgmt = FI_RM_ENABLED,
-          .av_type = table ? FI_AV_TABLE : FI_AV_MAP,
+          .av_type = wanted.av_type == FI_AV_TABLE ? FI_AV_TABLE : FI_AV_MAP,
+          .mr_key_size = sizeof(std::uint64_t),
           .cq_data_size = sizeof(Label::data),
           .cq_cnt = 1,
           .ep_cnt = 1,
@@ -82,7 +90,7 @@ int get_info(std::uint32_t /*version*/, const char* /*node*/, const char* /*serv
   const fi_info wanted = hints != nullptr ? *hints : fi_info{};
   if (!can_satisfy(wanted)) return -FI_ENODATA;
   *info = released_by_libfabric(fi_info{
-      .caps = capabilities,
+      .caps = capabilities | wanted.caps,
       .tx_attr = released_by_libfabric(transmit_attributes(wanted)),
       .rx_attr = released_by_libfabric(receive_attributes(wanted)),
       .ep_attr = released_by_libfabric(endpoint_attributes()),

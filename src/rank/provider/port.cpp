@@ -7,8 +7,10 @@
 namespace ferry::rank::provider {
 namespace {
 
+constexpr std::size_t copied_bytes_max = 64 * kibibyte;
+
 // A second port would have the name of the first, and take its messages.
-std::atomic<bool> port_is_open = false;
+std::atomic<bool> port_was_opened = false;
 
 void*& claim_in(void* context) {
   return static_cast<fi_context*>(context)->internal[0];
@@ -17,17 +19,14 @@ void*& claim_in(void* context) {
 }  // namespace
 
 int Port::open(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** ep, void* context) noexcept {
-  if (port_is_open.exchange(true)) return -FI_EBUSY;
+  if (port_was_opened.exchange(true)) return -FI_EBUSY;
   auto* port = new Port();
   initialize(*port, FI_CLASS_EP, context);
-  connect_calls(*port);
+  connect_message_calls(*port);
+  connect_memory_calls(*port);
   mpi::note_channels_found();
   *ep = port;
   return 0;
-}
-
-Port::~Port() {
-  port_is_open = false;
 }
 
 int Port::bind(::fid* other, std::uint64_t flags) {
@@ -50,8 +49,10 @@ ssize_t Port::send(const Send& operation) {
     endpoint_.send(Lane::tagged, label, operation.buffer, context);
     return 0;
   }
-  if (operation.buffer.size() > Endpoint::inject_bytes_max) return -FI_EMSGSIZE;
-  endpoint_.inject(Lane::tagged, label, operation.buffer);
+  if (operation.buffer.size() > copied_bytes_max) return -FI_EMSGSIZE;
+  if (!endpoint_.try_inject(Lane::tagged, label, operation.buffer)) {
+    return -FI_EAGAIN;  // MPI makes progress of its own, and tries again
+  }
   if (context != nullptr) queue_->push({.op_context = context, .flags = FI_SEND});
   return 0;
 }
@@ -83,6 +84,12 @@ void Port::peek(const Pattern& pattern, const Receive& operation) {
   }
   if (claim) claim_in(operation.context) = sighting->claim;
   queue_->push(receive_entry(operation.context, sighting->label, sighting->message_bytes));
+}
+
+ssize_t Port::ask(fi_addr_t peer, const RemoteMemory::Question& question, ByteView written,
+                  MutableByteView answer, void* context) {
+  const Rank rank = addresses_->rank_at(peer);
+  return queue_->remote_memory().ask(rank, question, written, answer, context) ? 0 : -FI_EAGAIN;
 }
 
 // Only a receive can be cancelled; anything else completes as it would have.

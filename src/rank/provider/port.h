@@ -28,11 +28,12 @@ class Port : public fid_ep {
   using Receive = Operation<MutableByteView>;
 
   static int open(fid_domain* domain, fi_info* info, fid_ep** ep, void* context) noexcept;
-  ~Port();
 
   int bind(::fid* other, std::uint64_t flags);
   ssize_t send(const Send& operation);
   ssize_t receive(const Receive& operation);
+  ssize_t ask(fi_addr_t peer, const RemoteMemory::Question& question, ByteView written,
+              MutableByteView answer, void* context);
   ssize_t cancel(void* context);
   int set_option(int level, int name, const void* value, std::size_t bytes);
 
@@ -45,7 +46,8 @@ class Port : public fid_ep {
   bool selective_completion_ = false;
 };
 
-// Fills in the port's tables of functions.
-void connect_calls(Port& port);
+// These fill in the port's tables of functions.
+void connect_message_calls(Port& port);
+void connect_memory_calls(Port& port);
 
 }  // namespace ferry::rank::provider

@@ -6,6 +6,7 @@
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
 #include "rank/provider/port.h"
+#include "rank/provider/registry.h"
 
 namespace ferry::rank::provider {
 namespace {
@@ -35,7 +36,6 @@ int open_counter(fid_domain*, fi_cntr_attr*, fid_cntr** counter, void* context) 
 }
 
 int open_domain(fid_fabric*, fi_info*, fid_domain** domain, void* context) noexcept {
-  static fi_ops_mr no_registration = unsupported_operations<fi_ops_mr>();
   static fi_ops_domain operations = [] {
     auto table = unsupported_operations<fi_ops_domain>();
     table.av_open = AddressVector::open;
@@ -45,7 +45,7 @@ int open_domain(fid_fabric*, fi_info*, fid_domain** domain, void* context) noexc
     return table;
   }();
   const int status = open_plain(FI_CLASS_DOMAIN, operations, domain, context);
-  (*domain)->mr = &no_registration;
+  (*domain)->mr = &registration_calls();
   return status;
 }
 

@@ -1,9 +1,6 @@
 // libfabric's calls on an endpoint, each spelt as a Port::Operation.
 #include <rdma/fi_cm.h>
 
-#include <cstring>
-#include <utility>
-
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
 #include "rank/provider/port.h"
@@ -45,9 +42,18 @@ MutableByteView buffer_of(const fi_msg_tagged& message) {
 }
 
 ssize_t send_message(fid_ep* ep, const fi_msg_tagged* message, uint64_t flags) noexcept {
-  if (message->iov_count > 1) return -FI_EINVAL;
-  return port(ep).send({buffer_of(*message), message->addr, message->tag, 0, message->data,
-                        message->context, flags});
+  Port::Send operation{buffer_of(*message), message->addr,    message->tag, 0,
+                       message->data,       message->context, flags};
+  if (message->iov_count <= 1) return port(ep).send(operation);
+  // Intel MPI sends its own short messages in pieces, whatever the provider's limit.
+  Bytes joined;
+  for (const iovec& piece : std::span(message->msg_iov, message->iov_count)) {
+    const auto* first = static_cast<const std::byte*>(piece.iov_base);
+    joined.insert(joined.end(), first, first + piece.iov_len);
+  }
+  operation.buffer = joined;
+  operation.flags |= FI_INJECT;
+  return port(ep).send(operation);
 }
 
 ssize_t receive_message(fid_ep* ep, const fi_msg_tagged* message, uint64_t flags) noexcept {
@@ -95,6 +101,11 @@ fi_ops_msg untagged_calls() {
                   void* context) {
     return send_data(ep, buffer, bytes, nullptr, 0, peer, untagged_bit, context);
   };
+  table.sendv = [](fid_ep* ep, const iovec* pieces, void**, size_t count, fi_addr_t peer,
+                   void* context) {
+    const fi_msg message{.msg_iov = pieces, .iov_count = count, .addr = peer, .context = context};
+    return untagged<send_message>(ep, &message, FI_COMPLETION);
+  };
   table.inject = [](fid_ep* ep, const void* buffer, size_t bytes, fi_addr_t peer) {
     return inject_data(ep, buffer, bytes, 0, peer, untagged_bit);
   };
@@ -115,17 +126,14 @@ fi_ops_ep endpoint_calls() {
 fi_ops_cm naming_calls() {
   auto table = unsupported_operations<fi_ops_cm>();
   table.getname = [](fid*, void* name, size_t* bytes) noexcept {
-    const Rank rank = Endpoint::instance().rank();
-    if (std::exchange(*bytes, sizeof rank) < sizeof rank) return -FI_ETOOSMALL;
-    std::memcpy(name, &rank, sizeof rank);
-    return 0;
+    return write_name(Endpoint::instance().rank(), name, bytes);
   };
   return table;
 }
 
 }  // namespace
 
-void connect_calls(Port& port) {
+void connect_message_calls(Port& port) {
   static fi_ops_tagged tagged = tagged_calls();
   static fi_ops_msg messages = untagged_calls();
   static fi_ops_ep endpoint = endpoint_calls();

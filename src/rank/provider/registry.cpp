@@ -1,0 +1,67 @@
+#include "rank/provider/registry.h"
+
+#include <map>
+#include <mutex>
+
+#include "base/check.h"
+#include "rank/provider/object.h"
+
+namespace ferry::rank::provider {
+namespace {
+
+struct Registry {
+  std::mutex mutex;
+  std::map<std::uint64_t, MutableByteView> regions;
+};
+
+Registry& registry() {
+  static Registry& instance = *new Registry;
+  return instance;
+}
+
+struct Region : fid_mr {
+  using Handle = fid_mr;
+  ~Region() {
+    const std::scoped_lock lock(registry().mutex);
+    registry().regions.erase(key);
+  }
+};
+
+int add(const iovec& memory, std::uint64_t key, fid_mr** handle, void* context) {
+  const std::scoped_lock lock(registry().mutex);
+  const MutableByteView view(static_cast<std::byte*>(memory.iov_base), memory.iov_len);
+  if (!registry().regions.emplace(key, view).second) return -FI_ENOKEY;
+  auto* region = new Region();
+  initialize(*region, FI_CLASS_MR, context);
+  region->key = key;
+  *handle = region;
+  return 0;
+}
+
+}  // namespace
+
+fi_ops_mr& registration_calls() {
+  static fi_ops_mr operations = [] {
+    auto table = unsupported_operations<fi_ops_mr>();
+    table.reg = [](fid*, const void* address, std::size_t bytes, std::uint64_t, std::uint64_t,
+                   std::uint64_t key, std::uint64_t, fid_mr** handle, void* context) noexcept {
+      return add({const_cast<void*>(address), bytes}, key, handle, context);
+    };
+    table.regattr = [](fid*, const fi_mr_attr* wanted, std::uint64_t, fid_mr** handle) noexcept {
+      if (wanted->iov_count != 1) return -FI_EINVAL;
+      return add(*wanted->mr_iov, wanted->requested_key, handle, wanted->context);
+    };
+    return table;
+  }();
+  return operations;
+}
+
+MutableByteView registered_memory(std::uint64_t key, std::uint64_t offset, std::uint64_t bytes) {
+  const std::scoped_lock lock(registry().mutex);
+  const auto region = registry().regions.find(key);
+  FERRY_CHECK(region != registry().regions.end());
+  FERRY_CHECK(offset <= region->second.size() && bytes <= region->second.size() - offset);
+  return region->second.subspan(offset, bytes);
+}
+
+}  // namespace ferry::rank::provider
