@@ -89,6 +89,7 @@ class Channels {
   void stop_job(Channel& channel, std::string_view what);
 
   // sending.cpp
+  bool is_short_of_room() const;
   void post(Channel& channel);
   void pump(Channel& channel);
   bool write_frames(Channel& channel);

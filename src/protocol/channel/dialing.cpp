@@ -17,7 +17,7 @@ void Channels::consider_dialing(Channel& channel) {
   if (!is_due(channel.dial_at)) return;
   dials_waiting_ = dials_waiting_ || dials_ >= commons_.limits.dials ||
                    (links_ >= commons_.limits.links && !make_room_for_link(false));
-  if (dials_waiting_) return tick_by(now_ + commons_.limits.acknowledge_within);
+  if (dials_waiting_) return tick_by(now_ + commons_.limits.backoff_min);
   dial(channel, 1);
 }
 

@@ -56,7 +56,7 @@ struct Limits {
   std::size_t links = 256;                   // passed by at most half, for peers that call
   std::size_t dials = 64;
 
-  Duration acknowledge_within = 20ms;
+  Duration acknowledge_within = 500ms;
   Duration flush_within = 100ms;
   Duration active_for = 1s;  // a link used this recently gets a marker
   Duration close_idle_after = 10s;

@@ -31,7 +31,7 @@ void Channels::send(const Envelope& envelope, ByteView message, void* context) {
   if (message.size() > commons_.limits.eager_bytes) return offer(channel, header, message, context);
 
   const bool may_copy = channel.outbox.has_room_for_copy();
-  header.urgent = !may_copy;
+  header.urgent = !may_copy || is_short_of_room();
   channel.outbox.push(header, message, context);
   post(channel);
   if (may_copy && message.size() <= copy_at_once_bytes_max) channel.outbox.copy_newest();
@@ -43,11 +43,17 @@ bool Channels::try_inject(const Envelope& envelope, ByteView message) {
   if (channel.state == Channel::State::peer_exited) return true;
   if (!channel.outbox.has_room_for_copy()) return false;
   FrameHeader header = header_for(envelope, message);
-  header.urgent = commons_.copied_bytes >= commons_.limits.rank_copies_bytes;
+  header.urgent = is_short_of_room();
   channel.outbox.push(header, message, std::nullopt);
   post(channel);
   channel.outbox.copy_newest();
   return true;
+}
+
+// Only acknowledgements free copies, and let links rest so that others can take their place.
+bool Channels::is_short_of_room() const {
+  const Limits& limits = commons_.limits;
+  return commons_.copied_bytes >= limits.rank_copies_bytes || links_ + dials_ >= limits.links;
 }
 
 bool Channels::use_idle_time() {

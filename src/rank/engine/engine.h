@@ -93,7 +93,7 @@ class Engine final : protocol::channel::Host {
 
   Bell program_bell_;
   unsigned calls_since_progress_ = 0;
-  bool just_delivered_ = false;
+  bool core_is_shared_ = false;
 
   Bell service_bell_;
   Instant service_wakes_at_ = Instant::min();

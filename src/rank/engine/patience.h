@@ -10,7 +10,7 @@ class Patience {
  public:
   enum class Advice : std::uint8_t { spin, yield, sleep };
 
-  static constexpr unsigned polls_in_round = 32;
+  static constexpr unsigned polls_in_round = 16;
 
   // Waking costs tens of microseconds, which is then under a hundredth of the wait.
   static constexpr Duration spin_for = 10ms;
@@ -25,6 +25,8 @@ class Patience {
   Advice advise(Instant now);
   void yielded(Instant now);
   void slept(Instant now) { round_began_ = now; }
+
+  bool shares_core() const { return round_began_ < core_shared_until_; }
 
   // MPI may be waiting for something that does not come through ferry, so no sleep is for good.
   Instant wake_at() const;

@@ -10,10 +10,10 @@
 namespace ferry::rank {
 namespace {
 
-// How often it looks whether the program still polls, or still sleeps in a poll. Both are well
-// within the time that a peer has to answer a marker.
-constexpr Duration look_at_busy_program_every = 10ms;
-constexpr Duration look_at_sleeping_program_every = 40ms;
+// Between two looks at whether the program still polls; longer if it sleeps or must share its core.
+// Two of them fit in the time that a peer has to answer a marker.
+constexpr Duration short_pause = 10ms;
+constexpr Duration long_pause = 40ms;
 
 }  // namespace
 
@@ -74,7 +74,7 @@ void Engine::relieve_senders() {
 
 Duration Engine::pause_in_service(Instant now) const {
   if (links_.batching().held_lately(now)) return Batching::hold_max;
-  return program_bell_.has_sleepers() ? look_at_sleeping_program_every : look_at_busy_program_every;
+  return program_bell_.has_sleepers() || core_is_shared_ ? long_pause : short_pause;
 }
 
 void Engine::sleep_in_service(Lock& lock, bool program_is_here) {

@@ -34,14 +34,11 @@ std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
   if (links_.batching().holding() && progress()) end_busy_call();
   std::size_t count = mailbox_.take_completions(lane, completions);
   if (count == 0) {
-    // That one more poll stands between a message and the program, and would find nothing.
-    if (std::exchange(just_delivered_, false)) return 0;
     if (!progress()) {
       wait_a_little(lock);
       return 0;
     }
     count = mailbox_.take_completions(lane, completions);
-    just_delivered_ = count > 0;
   }
   end_busy_call();
   return count;
@@ -83,6 +80,7 @@ void Engine::wait_a_little(Lock& lock) {
 
 void Engine::rest(Lock& lock) {
   const Patience::Advice advice = patience.advise(Clock::now());
+  core_is_shared_ = patience.shares_core();
   if (advice == Patience::Advice::spin) return;
   if (advice == Patience::Advice::yield || must_stay_awake()) {
     lock.unlock();
