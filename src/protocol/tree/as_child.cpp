@@ -7,7 +7,7 @@ namespace ferry::protocol::tree {
 
 // On trust: a node that turns out to be dead or unfit is given up like any other parent.
 void Member::attach(NodeId node) {
-  if (parent_ && parent_->incarnation) former_parent_ = parent_->node;
+  if (parent_) former_parents_.insert(parent_->node);
   parent_ = Parent{.node = node, .heard = now_};
   judge_.reset();
   death_suspected_at_.reset();
@@ -22,7 +22,7 @@ void Member::attach(NodeId node) {
 }
 
 void Member::detach() {
-  if (parent_ && parent_->incarnation) former_parent_ = parent_->node;
+  if (parent_) former_parents_.insert(parent_->node);
   parent_.reset();
   judge_.emplace(spec_, table_, now_);
   search_ = {.since = now_, .leads = bulletin_.path};
@@ -72,7 +72,9 @@ void Member::handle(NodeId from, const Reply& reply) {
   }
   if (parent() != from || reply.child != self_.incarnation) return;
   const bool parent_gave_up = reply.facts.ending && !reply.facts.ending->binding;
-  if (!accepts_path(reply.bulletin.path) || (parent_gave_up && table_.hosts_ranks())) {
+  const bool knows_better =
+      is_launcher() ? now_ - last_complete_ < timing_.loss : table_.hosts_ranks();
+  if (!accepts_path(reply.bulletin.path) || (parent_gave_up && knows_better)) {
     bulletin_.path = reply.bulletin.path;  // as leads for the search
     return detach();
   }
@@ -82,8 +84,9 @@ void Member::handle(NodeId from, const Reply& reply) {
 void Member::take_reply(const Reply& reply) {
   Parent& parent = *parent_;
   if (std::exchange(parent.incarnation, reply.parent) != reply.parent) parent.history_received = 0;
-  if (former_parent_ && former_parent_ != parent.node) send(*former_parent_, Goodbye{});
-  former_parent_.reset();
+  for (const NodeId former : std::exchange(former_parents_, {})) {
+    if (former != parent.node) send(former, Goodbye{});
+  }
   parent.heard = now_;
   parent.reply_due = parent.troubled = false;
   news_for_parent_ |= reply.received < parent.acknowledged;  // it has forgotten this child
@@ -111,6 +114,8 @@ void Member::handle(NodeId from, const Redirect& redirect) {
     attach(*redirect.to);
   } else {
     detach();
+    former_parents_.erase(from);
+    send(from, Goodbye{});
   }
 }
 

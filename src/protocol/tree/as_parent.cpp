@@ -67,6 +67,12 @@ void Member::reply(NodeId node, Child& child) {
   send(node, std::move(reply));
 }
 
+void Member::tell_heirs() {
+  for (auto& [node, child] : children_) {
+    if (!child.leaving && is_heir(node)) reply(node, child);
+  }
+}
+
 // Those that can name the ranks of a dead root, and know which of them had exited.
 bool Member::is_heir(NodeId node) const {
   if (parent_) return false;
@@ -125,7 +131,9 @@ void Member::drop_silent_children() {
 
 bool Member::roll_call_answered() const {
   return std::ranges::all_of(children_, [this](const auto& entry) {
-    return entry.first == launcher_node || entry.second.roll_call == bulletin_.roll_call;
+    const auto& [node, child] = entry;
+    const bool excused = node == launcher_node || (child.retired && !bulletin_.calls_retired);
+    return excused || child.roll_call == bulletin_.roll_call;
   });
 }
 

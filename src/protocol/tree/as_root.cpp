@@ -10,7 +10,9 @@ constexpr std::size_t absentees_per_heartbeat = 4;
 }  // namespace
 
 void Member::preside() {
+  const std::uint32_t exited = judge_->ledger().exited();
   judge_->update(now_);
+  if (judge_->ledger().exited() > exited) tell_heirs();
   judge_->note_deaths(dead_);
   if (!facts_.launched && judge_->ledger().complete() && !judge_->expects_anyone()) {
     facts_.launched = true;
@@ -31,7 +33,9 @@ void Member::publish() {
   bulletin.ranks_accounted = judge_->ledger().accounted();
   if (judge_->ledger().complete()) bulletin.elders = judge_->elders();
   adopt(bulletin);
-  if (!facts_.ending || dismissed_at_ || !may_dismiss()) return;
+  if (!facts_.ending || dismissed_at_) return;
+  facts_.ending->told_launcher |= bulletin.attended;
+  if (!may_dismiss()) return;
 
   if (facts_.ending->verdict.exit_status == 0) {
     facts_.ending->verdict = judge_->verdict_on_lost_output().value_or(facts_.ending->verdict);
@@ -42,6 +46,7 @@ void Member::publish() {
 
 void Member::call_roll() {
   ++bulletin_.roll_call;
+  bulletin_.calls_retired = death_suspected_at_.has_value();
   news_for_children_ = true;
   sample();
 }
@@ -50,11 +55,17 @@ std::optional<Ending> Member::judge_loss() {
   if (death_is_proved()) return Ending{judge_->verdict_on_loss()};
   const Duration missing = judge_->longest_missing(facts_.launched);
   if (missing < timing_.loss) return std::nullopt;
-  if (table_.hosts_ranks()) return Ending{judge_->verdict_on_loss()};
+  if (const auto hosting = judge_->time_with_ranks()) {
+    // The first hosts to come back from a partition must not condemn the others.
+    return *hosting < timing_.loss ? std::nullopt
+                                   : std::optional(Ending{judge_->verdict_on_loss()});
+  }
 
   // With no rank in sight, it may be this part of the tree that is cut off from a healthy job.
-  const bool user_waits = is_launcher() || bulletin_.attended;
-  if (!user_waits && missing < timing_.patience) return std::nullopt;
+  // A launcher is told sooner, once it has had the time to find a better root.
+  const bool waited = bulletin_.attended ? now_ - launcher_came_at_ >= timing_.loss
+                                         : is_launcher() || missing >= timing_.patience;
+  if (!waited) return std::nullopt;
   return Ending{judge_->verdict_on_loss(), false};
 }
 
@@ -80,10 +91,20 @@ bool Member::death_is_proved() {
 bool Member::may_dismiss() const {
   if (bulletin_.attended || is_launcher()) return !judge_->awaits_anyone();
   if (has_given_up() || now_ - ended_at_ >= spec_.unattended_timeout) return true;
-  if (!launcher_lost_at_ || now_ - *launcher_lost_at_ < timing_.loss) return false;
+  return is_left_behind();
+}
 
-  // If the launcher vanished together with hosts, and the job ended about then, this part has been
-  // cut off or has missed the dismissal. Nobody will come to attach to it.
+// A part of the job that was cut off, or has missed the dismissal: nobody will come to attach to
+// it.
+bool Member::is_left_behind() const {
+  if (launcher_lost_at_ && now_ - *launcher_lost_at_ < timing_.loss) return false;
+  if (facts_.ending->told_launcher && now_ - ended_at_ >= timing_.loss &&
+      !judge_->awaits_anyone()) {
+    return true;
+  }
+  if (!launcher_lost_at_) return false;
+
+  // The launcher vanished together with hosts, and the job ended about then.
   const Duration margin = timing_.loss + 2 * timing_.silence;
   return judge_->lost_host_between(std::max(*launcher_lost_at_, ended_at_) - margin,
                                    *launcher_lost_at_ + 2 * timing_.silence);

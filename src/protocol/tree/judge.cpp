@@ -32,6 +32,15 @@ Judge::Judge(const JobSpec& spec, const Table& table, Instant now)
 void Judge::update(Instant now) {
   now_ = now;
   ledger_.update(table_, now);
+  if (!table_.hosts_ranks()) {
+    ranks_seen_since_.reset();
+  } else if (!ranks_seen_since_) {
+    ranks_seen_since_ = now;
+  }
+}
+
+std::optional<Duration> Judge::time_with_ranks() const {
+  return ranks_seen_since_ ? std::optional(now_ - *ranks_seen_since_) : std::nullopt;
 }
 
 void Judge::note_deaths(const std::vector<Identity>& dead) {
@@ -42,7 +51,8 @@ void Judge::note_deaths(const std::vector<Identity>& dead) {
 
 std::optional<Verdict> Judge::verdict_on_exits() const {
   const auto& entries = ledger_.entries();
-  if (std::ranges::all_of(entries, [](const auto& e) { return e.view.exited; })) return Verdict{};
+  if (ledger_.exited() == entries.size()) return Verdict{};
+  if (ledger_.exited() == 0) return std::nullopt;
 
   const auto deserter = std::ranges::find_if(
       entries, [](const auto& e) { return e.view.exited && e.view.stage == RankStage::started; });
@@ -67,14 +77,18 @@ Duration Judge::longest_missing(bool launched) const {
 
 bool Judge::loss_is_certain() const {
   if (ledger_.complete()) return false;
+  Instant first_missed = now_;
   for (const Ledger::Entry& entry : ledger_.entries()) {
     if (entry.view.accounted) continue;
     const NodeId node = entry.view.location.node;
     const bool dead = entry.host ? is_dead(Identity{node, *entry.host}) : is_dead(node);
     if (!dead || entry.claimed) return false;
+    first_missed = std::min(first_missed, entry.missing_since);
   }
-  return !any_node(spec_, [this](NodeId node) {
-    return !table_.in_touch(node) && !is_dead(node) && silence_of(node) < timing_.loss;
+  // Nodes that were long gone while the ranks were still in sight cannot have been given any.
+  return !any_node(spec_, [&](NodeId node) {
+    return !table_.in_touch(node) && !is_dead(node) &&
+           lost_at(table_.latest_life(node)) + timing_.loss > first_missed;
   });
 }
 

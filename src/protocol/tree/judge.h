@@ -16,6 +16,9 @@ class Judge {
   const Ledger& ledger() const { return ledger_; }
   Duration term() const { return now_ - since_; }
 
+  // For how long some host of a running rank has been in touch, if one is.
+  std::optional<Duration> time_with_ranks() const;
+
   // Success, or the error of a rank that exited without MPI_Init while others wait for it.
   std::optional<Verdict> verdict_on_exits() const;
 
@@ -53,6 +56,7 @@ class Judge {
   Ledger ledger_;
   Instant since_;
   Instant now_;
+  std::optional<Instant> ranks_seen_since_;
   std::map<NodeId, Incarnation> deaths_;
 };
 

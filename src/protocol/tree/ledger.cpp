@@ -22,6 +22,7 @@ void Ledger::update(const Table& table, Instant now) {
   for (const auto& [identity, row] : table.rows()) enter_ranks(row);
   for (const auto& [identity, row] : table.rows()) enter_moves(row);
   accounted_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.accounted; });
+  exited_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.exited; });
 }
 
 bool Ledger::present(const Table::Row& row) const {

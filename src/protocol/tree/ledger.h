@@ -25,6 +25,7 @@ class Ledger {
 
   const std::vector<Entry>& entries() const { return entries_; }
   std::uint32_t accounted() const { return accounted_; }
+  std::uint32_t exited() const { return exited_; }
   bool complete() const { return accounted_ == entries_.size(); }
 
   // One view a node, and one a rank.
@@ -39,6 +40,7 @@ class Ledger {
   bool trust_rumours_;
   std::vector<Entry> entries_;
   std::uint32_t accounted_ = 0;
+  std::uint32_t exited_ = 0;
   std::uint64_t sequence_ = 0;
 };
 

@@ -194,7 +194,9 @@ void Member::merge(const Facts& facts) {
     facts_.launcher = facts.launcher;
     rerouted_ = news_for_children_ = true;
   }
-  if (facts.ending && facts.ending->binding) end(*facts.ending);
+  if (!facts.ending || !facts.ending->binding) return;
+  end(*facts.ending);
+  facts_.ending->told_launcher |= facts.ending->told_launcher;
 }
 
 void Member::merge(const SignalLog& log) {
@@ -218,6 +220,7 @@ void Member::adopt(Bulletin bulletin) {
   rerouted_ |= rerouted;
   news_for_children_ |= rerouted || bulletin.roll_call != bulletin_.roll_call;
   if (bulletin_.attended && !bulletin.attended) launcher_lost_at_ = now_;
+  if (!bulletin_.attended && bulletin.attended) launcher_came_at_ = now_;
   if (bulletin.dismissed && !dismissed_at_) {
     dismissed_at_ = now_;
     news_for_children_ = true;

@@ -12,6 +12,7 @@
 #include <deque>
 #include <functional>
 #include <random>
+#include <set>
 #include <utility>
 
 #include "protocol/tree/judge.h"
@@ -161,6 +162,7 @@ class Member {
   void hand_over_children();
   void drop_child(NodeId node);
   void drop_silent_children();
+  void tell_heirs();
   bool is_heir(NodeId node) const;
   bool roll_call_answered() const;
 
@@ -181,6 +183,7 @@ class Member {
   std::optional<Ending> judge_loss();
   bool death_is_proved();
   bool may_dismiss() const;
+  bool is_left_behind() const;
   void name_absentees();
 
   // questions.cpp
@@ -211,7 +214,7 @@ class Member {
   Facts facts_;
   Bulletin bulletin_;
   std::optional<Parent> parent_;
-  std::optional<NodeId> former_parent_;  // to be told goodbye
+  std::set<NodeId> former_parents_;  // to be told goodbye, once the new one has replied
   std::map<NodeId, Child> children_;
   Search search_;
   bool news_for_parent_ = false;
@@ -232,6 +235,7 @@ class Member {
   bool retired_ = false;
 
   Instant ended_at_;
+  Instant launcher_came_at_;
   std::optional<Instant> launcher_lost_at_;
   std::optional<Instant> dismissed_at_;
   bool finished_ = false;

@@ -38,6 +38,7 @@ struct Ending {
   Verdict verdict;
   // False if nodes without ranks have merely given up on the rest. That never stops a rank.
   bool binding = true;
+  bool told_launcher = false;
 };
 
 // What only ever grows, and so spreads both up and down.
@@ -54,6 +55,7 @@ struct Bulletin {
   std::vector<NodeId> elders;  // the lowest nodes in service: an orphan's best bets
   std::uint32_t ranks_accounted = 0;
   std::uint64_t roll_call = 0;  // when this changes, every node reports at once
+  bool calls_retired = false;   // and those last known as retired are waited for too
   bool attended = false;        // a launcher hangs on the root
   bool dismissed = false;       // the job is over, and everyone may go
 };

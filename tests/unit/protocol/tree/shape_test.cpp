@@ -1,0 +1,156 @@
+// The tree's shape and cost, as nodes are drained, lost and taken back.
+#include "unit/protocol/tree/world.h"
+
+namespace ferry::protocol::tree {
+namespace {
+
+void expect_whole_and_bounded(World& world, NodeId root) {
+  for (NodeId node = 0; node < world.spec.node_count(); ++node) {
+    const Member* member = world[node].member.get();
+    if (member == nullptr) continue;
+    EXPECT_EQ(member->parent().has_value(), node != root) << node;
+    EXPECT_TRUE(member->toward_launcher()) << node;
+    EXPECT_LE(member->child_count(), Member::children_max + 1) << node;
+    EXPECT_LE(member->hops_to_root(), 20) << node;
+  }
+}
+
+// The busiest member's intake in ten seconds.
+std::pair<std::uint64_t, std::uint64_t> idle_cost(NodeId nodes) {
+  World world({.nodes = nodes, .ranks_per_host = 16, .node_timeout = 60s});
+  world.run_for(2s);
+  for (NodeId node = 0; node < nodes; ++node) {
+    world[node].messages_received = world[node].bytes_received = 0;
+    world[node].report.free_memory_bytes = 0;
+  }
+  world.run_for(10s);
+  std::pair<std::uint64_t, std::uint64_t> most;
+  for (NodeId node = 0; node < nodes; ++node) {
+    most = {std::max(most.first, world[node].messages_received),
+            std::max(most.second, world[node].bytes_received)};
+  }
+  return most;
+}
+
+TEST(TreeShape, CostsTheBusiestNodeNoMoreAtAThousandNodesThanAtForty) {
+  const auto small = idle_cost(40);
+  const auto large = idle_cost(1000);
+  EXPECT_LE(large.first, small.first * 11 / 10);
+  EXPECT_LE(large.second, small.second * 11 / 10);
+}
+
+TEST(TreeShape, DoesNotPassOnEveryFlickerOfFreeMemory) {
+  World world({});
+  world[3].report.free_memory_bytes = 1000;
+  EXPECT_EQ(world.survey(0).nodes[3].report.free_memory_bytes, 1000);
+  world[3].report.free_memory_bytes = 990;
+  EXPECT_EQ(world.survey(0).nodes[3].report.free_memory_bytes, 1000);
+  world[3].report.free_memory_bytes = 500;
+  EXPECT_EQ(world.survey(0).nodes[3].report.free_memory_bytes, 500);
+}
+
+TEST(TreeShape, TellsNoBystanderOfAMove) {
+  World world({.nodes = 300});
+  world.run_for(2s);
+  const auto intake = [&](auto event) {
+    const auto before = world[200].bytes_received;
+    event();
+    world.run_for(4 * world.timing.heartbeat);
+    return world[200].bytes_received - before;
+  };
+  const auto idle = intake([] {});
+  EXPECT_EQ(intake([&] { world.drain(280, 290); }), idle);
+}
+
+TEST(TreeShape, ADrainedRootHandsOverAtOnceAndCanBeSwitchedOff) {
+  World world({.nodes = 100, .node_timeout = 60s});
+  const Instant start = world.now();
+  world.drain(0, 99);
+  world.power_off(0);
+  const Overview overview = world.survey(50);
+  EXPECT_LT(world.now() - start, 200ms);
+  EXPECT_EQ(overview.root, 1);
+  EXPECT_EQ(overview.nodes[0].report.cordon, Cordon::drained);
+  EXPECT_EQ(overview.ranks[0].location, (Location{99, 1}));
+  expect_whole_and_bounded(world, 1);
+}
+
+TEST(TreeShape, StaysBoundedWhileHundredsOfNodesAreDrainedInTurn) {
+  World world({.nodes = 400, .ranks_per_host = 1});
+  for (NodeId node = 0; node < 200; ++node) {
+    world.drain(node, 399 - node);
+    if (node % 4 != 0) world.power_off(node);
+  }
+  world.run_for(world.timing.loss * 2);
+  EXPECT_FALSE(world.anyone_ended());
+  expect_whole_and_bounded(world, 200);
+}
+
+TEST(TreeShape, ClosesUpWhenTheLowestHalfOfAThousandNodesLosePowerAtOnce) {
+  std::vector<NodeId> hosts;
+  for (NodeId node = 500; node < 1000; ++node) hosts.push_back(node);
+  World world({.nodes = 1000, .hosts = hosts, .ranks_per_host = 16});
+  for (NodeId node = 0; node < 500; ++node) world.power_off(node);
+  world.run_for(world.timing.loss * 2);
+  EXPECT_FALSE(world.anyone_ended());
+  expect_whole_and_bounded(world, 500);
+  world.exit_all_ranks();
+  EXPECT_EQ(world.outcome().exit_status, 0);
+}
+
+TEST(TreeShape, AnUndrainedNodeTakesItsPlaceAgain) {
+  World world({.nodes = 30});
+  world.drain(0, 29);
+  world.apply(0, &Member::rejoin);
+  world.run_for(100ms);
+  expect_whole_and_bounded(world, 0);
+  EXPECT_EQ(world.survey(7).nodes[0].report.cordon, Cordon::open);
+}
+
+TEST(TreeShape, GoesRoundABrokenLink) {
+  for (const auto& hosts : {std::vector<NodeId>{0, 1}, {1, 2}, {0, 3}}) {
+    World world({.hosts = hosts});
+    world.cut(0, 1);
+    world.cut(1, 0);
+    world.run_for(world.timing.patience * 2);
+    EXPECT_FALSE(world.anyone_ended());
+    expect_whole_and_bounded(world, 0);
+  }
+}
+
+TEST(TreeShape, OffersTheJobToAnAbsentNodeAndTakesItBackAsASpare) {
+  for (const NodeId spare : {0, 3}) {
+    World world({.hosts = {1, 2}});
+    world.kill(spare);
+    world.run_for(3 * world.timing.silence);
+    EXPECT_THAT(world[spare == 0 ? 1 : 0].absentees, testing::ElementsAre(spare));
+    world.start(spare);
+    world.run_for(world.timing.loss * 2);
+    EXPECT_FALSE(world.anyone_ended());
+    EXPECT_TRUE(world.survey(2).nodes[spare].in_touch);
+  }
+}
+
+TEST(TreeShape, ARollCallFindsWhatNoHeartbeatHasToldYet) {
+  World world({.nodes = 300, .node_timeout = 60s});
+  world.move_ranks(290, 20);
+  EXPECT_EQ(world.survey(5).ranks[580].location, (Location{20, 1}));
+}
+
+TEST(TreeShape, AnswersSoonThoughANodeIsSilent) {
+  World world({.nodes = 40, .node_timeout = 60s});
+  world.pause(30);
+  const Instant start = world.now();
+  world.survey(5);
+  EXPECT_LT(world.now() - start, 500ms);
+}
+
+TEST(TreeShape, AnHeirCanSpeakForASilentRoot) {
+  World world({.nodes = 40});
+  world.pause(0);
+  const Overview guess = world[1].member->guess_overview();
+  EXPECT_TRUE(std::ranges::all_of(guess.ranks, &RankView::accounted));
+}
+
+}  // namespace
+}  // namespace ferry::protocol::tree
