@@ -2,19 +2,13 @@
 # installing is copying, and the result can be moved. The folders' names are therefore fixed.
 set(share ${CMAKE_BINARY_DIR}/share)
 
-find_package(Python3 COMPONENTS Interpreter)
-find_program(SCDOC scdoc)
-if(Python3_FOUND AND SCDOC)
-  file(GLOB prose CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/man/*.scd)
-  add_custom_command(OUTPUT ${share}/man/man1/ferry.1
-    COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/make_manuals.py $<TARGET_FILE:ferry>
-      ${SCDOC} ${share}
-    DEPENDS ferry make_manuals.py completion.bash ${prose}
-    COMMENT "Making the man pages and the bash completion")
-  add_custom_target(manuals ALL DEPENDS ${share}/man/man1/ferry.1)
-else()
-  message(WARNING "Without python3 and scdoc there will be no man pages and no bash completion.")
-endif()
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+file(GLOB prose CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/man/*.roff)
+add_custom_command(OUTPUT ${share}/man/man1/ferry.1
+  COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/make_manuals.py $<TARGET_FILE:ferry> ${share}
+  DEPENDS ferry make_manuals.py completion.bash ${prose}
+  COMMENT "Making the man pages and the bash completion")
+add_custom_target(manuals ALL DEPENDS ${share}/man/man1/ferry.1)
 
 configure_file(modulefile.tcl ${share}/modulefiles/ferry/${PROJECT_VERSION} @ONLY)
 

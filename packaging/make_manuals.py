@@ -1,7 +1,7 @@
-"""make_manuals.py FERRY SCDOC SHARE: writes the man pages and the bash completion under SHARE.
+"""make_manuals.py FERRY SHARE: writes the man pages and the bash completion under SHARE.
 
 Commands and options come from ferry's own --help, so none can be forgotten. A page goes on with the
-prose in docs/man/PAGE.scd, if there is any.
+prose in docs/man/PAGE.roff, if there is any.
 """
 
 import re
@@ -10,11 +10,7 @@ import sys
 from pathlib import Path
 
 HERE = Path(__file__).parent
-FERRY, SCDOC, SHARE = sys.argv[1], sys.argv[2], Path(sys.argv[3])
-
-
-def output_of(*command, text=None):
-    return subprocess.run(command, input=text, check=True, text=True, stdout=subprocess.PIPE).stdout
+FERRY, SHARE = sys.argv[1], Path(sys.argv[2])
 
 
 class Help:
@@ -22,7 +18,7 @@ class Help:
 
     def __init__(self, *command):
         self.page = "-".join(["ferry", *command])
-        text = output_of(FERRY, *command, "--help")
+        text = subprocess.check_output([FERRY, *command, "--help"], text=True)
         self.summary = text.splitlines()[0]
         self.usage = re.search(r"^Usage: (.*)", text, re.MULTILINE)[1]
         self.entries = []
@@ -37,18 +33,18 @@ class Help:
 
 
 def escaped(text):
-    return re.sub(r"([\\*_]|^[-.#;|\[`])", r"\\\1", text)
+    return r"\&" + text.replace("\\", r"\e").replace("-", r"\-")
 
 
 def write_page(help, heading, term_of, ending=""):
-    text = (f"{help.page}(1)\n\n# NAME\n\n{help.page} - {escaped(help.summary)}\n\n"
-            f"# SYNOPSIS\n\n{escaped(help.usage)}\n\n# {heading}\n\n")
+    text = (f".TH {help.page.upper()} 1\n.SH NAME\n{help.page} \\- {help.summary}\n"
+            f".SH SYNOPSIS\n{escaped(help.usage)}\n.SH {heading}\n")
     for names, value, meaning in help.entries:
-        term = ", ".join(map(term_of, names)) + (f" _{escaped(value)}_" if value else "")
-        text += f"{term}\n\t{escaped(meaning)}.\n\n"
-    prose = HERE.parent / f"docs/man/{help.page}.scd"
+        term = ", ".join(term_of(escaped(name)) for name in names)
+        text += f".TP\n{term} \\fI{escaped(value)}\\fR\n{escaped(meaning)}.\n"
+    prose = HERE.parent / f"docs/man/{help.page}.roff"
     text += (prose.read_text() if prose.exists() else "") + ending
-    write(SHARE / f"man/man1/{help.page}.1", output_of(SCDOC, text=text))
+    write(SHARE / f"man/man1/{help.page}.1", text)
 
 
 def write_completion(commands):
@@ -70,9 +66,9 @@ def main():
     top = Help()
     commands = {names[0]: Help(names[0]) for names, _, _ in top.entries}
     for help in commands.values():
-        write_page(help, "OPTIONS", "*{}*".format, "\n# SEE ALSO\n\n*ferry*(1)\n")
+        write_page(help, "OPTIONS", r"\fB{}\fR".format, ".SH SEE ALSO\n.BR ferry (1)\n")
     write_completion(commands)
-    write_page(top, "COMMANDS", "*ferry-{}*(1)".format)
+    write_page(top, "COMMANDS", r"\fBferry\-{}\fR(1)".format)
 
 
 if __name__ == "__main__":

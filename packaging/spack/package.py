@@ -26,7 +26,6 @@ class Ferry(CMakePackage):
     depends_on("cmake@3.25:", type="build")
     depends_on("pkgconfig", type="build")
     depends_on("python@3.8:", type="build")
-    depends_on("scdoc", type="build")
 
     depends_on("asio@1.22:")
     depends_on("cli11@2.1:")

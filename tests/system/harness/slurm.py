@@ -42,6 +42,7 @@ class Slurm:
             SelectType=select/cons_tres
             SchedulerParameters=batch_sched_delay=0
             ProctrackType=proctrack/linuxproc
+            TaskPlugin=task/affinity
             JobAcctGatherType=jobacct_gather/linux
             MailProg=/bin/true
             {nodes}

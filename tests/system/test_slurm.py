@@ -1,0 +1,101 @@
+"""ferry under sbatch, against real Slurm daemons."""
+
+import os
+import re
+
+import pytest
+
+from harness import FERRY, SOURCE, example, wait_until
+from harness.slurm import Slurm
+
+pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network namespaces need root"),
+              pytest.mark.privileged]
+
+TRAFFIC = [example("traffic"), "--rate", 2000]
+
+
+@pytest.fixture
+def slurm(ferry):
+    ferry.environment["PATH"] += f":{FERRY.parent}"
+    return ferry.own(Slurm(ferry, 4))
+
+
+class Batch:
+    def __init__(self, slurm, *arguments):
+        self.slurm, self.folder = slurm, slurm.ferry.folder
+        self.sbatch = slurm.submit(*arguments)
+
+    def read(self, name):
+        return (self.folder / name).read_text() if (self.folder / name).exists() else ""
+
+    def wait_for(self, condition, what):
+        try:
+            self.sbatch.wait_for(condition, what)
+        except AssertionError as error:
+            raise AssertionError(f"{error}\n{self.read('err')}") from None
+
+    def nodes(self):
+        status = self.slurm.command(FERRY, "status", "--json")
+        running = status.status == 0 and status.json()["state"] == "running"
+        return {node["name"]: node for node in status.json()["nodes"]} if running else {}
+
+    def wait_for_state(self, node, state):
+        self.wait_for(lambda: self.nodes().get(node, {}).get("state") == state, f"{node} to be {state}")
+
+    def finish_like_an_undisturbed_run(self, ranks):
+        (self.folder / "stop").touch()
+        self.wait_for(lambda: self.slurm.command("squeue", "-ht", "running").stdout == "", "the end")
+        assert "ExitCode=0:0" in self.slurm.command("scontrol", "show", "job").stdout, self.read("err")
+        steps = self.read("out").split("steps ")[1].split()[0]
+        undisturbed = self.slurm.ferry.mpirun("-n", ranks, TRAFFIC[0], "--steps", steps).ok()
+        assert self.read("out") == undisturbed.stdout
+
+
+def test_a_job_takes_its_nodes_and_ranks_from_the_allocation(slurm):
+    batch = Batch(slurm, "--nodes=3", "--ntasks-per-node=2", "--wrap",
+                  "ferry run sh -c 'echo $FERRY_RANK $(hostname)' && ferry run sh -c 'exit 7'")
+    assert batch.sbatch.wait().status == 7, batch.read("err")
+    assert sorted(batch.read("out").splitlines()) == [f"{rank} host{rank // 2}" for rank in range(6)]
+    assert len(batch.read("err").splitlines()) == 1
+
+
+def test_a_node_in_drain_is_emptied_and_handed_back(slurm):
+    batch = Batch(slurm, SOURCE / "examples/slurm/ocean.sbatch", *TRAFFIC, "--until", "stop")
+    batch.wait_for_state("n1", "active")
+    slurm.set_state("n1", "DRAIN")
+    batch.wait_for(lambda: "handed n1 back" in batch.read("err"), "n1 to be handed back")
+    wait_until(lambda: slurm.command("sinfo", "-hn", "n1", "-o", "%T").stdout == "drained\n",
+               "Slurm to have n1 back")
+    assert batch.nodes()["n3"]["ranks"] == [2, 3]
+    slurm.power_off("n1")
+    batch.finish_like_an_undisturbed_run(6)
+    assert not list(batch.folder.glob("slurm_job_*"))
+
+
+def test_ranks_of_a_failing_node_stay_in_the_step_and_survive_its_going_down(slurm):
+    batch = Batch(slurm, "--nodes=4", "--no-kill", "--wrap",
+                  f"ferry run -n 3 --spares 1 {' '.join(map(str, TRAFFIC))} --until stop")
+    batch.wait_for_state("n2", "active")
+    slurm.set_state("n2", "FAIL")
+    batch.wait_for(lambda: "drained" in batch.read("err"), "n2 to be drained")
+    moved = slurm.command(FERRY, "status", "--json").ok().json()["ranks"][2]
+    accounted = slurm.command("sstat", "--noheader", "--parsable2", "--pidformat", "--jobs=1.0").ok()
+    (on_spare,) = (line for line in accounted.lines() if line.startswith("1.0|n3|"))
+    assert moved["node"] == "n3" and str(moved["pid"]) in re.split("[|,]", on_spare)
+    slurm.power_off("n2")
+    slurm.set_state("n2", "DOWN")
+    batch.finish_like_an_undisturbed_run(3)
+
+
+def test_a_node_that_is_resumed_becomes_a_spare_and_scancel_leaves_nothing(slurm):
+    batch = Batch(slurm, "--nodes=3", "--wrap",
+                  f"ferry run -n 2 --spares 1 {' '.join(map(str, TRAFFIC))} --until stop")
+    batch.wait_for_state("n0", "active")
+    slurm.set_state("n0", "DRAIN")
+    batch.wait_for_state("n0", "drained")
+    slurm.set_state("n0", "RESUME")
+    batch.wait_for_state("n0", "spare")
+    slurm.command("scancel", 1).ok()
+    wait_until(lambda: all(len(slurm.processes_on(node)) == 1 for node in slurm.hosts),
+               "only slurmd to be left")
+    assert not [*slurm.ferry.home.glob("jobs/*"), *slurm.ferry.temporary.iterdir()]
