@@ -12,7 +12,7 @@ namespace {
 
 // Up to this size one more copy costs less than the kernel's handling of a list of buffers.
 constexpr std::size_t flatten_bytes_max = 8 * kibibyte;
-constexpr std::size_t scratch_bytes = 16 * kibibyte;
+constexpr std::size_t scratch_bytes = 36 * kibibyte;
 constexpr std::size_t pieces_max = 128;
 constexpr int reads_in_a_row_max = 8;
 constexpr int send_flags = MSG_NOSIGNAL | MSG_DONTWAIT;

@@ -50,6 +50,8 @@ void Channels::on_dial_failed(const DialFailed& failure) {
   Channel& channel = channel_to(failure.peer);
   if (channel.state != State::dialing || failure.generation != channel.generation) return;
   if (!failure.peer_exited) {
+    // Most likely the peer's own dial has won. Dialing again at once would outrank it in turn.
+    channel.backoff = std::max(channel.backoff, commons_.limits.backoff_min);
     set_state(channel, State::closed);
     back_off(channel);
     return consider_dialing(channel);

@@ -1,0 +1,100 @@
+#include "link/link.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <random>
+
+namespace ferry::link {
+namespace {
+
+struct Collector : Sink {
+  void take(ByteView bytes) override { text += as_text(bytes); }
+  MutableByteView room() override { return place; }
+  void filled(std::size_t bytes) override { take(std::span(place).first(bytes)); }
+
+  std::string text;
+  std::array<std::byte, 100> place{};
+};
+
+class LinkTest : public testing::TestWithParam<bool> {
+ protected:
+  LinkTest() : memory(memfd_create("ring", MFD_CLOEXEC)) {
+    auto [one, other] = make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK).value();
+    EXPECT_TRUE(size_rings(memory.get(), 4 * kibibyte));
+    writer = make(std::move(one), true);
+    reader = make(std::move(other), false);
+  }
+
+  std::unique_ptr<Link> make(Fd socket, bool first) const {
+    if (!GetParam()) return make_tcp_link(std::move(socket));
+    return make_ring_link(std::move(socket), memory.get(), first).value();
+  }
+
+  std::size_t write(std::string_view text) const {
+    const std::size_t half = text.size() / 2;
+    const std::array pieces{as_bytes(text.substr(0, half)), as_bytes(text.substr(half))};
+    return writer->write(pieces);
+  }
+
+  static bool is_signalled(const Link& link, std::uint32_t events) {
+    pollfd entry{.fd = link.socket(), .events = static_cast<short>(events)};
+    return poll(&entry, 1, 0) == 1;
+  }
+
+  Fd memory;
+  std::unique_ptr<Link> writer;
+  std::unique_ptr<Link> reader;
+  Collector sink;
+};
+INSTANTIATE_TEST_SUITE_P(InMemory, LinkTest, testing::Bool());
+
+TEST_P(LinkTest, CarriesBytesInOrderWhateverTheirPortions) {
+  std::mt19937 chance(1);
+  std::string text(2 * mebibyte, '\0');
+  for (char& each : text) each = static_cast<char>(chance());
+  for (std::size_t written = 0; sink.text.size() < text.size();) {
+    const std::size_t bytes = 1 + chance() % (chance() % 8 == 0 ? 20'000 : 150);
+    if (written < text.size()) written += write(std::string_view(text).substr(written, bytes));
+    if (chance() % 3 == 0) reader->read(sink, false);
+  }
+  EXPECT_TRUE(sink.text == text);
+}
+
+TEST_P(LinkTest, WakesASleepingReaderAndASleepingWriter) {
+  const std::uint32_t for_input = reader->arm(false);
+  EXPECT_FALSE(is_signalled(*reader, for_input));
+  while (write(std::string(1000, 'x')) > 0) continue;
+  EXPECT_TRUE(is_signalled(*reader, for_input));
+
+  const std::uint32_t for_room = writer->arm(true);
+  EXPECT_FALSE(writer->has_room() || is_signalled(*writer, for_room));
+  while (reader->read(sink, true) == Intake::something) continue;
+  EXPECT_TRUE(writer->has_room() && is_signalled(*writer, for_room));
+}
+
+TEST_P(LinkTest, EndsAfterItsLastBytesEvenIfTheSocketHasACopy) {
+  const Fd copy(dup(writer->socket()));
+  write("last words");
+  writer.reset();
+  EXPECT_EQ(reader->read(sink, true), Intake::something);
+  EXPECT_EQ(reader->read(sink, true), Intake::ended);
+  EXPECT_EQ(sink.text, "last words");
+}
+
+TEST(Ring, RefusesMemoryOfTheWrongSizeAndARecordThatLeavesIt) {
+  const Fd memory(memfd_create("ring", MFD_CLOEXEC));
+  EXPECT_FALSE(make_ring_link(Fd(), memory.get(), false));
+
+  ASSERT_TRUE(size_rings(memory.get(), 4 * kibibyte));
+  const std::uint64_t length = 4 * kibibyte;
+  ASSERT_EQ(pwrite(memory.get(), &length, sizeof length, 4 * kibibyte), 8);
+  Collector sink;
+  EXPECT_EQ(make_ring_link(Fd(), memory.get(), false).value()->read(sink, false), Intake::ended);
+}
+
+}  // namespace
+}  // namespace ferry::link

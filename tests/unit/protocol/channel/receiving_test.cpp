@@ -1,0 +1,86 @@
+#include "unit/protocol/channel/desk.h"
+
+namespace ferry::protocol::channel {
+namespace {
+
+TEST(ChannelReceiving, AcknowledgesOnOtherTrafficOrElseAfterAWhile) {
+  Desk a(0), b(1);
+  acquaint(a, b);
+  a.send(1, "ping");
+  carry(a, b);
+  EXPECT_EQ(b.wire[0], "");
+  b.send(0, "pong");
+  carry(b, a);
+  EXPECT_EQ(a.channels.copied_bytes(), 0U);
+
+  a.wait(Limits().acknowledge_within);
+  carry(a, b);
+  EXPECT_EQ(b.channels.copied_bytes(), 0U);
+}
+
+TEST(ChannelReceiving, ACrowdedRankTakesOneWindowAtATime) {
+  const Limits limits{.window_bytes = 10 * FrameHeader{}.credit_cost()};
+  Desk a(0, limits), b(1, limits);
+  b.is_crowded = true;
+  for (int count = 0; count < 100; ++count) a.send(1, "");
+  connect(a, b);
+  b.wait(1s);
+  carry_all(a, b);
+  EXPECT_EQ(b.inbox.size(), 10U);
+  b.channels.release_credit();
+  carry_all(a, b);
+  EXPECT_EQ(b.inbox.size(), 20U);
+
+  b.is_crowded = false;
+  b.channels.release_credit();
+  carry_all(a, b);
+  EXPECT_EQ(b.inbox.size(), 100U);
+}
+
+TEST(ChannelReceiving, CreditOutlastsItsThirtyTwoBits) {
+  Desk a(0), b(1);
+  acquaint(a, b);
+  b.discards = true;
+  const Bytes message(eager_bytes_max);
+  for (std::uint64_t bytes = 0; bytes < (1ULL << 32) + 8 * mebibyte; bytes += message.size()) {
+    a.channels.send({.peer = 1}, message, nullptr);
+    ASSERT_EQ(a.wire[1].size(), sizeof(FrameHeader) + message.size());
+    carry_all(a, b);
+  }
+}
+
+TEST(ChannelReceiving, AMalformedFrameStopsTheJobAndDeliversNothing) {
+  const std::vector<FrameHeader> frames{
+      {.kind = static_cast<FrameKind>(77), .sequence = 1},
+      {.lane = lane_count, .sequence = 1},
+      {.bytes = eager_bytes_max + 1, .sequence = 1},
+      {.sequence = 0},
+      {.sequence = 2},
+      {.sequence = 1, .received = 1},
+      {.kind = FrameKind::request, .sequence = 1},
+      {.kind = FrameKind::chunk, .sequence = 1},
+  };
+  for (const FrameHeader& frame : frames) {
+    Desk a(0), b(1);
+    acquaint(a, b);
+    b.channels.arrived(0, bytes_of(frame));
+    EXPECT_TRUE(b.take<Abort>());
+    EXPECT_FALSE(b.open[0]);
+    EXPECT_EQ(b.inbox, Texts{});
+  }
+}
+
+TEST(ChannelReceiving, NoRequestOrChunkReachesPastItsBuffer) {
+  const Limits limits{.eager_bytes = 4};
+  Desk a(0, limits), b(1, limits);
+  a.send(1, "ten bytes.");
+  connect(a, b);
+  carry(a, b);
+  a.channels.arrived(1, bytes_of({.kind = FrameKind::request, .bytes = 11}));
+  b.channels.arrived(0, bytes_of({.kind = FrameKind::chunk, .bytes = 11, .sequence = 1}));
+  EXPECT_TRUE(a.take<Abort>());
+  EXPECT_TRUE(b.take<Abort>());
+}
+
+}  // namespace
+}  // namespace ferry::protocol::channel
