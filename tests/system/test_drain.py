@@ -20,7 +20,7 @@ def states(job):
 
 
 @pytest.mark.parametrize("name, settings", [
-    ("traffic", ["--neighbours", 2, "--late-pairs", 3, "--reduce-every", "1G", "--all-print"]),
+    ("traffic", ["--neighbours", 2, "--late-pairs", 3, "--all-print"]),
     ("ocean", ["--grid", 48]),
 ], ids=["traffic", "ocean"])
 def test_every_first_node_is_drained_and_killed(ferry, name, settings):

@@ -1,6 +1,8 @@
 """Ranks of the two examples move in every awkward way, and the result stays the same."""
 
+import concurrent.futures
 import os
+import random
 import signal
 import time
 from pathlib import Path
@@ -72,14 +74,14 @@ def test_ranks_move_in_the_middle_of(ferry, settings):
 
 def test_control_messages_grow_with_active_channels_only(ferry):
     trial = Trial(ferry, "-n 24 --local 7 --spares 1", timing=["--rate", 100],
-                  settings=["--alltoall", "--neighbours", 2, "--reduce-every", "1G"])
+                  settings=["--alltoall", "--neighbours", 2])
     nodes = iter(["local6", "local1"] * 1000)
 
     def moves_with_few_channels():
         [move] = trial.job.move([5], next(nodes))["moves"]
         assert 0 < move["control_messages"] <= 4 * move["channels"] + 32
         time.sleep(0.5)
-        return 2 <= move["channels"] <= 4
+        return 2 <= move["channels"] <= 8  # of 23: its neighbours, and the reduction's
     wait_until(moves_with_few_channels, "the channels of the MPI_Alltoall to go idle")
     trial.finish()
 
@@ -118,7 +120,8 @@ def resources(pid):
 
 
 def test_a_thousand_moves_leave_memory_and_descriptors_flat(ferry):
-    trial = Trial(ferry, "-n 5 --local 3 --spares 1", settings=["--state", "64K"])
+    trial = Trial(ferry, "-n 5 --local 3 --spares 1", settings=["--state", "64K"],
+                  timing=["--rate", 600])
 
     def move_and_measure(rounds):
         for turn in range(rounds):
@@ -132,6 +135,42 @@ def test_a_thousand_moves_leave_memory_and_descriptors_flat(ferry):
     slack = {"kibibytes": 4096, "threads": 2, "descriptors": 6, "mappings": 40}
     for early, late in zip(before, after):
         assert all(late[what] <= early[what] + slack[what] for what in slack), (before, after)
+    trial.finish()
+
+
+@pytest.mark.parametrize("point", ["source.copy", "destination.request", "destination.resume"])
+def test_signal_for_a_frozen_rank_reaches_it_at_its_destination(ferry, point):
+    trial = Trial(ferry, "-n 1 --local 2 --spares 1", settings=["--neighbours", 0],
+                  timing=["--compute", 0.001])
+    trial.holds.arm(point)
+    trial.begin("move", 0, "--to", "local1")
+    trial.holds.wait(point)
+    os.kill(trial.job.pid, signal.SIGUSR1)
+    trial.job.status()  # by which time the agents have heard of it
+    trial.holds.release(point)
+    run = trial.job.wait()
+    assert run.status == 128 + signal.SIGUSR1 and "local1" in run.stderr
+
+
+def test_commands_that_get_in_each_others_way(ferry):
+    """Operators who do not talk to each other. Commands may fail, but none hangs or does harm."""
+    trial = Trial(ferry, "-n 6 --local 5 --spares 2 --slots 3", settings=["--all-print"])
+
+    def operate(seed):
+        choose = random.Random(seed)
+        for _ in range(int(os.environ.get("FERRY_TEST_ROUNDS", 10))):
+            node = f"local{choose.randrange(5)}"
+            hurry = ["--timeout", choose.choice([0.02, 0.04, 0.06, 30])]
+            if choose.random() < 0.7:
+                yield trial.job.ferry("move", *choose.sample(range(6), 2), "--to", node, *hurry)
+            else:
+                yield trial.job.ferry("drain", node, *hurry)
+                yield trial.job.ferry("undrain", node).ok()
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        commands = [each for run in pool.map(list, map(operate, range(4))) for each in run]
+    assert {command.status for command in commands} == {0, 1}
+    assert all(len(node["ranks"]) <= 3 for node in trial.job.status()["nodes"])
+    trial.job.drain(trial.job.rank(0)["node"])
     trial.finish()
 
 
@@ -170,8 +209,11 @@ def test_destination_that_wakes_long_after_the_abort_does_nothing(ferry, point):
     agent = trial.job.node("local1")["pid"]
     at_rest = family_of(agent)
     trial.holds.arm(point)
+    trial.holds.arm("source.copy")
     command = trial.begin("move", 0, "--to", "local1")
-    assert trial.holds.wait(point)["witness"] == "the launcher"
+    assert trial.holds.wait("source.copy")["witness"] == "the launcher"
+    trial.holds.release("source.copy")
+    trial.holds.wait(point)
     paused = family_of(agent)
     send_signal(paused, signal.SIGSTOP)
     assert outcomes(command.wait()) == ["aborted"]
@@ -219,7 +261,7 @@ def test_move_completes_when_source_and_destination_are_cut_apart_in_the_vote(fe
     holds.arm("destination.request")
     command = trial.begin("drain", "host1", "--to", "host3")
     holds.wait("destination.request")
-    hosts.network.cut("host1", "host3")
+    hosts.network.cut(["host1", "host3"], ["host1", "host3"])
     holds.release("destination.request")
     assert outcomes(command.wait().ok()) == ["committed"]
     hosts.power_off("host1")

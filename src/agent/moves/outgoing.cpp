@@ -10,11 +10,12 @@ using move::Remedy;
 
 constexpr Duration stream_dial_timeout = 10s;
 constexpr Duration progress_check_interval = 200ms;
+constexpr Duration explanation_patience = 200ms;
 
 Outgoing::Outgoing(Site& site, Source::Plan plan)
     : Driver(site.context.loop, Source(std::move(plan), site.timing, Clock::now())),
       site_(site),
-      progress_check_(site.context.loop),
+      copy_timer_(site.context.loop),
       worker_(site.context.loop) {
   cargo_->process = site.ranks.process(rank());
   site_.leaving[rank()] = this;
@@ -101,7 +102,7 @@ void Outgoing::lose_destination(const Error& error) {
 
 void Outgoing::close_streams() {
   dials_.clear();
-  progress_check_.cancel();
+  copy_timer_.cancel();
   for (const auto& stream : cargo_->streams) {
     if (stream) stream->cancel();
   }
@@ -135,14 +136,23 @@ void Outgoing::act(Source::Copy) {
         return write_parcel(*cargo->streams.front(), luggage);
       },
       [this](const Result<>& sent) {
-        if (!sent) return abort("the copy failed: " + sent.error().message, Remedy::try_elsewhere);
+        if (!sent) return await_explanation(sent.error());
         feed([](Source& source, Instant now) { source.on_copied(now); });
       });
 }
 
+// A destination that has failed breaks the streams first and says why afterwards. If it has died
+// instead, the pulse shows that at once.
+void Outgoing::await_explanation(const Error& error) {
+  if (pulse_) pulse_->beat_now();
+  copy_timer_.after(explanation_patience, [this, error] {
+    abort("the copy failed: " + error.message, Remedy::try_elsewhere);
+  });
+}
+
 // A copy that fills the link can starve its own pulse.
 void Outgoing::take_progress_for_pulse() {
-  progress_check_.every(progress_check_interval, [this] {
+  copy_timer_.every(progress_check_interval, [this] {
     if (meter_->unthrottled_bytes.exchange(0) < mebibyte) return;
     feed([](Source& source, Instant now) { source.on_pulse(now); });
   });

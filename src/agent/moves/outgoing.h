@@ -59,6 +59,7 @@ class Outgoing final : public Driver<move::Source> {
   void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);
   void close_streams();
   void take_progress_for_pulse();
+  void await_explanation(const Error& error);
   void let_run_here();
   void lose_destination(const Error& error);
 
@@ -70,7 +71,7 @@ class Outgoing final : public Driver<move::Source> {
   move::Seat destination_seat_;
   std::vector<net::Pending> dials_;
   std::optional<Pulse> pulse_;
-  net::Timer progress_check_;
+  net::Timer copy_timer_;
   bool flush_sent_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;

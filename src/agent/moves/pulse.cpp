@@ -18,7 +18,11 @@ Pulse::~Pulse() {
 }
 
 void Pulse::announce(protocol::MovePhase phase) {
-  if (std::exchange(phase_, phase) != phase && resting_) exchange(true);
+  if (std::exchange(phase_, phase) != phase) beat_now();
+}
+
+void Pulse::beat_now() {
+  if (resting_) exchange(true);
 }
 
 void Pulse::exchange(bool write_first) {

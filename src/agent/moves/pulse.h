@@ -19,6 +19,7 @@ class Pulse {
   ~Pulse();
 
   void announce(protocol::MovePhase phase);
+  void beat_now();
 
  private:
   struct Line {

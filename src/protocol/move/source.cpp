@@ -151,7 +151,7 @@ Instant Source::patience_ends() const {
     case Step::flushing:
       return step_began_ + timing_.flush;
     case Step::voting:
-      return step_began_ + timing_.silence;
+      return std::min(heard_at_ + timing_.silence, step_began_ + timing_.vote);
     case Step::confirming:
       return step_began_ + timing_.node_timeout;
     default:

@@ -15,6 +15,7 @@ struct Timing {
   Duration invitation = 1s;     // for one witness to answer
   Duration gather = 5s;         // that a prepared move waits for the others of its drain
   Duration flush = 5s;          // for the rank to close its channels
+  Duration vote = 10s;          // for the result, from a destination whose pulse goes on
   Duration resignation = 3s;    // that a drained witness waits for its votes to end
   Duration node_timeout = 60s;  // the job's
 };

@@ -50,7 +50,7 @@ TEST_F(MoveDestination, CannotConcedeAMoveThatItRanAndForgot) {
 }
 
 TEST_F(MoveDestination, GivesUpOnASilentSourceAndThenForgets) {
-  copies = pulse = false;
+  copies = false;
   start();
   lose = [](const Letter&) { return true; };
   pass(timing.node_timeout);

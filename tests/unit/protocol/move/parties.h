@@ -103,7 +103,7 @@ class Parties : public testing::Test {
   std::optional<Epoch> epoch_at_root;  // none: the root is out of reach
   std::optional<Conceded> refusal;
   std::uint64_t seats = 0;
-  bool pulse = true;
+  bool pulse = false;
   bool proceeds = true;
   bool flushes = true;
   bool copies = true;

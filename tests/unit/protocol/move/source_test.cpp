@@ -16,6 +16,7 @@ TEST_F(MoveSource, CommitsAndCountsEveryMessage) {
 }
 
 TEST_F(MoveSource, SendsNothingMoreForALongCopy) {
+  pulse = true;
   copies = false;
   start();
   const std::size_t before = sent.size();
@@ -25,7 +26,7 @@ TEST_F(MoveSource, SendsNothingMoreForALongCopy) {
 }
 
 TEST_F(MoveSource, AbortsAloneWhenThePulseStops) {
-  copies = pulse = false;
+  copies = false;
   start();
   lose = [](const Letter&) { return true; };
   pass(timing.silence - 50ms);
@@ -46,6 +47,7 @@ TEST_F(MoveSource, PassesOnARefusal) {
 }
 
 TEST_F(MoveSource, WaitsForItsDrainButNotForEver) {
+  pulse = true;
   proceeds = false;
   start();
   pass(timing.gather - 50ms);
@@ -55,6 +57,7 @@ TEST_F(MoveSource, WaitsForItsDrainButNotForEver) {
 }
 
 TEST_F(MoveSource, GivesUpOnARankThatDoesNotFlush) {
+  pulse = true;
   flushes = false;
   start();
   pass(timing.flush);

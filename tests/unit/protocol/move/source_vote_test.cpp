@@ -52,8 +52,11 @@ TEST_F(MoveVote, TheEndsDecideWithoutTheirWitness) {
   lose = [](const Letter& letter) {
     return letter.is<RequestCommit>() || letter.is<RequestAbort>();
   };
+  pulse = true;
   start();
-  pass(timing.silence);
+  pass(timing.vote - 50ms);
+  EXPECT_FALSE(reinstated);
+  pass(50ms);
   EXPECT_TRUE(reinstated && discarded);
 }
 
