@@ -9,6 +9,7 @@ int main(int count, char** arguments) {
       {"move", "Move ranks to a node", declare_move},
       {"attach", "Take over the output and the signals of a job", declare_attach},
       {"status", "Show a job's nodes and ranks", declare_status},
+      {"check", "Try whether this host can run and move ranks", declare_check},
       {"agent", "Serve jobs on this node", declare_agent},
   };
   return run_command_line(subcommands, {arguments + 1, arguments + count});

@@ -54,6 +54,8 @@ void declare_ranks(Syntax& syntax, RunOptions& job) {
                 "Cores for each rank (default $OMP_NUM_THREADS, or 1)");
   syntax.option("-x", "NAME[=VALUE]", job.exports, "Set a variable; ranks inherit all others");
   syntax.option("--wdir", "FOLDER", job.working_directory, "The ranks' working directory");
+  syntax.flag("--common-cpu", job.common_cpu,
+              "Use only the CPU features that all nodes share, so ranks can move to any");
   syntax.flag("--native", job.native, "Use MPI's own transports, with no migration");
 }
 

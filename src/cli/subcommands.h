@@ -11,6 +11,7 @@ Action declare_undrain(Syntax& syntax);
 Action declare_move(Syntax& syntax);
 Action declare_attach(Syntax& syntax);
 Action declare_status(Syntax& syntax);
+Action declare_check(Syntax& syntax);
 Action declare_agent(Syntax& syntax);
 
 }  // namespace ferry::cli

@@ -29,8 +29,13 @@ struct Start {};
 struct Dismiss {};  // to an agent that was started for a job that will not run; Accepted
 struct Knock {};    // Serving
 struct AskSpec {};  // JobSpec
+struct AskCpu {};   // Cpu
 
 struct Accepted {};
+
+struct Cpu {
+  std::vector<std::string> features;
+};
 
 struct Declined {
   std::string reason;
@@ -41,7 +46,7 @@ struct Serving {
   bool this_job = false;
 };
 
-using LaunchRequest = std::variant<Knock, Offer, Start, Dismiss, AskSpec>;
-using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec>;
+using LaunchRequest = std::variant<Knock, Offer, Start, Dismiss, AskSpec, AskCpu>;
+using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu>;
 
 }  // namespace ferry::protocol

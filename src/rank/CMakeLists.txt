@@ -18,7 +18,7 @@ function(ferry_module name)
     LIBRARY_OUTPUT_DIRECTORY ${FERRY_LIB_DIR} LINK_DEPENDS ${exports})
 endfunction()
 
-ferry_module(ferry export.h)
+ferry_module(ferry export.h ../image/guest/cpu_time.cpp)
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "image/cpu/features.h"
 
 namespace ferry::agent {
 namespace {
@@ -102,7 +103,10 @@ void Daemon::hear_visitor(JobId id, ConnectionPointer connection, protocol::Laun
     reply(*connection, protocol::Accepted{});
     if (!job_ && tenure_ == Tenure::one_job) become_idle();
   };
-  std::visit(Overloaded{knock, dismiss,
+  const auto tell_cpu = [&](protocol::AskCpu) {
+    reply(*connection, protocol::Cpu{image::host_cpu_features()});
+  };
+  std::visit(Overloaded{knock, dismiss, tell_cpu,
                         [&](protocol::Offer& offer) { consider(id, connection, std::move(offer)); },
                         [&](auto&) { visitors_.remove(connection); }},
              request);

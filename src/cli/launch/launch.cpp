@@ -2,12 +2,14 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/offering.h"
+#include "cli/launch/common_cpu.h"
 
 namespace ferry::cli {
 
 Launch::Launch(net::Loop& loop, Plan plan)
     : loop_(loop),
       launcher_(plan.launcher),
+      common_cpu_(plan.common_cpu),
       spec_(std::move(plan.spec)),
       credentials_{spec_.id, plan.root_key.for_job(spec_.id)},
       agents_(loop, std::move(plan.agent_commands), spec_.nodes, plan.root_key) {}
@@ -23,6 +25,10 @@ Result<> Launch::start() {
 Result<> Launch::start_agents_and_ranks() {
   agents_.start(on_step_done());
   FERRY_TRY(await_step());
+  if (common_cpu_) {
+    const CommonCpu asking(loop_, spec_, credentials_, on_step_done());
+    FERRY_TRY(await_step());
+  }
   agent::Offering offering(loop_, spec_, credentials_, {0, spec_.node_count()}, on_step_done());
   FERRY_TRY(await_step());
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));

@@ -30,6 +30,7 @@ class Launch {
 
   net::Loop& loop_;
   Launcher launcher_;
+  bool common_cpu_;
   protocol::JobSpec spec_;
   net::Credentials credentials_;
   OwnAgents agents_;

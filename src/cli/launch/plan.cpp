@@ -137,7 +137,9 @@ Result<Plan> make_plan(const RunOptions& options) {
   const Launcher launcher = FERRY_TRY(choose_launcher(options));
   std::vector<Host> hosts = FERRY_TRY(find_hosts(options, launcher));
   for (Host& host : hosts) host.slots = host.slots ? host.slots : options.slots;
-  Plan plan{.launcher = launcher, .agent_commands = agent_commands(options, launcher, hosts)};
+  Plan plan{.launcher = launcher,
+            .agent_commands = agent_commands(options, launcher, hosts),
+            .common_cpu = options.common_cpu};
   plan.spec = FERRY_TRY(describe_job(options, hosts));
   plan.spec.binding = choose_binding(options, plan.spec, launcher);
   plan.root_key = FERRY_TRY(choose_root_key(options, launcher));

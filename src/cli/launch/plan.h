@@ -24,6 +24,7 @@ struct RunOptions {
   std::optional<std::uint32_t> cores_per_rank;
   std::optional<double> node_timeout_seconds;
   bool native = false;
+  bool common_cpu = false;
 };
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };
@@ -33,6 +34,7 @@ struct Plan {
   protocol::JobSpec spec;  // without the ports of agents that are yet to start
   net::Key root_key;
   std::vector<AgentCommand> agent_commands;
+  bool common_cpu = false;
 };
 
 Result<Duration> checked_seconds(std::string_view option, double seconds);

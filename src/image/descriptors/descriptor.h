@@ -42,6 +42,8 @@ struct SocketEnd {
   std::uint64_t peer = 0;
   std::int32_t type = 0;
   std::int32_t send_buffer_bytes = 0;
+  Duration receive_timeout{};
+  Duration send_timeout{};
   std::uint8_t shut_down = 0;  // bit 0: for reading; bit 1: for writing
   std::vector<Bytes> unread;
 };

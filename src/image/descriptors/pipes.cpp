@@ -47,7 +47,7 @@ Result<Bytes> unread_bytes(int read_end, int capacity) {
 Result<Target> capture_pipe(const Sighting& seen, const std::vector<Sighting>& all, bool frozen) {
   if ((seen.flags & O_DIRECT) != 0)
     return fail("it has a pipe in packet mode (descriptor {})", seen.number);
-  const Fd end = FERRY_TRY(borrow(seen));
+  const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
   if (!has_other_end(seen, all) && !other_end_is_closed(end.get())) {
     return fail("it has a pipe to another process (descriptor {})", seen.number);
   }

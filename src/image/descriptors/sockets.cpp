@@ -13,6 +13,7 @@
 
 #include "image/descriptors/borrow.h"
 #include "image/process.h"
+#include "image/threads/clocks.h"
 
 namespace ferry::image {
 namespace {
@@ -20,14 +21,16 @@ namespace {
 // A socket's choice of signal has no effect without O_ASYNC, and stays with it: a place for a mark.
 constexpr int transient_mark = SIGSTKFLT;
 
-int option_of(int socket, int name) {
-  int value = 0;
+template <class Value = int>
+Value option_of(int socket, int name) {
+  Value value{};
   socklen_t size = sizeof value;
   getsockopt(socket, SOL_SOCKET, name, &value, &size);
   return value;
 }
 
-void set_option(int socket, int name, int value) {
+template <class Value>
+void set_option(int socket, int name, Value value) {
   setsockopt(socket, SOL_SOCKET, name, &value, sizeof value);
 }
 
@@ -120,6 +123,8 @@ Result<> fill(const SocketEnd& end, int sender) {
 
 void finish(const SocketEnd& end, int socket) {
   set_option(socket, SO_SNDBUF, end.send_buffer_bytes / 2);  // the kernel doubles it
+  set_option(socket, SO_RCVTIMEO, to_timeval(end.receive_timeout));
+  set_option(socket, SO_SNDTIMEO, to_timeval(end.send_timeout));
   if (end.shut_down != 0) shutdown(socket, end.shut_down - 1);
 }
 
@@ -139,13 +144,13 @@ void mark_transient(int socket) {
 
 // One that cannot be borrowed has just been closed.
 bool is_transient(const Sighting& seen) {
-  const Result<Fd> socket = borrow(seen);
+  const Result<Fd> socket = borrow(seen.pidfd, seen.number);
   return socket ? fcntl(socket->get(), F_GETSIG) == transient_mark
                 : socket.error().error_number == EBADF;
 }
 
 Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>& all, bool frozen) {
-  const Fd socket = FERRY_TRY(borrow(seen));
+  const Fd socket = FERRY_TRY(borrow(seen.pidfd, seen.number));
   const auto foreign = [&] {
     return fail("it has a foreign socket{} (descriptor {})", describe_address(socket.get()),
                 seen.number);
@@ -153,7 +158,9 @@ Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>&
   if (!is_half_of_a_pair(socket.get())) return foreign();
   SocketEnd end{.self = seen.status.st_ino,
                 .type = option_of(socket.get(), SO_TYPE),
-                .send_buffer_bytes = option_of(socket.get(), SO_SNDBUF)};
+                .send_buffer_bytes = option_of(socket.get(), SO_SNDBUF),
+                .receive_timeout = to_duration(option_of<timeval>(socket.get(), SO_RCVTIMEO)),
+                .send_timeout = to_duration(option_of<timeval>(socket.get(), SO_SNDTIMEO))};
   FERRY_TRY(ask_kernel_about(end));
   const std::string peer = fmt::format("socket:[{}]", end.peer);
   if (end.peer != 0 && std::ranges::count(all, peer, &Sighting::name) == 0) return foreign();
@@ -164,7 +171,8 @@ Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>&
 Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>& all) {
   if (auto waiting = second_ends_.extract(end.self)) return std::move(waiting.mapped());
   auto [first, second] = FERRY_TRY(make_socket_pair(end.type));
-  for (const Fd* socket : {&first, &second}) set_option(socket->get(), SO_SNDBUF, 64 * mebibyte);
+  for (const Fd* socket : {&first, &second})
+    set_option(socket->get(), SO_SNDBUF, int{64 * mebibyte});
   FERRY_TRY(fill(end, second.get()));
   if (const SocketEnd* peer = find_end(all, end.peer)) {
     FERRY_TRY(fill(*peer, first.get()));

@@ -80,8 +80,11 @@ Result<Landing::Place> Landing::place_named(const File& file, const FileList& li
   if (verdict == Verdict::same_file) return place;
   if (struct stat here{}; stat(file.path.c_str(), &here) == 0) {
     place.replaces = stamp_of(here);
-    // An equal copy is the process's own only if the process left it here.
-    const bool own = std::erase(left_copies_, LeftCopy{file.path, *place.replaces}) > 0;
+    // An equal copy is the process's own only if the process left it here. Another host's may have
+    // the very same stamp, and must stay on the list.
+    const auto left_here = std::ranges::find(left_copies_, LeftCopy{file.path, *place.replaces});
+    const bool own = left_here != left_copies_.end();
+    if (own) left_copies_.erase(left_here);
     if (verdict == Verdict::equal_copy && !own) return place;
   }
   left_copies_.push_back({file.path, file.stamp});

@@ -1,5 +1,6 @@
 #include "image/files/verdict.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,8 +24,18 @@ Result<bool> is_equal_copy(const File& file, const Stamp& here) {
   return FERRY_TRY(file_digest(file.path)) == *file.digest;
 }
 
+// An NFS client remembers that a name was missing, until it has reason to look at the folder again.
+bool look_up(const std::string& path, struct stat& status) {
+  if (stat(path.c_str(), &status) == 0) return true;
+  std::ignore = open_file(std::filesystem::path(path).parent_path(), O_RDONLY | O_DIRECTORY);
+  return stat(path.c_str(), &status) == 0;
+}
+
 Result<Verdict> if_room(const File& file, Verdict verdict) {
   const std::string folder = FERRY_TRY(writable_ancestor(file.path));
+  if (file.networked && is_networked(folder)) {
+    return fail("the destination does not see {} on the shared file system yet", file.path);
+  }
   std::error_code error;
   const std::uintmax_t room = std::filesystem::space(folder, error).available;
   if (room >= file.stamp.size) return verdict;
@@ -46,7 +57,7 @@ Result<std::string> writable_ancestor(const std::string& path) {
 
 Result<Verdict> judge(const File& file, const FileList& list) {
   struct stat here{};
-  if (stat(file.path.c_str(), &here) != 0) {
+  if (!look_up(file.path, here)) {
     if (errno != ENOENT) return fail_errno("the destination cannot reach {}", file.path);
     if (file.executed) return fail("the destination lacks the program or library {}", file.path);
     return if_room(file, Verdict::missing);

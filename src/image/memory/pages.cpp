@@ -1,13 +1,14 @@
 #include "image/memory/pages.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "image/memory/changed_pages.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -24,16 +25,6 @@ struct Page {
   bool starts_as_zeros = false;  // at the destination
 };
 
-void append(Runs& runs, Address page) {
-  if (runs.empty() || runs.back().end() != page) runs.push_back({page, 0});
-  runs.back().size += page_bytes;
-}
-
-// By its entry in /proc/PID/pagemap: in memory or swap, and neither a file's page nor a guard.
-bool is_changed(std::uint64_t entry) {
-  return (entry >> 62) != 0 && (entry >> 61 & 1) == 0 && (entry >> 58 & 1) == 0;
-}
-
 bool is_zero(ByteView page) {
   static constexpr std::array<std::byte, page_bytes> zeros{};
   return std::memcmp(page.data(), zeros.data(), page_bytes) == 0;
@@ -43,48 +34,49 @@ bool is_zero(ByteView page) {
 class PageFinder {
  public:
   PageFinder(Fd pagemap, const Layout& layout)
-      : pagemap_(std::move(pagemap)), rest_(layout.mappings) {}
+      : pagemap_(std::move(pagemap)), mappings_(layout.mappings) {}
 
   Result<std::vector<Page>> next_batch() {
     const std::lock_guard lock(mutex_);
     std::vector<Page> batch;
-    while (!rest_.empty() && batch.size() < batch_pages_max) {
-      const Mapping& mapping = rest_.front();
-      next_ = std::max(next_, mapping.range.start);
-      if (mapping.contents == Contents::none || next_ == mapping.range.end()) {
-        rest_ = rest_.subspan(1);
-        continue;
-      }
-      const bool whole = mapping.contents == Contents::all_pages;
-      if (whole || is_changed(FERRY_TRY(pagemap_entry(mapping.range.end())))) {
-        batch.push_back({next_, whole || !mapping.file});
-      }
-      next_ += page_bytes;
+    while (batch.size() < batch_pages_max && FERRY_TRY(find_runs())) {
+      Range& run = runs_.front();
+      batch.push_back({run.start, starts_as_zeros_});
+      run = {run.start + page_bytes, run.size - page_bytes};
+      if (run.size == 0) runs_.pop_front();
     }
     return batch;
   }
 
  private:
-  Result<std::uint64_t> pagemap_entry(Address end) {
-    if (!window_.contains(next_)) {
-      window_ = {next_, std::min<std::uint64_t>(end - next_, entries_.size() * page_bytes)};
-      const auto offset_of = [](Address address) {
-        return static_cast<off_t>(address / page_bytes * 8);
-      };
-      const off_t size = offset_of(window_.size);
-      if (pread(pagemap_.get(), entries_.data(), size, offset_of(next_)) != size) {
-        return fail("the process has ended");
+  Result<bool> find_runs() {
+    while (runs_.empty()) {
+      if (unsearched_.size > 0) {
+        auto found = scan_changed_pages(pagemap_.get(), unsearched_);
+        if (!found) found = read_changed_pages(pagemap_.get(), unsearched_);
+        for (const Range& run : FERRY_TRY(std::move(found))) runs_.push_back(run);
+      } else if (mappings_.empty()) {
+        return false;
+      } else {
+        enter(mappings_.front());
+        mappings_ = mappings_.subspan(1);
       }
     }
-    return entries_[(next_ - window_.start) / page_bytes];
+    return true;
+  }
+
+  void enter(const Mapping& mapping) {
+    starts_as_zeros_ = mapping.contents == Contents::all_pages || !mapping.file;
+    if (mapping.contents == Contents::all_pages) runs_.push_back(mapping.range);
+    if (mapping.contents == Contents::changed_pages) unsearched_ = mapping.range;
   }
 
   std::mutex mutex_;
   Fd pagemap_;
-  std::span<const Mapping> rest_;
-  Address next_ = 0;
-  Range window_;
-  std::array<std::uint64_t, 4096> entries_{};
+  std::span<const Mapping> mappings_;  // those not yet entered
+  Range unsearched_;
+  std::deque<Range> runs_;
+  bool starts_as_zeros_ = false;
 };
 
 // Closes up `bytes` over the pages that need not be sent, and returns the others.
@@ -95,7 +87,7 @@ Runs drop_zero_pages(const std::vector<Page>& batch, MutableByteView& bytes) {
     const ByteView page = bytes.subspan(i * page_bytes, page_bytes);
     if (batch[i].starts_as_zeros && is_zero(page)) continue;
     if (kept != i) std::memcpy(&bytes[kept * page_bytes], page.data(), page_bytes);
-    append(runs, batch[i].address);
+    append_page(runs, batch[i].address);
     ++kept;
   }
   bytes = bytes.first(kept * page_bytes);
@@ -106,7 +98,7 @@ Result<> send_share(const RemoteMemory& memory, PageFinder& finder, Stream& stre
   Bytes buffer(block_bytes_max);
   for (std::vector<Page> batch; !(batch = FERRY_TRY(finder.next_batch())).empty();) {
     Runs runs;
-    for (const Page& page : batch) append(runs, page.address);
+    for (const Page& page : batch) append_page(runs, page.address);
     MutableByteView bytes = std::span(buffer).first(batch.size() * page_bytes);
     FERRY_TRY(memory.gather(runs, bytes));
     runs = drop_zero_pages(batch, bytes);
@@ -114,6 +106,8 @@ Result<> send_share(const RemoteMemory& memory, PageFinder& finder, Stream& stre
     FERRY_TRY(send_message(stream, runs));
     FERRY_TRY(send_block(stream, bytes));
   }
+  // A search of a process that has been killed finds no pages, rather than failing.
+  FERRY_TRY(memory.load<std::byte>(stub::code));
   return send_message(stream, Runs{});
 }
 

@@ -39,6 +39,7 @@ std::vector<std::string> needed_paths(const Belongings& belongings,
 
 struct Departure::State {
   const Process::State& process;
+  SleepWatch sleepers;
   std::optional<Frozen> frozen;
   std::optional<FileTable> files;
   std::optional<Image> image;
@@ -46,7 +47,7 @@ struct Departure::State {
 
   Result<> stop() {
     frozen.emplace(process, FERRY_TRY(RemoteMemory::open(process.kept->pid())));
-    return frozen->stop();
+    return frozen->stop(sleepers);
   }
 
   // At a moment when it holds no lock that another process wants.
@@ -88,6 +89,7 @@ Result<Manifest> Departure::inspect() {
     found = survey(process, false);
   }
   const Belongings belongings = FERRY_TRY(std::move(found)).belongings;
+  state_->sleepers.observe(process.kept->pid());
   const Requirements requirements{.identity = identity,
                                   .clocks = read_clocks(identity.clocks),
                                   .cpu = process.cpu,

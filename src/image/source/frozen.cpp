@@ -8,17 +8,19 @@
 
 namespace ferry::image {
 
-Result<> Frozen::stop() {
+Result<> Frozen::stop(const SleepWatch& sleepers) {
   const Result<> stopped = tracee_.stop();
+  std::map<int, Stop> stops;
   for (auto& [thread, context] : tracee_.threads()) {
+    const Duration slept = sleepers.slept(thread);
+    stops[thread] = {process_.kept->pidfd(), now().monotonic, slept};
     hide_interruption(context.registers);
     FERRY_TRY(abort_restartable_sequence(memory(), thread, context.registers));
   }
   FERRY_TRY(stopped);
   FERRY_TRY(tracee_.plant_stub());
-  const Duration stopped_at = now().monotonic;
   for (auto& [thread, context] : tracee_.threads()) {
-    const auto deadline = FERRY_TRY(suspend_call(memory(), context.registers, stopped_at, {}));
+    const auto deadline = FERRY_TRY(suspend_call(memory(), context.registers, stops[thread]));
     if (deadline) call_deadlines_[thread] = *deadline;
   }
   return {};
@@ -84,7 +86,8 @@ Result<CpuTimes> Frozen::capture_cpu_times(const std::vector<Thread>& threads) {
   calls.add("read the CPU time", SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, total);
   FERRY_TRY(calls.run());
   const CpuTimes earlier = FERRY_TRY(memory().load<CpuTimes>(stub::cpu_times));
-  CpuTimes times{earlier.moves + 1, earlier.total + to_duration(calls.fetch<timespec>(total)),
+  CpuTimes times{CpuTimes::valid, earlier.moves + 1,
+                 earlier.total + to_duration(calls.fetch<timespec>(total)),
                  earlier.user + to_duration(calls.fetch<rusage>(usage).ru_utime),
                  earlier.system + to_duration(calls.fetch<rusage>(usage).ru_stime)};
   for (std::size_t i = 0; i < std::min(threads.size(), times.threads.size()); ++i) {

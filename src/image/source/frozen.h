@@ -3,6 +3,7 @@
 #pragma once
 
 #include "image/image.h"
+#include "image/threads/sleep_watch.h"
 
 namespace ferry::image {
 
@@ -12,7 +13,7 @@ class Frozen {
       : process_(process), tracee_(process.kept->pid(), std::move(memory)) {}
 
   // thaw() must follow a failure too.
-  Result<> stop();
+  Result<> stop(const SleepWatch& sleepers);
   void thaw();
 
   // All but the belongings, from which `files` comes.

@@ -1,5 +1,5 @@
 // The CPU time that a process used on earlier hosts. A kernel's own count cannot be set, so this
-// lies at stub::cpu_times, for a library in the process to add to what the kernel says.
+// lies at stub::cpu_times, for guest/cpu_time.cpp to add to what the kernel says.
 #pragma once
 
 #include <array>
@@ -15,6 +15,9 @@ struct CpuTimes {
     Duration used{};
   };
 
+  static constexpr std::uint64_t valid = 0x6665'7272'7920'6370;
+
+  std::uint64_t mark = 0;
   std::uint64_t moves = 0;  // a reader that sees this change must read again
   Duration total{};
   Duration user{};

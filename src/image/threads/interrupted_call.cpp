@@ -1,42 +1,33 @@
 #include "image/threads/interrupted_call.h"
 
 #include <linux/futex.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 
+#include "image/descriptors/borrow.h"
 #include "image/threads/clocks.h"
+#include "image/threads/detour.h"
+#include "image/threads/short_transfer.h"
 
 namespace ferry::image {
 namespace {
 
-// What the kernel leaves as the result of a call that it means to restart.
-constexpr std::int64_t restart_first = -512;
-constexpr std::int64_t restart_unless_handled = -514;  // EINTR if a signal's handler runs first
-constexpr std::int64_t restart_from_block = -516;      // needs state that stays in this kernel
-
-constexpr std::size_t red_zone_bytes = 128;
 constexpr Duration as_good_as_for_ever = 24h * 365;
 
-// Lies on the thread's stack while its call goes through the stub. Programs may rely on a system
-// call keeping its arguments' registers, so the stub puts those back.
-struct Detour {
-  std::uint64_t rdi, rsi, rdx, r10, rip;
-  std::uint64_t bytes_done;  // added to the result
-  std::uint64_t number;
-  Duration deadline;
-  timespec time_left;
-};
-static_assert(sizeof(Detour) + red_zone_bytes == 208, "the stub pops it");
-
-enum class Form { milliseconds, timespec, updated_timespec, updated_timeval };
+enum class Form { milliseconds, timespec, updated_timespec, updated_timeval, of_socket };
 
 struct Timeout {
   unsigned long long Registers::* argument;
   Form form;
   unsigned long long Registers::* remainder =
       nullptr;  // where the kernel may have put what is left
+
+  bool updated_in_place() const {
+    return form == Form::updated_timespec || form == Form::updated_timeval;
+  }
 };
 
 std::optional<Timeout> relative_timeout_of(const Registers& registers) {
@@ -65,21 +56,15 @@ std::optional<Timeout> relative_timeout_of(const Registers& registers) {
       return Timeout{&Registers::r8, Form::updated_timespec};
     case SYS_select:
       return Timeout{&Registers::r8, Form::updated_timeval};
+    case SYS_recvfrom:
+      return Timeout{&Registers::r10, Form::of_socket};
     default:
       return std::nullopt;
   }
 }
 
-std::int64_t result_of(const Registers& registers) {
-  return static_cast<std::int64_t>(registers.rax);
-}
-
 bool in_call(const Registers& registers) {
   return static_cast<std::int64_t>(registers.orig_rax) >= 0;
-}
-
-bool on_detour(const Registers& registers) {
-  return registers.rip == stub::after_detour_call;
 }
 
 // After SIGSTOP and SIGCONT a sleep goes on as restart_syscall, and its own number is lost. The
@@ -116,36 +101,20 @@ Result<> undo_restart(const RemoteMemory& memory, Registers& registers) {
   return {};
 }
 
-Result<> take_detour(const RemoteMemory& memory, Registers& registers, Duration deadline) {
-  const Detour detour{registers.rdi,      registers.rsi, registers.rdx,
-                      registers.r10,      registers.rip, 0,
-                      registers.orig_rax, deadline,      {}};
-  const Address address = registers.rsp - red_zone_bytes - sizeof detour;
-  FERRY_TRY(memory.store(address, detour));
-  registers.rsp = address;
-  registers.rip = stub::after_detour_call;
-  return {};
-}
-
-// A blocking write to a pipe or socket returns early once it has written anything at all. Where a
-// write was short for another reason, the rest fails and the result stays the same.
-Result<> continue_write(const RemoteMemory& memory, Registers& registers) {
-  const std::uint64_t done = registers.rax;
-  if (!on_detour(registers)) FERRY_TRY(take_detour(memory, registers, {}));
-  Detour detour = FERRY_TRY(memory.load<Detour>(registers.rsp));
-  detour.bytes_done += done;
-  FERRY_TRY(memory.store(registers.rsp, detour));
-  registers.rsi += done;
-  registers.rdx -= done;
-  registers.rax = restart_unless_handled;
-  return {};
-}
-
 template <class Time>
 Result<Duration> load_duration(const RemoteMemory& memory, Address address) {
   if (address == 0) return as_good_as_for_ever;
   const Time time = FERRY_TRY(memory.load<Time>(address));
   return time.tv_sec < as_good_as_for_ever / 1s ? to_duration(time) : as_good_as_for_ever;
+}
+
+Result<Duration> receive_timeout(int pidfd, int number) {
+  const Fd socket = FERRY_TRY(borrow(pidfd, number));
+  timeval timeout{};
+  socklen_t size = sizeof timeout;
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, &size);
+  const bool limited = to_duration(timeout) > 0s && timeout.tv_sec < as_good_as_for_ever / 1s;
+  return limited ? to_duration(timeout) : as_good_as_for_ever;
 }
 
 Result<Duration> time_left(const RemoteMemory& memory, const Registers& registers,
@@ -180,13 +149,10 @@ void hide_interruption(Registers& registers) {
 }
 
 Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registers& registers,
-                                             Duration now, Duration slept) {
+                                             const Stop& stop) {
   FERRY_TRY(undo_restart(memory, registers));
   if (!in_call(registers)) return std::nullopt;
-  if (registers.orig_rax == SYS_write && result_of(registers) > 0 &&
-      registers.rax < registers.rdx) {
-    FERRY_TRY(continue_write(memory, registers));
-  }
+  FERRY_TRY(continue_transfer(memory, registers));
   if (result_of(registers) > restart_first || result_of(registers) < restart_from_block)
     return std::nullopt;
   if (registers.orig_rax == SYS_restart_syscall) {
@@ -196,12 +162,20 @@ Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registe
   const std::optional<Timeout> timeout = relative_timeout_of(registers);
   if (!timeout) return std::nullopt;
   if (on_detour(registers)) return FERRY_TRY(memory.load<Detour>(registers.rsp)).deadline;
-  const Duration left = FERRY_TRY(time_left(memory, registers, *timeout, slept));
+  const Duration left = FERRY_TRY(timeout->form == Form::of_socket
+                                      ? receive_timeout(stop.pidfd, static_cast<int>(registers.rdi))
+                                      : time_left(memory, registers, *timeout, stop.slept));
   if (left == as_good_as_for_ever) return std::nullopt;
-  if (timeout->form == Form::milliseconds || timeout->form == Form::timespec) {
-    FERRY_TRY(take_detour(memory, registers, now + left));
-  }
-  return now + left;
+  if (!timeout->updated_in_place()) FERRY_TRY(take_detour(memory, registers, stop.now + left));
+  return stop.now + left;
+}
+
+bool has_hidden_deadline(const Registers& registers) {
+  const std::optional<Timeout> timeout = relative_timeout_of(registers);
+  if (!timeout || on_detour(registers)) return false;
+  const std::uint64_t argument = registers.*timeout->argument;
+  return timeout->form == Form::milliseconds ? static_cast<int>(argument) > 0
+                                             : timeout->form == Form::timespec && argument != 0;
 }
 
 Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duration left) {
@@ -212,6 +186,9 @@ Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duratio
   switch (timeout->form) {
     case Form::milliseconds:
       argument = std::chrono::ceil<std::chrono::milliseconds>(left).count();
+      return {};
+    case Form::of_socket:  // its timeout is the socket's, and can only be taken whole or not at all
+      if (left == 0s) argument |= MSG_DONTWAIT;
       return {};
     case Form::updated_timeval:
       return memory.store(argument, to_timeval(left));

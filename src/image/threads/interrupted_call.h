@@ -9,11 +9,19 @@
 
 namespace ferry::image {
 
+struct Stop {
+  int pidfd = -1;
+  Duration now{};    // on the process's monotonic clock
+  Duration slept{};  // the least that the thread has spent in its call
+};
+
 // Changes a stopped thread so that it takes its call up again when let go, on any host. If the call
-// has a relative timeout, returns when that ends. `now` is on the process's monotonic clock, and
-// the thread has certainly slept for `slept` already.
+// has a relative timeout, returns when that ends.
 Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registers& registers,
-                                             Duration now, Duration slept);
+                                             const Stop& stop);
+
+// Whether suspend_call() would need Stop::slept to know that.
+bool has_hidden_deadline(const Registers& registers);
 
 // Just before the thread is let go: gives that call the time that it has left.
 Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duration left);

@@ -36,8 +36,8 @@ Result<> capture_from_inside(Tracee& tracee, int host_id, Thread& thread) {
   calls.add("read a robust list", SYS_get_robust_list, 0, list, list + offsetof(Range, size));
   calls.add("read a thread's name", SYS_prctl, PR_GET_NAME, name);
   calls.add("read a thread's CPU time", SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, cpu_time);
-  calls.add("read a thread's id", SYS_gettid);
-  thread.id = static_cast<int>(FERRY_TRY(calls.run()));
+  calls.add("read a thread's timer slack", SYS_prctl, PR_GET_TIMERSLACK);
+  thread.timer_slack_nanoseconds = FERRY_TRY(calls.run());
   thread.signal_stack = calls.fetch<decltype(thread.signal_stack)>(stack);
   thread.signal_stack[1] &= ~std::uint64_t{SS_ONSTACK};  // the kernel tells by the stack pointer
   thread.id_address = calls.fetch<Address>(id_address);
@@ -80,7 +80,8 @@ Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Regi
 
 Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int>& cpus) {
   const Context& context = tracee.threads().at(host_id);
-  Thread thread{.registers = std::bit_cast<decltype(Thread::registers)>(context.registers),
+  Thread thread{.id = FERRY_TRY(own_thread_id(host_id)),
+                .registers = std::bit_cast<decltype(Thread::registers)>(context.registers),
                 .vector_registers = FERRY_TRY(capture_vector_registers(host_id)),
                 .blocked_signals = context.blocked_signals,
                 .rseq = rseq_area_of(host_id),
@@ -117,6 +118,7 @@ Result<> restore_thread(Tracee& blank, int host_id, const Thread& thread, int ow
             thread.robust_list.size);
   calls.add("set a signal stack", SYS_sigaltstack, calls.place(thread.signal_stack), 0);
   calls.add("name a thread", SYS_prctl, PR_SET_NAME, calls.place_text(thread.name));
+  calls.attempt(SYS_prctl, PR_SET_TIMERSLACK, thread.timer_slack_nanoseconds);
   if (const auto [address, size, signature] = thread.rseq; address != 0) {
     calls.add("register restartable sequences", SYS_rseq, address, size, 0, signature);
   }

@@ -27,6 +27,7 @@ struct Thread {
   RseqArea rseq;
   std::vector<std::uint32_t> cpu_places;  // in its host's list of CPUs; none: all of them
   std::int32_t niceness = 0;
+  std::uint64_t timer_slack_nanoseconds = 0;
   Duration cpu_time{};  // on this host
 };
 

@@ -37,7 +37,7 @@ ferry_stub_start:
   jmp 3b
 
   # The detour: the rest of an interrupted system call, with changed arguments. The stack holds a
-  # Detour (threads/interrupted_call.cpp) with the program's own.
+  # Detour (threads/detour.h) with the program's own.
   .org ferry_stub_start + 0x80
   syscall
   mov 40(%rsp), %rcx
@@ -52,7 +52,7 @@ ferry_stub_start:
   mov 16(%rsp), %rdx
   mov 24(%rsp), %r10
   mov 32(%rsp), %rcx
-  lea 208(%rsp), %rsp
+  mov 48(%rsp), %rsp
   jmp *%rcx
 
   .org ferry_stub_start + 0xc0

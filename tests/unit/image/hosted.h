@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "base/random.h"
 #include "image/process.h"
@@ -25,6 +26,23 @@ inline void await_readable(int descriptor) {
   pollfd wanted{descriptor, POLLIN};
   if (poll(&wanted, 1, patience_milliseconds) != 1) throw std::runtime_error("nothing came");
 }
+
+template <class T>
+std::string error_of(const Result<T>& result) {
+  return result ? "no error" : result.error().message;
+}
+
+struct Folder {
+  Folder() { std::filesystem::create_directory(path); }
+  Folder(const Folder&) = delete;
+  ~Folder() { std::filesystem::remove_all(path); }
+
+  void write(const std::string& name, const std::string& text) const {
+    std::ofstream(path + "/" + name) << text;
+  }
+
+  std::string path = fmt::format("/tmp/ferry-test-{:x}", random_number());
+};
 
 struct Hosted {
   // The process gets a pipe to read, and one to write both its output and its errors to.

@@ -1,63 +1,38 @@
 // Moves between two hosts that are both this test program.
 #pragma once
 
-#include <future>
-
-#include "image/transfer.h"
+#include "image/local_route.h"
 #include "unit/image/hosted.h"
 
 namespace ferry::image {
 
-class SocketStream : public Stream {
+// Counts what is written, and can damage it.
+class Tap : public Stream {
  public:
-  explicit SocketStream(Fd socket) : socket_(std::move(socket)) {}
+  explicit Tap(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
 
   Result<> write(ByteView view) override {
     Bytes bytes(view.begin(), view.end());
     if (flip_at - written < bytes.size()) bytes[flip_at - written] ^= std::byte{4};
     written += bytes.size();
-    if (send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes))
-      return {};
-    return fail("the stream has ended");
+    return stream_->write(bytes);
   }
-  Result<> read(MutableByteView bytes) override { return read_exactly(socket_.get(), bytes); }
-  void cancel() override { shutdown(socket_.get(), SHUT_RDWR); }
+  Result<> read(MutableByteView bytes) override { return stream_->read(bytes); }
+  void cancel() override { stream_->cancel(); }
 
   std::uint64_t written = 0;
-  std::uint64_t flip_at = UINT64_MAX;  // damages a bit of this byte
+  std::uint64_t flip_at = UINT64_MAX;
 
  private:
-  Fd socket_;
+  std::unique_ptr<Stream> stream_;
 };
 
-struct Route {
-  explicit Route(int streams = 1) {
-    while (streams-- > 0) {
-      auto [near, far] = must(make_socket_pair(SOCK_STREAM));
-      sending.push_back(std::make_unique<SocketStream>(std::move(near)));
-      receiving.push_back(std::make_unique<SocketStream>(std::move(far)));
-    }
+struct Route : LocalRoute {
+  explicit Route(int streams = 1) : LocalRoute(must(make(streams))) {
+    sending.front() = std::make_unique<Tap>(std::move(sending.front()));
   }
 
-  SocketStream& first() { return static_cast<SocketStream&>(*sending.front()); }
-
-  // The error of whichever end failed first.
-  Result<> copy(Departure& departure, Arrival& arrival) {
-    std::atomic_flag failed;
-    const auto end_on_error = [&](Result<> outcome) {
-      if (outcome || failed.test_and_set()) return Result<>();
-      for (const auto& stream : sending) stream->cancel();
-      return outcome;
-    };
-    auto sent =
-        std::async(std::launch::async, [&] { return end_on_error(departure.send(sending)); });
-    const Result<> received = end_on_error(arrival.receive(receiving));
-    FERRY_TRY(sent.get());
-    return received;
-  }
-
-  std::vector<std::unique_ptr<Stream>> sending;
-  std::vector<std::unique_ptr<Stream>> receiving;
+  Tap& first() const { return static_cast<Tap&>(*sending.front()); }
 };
 
 // A move up to the decision.
@@ -70,7 +45,7 @@ struct Move {
     return {};
   }
 
-  Result<> copy(Route& route) {
+  Result<> copy(const Route& route) {
     FERRY_TRY(prepare());
     FERRY_TRY(departure.freeze());
     return route.copy(departure, *arrival);
@@ -90,7 +65,7 @@ struct Move {
   std::unique_ptr<Arrival> arrival;
 };
 
-inline void move(Hosted& hosted, Route route = Route()) {
+inline void move(Hosted& hosted, const Route& route = Route()) {
   Move attempt(hosted);
   must(attempt.copy(route));
   must(attempt.commit());
@@ -113,9 +88,12 @@ inline std::string finish(Hosted& hosted) {
   return hosted.unread + must(read_to_end(hosted.output.get()));
 }
 
-template <class T>
-std::string error_of(const Result<T>& result) {
-  return result ? "no error" : result.error().message;
+inline void await_in(const std::string& path, std::string_view text) {
+  for (int waited = 0; must(read_file(path)).find(text) == std::string::npos; ++waited) {
+    if (waited == patience_milliseconds)
+      throw std::runtime_error(fmt::format("no {} in {}", text, path));
+    usleep(1000);
+  }
 }
 
 }  // namespace ferry::image

@@ -1,6 +1,9 @@
 // Moves and aborts as a whole. tests/programs/state has a program for each kind of state.
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include "image/proc.h"
+#include "image/threads/detour.h"
 #include "unit/image/moving.h"
 
 namespace ferry::image {
@@ -95,8 +98,7 @@ print(memory[0], memory[-1]))");
 }
 
 void await_in_status(int pid, std::string_view text) {
-  while (must(read_file(fmt::format("/proc/{}/status", pid))).find(text) == std::string::npos)
-    usleep(1000);
+  await_in(fmt::format("/proc/{}/status", pid), text);
 }
 
 // The kernel then carries the call on as restart_syscall, which no other process can.
@@ -115,6 +117,24 @@ ready(); print(poll(wanted, 1, 600_000)))");
     move(hosted);
   }
   EXPECT_EQ(finish(hosted), "1\n");
+}
+
+// The stub's record of the deadline is all that can be seen of it without waiting that long.
+TEST(Transfer, FirstMoveKnowsHowLongAThreadHasSlept) {
+  if (!std::filesystem::exists("/proc/self/sched")) GTEST_SKIP() << "this kernel does not tell";
+  const Instant started = Clock::now();
+  Hosted hosted = python("usleep = ctypes.CDLL(None).usleep\nready(); usleep(600_000_000)");
+  const int pid = hosted.process->pid();
+  await_in(fmt::format("/proc/{}/syscall", pid), fmt::format("{} ", SYS_clock_nanosleep));
+  const Instant asleep_by = Clock::now();
+  usleep(1'000'000);
+  move(hosted);
+  const std::string call = fmt::format("/proc/{}/syscall", hosted.process->pid());
+  await_in(call, fmt::format(" {:#x}\n", stub::after_detour_call));
+  const Address stack = leading_number(words_of(must(read_file(call))).at(7), 16);
+  const Detour detour = must(must(RemoteMemory::open(hosted.process->pid())).load<Detour>(stack));
+  EXPECT_LT(detour.deadline, (asleep_by + 600s + 900ms).time_since_epoch());
+  EXPECT_GE(detour.deadline, (started + 600s).time_since_epoch());
 }
 
 TEST(Transfer, PausedProcessStaysPausedAfterAnAbort) {

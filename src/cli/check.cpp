@@ -1,0 +1,63 @@
+// ferry check: can this host run and move ranks? If not, what to change.
+#include <unistd.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/installation.h"
+#include "cli/subcommands.h"
+#include "image/self_check.h"
+
+namespace ferry::cli {
+namespace {
+
+using image::Finding;
+
+struct Options {
+  std::string job;
+  bool json = false;
+};
+
+Finding check_installation() {
+  for (const char* part : {"libferry.so", "ferry-keeper"}) {
+    const std::string path = installed_file(part);
+    if (access(path.c_str(), R_OK) == 0) continue;
+    return {"ferry", false,
+            fmt::format("cannot read {}; install ferry's lib folder beside its bin", path)};
+  }
+  return {"ferry", true, fmt::format("{} in {}", FERRY_VERSION, installed_file(""))};
+}
+
+void print_json(bool ok, const std::vector<Finding>& findings) {
+  nlohmann::ordered_json report{{"ok", ok}};
+  for (const auto& [subject, passed, detail] : findings) {
+    report["checks"].push_back({{"name", subject}, {"ok", passed}, {"detail", detail}});
+  }
+  fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void print_table(bool ok, const std::vector<Finding>& findings) {
+  for (const auto& [subject, passed, detail] : findings) {
+    fmt::print("{:<5}{:<12}{}\n", passed ? "ok" : "FAIL", subject, detail);
+  }
+  fmt::print("This host {} run and move ranks.\n", ok ? "can" : "cannot yet");
+}
+
+int run(const Options& options) {
+  std::vector<Finding> findings = image::check_host();
+  findings.insert(findings.begin(), check_installation());
+  const bool ok = std::ranges::all_of(findings, &Finding::ok);
+  (options.json ? print_json : print_table)(ok, findings);
+  return ok ? 0 : exit_failure;
+}
+
+}  // namespace
+
+Action declare_check(Syntax& syntax) {
+  const auto options = std::make_shared<Options>();
+  syntax.option("--job", "NAME", options->job, "Ignored: the answer holds for every job");
+  syntax.flag("--json", options->json, "Print the findings for scripts");
+  return [options] { return run(*options); };
+}
+
+}  // namespace ferry::cli

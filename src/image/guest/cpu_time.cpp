@@ -1,0 +1,118 @@
+// Preloaded into the program: the C library's ways to ask for CPU time, with what the process used
+// on earlier hosts added. Fortran's cpu_time and many a program's timers rest on these.
+#include <dlfcn.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/times.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+
+#include "image/threads/clocks.h"
+#include "image/threads/cpu_times.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr Duration tick = 10ms;  // of times(), on every Linux
+constexpr CpuTimes never_moved{};
+
+// Libraries that start before this one make the system call instead.
+const auto library_clock =
+    reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
+
+int read_clock(clockid_t clock, timespec* time) {
+  if (library_clock != nullptr) return library_clock(clock, time);
+  return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+}
+
+const CpuTimes& carried_times() {
+  auto* const place = reinterpret_cast<CpuTimes*>(stub::cpu_times);
+  const int error = errno;
+  const bool mapped = msync(place, page_bytes, MS_ASYNC) == 0;
+  errno = error;
+  return mapped && place->mark == CpuTimes::valid ? *place : never_moved;
+}
+
+// Asks again if the process has moved meanwhile.
+template <class Ask>
+int with_carried_times(Ask ask) {
+  for (;;) {
+    const CpuTimes& carried = carried_times();
+    const std::uint64_t moves = carried.moves;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    const int result = ask(carried);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (carried_times().moves == moves) return result;
+  }
+}
+
+// A negative id names a process or, with bit 2, a thread.
+Duration carried_for(const CpuTimes& carried, clockid_t clock) {
+  if (clock == CLOCK_PROCESS_CPUTIME_ID) return carried.total;
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return carried.of_thread(gettid());
+  const int id = ~(clock >> 3);
+  if ((clock & 4) != 0) return carried.of_thread(id == 0 ? gettid() : id);
+  return id == 0 || id == getpid() ? carried.total : Duration();
+}
+
+int read_cpu_clock(clockid_t clock, timespec* time) {
+  return with_carried_times([&](const CpuTimes& carried) {
+    if (read_clock(clock, time) != 0) return -1;
+    *time = to_timespec(to_duration(*time) + carried_for(carried, clock));
+    return 0;
+  });
+}
+
+void add(timeval& time, Duration more) {
+  time = to_timeval(to_duration(time) + more);
+}
+
+}  // namespace
+}  // namespace ferry::image
+
+using namespace ferry;
+using namespace ferry::image;
+
+#pragma GCC visibility push(default)
+
+int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const bool of_device = (clock & 7) == 3;
+  const bool of_cpu = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID ||
+                      (clock < 0 && !of_device);
+  return of_cpu ? read_cpu_clock(clock, time) : read_clock(clock, time);
+}
+
+clock_t clock() noexcept {
+  timespec time{};
+  return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID, &time) == 0 ? to_duration(time) / 1us : -1;
+}
+
+int getrusage(int whose, rusage* usage) noexcept {
+  return with_carried_times([&](const CpuTimes& carried) {
+    if (syscall(SYS_getrusage, whose, usage) != 0) return -1;
+    if (whose == RUSAGE_THREAD) add(usage->ru_utime, carried.of_thread(gettid()));
+    if (whose == RUSAGE_SELF) add(usage->ru_utime, carried.user);
+    if (whose == RUSAGE_SELF) add(usage->ru_stime, carried.system);
+    return 0;
+  });
+}
+
+// The kernel's own result counts from this machine's boot, in any time namespace.
+clock_t times(tms* used) noexcept {
+  with_carried_times([&](const CpuTimes& carried) {
+    tms own{};
+    syscall(SYS_times, &own);
+    own.tms_utime += carried.user / tick;
+    own.tms_stime += carried.system / tick;
+    if (used != nullptr) *used = own;
+    return 0;
+  });
+  timespec now{};
+  read_clock(CLOCK_MONOTONIC, &now);
+  return to_duration(now) / tick;
+}
+
+#pragma GCC visibility pop

@@ -1,0 +1,18 @@
+// Streams between a Departure and an Arrival in one program.
+#pragma once
+
+#include "image/transfer.h"
+
+namespace ferry::image {
+
+struct LocalRoute {
+  static Result<LocalRoute> make(int stream_count);
+
+  // An error is that of whichever end failed first.
+  Result<> copy(Departure& departure, Arrival& arrival) const;
+
+  std::vector<std::unique_ptr<Stream>> sending;
+  std::vector<std::unique_ptr<Stream>> receiving;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,127 @@
+#include "image/self_check.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "base/random.h"
+#include "image/local_route.h"
+#include "image/memory/vdso.h"
+#include "image/proc.h"
+#include "image/process_state.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr int answer_timeout_milliseconds = 10'000;
+
+std::string kernel_setting(std::string_view name) {
+  const std::string text = read_file(fmt::format("/proc/sys/{}", name)).value_or("");
+  return text.substr(0, text.find('\n'));
+}
+
+// The first setting that stands in the way.
+std::string namespace_advice() {
+  struct Obstacle {
+    std::string_view setting, value, remedy;
+  };
+  constexpr std::array<Obstacle, 6> obstacles{
+      {{"user/max_user_namespaces", "0", "10000"},
+       {"user/max_pid_namespaces", "0", "10000"},
+       {"user/max_mnt_namespaces", "0", "10000"},
+       {"user/max_time_namespaces", "0", "10000"},
+       {"kernel/unprivileged_userns_clone", "0", "1"},
+       {"kernel/apparmor_restrict_unprivileged_userns", "1", "0"}}};
+  for (const auto& [setting, value, remedy] : obstacles) {
+    if (kernel_setting(setting) == value)
+      return fmt::format("ask root to run: sysctl {}={}", setting, remedy);
+  }
+  return "in a container, allow namespaces and leave /proc unmasked";
+}
+
+// `cat`, with a socket for its input and output.
+class Trial {
+ public:
+  Result<> start() {
+    Berth berth = FERRY_TRY(make_berth());
+    process_ = FERRY_TRY(Process::start({{"cat"}, {"PATH=/usr/bin:/bin"}}, std::move(berth)));
+    if (const auto& identity = process_->state().identity; !identity) {
+      return fail("ranks would run but not move; {}; {}", identity.error().message,
+                  namespace_advice());
+    }
+    return hear_echo();
+  }
+
+  Result<> move() {
+    Departure departure(*process_);
+    const Manifest manifest = FERRY_TRY(departure.inspect());
+    const Fd old_socket = std::move(socket_);
+    Berth berth = FERRY_TRY(make_berth());
+    const auto arrival = FERRY_TRY(Arrival::prepare(manifest, std::move(berth)));
+    const LocalRoute route = FERRY_TRY(LocalRoute::make(1));
+    FERRY_TRY(departure.freeze());
+    FERRY_TRY(route.copy(departure, *arrival));
+    process_->send_signal(SIGKILL);
+    moved_ = FERRY_TRY(arrival->release());
+    return hear_echo();
+  }
+
+ private:
+  Result<Berth> make_berth() {
+    auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_STREAM));
+    socket_ = std::move(ours);
+    std::error_code error;
+    const std::filesystem::path temporary = std::filesystem::temp_directory_path(error);
+    if (error) return fail("TMPDIR is not a folder: {}", error.message());
+    Berth berth{.scratch_folder = temporary / fmt::format("ferry-check-{:x}", random_number())};
+    for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+      berth.tethers.push_back({number, Fd(fcntl(theirs.get(), F_DUPFD_CLOEXEC, 0))});
+    }
+    return berth;
+  }
+
+  Result<> hear_echo() const {
+    char letter = '?';
+    pollfd answer{socket_.get(), POLLIN};
+    const bool heard = send(socket_.get(), "x", 1, MSG_NOSIGNAL) == 1 &&
+                       poll(&answer, 1, answer_timeout_milliseconds) == 1 &&
+                       read(socket_.get(), &letter, 1) == 1;
+    if (!heard || letter != 'x') return fail("a trial process does not answer");
+    return {};
+  }
+
+  Fd socket_;
+  std::unique_ptr<Process> process_;
+  std::unique_ptr<Process> moved_;
+};
+
+Finding finding(std::string subject, const Result<>& outcome, std::string success) {
+  return {std::move(subject), outcome.has_value(),
+          outcome ? std::move(success) : outcome.error().message};
+}
+
+}  // namespace
+
+std::vector<Finding> check_host() {
+  utsname names{};
+  uname(&names);
+  std::vector<Finding> findings{
+      {"kernel", true,
+       fmt::format("{}; ranks move between nodes with vDSO {:016x}", names.release,
+                   vdso_signature())},
+      {"cpu", true, fmt::format("{}", fmt::join(host_cpu_features(), " "))}};
+  Trial trial;
+  findings.push_back(
+      finding("namespaces", trial.start(), "a process keeps its pid, clocks and host name"));
+  if (findings.back().ok)
+    findings.push_back(finding("move", trial.move(), "a trial process moved and went on"));
+  return findings;
+}
+
+}  // namespace ferry::image

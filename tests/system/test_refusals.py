@@ -1,0 +1,113 @@
+"""Ranks that cannot move are refused by name and run on, and `ferry check` says what to change."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import FERRY, program
+
+ENDLESS = [program("launch/ends"), "never"]
+WITHOUT_USER_NAMESPACES = [
+    "unshare", "--map-current-user", "--keep-caps", "sh", "-c",
+    "echo 0 > /proc/sys/user/max_user_namespaces && "
+    'exec setpriv --inh-caps=-all --ambient-caps=-all --bounding-set=-all "$@"', "sh"]
+
+
+def refusal(job, node):
+    (move,) = job.wait_running().ferry("move", "--json", 0, "--to", node).json()["moves"]
+    assert move["outcome"] == "refused" and move["freeze_seconds"] == 0
+    return move["reason"]
+
+
+def finish(ferry, job):
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
+
+
+def test_check_passes_here(ferry):
+    report = ferry.command("check", "--json").ok().json()
+    assert report["ok"] and "move" in [check["name"] for check in report["checks"]]
+    ferry.check_nothing_left()
+
+
+def test_check_says_how_to_switch_user_namespaces_on(ferry):
+    checked = ferry.execute(*WITHOUT_USER_NAMESPACES, FERRY, "check")
+    assert checked.status == 1 and "sysctl user/max_user_namespaces=" in checked.stdout
+
+
+def test_without_user_namespaces_a_job_runs_but_does_not_move(ferry):
+    job = ferry.spawn(*WITHOUT_USER_NAMESPACES, FERRY, "run", "--local", 2, "--spares", 1, *ENDLESS)
+    job.wait_for(lambda: '"running"' in ferry.command("status", "--json").stdout, "the job to run")
+    assert "user namespace" in ferry.command("move", "--json", 0, "--to", "local1").stdout
+    finish(ferry, job)
+
+
+@pytest.mark.parametrize("script, reason", [
+    ('"$@"; true', "start the program with exec"),
+    ('exec 7<>/dev/udp/127.0.0.1/9; exec "$@"', "foreign socket to 127.0.0.1 port 9")])
+def test_what_a_wrapper_leaves_behind(ferry, script, reason):
+    job = ferry.start("--local", 2, "--spares", 1, "bash", "-c", script, "bash", *ENDLESS)
+    assert reason in refusal(job, "local1")
+    finish(ferry, job)
+
+
+def test_a_wrapper_that_ends_in_exec_is_no_obstacle(ferry):
+    job = ferry.start("--local", 2, "--spares", 1, "sh", "-c", 'exec env X=1 "$@"', "sh", *ENDLESS)
+    job.wait_running().move([0], "local1")
+    finish(ferry, job)
+
+
+def test_a_program_that_is_rebuilt_in_mid_run_still_moves(ferry):
+    copy = Path(shutil.copy(ENDLESS[0], ferry.folder))
+    job = ferry.start("--local", 2, "--spares", 1, copy, "never").wait_running()
+    copy.unlink()
+    shutil.copy("/bin/false", copy)
+    for node in "local1", "local0":
+        job.move([0], node)
+    finish(ferry, job)
+
+
+def test_a_different_program_at_the_destination(ferry, cluster):
+    hosts, folder = cluster(3), ferry.make_folder(ferry.root / "bin")
+    shutil.copy(ENDLESS[0], folder)
+    for name, change in ("host1", "echo >>"), ("host2", "touch"):
+        hosts.network.make_private(name, folder)
+        hosts.network.hosts[name].shell(f"cp {ENDLESS[0]} {folder}; {change} {folder}/ends")
+    job = hosts.start("-n", 1, "--spares", 2, folder / "ends", "never")
+    assert f"{folder}/ends is different" in refusal(job, "host1")
+    job.move([0], "host2")
+    finish(ferry, job)
+
+
+def test_a_local_file_that_two_ranks_write_does_not_become_two(ferry, cluster):
+    hosts, folder = cluster(2), ferry.make_folder(ferry.root / "local")
+    hosts.network.make_private("host1", folder)
+    job = hosts.start("-n", 2, "--spares", 1, "sh", "-c", f'exec "$@" 7>>{folder}/log', "sh", *ENDLESS)
+    moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1")
+    assert moved.status == 1 and "here writes to it" in moved.stdout
+    finish(ferry, job)
+    assert hosts.network.hosts["host1"].shell(f"ls -A {folder}") == ""
+
+
+@pytest.fixture
+def mixed_cpus(cluster):
+    """To its agent, host1 seems to lack AVX2."""
+    if " avx2 " not in Path("/proc/cpuinfo").read_text():
+        pytest.skip("this CPU has no AVX2 to hide")
+    return cluster(2, wrappers={"host1": ["env", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2"]})
+
+
+def test_a_lesser_cpu(ferry, mixed_cpus):
+    job = mixed_cpus.start("-n", 1, "--spares", 1, *ENDLESS)
+    assert "CPU lacks AVX2" in refusal(job, "host1")
+    finish(ferry, job)
+
+
+def test_a_job_on_the_common_cpu_moves_anywhere(ferry, mixed_cpus):
+    job = mixed_cpus.start("-n", 1, "--spares", 1, "--common-cpu", "sh", "-c",
+                           '/lib64/ld-linux-x86-64.so.2 --help; exec "$@"', "sh", *ENDLESS)
+    for node in "host1", "host0", "host1":
+        job.wait_running().move([0], node)
+    finish(ferry, job)
+    assert "x86-64-v2 (supported" in job.stdout and "x86-64-v3 (supported" not in job.stdout

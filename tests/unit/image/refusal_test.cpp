@@ -1,0 +1,111 @@
+// What cannot move is refused by name, and the process runs on.
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include "base/codec.h"
+#include "image/image.h"
+#include "unit/image/moving.h"
+
+namespace ferry::image {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string runs_on = "\nready(); input(); print('runs on')";
+
+struct Case {
+  const char* name;
+  const char* script;
+  const char* reason;
+};
+
+class Refusal : public testing::TestWithParam<Case> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Holding, Refusal,
+    testing::Values(
+        Case{"Listener", "s = socket.create_server(('127.0.0.1', 0))",
+             "foreign socket on 127.0.0.1"},
+        Case{"Datagrams", "s = socket.socket(type=socket.SOCK_DGRAM); s.connect(('127.0.0.1', 9))",
+             "foreign socket to 127.0.0.1 port 9"},
+        Case{"Child",
+             "r, w = os.pipe()\nif os.fork() == 0: os.close(w); os.read(r, 1); os._exit(0)",
+             "child process (python3"},
+        Case{"Orphan", "os.system('sleep 1000 >/dev/null 2>&1 &')", "child process"},
+        Case{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
+        Case{"Inotify", "ctypes.CDLL(None).inotify_init()", "inotify"},
+        Case{"NamedPipe", "p = os.environ['TMPDIR'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
+             "named pipe"},
+        Case{"SystemVMemory",
+             "c = ctypes.CDLL(None); i = c.shmget(0, 4096, 0o600); c.shmat(i, None, 0); "
+             "c.shmctl(i, 0, None)",
+             "System V"},
+        Case{"RemovedDirectory",
+             "p = os.environ['TMPDIR'] + '/d'; os.mkdir(p); os.chdir(p); os.rmdir(p)",
+             "working directory"}),
+    [](const auto& test) { return test.param.name; });
+
+TEST_P(Refusal, BeforeTheFreezeAndAgainInIt) {
+  Hosted hosted = python(GetParam().script + runs_on);
+  Departure departure(*hosted.process);
+  EXPECT_THAT(error_of(departure.inspect()), HasSubstr(GetParam().reason));
+  EXPECT_THAT(error_of(departure.freeze()), HasSubstr(GetParam().reason));
+  EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
+TEST(Refusals, Gpu) {
+  const Folder folder;
+  const std::string device = folder.path + "/dev/nvidia0";
+  std::filesystem::create_directory(folder.path + "/dev");
+  if (mknod(device.c_str(), S_IFCHR | 0600, makedev(195, 0)) != 0)
+    GTEST_SKIP() << "only root can make a device";
+  Hosted hosted = python(fmt::format("os.open('{}', os.O_PATH){}", device, runs_on));
+  EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("a GPU"));
+}
+
+TEST(Refusals, ProcessWithoutNamespaces) {
+  const Hosted hosted = Hosted::start({.arguments = {"cat"}, .movable = false});
+  EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("not started as movable"));
+}
+
+std::string refusal_if(const std::function<void(Requirements&)>& change) {
+  const Hosted hosted = python(runs_on);
+  Manifest manifest = must(Departure(*hosted.process).inspect());
+  auto requirements = must(decode<Requirements>(manifest.requirements));
+  change(requirements);
+  manifest.requirements = encode(requirements);
+  return error_of(Arrival::prepare(manifest, Hosted().make_berth()));
+}
+
+TEST(Refusals, AnotherKernel) {
+  EXPECT_THAT(refusal_if([](Requirements& needs) { ++needs.vdso_signature; }),
+              HasSubstr("different vDSO"));
+}
+
+TEST(Refusals, LesserCpu) {
+  EXPECT_THAT(refusal_if([](Requirements& needs) { needs.cpu.features.emplace_back("ZZZ"); }),
+              HasSubstr("CPU lacks ZZZ"));
+}
+
+TEST(Refusals, LockThatAnotherProcessWaitsFor) {
+  const Folder folder;
+  const std::string lock = fmt::format("file = open('{}/lock', 'w')\n", folder.path);
+  Hosted holder = python(lock + "fcntl.flock(file, fcntl.LOCK_EX)" + runs_on);
+  const Hosted waiter = python(lock + "ready(); fcntl.flock(file, fcntl.LOCK_EX)");
+  await_in("/proc/locks", fmt::format("-> FLOCK  ADVISORY  WRITE {} ", waiter.process->pid()));
+  EXPECT_THAT(error_of(Departure(*holder.process).freeze()), HasSubstr("another process waits"));
+  EXPECT_EQ(finish(holder), "runs on\n");
+}
+
+TEST(Refusals, NoReleaseIfALockedFileChangedInTheGap) {
+  const Folder folder;
+  Hosted hosted = python(fmt::format(
+      "file = open('{}/lock', 'w'); fcntl.lockf(file, fcntl.LOCK_EX){}", folder.path, runs_on));
+  Move attempt(hosted);
+  must(attempt.copy(Route()));
+  folder.write("lock", "slipped in");
+  EXPECT_THAT(error_of(attempt.commit()), HasSubstr("another process changed"));
+}
+
+}  // namespace
+}  // namespace ferry::image
