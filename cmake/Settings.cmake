@@ -18,8 +18,8 @@ set(FERRY_LIB_DIR ${CMAKE_BINARY_DIR}/lib/ferry)
 
 add_compile_options(
   "$<$<COMPILE_LANGUAGE:C,CXX>:-Wall;-Wextra;-Wshadow;-Wno-missing-field-initializers>")
-# Only for developers: a new warning from another compiler must not stop an installation.
-if(FERRY_BUILD_TESTS)
+# Only with the compilers that we test: a new warning from another must not stop an installation.
+if("${CMAKE_CXX_COMPILER_ID} ${CMAKE_CXX_COMPILER_VERSION}" MATCHES "^(GNU 12|Clang 19)\\.")
   add_compile_options($<$<COMPILE_LANGUAGE:C,CXX>:-Werror>)
 endif()
 # GCC 12 takes every moved std::variant that can hold a string for uninitialised.
