@@ -38,12 +38,12 @@ def rewriting(share):
 PEAK_TRAFFIC = generator("--rewrite", 0.002, "--wander", "--rate", "40K")
 
 
-def trace(ends, commanded, returned):
+def trace(ends, commanded, returned, watched_until):
     """The steps round one drain, with its command at time 0."""
-    margin = 0.5 * (returned - commanded) + 1
+    margin = min(returned - commanded, watched_until - returned)
     return {"returned": returned - commanded,
             "ends": [round(end - commanded, 5) for end in ends
-                     if commanded - margin < end < returned + margin]}
+                     if commanded - margin <= end <= returned + margin]}
 
 
 def drain_once(watched, slowed=contextlib.nullcontext()):
@@ -64,7 +64,7 @@ def drain_once(watched, slowed=contextlib.nullcontext()):
             "step_ratio": progress.mean_step(ends, returned, watched_until) / undisturbed,
             "aborted": sum(move["outcome"] != "committed" for move in moves),
             "bytes": sum(move["bytes"] for move in moves),
-            "trace": trace(ends, commanded, returned)}
+            "trace": trace(ends, commanded, returned, watched_until)}
 
 
 def drain_slow_node(watched, testbed):
