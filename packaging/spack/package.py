@@ -1,6 +1,8 @@
 """Copy this into a Spack repository as packages/ferry/package.py. Then, in ferry's source folder:
 
-    spack dev-build ferry@0.1.0
+    spack dev-build ferry@0.1.0 target=x86_64
+
+The plain target lets ranks move between nodes with different CPUs.
 """
 
 from spack.package import *
@@ -39,4 +41,6 @@ class Ferry(CMakePackage):
     depends_on("xxhash")
 
     def cmake_args(self):
-        return [self.define("FERRY_BUILD_EXAMPLES", False), self.define("FERRY_BUILD_TESTS", False)]
+        # ccache cannot see the flags that Spack's compiler wrappers add.
+        off = "FERRY_BUILD_EXAMPLES", "FERRY_BUILD_TESTS", "CCACHE"
+        return [self.define(name, False) for name in off]

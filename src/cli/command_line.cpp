@@ -1,5 +1,8 @@
 #include "cli/command_line.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
@@ -62,6 +65,13 @@ int run_subcommand(const Subcommand& subcommand, std::vector<std::string> argume
   return outcome ? *outcome : give_up(exit_failure, outcome.error());
 }
 
+// Otherwise the first socket that is opened would be taken for a standard stream.
+void fill_closed_standard_descriptors() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(number, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
+}
+
 void print_usage(std::FILE* stream, std::span<const Subcommand> subcommands) {
   fmt::print(stream, "Runs an MPI job whose ranks can move to other machines while it runs\n");
   fmt::print(stream, "Usage: ferry COMMAND [OPTIONS] | --help | --version\n\nCommands:\n");
@@ -108,6 +118,7 @@ void Syntax::command(std::vector<std::string>& words) {
 }
 
 int run_command_line(std::span<const Subcommand> subcommands, std::vector<std::string> arguments) {
+  fill_closed_standard_descriptors();
   const std::string first = arguments.empty() ? "" : arguments[0];
   for (const Subcommand& subcommand : subcommands) {
     if (first == subcommand.name) return run_subcommand(subcommand, std::move(arguments));

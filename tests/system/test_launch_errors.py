@@ -55,6 +55,20 @@ def test_a_program_that_cannot_start(ferry, arguments, status, words):
     ferry.check_nothing_left()
 
 
+@pytest.mark.parametrize("settings, words", [
+    (["OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp"], "did not load ferry"),
+    (["--unset=FLUX_JOB_ID", "--unset=OMPI_MCA_pmix"], "did not find ferry"),
+])
+def test_a_script_that_takes_mpi_off_ferry(ferry, settings, words):
+    check_error(ferry.run("--local", 2, "env", *settings, ENDS, "return"), 125, words)
+    ferry.check_nothing_left()
+
+
+def test_a_missing_ssh(ferry):
+    check_error(ferry.run("--host", "near,far", "--ssh", "/absent", "true"), 125, "/absent")
+    ferry.check_nothing_left()
+
+
 def test_a_home_that_cannot_be_written(ferry):
     finished = ferry.run("--local", 3, "touch", "ran", env={"FERRY_HOME": "/proc/ferry"})
     check_error(finished, 125, "/proc/ferry")
@@ -173,6 +187,15 @@ def test_a_busy_agent(ferry, standing):
     (ferry.folder / "stop").touch()
     first.wait().ok()
     nodes.check_idle()
+
+
+def test_an_agent_that_keeps_output_says_so_and_can_still_be_stopped(ferry, standing):
+    nodes = standing(1)
+    ferry.run(*nodes.options(), "--detach", "echo", "unread").ok()
+    wait_until(lambda: "ferry attach --job echo" in ferry.run(*nodes.options(), "true").stderr,
+               "the agent to name the way out")
+    assert nodes.stop(0, signal.SIGTERM).status == 0
+    ferry.check_nothing_left()
 
 
 def test_standing_agents_are_as_new_after_each_job(ferry, standing):

@@ -57,6 +57,11 @@ def test_ranks_inherit_environment_folder_and_limits_but_no_ignored_signal(ferry
     assert finished.lines() == 2 * [f"yes a,b=c {ferry.folder} 700"]
 
 
+def test_closed_standard_streams_are_no_harm(ferry):
+    ferry.execute("sh", "-c", f"{FERRY} run --local 2 sh -c 'cat; echo' <&- >&- 2>&-").ok()
+    ferry.check_nothing_left()
+
+
 def test_only_rank_0_reads_input(ferry):
     finished = ferry.run("--local", 2, "sh", "-c", "echo $FERRY_RANK $(cat)", input="tide").ok()
     assert finished.lines() == ["0 tide", "1"]

@@ -141,11 +141,14 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
     return Declined{fmt::format("its agent is also that of node {}; list each agent once",
                                 first.spec.nodes[first.nodes.first].name)};
   }
+  if (job_ && job_->ending()) {
+    return Declined{fmt::format("its agent keeps the last output of job {0}; take that with "
+                                "`ferry attach --job {0}`", job_->spec().name), true};
+  }
   if (reservation_ || job_) {
     const std::string& name = job_ ? job_->spec().name : reservation_->offer.spec.name;
     return Declined{
-        fmt::format("its agent is busy with job {}, and serves one job at a time", name),
-        !job_ || job_->ending()};
+        fmt::format("its agent is busy with job {}, and serves one job at a time", name), !job_};
   }
   if (offer.spec.id == last_job_ &&
       (!offer.running || Clock::now() < last_job_ended_ + late_offer_window)) {

@@ -19,6 +19,7 @@ namespace ferry::agent {
 namespace {
 
 constexpr Duration contact_check_period = 10s;
+constexpr Duration quit_timeout = 10s;
 constexpr Duration invitation_timeout = 5s;
 
 }  // namespace
@@ -35,7 +36,7 @@ struct Job::Parts {
         ranks(context, output, rank_handlers()),
         switchboard(context, ranks, tree),
         moves(context, ranks, output, tree, switchboard, commands),
-        contact_check(loop) {
+        contact_check(loop), quit_deadline(loop) {
     output.on_settled([this] { leave_if_finished(); });
     commands.subscribe<protocol::LaunchRequest>(
         net::Topic::launch, [this](Caller caller, const protocol::LaunchRequest& request) {
@@ -119,11 +120,13 @@ struct Job::Parts {
   void leave_if_finished() {
     if (!ending || leaving || ranks.any_alive() || !output.settled()) return;
     leaving = true;
-    tree.leave([this] {
-      contact_check.cancel();
-      remove_contact(spec.id);
-      on_over();
-    });
+    tree.leave([this] { finish(); });
+  }
+
+  void finish() {
+    contact_check.cancel();
+    remove_contact(spec.id);
+    on_over();
   }
 
   const protocol::JobSpec spec;
@@ -140,6 +143,7 @@ struct Job::Parts {
   Moves moves;
   std::map<NodeId, net::Pending> invitations;
   net::Timer contact_check;
+  net::Timer quit_deadline;
 };
 
 Job::Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, NodeId self,
@@ -162,8 +166,10 @@ void Job::start_first_ranks() {
 }
 
 void Job::quit(int signal_number) {
+  if (!parts_->ending && parts_->ranks.reports().empty()) return parts_->on_over();
+  // Output that no launcher takes would otherwise keep the agent for a day.
+  parts_->quit_deadline.after(quit_timeout, [this] { parts_->finish(); });
   if (parts_->ending) return;
-  if (parts_->ranks.reports().empty()) return parts_->on_over();
   parts_->tree.stop_job(
       {protocol::exit_stopped_by_ferry,
        fmt::format("the agent of node {} got SIG{} while it hosted ranks; drain a node first",

@@ -23,6 +23,7 @@ constexpr int agent_socket_number = 100;
 constexpr Duration grace_before_term = 500ms;
 constexpr Duration grace_before_kill = 2s;
 
+constexpr Duration starting_turn = 100ms;
 constexpr std::size_t held_signals_max = 64;
 
 std::string scratch_folder(const Context& context, Rank rank) {
@@ -70,8 +71,10 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
 
 }  // namespace
 
-// Only the report is left of a rank that has ended.
+// A rank that has not started or has ended has only its report.
 struct Ranks::Hosted {
+  explicit Hosted(const protocol::RankReport& first_report) : report(first_report) {}
+
   protocol::RankReport report;
   std::shared_ptr<void> cpus;
   std::shared_ptr<image::Process> process;
@@ -85,21 +88,32 @@ Ranks::Ranks(Context& context, Output& output, Handlers handlers)
       output_(output),
       handlers_(std::move(handlers)),
       binding_(context.spec.binding),
+      next_start_(context.loop),
       next_signal_(context.loop) {}
 
 Ranks::~Ranks() = default;
 
 void Ranks::start_first_ranks() {
-  const std::vector<NodeId>& first_nodes = context_.spec.first_nodes;
-  const std::size_t count = std::ranges::count(first_nodes, context_.self);
-  if (binding_.unit != protocol::Binding::Unit::none &&
-      count * binding_.cores_per_rank > count_cores()) {
-    binding_ = {};
+  for (Rank rank = 0; rank < context_.spec.rank_count(); ++rank) {
+    if (context_.spec.first_nodes[rank] != context_.self) continue;
+    hosted_[rank] = std::make_unique<Hosted>(protocol::RankReport{.rank = rank});
+    unstarted_.push_back(rank);
   }
-  for (Rank rank = 0; rank < first_nodes.size() && !ending_; ++rank) {
-    if (first_nodes[rank] != context_.self) continue;
+  const bool binds = binding_.unit != protocol::Binding::Unit::none;
+  if (binds && unstarted_.size() * binding_.cores_per_rank > count_cores()) binding_ = {};
+  start_some();
+  // Calls to the others must wait for them, and not be sent elsewhere.
+  for (const Rank rank : unstarted_) handlers_.on_change(rank);
+}
+
+// Hundreds of ranks on a few cores take seconds to start, and the agent must not fall silent.
+void Ranks::start_some() {
+  const Instant turn_ends = Clock::now() + starting_turn;
+  for (; !unstarted_.empty() && !ending_; unstarted_.pop_front()) {
+    if (Clock::now() > turn_ends) return next_start_.after(1ms, [this] { start_some(); });
+    const Rank rank = unstarted_.front();
     const Result<> started = start(rank);
-    if (!started) return pronounce(judge_failed_start(describe(rank), started.error()));
+    if (!started) pronounce(judge_failed_start(describe(rank), started.error()));
   }
 }
 
@@ -128,8 +142,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
                   Mooring mooring) {
   const Rank rank = report.rank;
   report.pid = process->pid();
-  Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>());
-  hosted.report = report;
+  Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>(report));
   hosted.cpus = std::move(mooring.cpus);
   hosted.process = std::move(process);
   hosted.socket.emplace(context_.loop, std::move(mooring.socket),
@@ -142,8 +155,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
 }
 
 void Ranks::inherit(const protocol::RankReport& exited) {
-  hosted_[exited.rank] = std::make_unique<Hosted>();
-  hosted_[exited.rank]->report = exited;
+  hosted_[exited.rank] = std::make_unique<Hosted>(exited);
   output_.attach(exited.rank, {});
   handlers_.on_change(exited.rank);
 }
@@ -177,8 +189,7 @@ void Ranks::reap(Rank rank) {
   const auto verdict = judge_exit(describe(rank), report.stage, *wait_status);
   report.exited = !verdict && !ending_;
   if (verdict) pronounce(*verdict);
-  hosted_[rank] = std::make_unique<Hosted>();
-  hosted_[rank]->report = report;
+  hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank);
   handlers_.on_change(rank);
 }

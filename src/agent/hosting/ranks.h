@@ -1,6 +1,7 @@
 // The ranks that this node hosts: the truth about where a rank runs.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "agent/context.h"
@@ -45,7 +46,7 @@ class Ranks {
   bool any_alive() const;
 
   // Shared, so that a move's worker thread can finish with a rank that has just ended.
-  // Null if the rank is not here or has exited.
+  // Null if the rank is not here, has not started or has exited.
   std::shared_ptr<image::Process> process(Rank rank);
 
   // Leaving: while held, signals for the rank are noted and not sent. take_held_signals() ends
@@ -64,6 +65,7 @@ class Ranks {
 
   Hosted* alive(Rank rank) const;
   std::string describe(Rank rank) const;
+  void start_some();
   Result<> start(Rank rank);
   void hear(Rank rank, const protocol::FromRank& message);
   void reap(Rank rank);
@@ -74,7 +76,9 @@ class Ranks {
   Output& output_;
   Handlers handlers_;
   std::map<Rank, std::unique_ptr<Hosted>> hosted_;
+  std::deque<Rank> unstarted_;
   protocol::Binding binding_;
+  net::Timer next_start_;
   net::Timer next_signal_;
   bool ending_ = false;
 };

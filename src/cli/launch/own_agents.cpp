@@ -3,8 +3,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "agent/daemon/request.h"
 
 namespace ferry::cli {
@@ -45,12 +43,13 @@ Result<> OwnAgents::start_next() {
   const std::size_t index = commands_run_++;
   const auto done = [this, index](Result<> outcome) {
     starting_.erase(index);
-    outcome ? start_more() : finish_starting(std::move(outcome));
+    outcome || dismissing_ ? start_more() : finish_starting(std::move(outcome));
   };
   AgentStart& start =
       starting_.try_emplace(index, loop_, commands_[index], nodes_, done).first->second;
-  const pid_t pid = FERRY_TRY(start.run(root_key_, log_.write_end.get()));
-  children_[pid] = &commands_[index];
+  const Result<pid_t> pid = start.run(root_key_, log_.write_end.get());
+  if (!pid) starting_.erase(index);
+  children_.emplace(FERRY_TRY(pid), &commands_[index]);
   return {};
 }
 
@@ -92,25 +91,23 @@ void OwnAgents::reap() {
 
 void OwnAgents::dismiss(JobId job, net::Task done) {
   commands_run_ = commands_.size();
-  // Those that are still on their way are heard out, or they would wait for a job in vain.
-  const bool starting = std::ranges::any_of(starting_, [this](const auto& start) {
-    return commands_[start.first].kind == AgentCommand::Kind::messenger;
-  });
-  const auto dismiss_all = [=, this] {
-    starting_.clear();
-    for (const AgentCommand& command : commands_) {
-      const NodeId node = command.nodes.front();
-      const bool is_child = command.kind != AgentCommand::Kind::messenger;
-      if (!is_child && nodes_[node].address.port != 0) undismissed_.push_back(node);
-    }
-    signal_children(SIGTERM);
-    await_exit(done);
-    dismiss_more(job);
-  };
-  timer_.after(starting ? dismissal_timeout : 0s, dismiss_all);
-  on_started_ = [=, this](const Result<>&) {
-    if (starting_.empty()) timer_.after(0s, dismiss_all);
-  };
+  // Those that are on their way are heard out for a moment, or they would wait for a job in vain.
+  const auto go_on = [=, this] { dismiss_now(job, done); };
+  timer_.after(starting_.empty() ? 0s : dismissal_timeout, go_on);
+  on_started_ = [go_on](const Result<>&) { go_on(); };
+  dismissing_ = true;
+}
+
+void OwnAgents::dismiss_now(JobId job, net::Task done) {
+  starting_.clear();
+  for (const AgentCommand& command : commands_) {
+    const NodeId node = command.nodes.front();
+    const bool is_child = command.kind != AgentCommand::Kind::messenger;
+    if (!is_child && nodes_[node].address.port != 0) undismissed_.push_back(node);
+  }
+  signal_children(SIGTERM);
+  await_exit(std::move(done));
+  dismiss_more(job);
 }
 
 void OwnAgents::dismiss_more(JobId job) {

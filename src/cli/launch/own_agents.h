@@ -32,6 +32,7 @@ class OwnAgents {
   Result<> open_log();
   void relay_log();
   void finish_starting(Result<> outcome);
+  void dismiss_now(JobId job, net::Task done);
   void dismiss_more(JobId job);
   void reap();
   void signal_children(int number);
@@ -45,6 +46,7 @@ class OwnAgents {
   std::map<std::size_t, AgentStart> starting_;
   std::map<pid_t, const AgentCommand*> children_;
   std::vector<NodeId> dead_;
+  bool dismissing_ = false;
   std::vector<NodeId> undismissed_;
   std::map<NodeId, net::Pending> dismissals_;
   std::function<void(Result<>)> on_started_;
