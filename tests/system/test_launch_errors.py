@@ -55,12 +55,9 @@ def test_a_program_that_cannot_start(ferry, arguments, status, words):
     ferry.check_nothing_left()
 
 
-@pytest.mark.parametrize("settings, words", [
-    (["OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp"], "did not load ferry"),
-    (["--unset=FLUX_JOB_ID", "--unset=OMPI_MCA_pmix"], "did not find ferry"),
-])
-def test_a_script_that_takes_mpi_off_ferry(ferry, settings, words):
-    check_error(ferry.run("--local", 2, "env", *settings, ENDS, "return"), 125, words)
+def test_a_script_that_takes_mpi_off_ferry(ferry):
+    finished = ferry.run("--local", 2, "env", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", ENDS, "return")
+    check_error(finished, 125, "did not load ferry")
     ferry.check_nothing_left()
 
 

@@ -213,6 +213,15 @@ class TestBinding:
         finished = ferry.run("--local", 2, "sh", "-c", script, inside=self.inside).ok()
         assert {line.partition(" ")[2] for line in finished.lines()} == set(self.cpus)
 
+    def test_a_rank_that_moves_takes_a_free_core(self, ferry, two_cores):
+        job = ferry.start("--local", 2, "--spares", 1, ENDS, "never", inside=self.inside)
+        job.wait_for_output("ready")
+        before = os.sched_getaffinity(ferry.command("status", "--json").json()["ranks"][0]["pid"])
+        ferry.command("drain", "local0").ok()
+        after = os.sched_getaffinity(ferry.command("status", "--json").json()["ranks"][0]["pid"])
+        assert [str(cpu) for cpu in sorted([*before, *after])] == self.cpus
+        finish(ferry, job)
+
     def test_a_rank_with_threads_gets_a_core_for_each(self, ferry, two_cores):
         assert self.cpus_of_ranks(ferry, "-n", 1, env={"OMP_NUM_THREADS": "2"}) == [self.cpus]
 
