@@ -28,7 +28,7 @@ std::vector<std::string>::iterator find_command(const CLI::App& app,
   while (word != arguments.end() && word->starts_with('-')) {
     if (*word == "--") return arguments.erase(word);
     add_missing_dash(app, *word);
-    if (takes_value(app, *word++) && word != arguments.end()) ++word;
+    word += takes_value(app, *word) && word + 1 != arguments.end() ? 2 : 1;
   }
   return word;
 }
@@ -91,15 +91,14 @@ void Syntax::option(const char* names, const char* value_name, T& value, const c
   app_.add_option(names, value, help)->option_text(value_name)->allow_extra_args(false);
 }
 
-#define FERRY_OPTION_TYPE(T) template void Syntax::option(const char*, const char*, T&, const char*)
-FERRY_OPTION_TYPE(std::string);
-FERRY_OPTION_TYPE(std::uint32_t);
-FERRY_OPTION_TYPE(double);
-FERRY_OPTION_TYPE(std::optional<std::string>);
-FERRY_OPTION_TYPE(std::optional<std::uint32_t>);
-FERRY_OPTION_TYPE(std::optional<double>);
-FERRY_OPTION_TYPE(std::vector<std::string>);
-#undef FERRY_OPTION_TYPE
+using Text = const char*;
+template void Syntax::option(Text, Text, std::string&, Text);
+template void Syntax::option(Text, Text, std::uint32_t&, Text);
+template void Syntax::option(Text, Text, double&, Text);
+template void Syntax::option(Text, Text, std::optional<std::string>&, Text);
+template void Syntax::option(Text, Text, std::optional<std::uint32_t>&, Text);
+template void Syntax::option(Text, Text, std::optional<double>&, Text);
+template void Syntax::option(Text, Text, std::vector<std::string>&, Text);
 
 void Syntax::choice(const char* names, std::vector<std::string> choices, std::string& value,
                     const char* help) {

@@ -143,7 +143,9 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
   }
   if (job_ && job_->ending()) {
     return Declined{fmt::format("its agent keeps the last output of job {0}; take that with "
-                                "`ferry attach --job {0}`", job_->spec().name), true};
+                                "`ferry attach --job {0}`",
+                                job_->spec().name),
+                    true};
   }
   if (reservation_ || job_) {
     const std::string& name = job_ ? job_->spec().name : reservation_->offer.spec.name;

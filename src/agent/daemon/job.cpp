@@ -36,7 +36,8 @@ struct Job::Parts {
         ranks(context, output, rank_handlers()),
         switchboard(context, ranks, tree),
         moves(context, ranks, output, tree, switchboard, commands),
-        contact_check(loop), quit_deadline(loop) {
+        contact_check(loop),
+        quit_deadline(loop) {
     output.on_settled([this] { leave_if_finished(); });
     commands.subscribe<protocol::LaunchRequest>(
         net::Topic::launch, [this](Caller caller, const protocol::LaunchRequest& request) {

@@ -141,7 +141,7 @@ Result<std::vector<Host>> parse_host_file(std::string_view text, Ports ports) {
   for (const std::string_view line : split(text, "\n")) {
     const Result<> parsed = parse_line(line.substr(0, line.find('#')), ports, namings);
     if (parsed) continue;
-    return fail("line {}: {}", 1 + std::count(text.data(), line.data(), '\n'),
+    return fail("line {}: {}", 1 + std::count(text.begin(), line.begin(), '\n'),
                 parsed.error().message);
   }
   return into_nodes(namings);
