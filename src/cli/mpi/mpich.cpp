@@ -14,7 +14,8 @@ void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
   variables.require("MPIR_CVAR_ENABLE_GPU", "0");
   variables.require("MPIR_CVAR_CH4_NUM_VCIS", "1");
   variables.require("MPIR_CVAR_CH4_OFI_EAGER_MAX_MSG_SIZE", "-1");
-  // The provider has messages only: one-sided calls become messages too.
+  // The provider's remote memory is made of messages, and MPICH does better with messages of its
+  // own.
   for (const char* feature : {"RMA", "ATOMICS", "SCALABLE_ENDPOINTS", "PT2PT_NOPACK", "HMEM"}) {
     variables.require(std::string("MPIR_CVAR_CH4_OFI_ENABLE_") + feature, "0");
   }

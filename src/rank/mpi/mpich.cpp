@@ -1,6 +1,9 @@
 // MPICH and its descendants speak PMI-1 on a descriptor.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <cstdlib>
+
+#include "base/text.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
@@ -8,17 +11,28 @@
 
 namespace ferry::rank::mpi {
 
+namespace {
+
+void refuse_other_devices(std::string_view version) {
+  constexpr std::string_view label = "Device:";
+  if (version.find(label) == std::string_view::npos) return;
+  std::string_view device = version.substr(version.find(label) + label.size());
+  device = device.substr(0, device.find('\n'));
+  if (device.find("ofi") != std::string_view::npos) return;
+  refuse_library(
+      fmt::format("was built for {} and cannot load ferry's provider; use one configured "
+                  "--with-device=ch4:ofi",
+                  fmt::join(split(device, " \t"), " ")));
+}
+
+}  // namespace
+
 void prepare_mpich(std::string_view version) {
-  const std::size_t label = version.find("Device:");
-  if (label != std::string_view::npos && !pmi::job_is_native()) {
-    std::string_view device = version.substr(version.find_first_not_of(" \t", label + 7));
-    device = device.substr(0, device.find('\n'));
-    if (device.find("ofi") == std::string_view::npos) {
-      refuse_library(
-          fmt::format("was built for {} and cannot load ferry's provider; use one "
-                      "configured --with-device=ch4:ofi",
-                      device));
-    }
+  if (!pmi::job_is_native()) {
+    refuse_other_devices(version);
+    // Without remote reads it cuts its long messages into pieces, and sometimes crashes on them.
+    // Intel MPI reads in any case.
+    if (version.starts_with("MPICH")) setenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "1", 1);
   }
   pmi::serve_on_descriptor();
 }

@@ -127,7 +127,10 @@ fi_cq_err_entry CompletionQueue::entry_for(const Completion& completion) {
   fi_cq_err_entry entry = receive_entry(completion.context, completion.label, bytes);
   entry.buf = completion.buffer.data();
   entry.olen = completion.message_bytes - bytes;
-  if (RemoteMemory::is_answer(completion.label)) entry.flags = FI_RMA | FI_READ;
+  if (RemoteMemory::is_answer(completion.label)) {
+    entry.flags = FI_RMA | FI_READ;
+    ++RemoteMemory::answers_received;
+  }
   if (entry.olen > 0) entry.err = FI_ETRUNC;
   if (completion.kind == Completion::Kind::cancelled) entry.err = FI_ECANCELED;
   if (completion.context == &multi_receive_) multi_receive_.complete(entry);

@@ -13,12 +13,9 @@
 namespace ferry::rank::provider {
 namespace {
 
-constexpr std::uint64_t capabilities = FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_MULTI_RECV |
-                                       FI_DIRECTED_RECV | FI_LOCAL_COMM | FI_REMOTE_COMM;
-// Offered only on request. They are made of messages, and an MPI that can do that itself does it
-// better.
-constexpr std::uint64_t memory_capabilities =
-    FI_RMA | FI_ATOMIC | FI_READ | FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE;
+constexpr std::uint64_t capabilities =
+    FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | FI_MULTI_RECV | FI_DIRECTED_RECV | FI_LOCAL_COMM |
+    FI_REMOTE_COMM | FI_RMA | FI_ATOMIC | FI_READ | FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE;
 constexpr std::size_t queue_entries = 1 << 20;  // a hint only: no operation is ever refused
 
 // libfabric releases all of this with free().
@@ -33,12 +30,11 @@ T* released_by_libfabric(const T& value) {
 // agreed, MPI would get ferry wrapped in one of them.
 bool can_satisfy(const fi_info& hints) {
   const fi_ep_type type = hints.ep_attr != nullptr ? hints.ep_attr->type : FI_EP_UNSPEC;
-  return (type == FI_EP_RDM || type == FI_EP_UNSPEC) &&
-         (hints.caps & ~(capabilities | memory_capabilities)) == 0;
+  return (type == FI_EP_RDM || type == FI_EP_UNSPEC) && (hints.caps & ~capabilities) == 0;
 }
 
 fi_tx_attr transmit_attributes(const fi_info& hints) {
-  return {.caps = capabilities | hints.caps,
+  return {.caps = capabilities,
           .op_flags = hints.tx_attr != nullptr ? hints.tx_attr->op_flags : 0,
           .msg_order = FI_ORDER_SAS,
           .inject_size = Endpoint::inject_bytes_max,
@@ -47,7 +43,7 @@ fi_tx_attr transmit_attributes(const fi_info& hints) {
 }
 
 fi_rx_attr receive_attributes(const fi_info& hints) {
-  return {.caps = capabilities | hints.caps,
+  return {.caps = capabilities,
           .op_flags = hints.rx_attr != nullptr ? hints.rx_attr->op_flags : 0,
           .msg_order = FI_ORDER_SAS,
           .size = queue_entries,
@@ -90,7 +86,7 @@ int get_info(std::uint32_t /*version*/, const char* /*node*/, const char* /*serv
   const fi_info wanted = hints != nullptr ? *hints : fi_info{};
   if (!can_satisfy(wanted)) return -FI_ENODATA;
   *info = released_by_libfabric(fi_info{
-      .caps = capabilities | wanted.caps,
+      .caps = capabilities,
       .tx_attr = released_by_libfabric(transmit_attributes(wanted)),
       .rx_attr = released_by_libfabric(receive_attributes(wanted)),
       .ep_attr = released_by_libfabric(endpoint_attributes()),

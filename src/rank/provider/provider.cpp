@@ -25,11 +25,16 @@ int open_plain(std::size_t kind, Operations& operations, Struct** handle, void* 
   return 0;
 }
 
-// MPICH opens one to count remote memory operations, even where there are none to count.
+// MPICH opens one, to count the operations on remote memory that have ended. It never waits on it
+// for any length of time.
 int open_counter(fid_domain*, fi_cntr_attr*, fid_cntr** counter, void* context) noexcept {
   static fi_ops_cntr operations = [] {
     auto table = unsupported_operations<fi_ops_cntr>();
-    table.read = table.readerr = [](fid_cntr*) { return std::uint64_t{0}; };
+    table.read = [](fid_cntr*) { return RemoteMemory::answers_received.load(); };
+    table.readerr = [](fid_cntr*) { return std::uint64_t{0}; };
+    table.wait = [](fid_cntr*, std::uint64_t threshold, int) {
+      return RemoteMemory::answers_received >= threshold ? 0 : -FI_ETIMEDOUT;
+    };
     return table;
   }();
   return open_plain(FI_CLASS_CNTR, operations, counter, context);

@@ -43,8 +43,12 @@ int add(const iovec& memory, std::uint64_t key, fid_mr** handle, void* context) 
 fi_ops_mr& registration_calls() {
   static fi_ops_mr operations = [] {
     auto table = unsupported_operations<fi_ops_mr>();
-    table.reg = [](fid*, const void* address, std::size_t bytes, std::uint64_t, std::uint64_t,
-                   std::uint64_t key, std::uint64_t, fid_mr** handle, void* context) noexcept {
+    table.reg = [](fid*, const void* address, std::size_t bytes, std::uint64_t access,
+                   std::uint64_t, std::uint64_t key, std::uint64_t, fid_mr** handle,
+                   void* context) noexcept {
+      // That is MPICH opening a window. Refused, it serves the window by messages of its own, and
+      // needs none of the counters and lists of ranges that we lack.
+      if ((access & FI_REMOTE_WRITE) != 0) return -FI_EOPNOTSUPP;
       return add({const_cast<void*>(address), bytes}, key, handle, context);
     };
     table.regattr = [](fid*, const fi_mr_attr* wanted, std::uint64_t, fid_mr** handle) noexcept {

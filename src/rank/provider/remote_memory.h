@@ -31,6 +31,7 @@ class RemoteMemory {
   // context.
   bool ask(Rank peer, Question question, ByteView written, MutableByteView answer, void* context);
   static bool is_answer(const Label& label);
+  static inline std::atomic<std::uint64_t> answers_received = 0;
 
   // Takes the completions whose context is this object. Only one is ever due.
   void serve(const Completion& completion);

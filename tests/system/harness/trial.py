@@ -11,11 +11,12 @@ class Trial:
     """`layout` is for `ferry run` and must begin with -n. `timing` must not affect the output."""
 
     def __init__(self, ferry, layout, name="traffic", settings=(), timing=None, start=None,
-                 holds=None):
+                 holds=None, mpi=None):
         self.ferry, self.name = ferry, name
         self.holds = holds or HoldPoints(ferry)
+        self._mpirun = (mpi or ferry).mpirun
         self._ranks = layout.split()[1]
-        self._program = [example(name), "--progress", 50, *settings]
+        self._program = [mpi.example(name) if mpi else example(name), "--progress", 50, *settings]
         self._evidence = ["--history", "history.nc"] if name == "ocean" else ["--record", "record"]
         self.job = (start or ferry.start)(
             *layout.split(), *self._program, *self._evidence, "--until", "stop",
@@ -34,12 +35,12 @@ class Trial:
         self.job.wait_for_output("step ", self.job.stdout.count("step ") + 2)
 
     def finish(self):
-        """Compares the output and the files with those of Open MPI's own run of as many steps."""
+        """Compares the output and the files with those of the MPI's own run of as many steps."""
         (self.ferry.folder / "stop").touch()
         run = self.job.wait().ok()
         steps = next(line for line in run.stdout.splitlines() if line.startswith("steps "))
         history = ["--history", "expected.nc"] if self.name == "ocean" else []
-        expected = self.ferry.mpirun("-n", self._ranks, *self._program, *history, "--steps",
+        expected = self._mpirun("-n", self._ranks, *self._program, *history, "--steps",
                                      steps.split()[1]).ok()
         assert by_rank(run.stdout) == by_rank(expected.stdout)
         if history:

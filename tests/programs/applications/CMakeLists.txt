@@ -1,0 +1,10 @@
+enable_language(Fortran)
+find_package(MPI REQUIRED COMPONENTS C Fortran)
+find_package(OpenMP REQUIRED COMPONENTS C)
+
+add_executable(hybrid hybrid.c)
+target_link_libraries(hybrid PRIVATE MPI::MPI_C OpenMP::OpenMP_C)
+add_executable(shared_file shared_file.c)
+target_link_libraries(shared_file PRIVATE MPI::MPI_C)
+add_executable(sections sections.f90)
+target_link_libraries(sections PRIVATE MPI::MPI_Fortran)

@@ -1,0 +1,73 @@
+"""Corners of MPI in which transports go wrong, and the programs that ferry must turn away."""
+
+import re
+import subprocess
+
+import pytest
+
+from harness import BUILD, SOURCE, program
+
+CORNERS = sorted(path.stem for path in (SOURCE / "tests/programs/defects").glob("*.c")
+                 if path.stem != "spawn")
+
+
+@pytest.mark.parametrize("name", CORNERS)
+def test_a_corner_works_as_on_native_open_mpi(ferry, name):
+    assert ferry.mpirun("-n", 4, program(f"defects/{name}")).ok().stdout == "ok\n"
+    assert ferry.run("--local", 2, "-n", 4, program(f"defects/{name}")).ok().stdout == "ok\n"
+
+
+@pytest.mark.parametrize("name", ["mrecv_strided", "persistent_bsend", "window_epochs"])
+def test_a_lone_rank_talks_to_itself(ferry, name):
+    assert ferry.run("--local", 1, "-n", 1, program(f"defects/{name}")).ok().stdout == "ok\n"
+
+
+@pytest.mark.parametrize("name", ["communicators", "window_epochs", "loose_ends"])
+def test_native_transports_work_within_and_between_nodes(ferry, name):
+    run = ferry.run("--native", "--local", 2, "-n", 4, program(f"defects/{name}")).ok()
+    assert (run.stdout, run.stderr) == ("ok\n", "")
+
+
+@pytest.mark.parametrize("mode, expected", [([], 1), (["--native"], 3)])
+def test_ranks_seem_alone_on_their_nodes_unless_native(ferry, mode, expected):
+    script = "from mpi4py import MPI; print(MPI.COMM_WORLD.Split_type(MPI.COMM_TYPE_SHARED).size)"
+    run = ferry.run(*mode, "--local", 2, "-n", 6, "/usr/bin/python3", "-c", script).ok()
+    assert run.lines() == [str(expected)] * 6
+
+
+def test_the_users_settings_stay_unless_they_would_break_ferry(ferry):
+    settings = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "tcp,self", "OMPI_MCA_coll": "^han",
+                "OMPI_MCA_io": "romio321", "PMI_RANK": "7"}
+    script = f'{program("defects/communicators")} >/dev/null; echo $OMPI_MCA_coll $OMPI_MCA_io'
+    run = ferry.run("--local", 2, "-n", 4, "sh", "-c", script, env=settings).ok()
+    assert run.lines() == ["^han romio321"] * 4
+
+
+@pytest.mark.parametrize("command, words", [
+    ([program("defects/spawn")], "MPI_Comm_spawn"),
+    ([program("strangers/on_debians_mpich")], "was built for ch4:ucx"),
+    ([program("strangers/on_lonely_mpi")], "a job of its own"),
+    ([program("strangers/on_static_mpi")], "linked in statically"),
+    (["env", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", program("defects/cancel")],
+     "did not load ferry's provider"),
+    (["env", "-u", "FLUX_JOB_ID", program("defects/cancel")], "did not find ferry"),
+    (["env", "-u", "LD_PRELOAD", program("defects/cancel")], "did not load ferry's provider"),
+])
+def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
+    run = ferry.run("--local", 2, "-n", 4, *command)
+    assert (run.status, run.stdout) == (125, "")
+    (complaint,) = re.findall("^ferry: .*", run.stderr, re.MULTILINE)
+    assert words in complaint
+
+
+def test_a_program_without_mpi_is_left_alone(ferry):
+    run = ferry.run("--local", 2, "-n", 2, "grep", "Threads", "/proc/self/status").ok()
+    assert (run.lines(), run.stderr) == (["Threads:\t1"] * 2, "")
+
+
+def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
+    library = BUILD / "lib/ferry/libferry.so"
+    names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
+    assert [name for name in names if not re.match("P?MPI_|PMIx?_|fi_prov_ini$", name)] == []
+    needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
+    assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []
