@@ -1,0 +1,298 @@
+/* The vote that ends a move: src/protocol/move, from the copy onwards. Each inline has the name of
+ * the function that it stands for.
+ *
+ * A message is a flag that stays set once it is sent, and may be received at any time, again and
+ * again, or never. That covers loss, repetition, reordering, pauses and every partition. A timer
+ * may fire at any time. Any agent may crash or forget the move, and a late Prepare or Invite then
+ * gives it a new seat.
+ *
+ * Safety: in no state have two copies of the rank run.
+ * Progress: in any state the faults may end, with all messages lost and only some of the three able
+ * to talk. A few rounds of repetitions must then decide the move, as promised() says. */
+
+#define SEATS 2 /* for each of destination and witness; 0 is none */
+
+mtype:source = { booking, copying, voting, withdrawing, confirming, source_done, source_dead };
+mtype:destination = { no_seat, receiving, ready, requesting, committed, running, conceded };
+mtype:standing = { no_vote, open, commit_granted, abort_granted, saw_commit, saw_concession };
+
+mtype:source s_stage = booking;
+byte s_destination, s_witness;
+bool s_granted;
+
+mtype:destination d_stage = no_seat;
+byte d_seat, d_witness;
+
+mtype:standing w_standing = no_vote;
+byte w_seat;
+
+/* Sets of seats, a bit for each. Prepare and Invite are always on the way. */
+#define BIT(seat) (1 << (seat))
+#define HAS(set, seat) ((set) & BIT(seat))
+typedef Network {
+  byte booked, ready_, wants_commit, conceded_, committed_, running_; /* destination to source */
+  bool consent, source_grant, withdraw, close;                                 /* source to destination */
+  byte ask_commit, testify_commit, testify_concession;                  /* destination to witness */
+  byte witness_grant; bool witness_withdraw;                            /* witness to destination */
+  byte ask_abort; bool witness_close;                                   /* source to witness */
+  byte seated, told_abort, told_commit, told_concession                 /* witness to source */
+};
+Network net;
+
+/* What an observer knows. */
+byte copies_run;
+bool source_has_copy = true, ran_at_destination, some_grant;
+
+inline run_rank() {
+  copies_run++;
+  assert(copies_run == 1)
+}
+
+/* ---- Source */
+
+inline ask() {
+  if
+  :: s_stage == voting -> net.consent = true
+  :: s_stage == withdrawing ->
+     net.withdraw = true;
+     if :: s_witness -> net.ask_abort = net.ask_abort | BIT(s_witness) :: else fi
+  :: else
+  fi
+}
+
+inline finish() {
+  s_stage = source_done; net.close = true; net.witness_close = true
+}
+
+inline reinstate() {
+  if :: s_stage == booking || s_stage == copying || s_stage == voting || s_stage == withdrawing ->
+     run_rank(); finish()
+  :: else
+  fi
+}
+
+inline relinquish() {
+  if :: s_stage == voting || s_stage == withdrawing -> s_stage = confirming; source_has_copy = false
+  :: else
+  fi
+}
+
+inline confirm() {
+  relinquish();
+  if :: s_stage == confirming -> finish() :: else fi
+}
+
+inline abort() {
+  if
+  :: s_stage == voting && (s_granted || s_witness) -> s_stage = withdrawing; ask()
+  :: s_stage == withdrawing
+  :: else -> reinstate()
+  fi
+}
+
+inline consent_if_ready() {
+  if :: s_stage == copying -> s_stage = voting; ask() :: else fi
+}
+
+inline grant() {
+  if :: s_stage == voting -> s_granted = true; some_grant = true; net.source_grant = true :: else fi
+}
+
+inline hear_abort_granted() {
+  if :: s_stage == withdrawing && !s_granted -> reinstate() :: else fi
+}
+
+/* ---- Destination */
+
+inline tell_state() {
+  if
+  :: d_stage == receiving -> net.booked = net.booked | BIT(d_seat)
+  :: d_stage == ready -> net.ready_ = net.ready_ | BIT(d_seat)
+  :: d_stage == requesting ->
+     net.wants_commit = net.wants_commit | BIT(d_seat);
+     if :: d_witness -> net.ask_commit = net.ask_commit | BIT(d_witness) :: else fi
+  :: d_stage == committed -> net.committed_ = net.committed_ | BIT(d_seat)
+  :: d_stage == running -> net.running_ = net.running_ | BIT(d_seat)
+  :: d_stage == conceded -> net.conceded_ = net.conceded_ | BIT(d_seat)
+  :: else
+  fi
+}
+
+inline testify() {
+  if
+  :: d_witness && (d_stage == committed || d_stage == running) ->
+     net.testify_commit = net.testify_commit | BIT(d_witness)
+  :: d_witness && d_stage == conceded ->
+     net.testify_concession = net.testify_concession | BIT(d_witness)
+  :: else
+  fi
+}
+
+#define UNDECIDED (d_stage == receiving || d_stage == ready || d_stage == requesting)
+
+inline request_commit() {
+  if :: d_stage != no_seat && d_seat == s_destination ->
+     d_witness = s_witness;
+     if :: d_stage == ready -> d_stage = requesting; tell_state() :: else fi
+  :: else
+  fi
+}
+
+inline take_grant() {
+  if :: d_stage == requesting -> d_stage = committed; tell_state() :: else fi
+}
+
+inline on_running() {
+  if :: d_stage == committed -> run_rank(); ran_at_destination = true; d_stage = running; tell_state()
+  :: else
+  fi
+}
+
+inline concede() {
+  if :: UNDECIDED -> d_stage = conceded :: else fi;
+  tell_state(); testify()
+}
+
+inline forget_seat() { d_stage = no_seat; d_witness = 0 }
+
+/* ---- Witness */
+
+#define FINDS(set) (w_standing != no_vote && HAS(set, w_seat))
+
+inline answer_request_commit() {
+  if :: w_standing == open -> w_standing = commit_granted :: else fi;
+  if
+  :: w_standing == commit_granted ->
+     some_grant = true; net.witness_grant = net.witness_grant | BIT(w_seat)
+  :: else -> net.witness_withdraw = true
+  fi
+}
+
+inline answer_request_abort() {
+  if :: w_standing == open -> w_standing = abort_granted :: else fi;
+  if
+  :: w_standing == abort_granted -> net.told_abort = net.told_abort | BIT(w_seat)
+  :: w_standing == saw_commit -> net.told_commit = net.told_commit | BIT(w_seat)
+  :: w_standing == saw_concession -> net.told_concession = net.told_concession | BIT(w_seat)
+  :: else
+  fi
+}
+
+/* ---- Delivery. The faults decide which of these happen; afterwards all do, on the links that work. */
+
+#define FROM_DESTINATION(set) (s_destination && HAS(set, s_destination))
+#define FROM_WITNESS(set) (s_stage == withdrawing && s_witness && HAS(set, s_witness))
+
+#define SOURCE_AND_DESTINATION(on) \
+  on(FROM_DESTINATION(net.ready_), consent_if_ready()) \
+  on(net.consent, request_commit()) \
+  on(FROM_DESTINATION(net.wants_commit), grant()) \
+  on(net.source_grant, take_grant()) \
+  on(net.withdraw, concede()) \
+  on(FROM_DESTINATION(net.conceded_), reinstate()) \
+  on(FROM_DESTINATION(net.committed_), relinquish()) \
+  on(FROM_DESTINATION(net.running_), confirm()) \
+  on(net.close && d_stage != committed, forget_seat())
+
+#define DESTINATION_AND_WITNESS(on) \
+  on(FINDS(net.ask_commit), answer_request_commit()) \
+  on(d_witness && HAS(net.witness_grant, d_witness), take_grant()) \
+  on(net.witness_withdraw, concede()) \
+  on(FINDS(net.testify_commit), w_standing = saw_commit) \
+  on(FINDS(net.testify_concession), w_standing = saw_concession)
+
+#define SOURCE_AND_WITNESS(on) \
+  on(FINDS(net.ask_abort), answer_request_abort()) \
+  on(FROM_WITNESS(net.told_abort), hear_abort_granted()) \
+  on(FROM_WITNESS(net.told_commit), relinquish()) \
+  on(FROM_WITNESS(net.told_concession), reinstate()) \
+  on(net.witness_close, w_standing = no_vote)
+
+#define MAY(condition, step) :: d_step { condition -> step }
+#define MUST(condition, step) if :: condition -> step :: else fi;
+
+inline lose_all_messages() {
+  net.booked = 0; net.ready_ = 0; net.wants_commit = 0;
+  net.conceded_ = 0; net.committed_ = 0; net.running_ = 0;
+  net.consent = 0; net.source_grant = 0; net.withdraw = 0; net.close = 0;
+  net.ask_commit = 0; net.testify_commit = 0; net.testify_concession = 0;
+  net.witness_grant = 0; net.witness_withdraw = 0; net.ask_abort = 0; net.witness_close = 0;
+  net.seated = 0; net.told_abort = 0; net.told_commit = 0; net.told_concession = 0
+}
+
+bool s_with_d, d_with_w, s_with_w; /* who can talk in the end, and remembers the move */
+byte round;
+
+inline promised() {
+  /* A source that can reach the destination, if only through the witness, learns the result. */
+  if :: s_with_d || (s_with_w && d_with_w) ->
+     assert(copies_run == 1 && source_has_copy == !ran_at_destination)
+  :: else
+  fi;
+  /* Without the destination the rank runs on, unless it was granted away. */
+  if :: s_with_w -> assert(copies_run == 1 || some_grant) :: else fi;
+  /* Without the source, a destination that has its consent runs the rank or gives it up. */
+  if :: d_with_w -> assert(d_stage == running || d_stage == conceded || d_stage == no_seat)
+  :: else
+  fi;
+  /* A source that never consented needs nobody. */
+  assert(s_stage != booking && s_stage != copying)
+}
+
+active proctype move() {
+  byte seat;
+  do
+  SOURCE_AND_DESTINATION(MAY)
+  DESTINATION_AND_WITNESS(MAY)
+  SOURCE_AND_WITNESS(MAY)
+
+  /* Taking seats. The source may go on without a witness, or change it until it consents. */
+  MAY(d_stage == no_seat && d_seat < SEATS, d_seat++; d_stage = receiving; tell_state())
+  MAY(w_standing == no_vote && w_seat < SEATS,
+      w_seat++; w_standing = open; net.seated = net.seated | BIT(w_seat))
+  :: atomic {
+       s_stage == booking || s_stage == copying -> select(seat : 1 .. SEATS);
+       if
+       :: s_stage == booking && HAS(net.booked, seat) -> s_destination = seat; s_stage = copying
+       :: HAS(net.seated, seat) -> s_witness = seat
+       :: s_witness = 0
+       fi;
+       seat = 0
+     }
+
+  /* Work that finishes, timers, and the root's answer to Locate. */
+  MAY(d_stage == receiving, d_stage = ready; tell_state())
+  MAY(true, on_running())
+  MAY(true, abort())
+  MAY(UNDECIDED, concede())
+  MAY(true, tell_state(); testify())
+  MAY(s_stage == confirming, finish())
+  MAY(ran_at_destination, confirm())
+
+  /* Crashes, restarts and forgetting. */
+  MAY(s_stage != source_done, s_stage = source_dead)
+  MAY(true, forget_seat())
+  MAY(true, w_standing = no_vote)
+
+  :: break
+  od;
+
+  atomic {
+    if :: s_with_d = true :: skip fi;
+    if :: d_with_w = true :: skip fi;
+    if :: s_with_w = true :: skip fi;
+    d_step {
+      s_with_d = s_with_d && s_stage != source_dead && d_stage != no_seat && d_seat == s_destination;
+      d_with_w = d_with_w && w_standing != no_vote && w_seat == d_witness;
+      s_with_w = s_with_w && s_stage != source_dead && w_standing != no_vote && w_seat == s_witness;
+      lose_all_messages();
+      for (round : 1 .. 4) {
+        abort(); ask(); on_running(); tell_state(); testify();
+        if :: s_with_d -> SOURCE_AND_DESTINATION(MUST) :: else fi;
+        if :: d_with_w -> DESTINATION_AND_WITNESS(MUST) :: else fi;
+        if :: s_with_w -> SOURCE_AND_WITNESS(MUST) :: else fi
+      }
+      promised()
+    }
+  }
+}
