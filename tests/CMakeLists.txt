@@ -1,4 +1,5 @@
 add_subdirectory(unit)
+add_subdirectory(simulator)
 if(NOT FERRY_SANITIZE)
   add_subdirectory(programs)
 endif()

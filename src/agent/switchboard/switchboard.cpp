@@ -8,16 +8,6 @@ namespace ferry::agent {
 
 using namespace protocol::directory;
 
-namespace {
-
-Presence presence_of(const std::optional<protocol::RankReport>& report) {
-  if (!report) return Presence::absent;
-  if (report->exited) return Presence::exited;
-  return report->stage == protocol::RankStage::started ? Presence::starting : Presence::listening;
-}
-
-}  // namespace
-
 Switchboard::Switchboard(Context& context, Ranks& ranks, Tree& tree)
     : context_(context),
       ranks_(ranks),
@@ -59,8 +49,7 @@ void Switchboard::on_rank_change(Rank rank) {
 }
 
 void Switchboard::refresh(Rank rank) {
-  const std::optional<protocol::RankReport> report = ranks_.find(rank);
-  exchange_.set_presence(rank, presence_of(report), report ? report->epoch : 0, Clock::now());
+  exchange_.on_rank_change(rank, ranks_.find(rank), Clock::now());
 }
 
 void Switchboard::hold(Rank rank) {

@@ -3,6 +3,15 @@
 #include "base/overloaded.h"
 
 namespace ferry::protocol::directory {
+namespace {
+
+Presence presence_of(const std::optional<RankReport>& report) {
+  if (!report) return Presence::absent;
+  if (report->exited) return Presence::exited;
+  return report->stage == RankStage::started ? Presence::starting : Presence::listening;
+}
+
+}  // namespace
 
 void Exchange::learn(const Sighting& sighting, Instant now) {
   if (!locations_.learn(sighting)) return;
@@ -11,8 +20,9 @@ void Exchange::learn(const Sighting& sighting, Instant now) {
   reception_.reconsider(sighting.rank);
 }
 
-void Exchange::set_presence(Rank rank, Presence presence, Epoch epoch, Instant now) {
-  reception_.set_presence(rank, presence, epoch);
+void Exchange::on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now) {
+  const Presence presence = presence_of(report);
+  reception_.set_presence(rank, presence, report ? report->epoch : 0);
   if (presence == Presence::exited) dialer_.drop_dials_of(rank, now);
 }
 

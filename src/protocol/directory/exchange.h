@@ -8,6 +8,7 @@
 
 #include "protocol/directory/dialer.h"
 #include "protocol/directory/reception.h"
+#include "protocol/report.h"
 
 namespace ferry::protocol::directory {
 
@@ -21,7 +22,7 @@ class Exchange {
   void on_time(Instant now) { dialer_.on_time(now); }
 
   // ---- This node's ranks.
-  void set_presence(Rank rank, Presence presence, Epoch epoch, Instant now);
+  void on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now);
   void dial(Rank caller, const Dial& dial, Instant now);
 
   // ---- Their moves, as agent::Switchboard describes them.

@@ -32,7 +32,7 @@ class ExchangeTest : public testing::Test {
   static constexpr Rank remote_rank = 20;
   static constexpr NodeId remote_node = 5;
 
-  ExchangeTest() { exchange.set_presence(local_rank, Presence::listening, 0, now); }
+  ExchangeTest() { exchange.on_rank_change(local_rank, RankReport{.stage = RankStage::initialized}, now); }
 
   static JobSpec make_spec() {
     JobSpec made;

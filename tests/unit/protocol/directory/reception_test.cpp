@@ -48,13 +48,13 @@ TEST_F(Receiving, RefusesACallForARankThatIsElsewhereOrUnknown) {
 
 TEST_F(Receiving, ParksUntilTheRankHasInitializedOrExited) {
   for (const Rank rank : {2, 3}) {
-    exchange.set_presence(rank, Presence::starting, 0, now);
+    exchange.on_rank_change(rank, RankReport{}, now);
     receive(call_to(rank));
   }
   EXPECT_THAT(exchange.take_actions(), IsEmpty());
-  exchange.set_presence(2, Presence::listening, 0, now);
+  exchange.on_rank_change(2, RankReport{.stage = RankStage::initialized}, now);
   EXPECT_EQ(the<Admit>().call.callee.rank, 2U);
-  exchange.set_presence(3, Presence::exited, 0, now);
+  exchange.on_rank_change(3, RankReport{.exited = true}, now);
   EXPECT_EQ(the<Refuse>().refusal.reason, exited);
 }
 

@@ -1,0 +1,173 @@
+#include "simulator/agent.h"
+
+#include "base/overloaded.h"
+
+namespace ferry::simulator {
+
+using namespace protocol;
+
+Agent::Agent(Cluster& whole, NodeId node)
+    : cluster(whole),
+      stage(whole.stage),
+      self(node),
+      incarnation(1 + stage.dice.below(UINT32_MAX)),
+      actor(std::make_shared<Actor>(stage.scheduler)),
+      tree(whole.scenario.spec, {self, incarnation}, [this] { return sample(); }, stage.now()) {
+  later(stage.dice.span(10us, 10ms), [] {});
+}
+
+void Agent::later(Duration delay, Task task) {
+  actor->after(delay, [this, task = std::move(task)] {
+    task();
+    act();
+  });
+}
+
+void Agent::act() {
+  for (int rounds = 0; switchboard.act() || moves.act() || act_for_tree(); ++rounds) {
+    require(rounds < 10'000, "node {} never comes to rest", self);
+  }
+  const Instant deadline =
+      std::min({switchboard.exchange.deadline(), moves.deadline(), tree.next_tick()});
+  actor->ring_by(deadline, [this] { tick(); });
+}
+
+void Agent::tick() {
+  const Instant now = stage.now();
+  if (switchboard.exchange.deadline() <= now) switchboard.exchange.on_time(now);
+  if (tree.next_tick() <= now) tree.tick(now);
+  moves.tick();
+  act();
+}
+
+void Agent::deliver(NodeId from, std::shared_ptr<const Packet> packet) {
+  later(0s, [this, from, packet = std::move(packet)] { receive(from, *packet); });
+}
+
+void Agent::receive(NodeId from, const Packet& packet) {
+  std::visit(Overloaded{
+                 [&](const directory::Message& message) {
+                   switchboard.exchange.on_message(from, message, stage.now());
+                 },
+                 [&](const tree::Message& message) { tree.receive(from, message, stage.now()); },
+                 [&](const auto& message) { moves.receive(from, message); },
+             },
+             packet);
+}
+
+void Agent::on_trouble(NodeId node) {
+  later(0s, [this, node] {
+    switchboard.exchange.on_trouble(node, stage.now());
+    tree.trouble(node, stage.now());
+    if (cluster.network.power[node] == Power::killed) moves.on_streams_broken(node);
+  });
+}
+
+void Agent::pause_for(Duration duration) {
+  std::vector<std::shared_ptr<Actor>> sleepers{actor};
+  for (const auto& [rank, resident] : residents) {
+    if (!cluster.process(rank).frozen()) sleepers.push_back(cluster.process(rank).actor());
+  }
+  for (const auto& sleeper : sleepers) sleeper->pause();
+  stage.scheduler.after(duration, [sleepers] {
+    for (const auto& sleeper : sleepers) sleeper->wake();
+  });
+}
+
+void Agent::start_rank(Rank rank) {
+  residents[rank].report.rank = rank;
+  switchboard.refresh(rank);
+  cluster.process(rank).start(berth_for(rank));
+}
+
+Process::Berth Agent::berth_for(Rank rank) {
+  const auto on_message = [this, rank](const FromRank& message) {
+    if (residents.contains(rank)) on_rank_message(rank, message);
+    act();
+  };
+  const auto on_exit = [this, rank] {
+    residents.at(rank).report.exited = true;
+    on_rank_change(rank);
+    act();
+  };
+  return {actor, on_message, on_exit};
+}
+
+void Agent::on_rank_message(Rank rank, const FromRank& message) {
+  Resident& resident = residents.at(rank);
+  if (const auto* dial = std::get_if<Dial>(&message)) {
+    switchboard.exchange.dial(rank, *dial, stage.now());
+  } else if (const auto* flushed = std::get_if<Flushed>(&message)) {
+    if (resident.resumes_unanswered == 0) moves.on_flushed(rank, *flushed);
+  } else if (std::holds_alternative<Resumed>(message)) {
+    --resident.resumes_unanswered;
+  } else if (std::holds_alternative<Initialized>(message)) {
+    resident.report.stage = RankStage::initialized;
+    on_rank_change(rank);
+  }
+}
+
+void Agent::on_rank_change(Rank rank) {
+  switchboard.refresh(rank);
+  tree.report_now(stage.now());
+}
+
+void Agent::resume(Rank rank) {
+  ++residents.at(rank).resumes_unanswered;
+  cluster.process(rank).tell(Resume{});
+}
+
+// A frozen copy may live on as an image, and a stale one has a successor that runs elsewhere.
+void Agent::kill_ranks() {
+  for (const auto& [rank, resident] : residents) {
+    if (!moves.has_frozen(rank)) cluster.process(rank).kill();
+  }
+}
+
+tree::Record Agent::sample() const {
+  tree::Record record;
+  for (const auto& [rank, resident] : residents) record.report.ranks.push_back(resident.report);
+  moves.describe(record.report);
+  return record;
+}
+
+void Agent::locate(Rank rank, std::function<void(const tree::RankView&)> done) {
+  questions_[tree.ask(tree::Locate{rank}, stage.now())] = std::move(done);
+}
+
+void Agent::stop_job(std::string reason) {
+  tree.stop_job({exit_stopped_by_ferry, std::move(reason)}, stage.now());
+}
+
+bool Agent::act_for_tree() {
+  std::vector<tree::Action> actions = tree.take_actions();
+  for (tree::Action& action : actions) {
+    std::visit(Overloaded{
+                   [&](tree::Send& send) {
+                     if (send.to != launcher_node) cluster.post(self, send.to, std::move(send.message));
+                   },
+                   [&](tree::Answered& answer) {
+                     const auto question = questions_.extract(answer.id);
+                     if (!question || !answer.content) return;
+                     question.mapped()(std::get<tree::RankView>(*answer.content));
+                   },
+                   [&](tree::Ended& ended) { end(ended.verdict); },
+                   [&](tree::Retired&) { moves.on_tree_retired(); },
+                   [](auto&) {},
+               },
+               action);
+  }
+  return !actions.empty();
+}
+
+// Nodes that have given up on the rest speak for the job only if nothing else is left of it.
+void Agent::end(const Verdict& verdict) {
+  const bool binding = tree.facts().ending->binding;
+  const auto exited = [](const auto& entry) { return entry.second.report.exited; };
+  require(binding || std::ranges::all_of(residents, exited),
+          "node {} gives up on the job while it runs ranks", self);
+  if (binding || !cluster.any_rank_runs()) cluster.on_verdict(self, verdict);
+  kill_ranks();
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,17 @@
+// The simulator's three jobs. Each returns whether every promise was kept.
+#pragma once
+
+#include <cstdint>
+
+namespace ferry::simulator {
+
+// With a trace.
+bool replay(std::uint64_t seed);
+
+// Stops at the first violation, and prints its seed.
+bool run_seeds(std::uint64_t first_seed, std::uint64_t count, unsigned threads);
+
+// Counts the control messages of one drain, in a job of this size and in one of 128 ranks.
+bool compare_scale(std::uint32_t rank_count, std::uint32_t node_count);
+
+}  // namespace ferry::simulator

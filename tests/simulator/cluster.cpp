@@ -1,0 +1,150 @@
+#include "simulator/cluster.h"
+
+#include <algorithm>
+
+#include "simulator/agent.h"
+
+namespace ferry::simulator {
+namespace {
+
+// Shorter than a peer waits for a mover's greeting, so that no run is saved by that last resort.
+constexpr Duration time_to_finish = 25s;
+constexpr std::size_t old_packets_max = 200;
+
+constexpr std::array<std::string_view, std::variant_size_v<Packet>> packet_names = {
+    "control: directory", "control: move", "control: tree", "stream pulses", "stream pulses"};
+
+}  // namespace
+
+Cluster::Cluster(Stage& shared, const Scenario& planned)
+    : stage(shared),
+      scenario(planned),
+      network(shared, planned.spec.node_count(), planned.weather),
+      old_packets_(planned.spec.node_count()) {
+  network.jitter = scenario.jitter;
+  network.socket_buffer_bytes = scenario.socket_buffer_bytes;
+  for (NodeId node = 0; node < scenario.spec.node_count(); ++node) {
+    agents_.push_back(std::make_unique<Agent>(*this, node));
+  }
+  for (Rank rank = 0; rank < scenario.spec.rank_count(); ++rank) {
+    processes_.push_back(std::make_unique<Process>(stage, scenario, rank));
+    agents_[scenario.spec.first_nodes[rank]]->start_rank(rank);
+  }
+  for (const auto& messages : scenario.messages) {
+    for (const PlannedMessage& message : messages) process(message.to).expect_message();
+  }
+}
+
+Cluster::~Cluster() {
+  stage.scheduler.stop();
+}
+
+void Cluster::post(NodeId from, NodeId to, Packet packet) {
+  ++stage.tally[packet_names[packet.index()]];
+  const auto shared = std::make_shared<const Packet>(std::move(packet));
+  network.send(
+      from, to, [this, from, to, shared] { deliver(from, to, shared); },
+      [this, from, to] {
+        if (agent(from) != nullptr) agent(from)->on_trouble(to);
+      });
+}
+
+void Cluster::deliver(NodeId from, NodeId to, const std::shared_ptr<const Packet>& packet) {
+  if (agent(to) == nullptr) return;
+  if (old_packets_[to].size() < old_packets_max) old_packets_[to].emplace_back(from, packet);
+  agent(to)->deliver(from, packet);
+}
+
+void Cluster::crash(NodeId node, Power how) {
+  if (agent(node) == nullptr) return;
+  host_died_ |= !agent(node)->residents.empty();
+  note_witness_lost(node);
+  for (auto& [id, move] : open_moves) move.destination_lost |= move.destination == node;
+  take_down(node, how);
+}
+
+// Invariant 5: this excuses nothing.
+void Cluster::switch_off_drained(NodeId node, Power how) {
+  require(agent(node)->residents.empty(), "invariant 5: drained node {} has a rank", node);
+  take_down(node, how);
+}
+
+void Cluster::take_down(NodeId node, Power how) {
+  stage.trace("node {} goes down, {}", node, how == Power::off ? "silently" : "with resets");
+  network.power[node] = how;
+  agent(node)->kill_ranks();
+  agents_[node].reset();
+}
+
+void Cluster::restart(NodeId node, bool with_old_state) {
+  if (agent(node) != nullptr || verdict_) return;
+  stage.trace("node {} restarts", node);
+  network.power[node] = Power::on;
+  agents_[node] = std::make_unique<Agent>(*this, node);
+  const auto& old = old_packets_[node];
+  const std::size_t count = with_old_state ? stage.dice.below(old.size() + 1) : 0;
+  for (const auto& [from, packet] : std::span(old).first(count)) agent(node)->deliver(from, packet);
+}
+
+void Cluster::note_witness_lost(NodeId node) {
+  for (auto& [id, move] : open_moves) {
+    move.witness_lost |= std::ranges::count(move.witnesses, node) > 0;
+  }
+}
+
+// A destination that was granted the rank counts as its host. So does one whose witness is gone
+// too, for then nobody can know.
+bool Cluster::may_stop() const {
+  return host_died_ || scenario.impatient() || std::ranges::any_of(open_moves, [](const auto& entry) {
+           const OpenMove& move = entry.second;
+           return move.destination_lost && (move.granted || move.witness_lost);
+         });
+}
+
+void Cluster::on_verdict(NodeId node, const protocol::Verdict& verdict) {
+  stage.trace("node {} ends the job with status {}: {}", node, verdict.exit_status, verdict.reason);
+  if (verdict.exit_status == 0) {
+    require(std::ranges::all_of(processes_, &Process::exited),
+            "invariant 7: node {} reports success before every rank has exited", node);
+  } else {
+    require(may_stop(), "node {} stops a job whose hosts all live: {}", node, verdict.reason);
+    require(verdict.exit_status == protocol::exit_stopped_by_ferry && !verdict.reason.empty(),
+            "invariant 7: node {} stops the job without a clear error", node);
+  }
+  if (!verdict_) ++stage.tally[verdict.exit_status == 0 ? "jobs finished" : "jobs stopped"];
+  verdict_ = verdict;
+}
+
+bool Cluster::any_rank_runs() const {
+  return std::ranges::any_of(processes_, &Process::runs);
+}
+
+// With every host gone there may be nobody left to give a verdict.
+bool Cluster::is_over() const {
+  const auto hosts = [](const auto& agent) { return agent && !agent->residents.empty(); };
+  return !any_rank_runs() && (verdict_ || (may_stop() && std::ranges::none_of(agents_, hosts)));
+}
+
+void Cluster::run_until(Duration time) {
+  const std::size_t tasks_a_second_max = 20'000 * (processes_.size() + agents_.size());
+  std::size_t tasks = 0;
+  for (Instant since = stage.now(); stage.scheduler.run_next(Instant(time)); ++tasks) {
+    require(tasks < tasks_a_second_max, "invariant 4: messages or timers feed on each other");
+    if (stage.now() - since < 1s) continue;
+    since = stage.now();
+    tasks = 0;
+  }
+}
+
+void Cluster::run_to_the_end() {
+  run_until(scenario.heal_at);
+  stage.trace("the network is healed");
+  network.heal();
+  for (Duration time = scenario.heal_at; !is_over(); run_until(time += 250ms)) {
+    const Duration allowance = time_to_finish + (may_stop() ? 4 * scenario.spec.node_timeout : 0s);
+    require(time < scenario.heal_at + allowance, "the job hangs, {:g} s after the last fault",
+            to_seconds(allowance));
+  }
+}
+
+}  // namespace ferry::simulator

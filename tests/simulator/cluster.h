@@ -1,0 +1,78 @@
+// The nodes and ranks of one run, and the judge of how the job ends.
+#pragma once
+
+#include "protocol/move/messages.h"
+#include "protocol/tree/messages.h"
+#include "simulator/process.h"
+
+namespace ferry::simulator {
+
+// These two stand for the streams of a move. Each repeats all that the streams have carried so far.
+struct Pulse {
+  protocol::move::MoveId move;
+  protocol::move::Seat destination;
+  bool streams_open = false;
+  std::optional<Process::Image> image;
+  std::vector<protocol::directory::Sighting> peers;
+};
+struct Echo {
+  protocol::move::MoveId move;
+  bool streams_open = false;
+};
+
+using Packet = std::variant<protocol::directory::Message, protocol::move::Message,
+                            protocol::tree::Message, Pulse, Echo>;
+
+class Agent;
+
+class Cluster {
+ public:
+  Cluster(Stage& shared, const Scenario& planned);
+  ~Cluster();
+
+  void post(NodeId from, NodeId to, Packet packet);
+  Agent* agent(NodeId node) { return agents_[node].get(); }  // null while the node is down
+  Process& process(Rank rank) { return *processes_[rank]; }
+
+  void crash(NodeId node, Power how);
+  void switch_off_drained(NodeId node, Power how);
+
+  // Agents keep nothing on disk, so old state can only come from old messages.
+  void restart(NodeId node, bool with_old_state);
+
+  // What an observer knows of a move that has neither run the rank nor given it back.
+  struct OpenMove {
+    NodeId source = 0;
+    NodeId destination = 0;
+    std::vector<NodeId> witnesses;
+    bool granted = false;
+    bool destination_lost = false;
+    bool witness_lost = false;
+  };
+  std::map<protocol::move::MoveId, OpenMove> open_moves;
+  std::function<void(const OpenMove&)> on_move_step = [](const OpenMove&) {};
+  void note_witness_lost(NodeId node);
+
+  void on_verdict(NodeId node, const protocol::Verdict& verdict);
+  bool may_stop() const;
+  bool any_rank_runs() const;
+  void run_until(Duration time);
+  void run_to_the_end();
+
+  Stage& stage;
+  const Scenario& scenario;
+  Network network;
+
+ private:
+  void deliver(NodeId from, NodeId to, const std::shared_ptr<const Packet>& packet);
+  void take_down(NodeId node, Power how);
+  bool is_over() const;
+
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::vector<std::unique_ptr<Agent>> agents_;
+  std::vector<std::vector<std::pair<NodeId, std::shared_ptr<const Packet>>>> old_packets_;
+  bool host_died_ = false;
+  std::optional<protocol::Verdict> verdict_;
+};
+
+}  // namespace ferry::simulator

@@ -1,0 +1,118 @@
+// What the actions of a Source do.
+#include "base/overloaded.h"
+#include "simulator/agent.h"
+
+namespace ferry::simulator {
+
+using namespace protocol;
+
+void Moves::perform(Outgoing& move, const Source::Action& action) {
+  const MoveId id = move.machine.plan().id;
+  std::visit(Overloaded{
+                 [&](const move::Send& message) { send(message); },
+                 [&](Source::Inspect) {
+                   work(move, [this](Outgoing& it) { it.machine.on_inspected(0, {}, stage_.now()); });
+                 },
+                 [&](const Source::OpenPulse& open) {
+                   move.pulse = Pulse{id, open.destination};
+                   beat(id, true);
+                 },
+                 [&](Source::OpenStreams) {
+                   move.pulse->streams_open = true;
+                   beat(id, false);
+                 },
+                 [&](Source::Flush) { flush(move); },
+                 [&](Source::Freeze) {
+                   move.image = cluster_.process(move.machine.plan().rank).freeze();
+                   work(move, [this](Outgoing& it) { it.machine.on_frozen(stage_.now()); });
+                 },
+                 [&](Source::Copy) { work(move, [this](Outgoing& it) { copy(it); }); },
+                 [&](Source::Reinstate) { reinstate(move); },
+                 [&](Source::Relinquish) { relinquish(move); },
+                 [&](Source::Locate) { locate(move); },
+                 [&](Source::StopJob) { agent_.stop_job("a destination was lost in the vote"); },
+             },
+             action);
+}
+
+void Moves::work(Outgoing& move, std::function<void(Outgoing&)> finish) {
+  agent_.later(work_time(), [this, id = move.machine.plan().id, finish = std::move(finish)] {
+    const auto found = outgoing_.find(id);
+    if (found == outgoing_.end()) return;
+    if (!fails()) return finish(found->second);
+    found->second.machine.abort("a step failed", move::Remedy::none, stage_.now());
+  });
+}
+
+void Moves::beat(MoveId id, bool again) {
+  const auto found = outgoing_.find(id);
+  if (found == outgoing_.end()) return;
+  cluster_.post(agent_.self, found->second.machine.plan().destination, *found->second.pulse);
+  if (again) agent_.later(250ms, [this, id] { beat(id, true); });
+}
+
+void Moves::receive(NodeId, const Echo& echo) {
+  const auto found = outgoing_.find(echo.move);
+  if (found == outgoing_.end()) return;
+  found->second.machine.on_pulse(stage_.now());
+  if (echo.streams_open) found->second.machine.on_streams_open(stage_.now());
+}
+
+void Moves::flush(Outgoing& move) {
+  const Rank rank = move.machine.plan().rank;
+  stage_.trace("rank {} is told to flush", rank);
+  move.flush_sent = true;
+  agent_.switchboard.exchange.hold(rank, stage_.now());
+  cluster_.process(rank).tell(Flush{});
+}
+
+void Moves::on_flushed(Rank rank, const Flushed& flushed) {
+  stage_.tally["control: markers"] += flushed.control_messages;
+  for (auto& [id, move] : outgoing_) {
+    if (move.machine.plan().rank != rank) continue;
+    move.machine.on_flushed(flushed.channels, flushed.control_messages, stage_.now());
+  }
+}
+
+void Moves::copy(Outgoing& move) {
+  move.pulse->image = move.image;
+  move.pulse->peers = agent_.switchboard.exchange.known_peers(move.machine.plan().rank);
+  beat(move.machine.plan().id, false);
+  move.machine.on_copied(stage_.now());
+}
+
+void Moves::reinstate(Outgoing& move) {
+  const Rank rank = move.machine.plan().rank;
+  stage_.trace("rank {} stays on node {}", rank, agent_.self);
+  ++stage_.tally[move.flush_sent ? "moves aborted" : "moves refused"];
+  Process& process = cluster_.process(rank);
+  if (move.image) process.thaw(*move.image, agent_.berth_for(rank));
+  process.set_moving(false);
+  if (move.flush_sent) {
+    agent_.resume(rank);
+    agent_.switchboard.exchange.release(rank);
+  }
+  move.has_rank = false;
+  cluster_.open_moves.erase(move.machine.plan().id);
+  move.machine.on_reinstated(stage_.now());
+}
+
+void Moves::relinquish(Outgoing& move) {
+  const Source::Plan& plan = move.machine.plan();
+  stage_.trace("node {} gives up rank {}", agent_.self, plan.rank);
+  move.has_rank = false;
+  agent_.residents.erase(plan.rank);
+  agent_.on_rank_change(plan.rank);
+  agent_.switchboard.exchange.departed({plan.rank, {plan.destination, plan.from.epoch + 1}},
+                                       stage_.now());
+}
+
+void Moves::locate(Outgoing& move) {
+  const Source::Plan& plan = move.machine.plan();
+  agent_.locate(plan.rank, [this, id = plan.id](const tree::RankView& view) {
+    const auto found = outgoing_.find(id);
+    if (found != outgoing_.end()) found->second.machine.on_located(view.location.epoch, stage_.now());
+  });
+}
+
+}  // namespace ferry::simulator

@@ -1,0 +1,218 @@
+#include "simulator/moves.h"
+
+#include "base/overloaded.h"
+#include "simulator/agent.h"
+
+namespace ferry::simulator {
+
+using namespace protocol;
+
+namespace {
+
+std::string name_of(const move::Message& message) {
+  constexpr std::array to_destination = {"Prepare", "Consent", "Grant", "Withdraw", "Close"};
+  constexpr std::array to_witness = {"Invite", "RequestCommit", "RequestAbort", "Testimony", "Close"};
+  constexpr std::array news = {"Booked",   "Prepared",  "Ready",  "RequestCommit",
+                               "Conceded", "Committed", "Running"};
+  return std::visit(
+      Overloaded{
+          [&](const move::ToDestination& body) -> std::string { return to_destination.at(body.index()); },
+          [&](const move::ToWitness& body) -> std::string { return to_witness.at(body.index()); },
+          [&](const move::ToSource& body) -> std::string {
+            if (const auto* from = std::get_if<move::FromDestination>(&body)) return news.at(from->news.index());
+            return fmt::format("Standing {}", int(std::get<move::FromWitness>(body).standing));
+          },
+      },
+      message.body);
+}
+
+}  // namespace
+
+Moves::Moves(Agent& agent)
+    : agent_(agent),
+      cluster_(agent.cluster),
+      stage_(agent.stage),
+      timing_{.node_timeout = cluster_.scenario.spec.node_timeout},
+      witness_(agent.incarnation, timing_) {}
+
+void Moves::start(Rank rank, NodeId destination) {
+  const RankReport& report = agent_.residents.at(rank).report;
+  if (destination == agent_.self || is_leaving(rank) || agent_.has_ended()) return;
+  if (report.stage == RankStage::started || cluster_.process(rank).exited()) return;
+
+  Source::Plan plan{issue_seat(), rank, {agent_.self, report.epoch}, destination};
+  for (int tries = 0; tries < 3; ++tries) {
+    const NodeId node = stage_.dice.below(cluster_.scenario.spec.node_count());
+    const bool is_new = std::ranges::count(plan.witnesses, node) == 0;
+    if (is_new && node != agent_.self && node != destination) plan.witnesses.push_back(node);
+  }
+  stage_.trace("rank {} is to move from node {} to node {}", rank, agent_.self, destination);
+  cluster_.process(rank).set_moving(true);
+  cluster_.open_moves[plan.id] = {agent_.self, destination, plan.witnesses};
+  outgoing_.emplace(plan.id, Outgoing{Source(plan, timing_, stage_.now())});
+}
+
+void Moves::drain(std::function<NodeId()> choose_destination, Task done) {
+  if (cordon_ != Cordon::open) return;
+  stage_.trace("node {} is to be drained", agent_.self);
+  cordon_ = Cordon::draining;
+  cluster_.note_witness_lost(agent_.self);
+  witness_.retire(stage_.now());
+  for (auto& [id, move] : incoming_) move.machine.concede({"it is being drained"}, stage_.now());
+  choose_destination_ = std::move(choose_destination);
+  on_drained_ = std::move(done);
+  attempts_left_ = 3 * agent_.residents.size();
+}
+
+void Moves::advance_drain() {
+  if (cordon_ == Cordon::drained && tree_retired_ && on_drained_) {
+    std::exchange(on_drained_, nullptr)();
+  }
+  if (cordon_ != Cordon::draining) return;
+  for (const auto& [rank, resident] : agent_.residents) {
+    if (is_leaving(rank)) continue;
+    if (attempts_left_ == 0) {
+      cordon_ = Cordon::open;
+      return witness_.rejoin();
+    }
+    --attempts_left_;
+    start(rank, choose_destination_());
+  }
+  if (!agent_.residents.empty() || !has_no_part_in_a_move()) return;
+  cordon_ = Cordon::drained;
+  agent_.switchboard.exchange.retire();
+  agent_.tree.retire(stage_.now());
+}
+
+bool Moves::has_no_part_in_a_move() const {
+  return outgoing_.empty() && witness_.idle() &&
+         std::ranges::all_of(incoming_, [](const auto& entry) { return entry.second.machine.phase() < MovePhase::commit; });
+}
+
+void Moves::receive(NodeId from, const move::Message& message) {
+  if (agent_.has_ended()) return;
+  std::visit(Overloaded{
+                 [&](const move::ToSource& body) {
+                   if (const auto found = outgoing_.find(message.move); found != outgoing_.end()) {
+                     return found->second.machine.receive(from, body, stage_.now());
+                   }
+                   const auto answer = answer_stray(agent_.incarnation, from, message.move, body);
+                   if (answer) send(*answer);
+                 },
+                 [&](const move::ToDestination& body) {
+                   receive_as_destination(from, message.move, body);
+                 },
+                 [&](const move::ToWitness& body) { witness_.receive(from, message.move, body); },
+             },
+             message.body);
+}
+
+void Moves::receive_as_destination(NodeId from, MoveId id, const move::ToDestination& message) {
+  if (const auto found = incoming_.find(id); found != incoming_.end()) {
+    found->second.machine.receive(from, message, stage_.now());
+  } else if (const auto* request = std::get_if<move::Prepare>(&message)) {
+    incoming_.emplace(id, Incoming{{{id, from, issue_seat()}, timing_, stage_.now()}, *request});
+  }
+}
+
+void Moves::send(const move::Send& send) {
+  if (const auto open = cluster_.open_moves.find(send.message.move);
+      open != cluster_.open_moves.end()) {
+    const auto* body = std::get_if<move::ToDestination>(&send.message.body);
+    open->second.granted |= body != nullptr && std::holds_alternative<move::Grant>(*body);
+    cluster_.on_move_step(open->second);
+  }
+  if (stage_.tracing) stage_.trace("node {} to node {}: {}", agent_.self, send.to, name_of(send.message));
+  cluster_.post(agent_.self, send.to, send.message);
+}
+
+void Moves::on_streams_broken(NodeId node) {
+  for (auto& [id, move] : outgoing_) {
+    if (!move.pulse || move.machine.plan().destination != node) continue;
+    move.machine.abort("the stream broke", move::Remedy::try_elsewhere, stage_.now());
+  }
+  for (auto& [id, move] : incoming_) {
+    if (move.machine.plan().source == node) move.machine.on_stream_broken("", stage_.now());
+  }
+}
+
+void Moves::tick() {
+  const auto tick_if_due = [now = stage_.now()](auto& machine) {
+    if (machine.deadline() <= now) machine.tick(now);
+  };
+  for (auto& [id, move] : outgoing_) tick_if_due(move.machine);
+  for (auto& [id, move] : incoming_) tick_if_due(move.machine);
+  tick_if_due(witness_);
+}
+
+Instant Moves::deadline() const {
+  Instant soonest = witness_.deadline();
+  for (const auto& [id, move] : outgoing_) soonest = std::min(soonest, move.machine.deadline());
+  for (const auto& [id, move] : incoming_) soonest = std::min(soonest, move.machine.deadline());
+  return soonest;
+}
+
+bool Moves::act() {
+  if (agent_.has_ended()) {
+    incoming_.clear();
+    outgoing_.clear();
+    witness_ = {agent_.incarnation, timing_};
+    return false;
+  }
+  advance_drain();
+  const bool all_prepared = std::ranges::none_of(
+      outgoing_, [](const auto& entry) { return entry.second.machine.preparing(); });
+  for (auto& [id, move] : outgoing_) {
+    if (all_prepared) move.machine.proceed(stage_.now());
+  }
+  std::size_t deeds = 0;
+  const auto serve = [&](auto& moves) {
+    for (auto& [id, move] : moves) {
+      for (const auto& action : move.machine.take_actions()) ++deeds, perform(move, action);
+    }
+    deeds += std::erase_if(moves, [](const auto& entry) { return entry.second.machine.done(); });
+  };
+  serve(outgoing_);
+  serve(incoming_);
+  for (const move::Send& action : witness_.take_actions()) send(action);
+  return deeds > 0;
+}
+
+bool Moves::is_leaving(Rank rank) const {
+  return std::ranges::any_of(
+      outgoing_, [rank](const auto& entry) { return entry.second.machine.plan().rank == rank; });
+}
+
+bool Moves::has_frozen(Rank rank) const {
+  return std::ranges::any_of(outgoing_, [rank](const auto& entry) {
+    const Outgoing& move = entry.second;
+    return move.machine.plan().rank == rank && move.image && move.has_rank;
+  });
+}
+
+void Moves::describe(NodeReport& report) const {
+  report.cordon = cordon_;
+  for (const auto& [id, move] : outgoing_) {
+    const Source::Plan& plan = move.machine.plan();
+    report.moves.push_back({plan.rank, agent_.self, plan.destination, move.machine.phase()});
+  }
+  for (const auto& [id, move] : incoming_) {
+    if (move.machine.settled()) continue;
+    const NodeId source = move.machine.plan().source;
+    report.moves.push_back({move.request.rank, source, agent_.self, move.machine.phase()});
+  }
+}
+
+move::Seat Moves::issue_seat() {
+  return {agent_.incarnation, ++seats_issued_};
+}
+
+Duration Moves::work_time() {
+  return stage_.dice.span(10us, cluster_.scenario.work_max);
+}
+
+bool Moves::fails() {
+  return stage_.dice.percent(cluster_.scenario.whim_percent);
+}
+
+}  // namespace ferry::simulator
