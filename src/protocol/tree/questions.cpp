@@ -39,7 +39,9 @@ void Member::repeat_questions(Duration older_than) {
 }
 
 void Member::handle(NodeId from, const Question& question) {
-  if (question.route.size() >= route_hops_max) return;
+  // A root that retires and its successor are each other's parent until the Redirect arrives.
+  const bool goes_round = parent_ && std::ranges::count(question.route, self_.node) > 0;
+  if (goes_round || question.route.size() >= route_hops_max) return;
   Question relayed = question;
   if (from != self_.node) relayed.route.push_back(from);
   if (parent_) return send(parent_->node, std::move(relayed));
