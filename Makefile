@@ -8,6 +8,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
+.PHONY: verify verify-long plant-bugs
 
 all:
 	@scripts/install-packages build
@@ -38,10 +39,25 @@ everything:
 	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
-test: lint unit sanitize system
+test: lint unit verify sanitize system
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
+
+simulate = $(BUILD)/tests/simulator/simulate
+
+verify: everything
+	spec/check spec/commit.pml
+	spec/check spec/flush.pml
+	$(simulate) seeds 0 10000
+	$(simulate) scale 512 129
+
+verify-long: everything
+	$(simulate) seeds 0 1000000
+	$(simulate) scale 16384 1000
+
+plant-bugs: everything
+	$(PYTHON) tests/simulator/plant_bugs.py $(BUILD)
 
 system: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(( ($$(nproc) + 3) / 4 ))

@@ -41,6 +41,9 @@ Cluster::~Cluster() {
 
 void Cluster::post(NodeId from, NodeId to, Packet packet) {
   ++stage.tally[packet_names[packet.index()]];
+  if (const auto* message = std::get_if<protocol::tree::Message>(&packet)) {
+    stage.trace("tree: node {} to node {}, message of kind {}", from, to, message->index());
+  }
   const auto shared = std::make_shared<const Packet>(std::move(packet));
   network.send(
       from, to, [this, from, to, shared] { deliver(from, to, shared); },

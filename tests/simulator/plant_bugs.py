@@ -1,0 +1,97 @@
+"""Plants protocol bugs, one at a time, and shows that the simulator or a model catches each.
+
+Usage: plant_bugs.py BUILD_FOLDER. The sources stay as they are: a changed copy of one file is
+linked ahead of the real one.
+"""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+SEEDS = 100_000
+
+# What goes wrong, the file, the right text, the wrong text.
+BUGS = [
+    ("the source takes the rank back after its own grant", "src/protocol/move/source_vote.cpp",
+     "Standing::abort_granted && !granted_", "Standing::abort_granted"),
+    ("the source aborts without asking the witness", "src/protocol/move/source_vote.cpp",
+     "(granted_ || witness_)", "granted_"),
+    ("the witness grants an abort after a commit", "src/protocol/move/witness.cpp",
+     "if (vote->standing == Standing::open) vote->standing = Standing::abort_granted",
+     "vote->standing = Standing::abort_granted"),
+    ("the destination concedes after it has committed", "src/protocol/move/destination.cpp",
+     "if (step_ >= Step::committed) return;\n  concession_", "concession_"),
+    ("the source gives the rank up on its own grant", "src/protocol/move/source_vote.cpp",
+     "  tell_destination(Grant{plan_.id});",
+     "  tell_destination(Grant{plan_.id});\n  relinquish(step_began_);"),
+    ("a message cut off halfway is announced again", "src/protocol/channel/receiving.cpp",
+     "if (channel.landing) return true;", ""),
+    ("a new link goes on in the middle of a frame", "src/protocol/channel/outbox.cpp",
+     "cursor_ = oldest_;\n  cursor_offset_ = 0;", "cursor_ = oldest_;"),
+    ("a rank takes a call of an older generation", "src/protocol/channel/dialing.cpp",
+     "if (incoming.greeting.generation <= channel.generation) return std::nullopt;", ""),
+    ("a mover does not greet the peers that hold their sends", "src/protocol/channel/flush.cpp",
+     "channel->owes_greeting = channel->link.marker_due = true", "channel->link.marker_due = true"),
+    ("a call is admitted to a rank that is frozen", "src/protocol/directory/reception.cpp",
+     "desk.held || desk.presence == Presence::starting", "desk.presence == Presence::starting"),
+    ("a dial trusts the holders, and never asks the root", "src/protocol/directory/dialer.cpp",
+     "if (pursuit.lookups > 1) directory_.ask_root", "if (false) directory_.ask_root"),
+    ("the source takes the rank back after its own grant", "spec/commit.pml",
+     "s_stage == withdrawing && !s_granted", "s_stage == withdrawing"),
+    ("a witness that has forgotten votes again in its old seat", "spec/commit.pml",
+     "(w_standing != no_vote && HAS(set, w_seat))", "HAS(set, w_seat)"),
+    ("the destination never tells the witness what it did", "spec/commit.pml",
+     "inline testify() {\n  if\n  :: d_witness &&", "inline testify() {\n  if\n  :: false &&"),
+    ("a peer does not answer a marker", "spec/flush.pml",
+     "me.marker_read = true; write_marker()", "me.marker_read = true"),
+    ("a mover does not greet the peer that holds its sends", "spec/flush.pml",
+     "me.owes_greeting = true; write_marker()", "write_marker()"),
+]
+
+
+def build_simulator(build, original, changed):
+    commands = json.loads((build / "compile_commands.json").read_text())
+    command = next(each["command"] for each in commands if Path(each["file"]) == original)
+    compiler = shlex.split(command.partition(" -o ")[0])
+    objects = sorted(build.glob("tests/simulator/CMakeFiles/simulate.dir/*.o"))
+    libraries = [build / f"src/{name}/libferry_{name}.a" for name in ("protocol", "base")]
+    program = changed.with_suffix("")
+    subprocess.run([*compiler, "-w", changed, *objects, *libraries, "-o", program], check=True)
+    return program
+
+
+def catch(build, bug):
+    """Returns the complaint about the bug, or None if there is none."""
+    _, name, right, wrong = bug
+    text = (ROOT / name).read_text()
+    if text.count(right) != 1:
+        sys.exit(f"{name} has changed: it must hold {right!r} once")
+    with tempfile.TemporaryDirectory() as folder:
+        changed = Path(folder) / Path(name).name
+        changed.write_text(text.replace(right, wrong))
+        if changed.suffix == ".pml":
+            check = [ROOT / "spec/check", changed]
+        else:
+            check = [build_simulator(build, ROOT / name, changed), "seeds", "0", str(SEEDS), "1"]
+        output = subprocess.run(check, capture_output=True, text=True, check=False).stdout
+    complaints = (line for line in output.splitlines() if line.startswith(("violation", "pan:1:")))
+    return next(complaints, None)
+
+
+def main():
+    build = Path(sys.argv[1]).resolve()
+    with ThreadPoolExecutor(min(8, os.cpu_count())) as pool:
+        complaints = list(pool.map(lambda bug: catch(build, bug), BUGS))
+    for (what, name, _, _), complaint in zip(BUGS, complaints):
+        print(f"{Path(name).name}: {what}\n    {complaint or 'NOT CAUGHT'}")
+    return 0 if all(complaints) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
