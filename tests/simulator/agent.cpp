@@ -144,7 +144,8 @@ bool Agent::act_for_tree() {
   for (tree::Action& action : actions) {
     std::visit(Overloaded{
                    [&](tree::Send& send) {
-                     if (send.to != launcher_node) cluster.post(self, send.to, std::move(send.message));
+                     if (send.to != launcher_node)
+                       cluster.post(self, send.to, std::move(send.message));
                    },
                    [&](tree::Answered& answer) {
                      const auto question = questions_.extract(answer.id);

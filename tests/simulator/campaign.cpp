@@ -81,9 +81,9 @@ bool run_seeds(std::uint64_t first_seed, std::uint64_t count, unsigned threads) 
     for (const auto& [what, times] : tally) total[what] += times;
   }
   for (const auto& [what, times] : total) fmt::print("{:12} {}\n", times, what);
-  const bool thorough = count < 1000 || std::ranges::all_of(must_happen, [&](const char* what) {
-                          return total.contains(what);
-                        });
+  const bool thorough =
+      count < 1000 ||
+      std::ranges::all_of(must_happen, [&](const char* what) { return total.contains(what); });
   fmt::print("{} seeds {}\n", count, thorough ? "kept every promise" : "left a case untried");
   return thorough;
 }

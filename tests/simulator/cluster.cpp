@@ -98,7 +98,8 @@ void Cluster::note_witness_lost(NodeId node) {
 // A destination that was granted the rank counts as its host. So does one whose witness is gone
 // too, for then nobody can know.
 bool Cluster::may_stop() const {
-  return host_died_ || scenario.impatient() || std::ranges::any_of(open_moves, [](const auto& entry) {
+  return host_died_ || scenario.impatient() ||
+         std::ranges::any_of(open_moves, [](const auto& entry) {
            const OpenMove& move = entry.second;
            return move.destination_lost && (move.granted || move.witness_lost);
          });

@@ -19,7 +19,8 @@ int main(int argc, char** argv) {
   using namespace ferry::simulator;
   std::vector<std::uint64_t> numbers;
   for (int index = 2; index < argc; ++index) {
-    if (const auto number = ferry::parse_number<std::uint64_t>(argv[index])) numbers.push_back(*number);
+    if (const auto number = ferry::parse_number<std::uint64_t>(argv[index]))
+      numbers.push_back(*number);
   }
   const auto asks = [&](std::string_view command, int count) {
     return argc == count + 2 && argv[1] == command && std::ssize(numbers) == count;

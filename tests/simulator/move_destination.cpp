@@ -29,7 +29,8 @@ void Moves::work(Incoming& move, std::function<void(Incoming&)> finish) {
   agent_.later(work_time(), [this, id = move.machine.plan().id, finish = std::move(finish)] {
     const auto found = incoming_.find(id);
     if (found == incoming_.end()) return;
-    fails() ? found->second.machine.concede({"a step failed"}, stage_.now()) : finish(found->second);
+    fails() ? found->second.machine.concede({"a step failed"}, stage_.now())
+            : finish(found->second);
   });
 }
 

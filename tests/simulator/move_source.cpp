@@ -11,7 +11,8 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
   std::visit(Overloaded{
                  [&](const move::Send& message) { send(message); },
                  [&](Source::Inspect) {
-                   work(move, [this](Outgoing& it) { it.machine.on_inspected(0, {}, stage_.now()); });
+                   work(move,
+                        [this](Outgoing& it) { it.machine.on_inspected(0, {}, stage_.now()); });
                  },
                  [&](const Source::OpenPulse& open) {
                    move.pulse = Pulse{id, open.destination};
@@ -111,7 +112,8 @@ void Moves::locate(Outgoing& move) {
   const Source::Plan& plan = move.machine.plan();
   agent_.locate(plan.rank, [this, id = plan.id](const tree::RankView& view) {
     const auto found = outgoing_.find(id);
-    if (found != outgoing_.end()) found->second.machine.on_located(view.location.epoch, stage_.now());
+    if (found != outgoing_.end())
+      found->second.machine.on_located(view.location.epoch, stage_.now());
   });
 }
 

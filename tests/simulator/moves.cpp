@@ -11,15 +11,19 @@ namespace {
 
 std::string name_of(const move::Message& message) {
   constexpr std::array to_destination = {"Prepare", "Consent", "Grant", "Withdraw", "Close"};
-  constexpr std::array to_witness = {"Invite", "RequestCommit", "RequestAbort", "Testimony", "Close"};
+  constexpr std::array to_witness = {"Invite", "RequestCommit", "RequestAbort", "Testimony",
+                                     "Close"};
   constexpr std::array news = {"Booked",   "Prepared",  "Ready",  "RequestCommit",
                                "Conceded", "Committed", "Running"};
   return std::visit(
       Overloaded{
-          [&](const move::ToDestination& body) -> std::string { return to_destination.at(body.index()); },
+          [&](const move::ToDestination& body) -> std::string {
+            return to_destination.at(body.index());
+          },
           [&](const move::ToWitness& body) -> std::string { return to_witness.at(body.index()); },
           [&](const move::ToSource& body) -> std::string {
-            if (const auto* from = std::get_if<move::FromDestination>(&body)) return news.at(from->news.index());
+            if (const auto* from = std::get_if<move::FromDestination>(&body))
+              return news.at(from->news.index());
             return fmt::format("Standing {}", int(std::get<move::FromWitness>(body).standing));
           },
       },
@@ -86,7 +90,9 @@ void Moves::advance_drain() {
 
 bool Moves::has_no_part_in_a_move() const {
   return outgoing_.empty() && witness_.idle() &&
-         std::ranges::all_of(incoming_, [](const auto& entry) { return entry.second.machine.phase() < MovePhase::commit; });
+         std::ranges::all_of(incoming_, [](const auto& entry) {
+           return entry.second.machine.phase() < MovePhase::commit;
+         });
 }
 
 void Moves::receive(NodeId from, const move::Message& message) {
@@ -122,7 +128,8 @@ void Moves::send(const move::Send& send) {
     open->second.granted |= body != nullptr && std::holds_alternative<move::Grant>(*body);
     cluster_.on_move_step(open->second);
   }
-  if (stage_.tracing) stage_.trace("node {} to node {}: {}", agent_.self, send.to, name_of(send.message));
+  if (stage_.tracing)
+    stage_.trace("node {} to node {}: {}", agent_.self, send.to, name_of(send.message));
   cluster_.post(agent_.self, send.to, send.message);
 }
 

@@ -27,7 +27,8 @@ void Network::send(NodeId from, NodeId to, const Task& arrive, const Task& troub
     return;
   }
   scheduler.after(latency(), arrive);
-  if (stage.dice.percent(weather_.repeat_percent)) scheduler.after(stage.dice.span(1ms, 8s), arrive);
+  if (stage.dice.percent(weather_.repeat_percent))
+    scheduler.after(stage.dice.span(1ms, 8s), arrive);
 }
 
 }  // namespace ferry::simulator

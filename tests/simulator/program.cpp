@@ -43,7 +43,8 @@ void Program::send(const PlannedMessage& planned) {
 
 void Program::sent(std::uint8_t, void* context) {
   Buffer& buffer = *static_cast<Buffer*>(context);
-  require(!std::exchange(buffer.done, true), "invariant 1: a send of rank {} completed twice", rank_);
+  require(!std::exchange(buffer.done, true), "invariant 1: a send of rank {} completed twice",
+          rank_);
   std::ranges::fill(buffer.bytes, std::byte{0xee});
   --sends_open_;
 }

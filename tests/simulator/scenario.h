@@ -21,7 +21,7 @@ struct Scenario {
   Weather weather;
   Duration jitter = 0s;
   std::size_t socket_buffer_bytes = 64 * kibibyte;
-  Duration work_max = 1ms;        // that one step of a move takes
+  Duration work_max = 1ms;         // that one step of a move takes
   std::uint32_t whim_percent = 0;  // of receives that come late, and of steps that fail
 
   // Moves, drains and faults crowd around these times, as the messages do.
@@ -37,8 +37,9 @@ struct Scenario {
 // A small job with tight limits, in which anything may happen.
 Scenario draw_scenario(Dice& dice);
 
-// A halo exchange with 26 neighbours on a torus, with ferry's real limits and no faults. One node has
-// ranks 0 to 3 and the last is a spare. At `late_pairs_at`, far ranks first write to those four.
+// A halo exchange with 26 neighbours on a torus, with ferry's real limits and no faults. One node
+// has ranks 0 to 3 and the last is a spare. At `late_pairs_at`, far ranks first write to those
+// four.
 constexpr Duration halo_drain_at = 600ms;
 constexpr Duration late_pairs_at = 4s;
 Scenario halo_scenario(std::uint32_t rank_count, std::uint32_t node_count, NodeId drained);

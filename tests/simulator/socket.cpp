@@ -56,7 +56,8 @@ struct Socket::Connection : std::enable_shared_from_this<Connection> {
     if (to.hears_no_more) return;
     Dice& dice = network.stage.dice;
     const bool in_part = network.jitter > 0s && !from.unsent.empty() && dice.percent(30);
-    const auto end = in_part ? from.unsent.begin() + dice.below(from.unsent.size()) : from.unsent.end();
+    const auto end =
+        in_part ? from.unsent.begin() + dice.below(from.unsent.size()) : from.unsent.end();
     to.unread.insert(to.unread.end(), from.unsent.begin(), end);
     from.unsent.erase(from.unsent.begin(), end);
     to.hears_no_more = from.closed && from.unsent.empty();

@@ -39,7 +39,8 @@ void Switchboard::connect(const Call& call) {
   const NodeId node = call.callee.location.node;
   const bool heard = network.passes(agent_.self, node) && network.passes(node, agent_.self);
   if (!heard || !outgoing_.contains(call.serial)) return;
-  if (network.power[node] == Power::killed) return exchange.on_miss(call.serial, agent_.stage.now());
+  if (network.power[node] == Power::killed)
+    return exchange.on_miss(call.serial, agent_.stage.now());
 
   const auto [near_end, far_end] = Socket::connect(network, agent_.self, node);
   outgoing_[call.serial] = near_end;
@@ -66,12 +67,13 @@ void Switchboard::read_answer(Attempt attempt) {
   const Instant now = agent_.stage.now();
   const std::optional<Socket::Opening> answer = socket.read_opening();
   if (!answer) return socket.at_end() ? exchange.on_closed(attempt, now) : void();
-  std::visit(Overloaded{
-                 [&](const Welcome& welcome) { exchange.on_welcome(attempt, welcome.received, now); },
-                 [&](const Refusal& refusal) { exchange.on_refusal(attempt, refusal, now); },
-                 [&](const auto&) { exchange.on_miss(attempt, now); },
-             },
-             *answer);
+  std::visit(
+      Overloaded{
+          [&](const Welcome& welcome) { exchange.on_welcome(attempt, welcome.received, now); },
+          [&](const Refusal& refusal) { exchange.on_refusal(attempt, refusal, now); },
+          [&](const auto&) { exchange.on_miss(attempt, now); },
+      },
+      *answer);
 }
 
 void Switchboard::accept(const SocketPointer& socket) {

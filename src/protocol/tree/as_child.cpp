@@ -110,7 +110,9 @@ void Member::take_reply(const Reply& reply) {
 
 void Member::handle(NodeId from, const Redirect& redirect) {
   if (parent() != from) return;
-  if (redirect.to && *redirect.to < spec_.node_count() && *redirect.to != self_.node) {
+  // Two nodes that retire at once may each name the other.
+  const bool is_new = redirect.to && !former_parents_.contains(*redirect.to);
+  if (is_new && *redirect.to < spec_.node_count() && *redirect.to != self_.node) {
     attach(*redirect.to);
   } else {
     detach();

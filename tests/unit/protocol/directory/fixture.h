@@ -32,7 +32,9 @@ class ExchangeTest : public testing::Test {
   static constexpr Rank remote_rank = 20;
   static constexpr NodeId remote_node = 5;
 
-  ExchangeTest() { exchange.on_rank_change(local_rank, RankReport{.stage = RankStage::initialized}, now); }
+  ExchangeTest() {
+    exchange.on_rank_change(local_rank, RankReport{.stage = RankStage::initialized}, now);
+  }
 
   static JobSpec make_spec() {
     JobSpec made;
