@@ -1,4 +1,4 @@
-"""What ferry costs while nothing moves. The contestants take turns, and must agree on the answer."""
+"""What ferry costs while nothing moves. Contestants take turns, and their answers must agree."""
 
 import random
 import re

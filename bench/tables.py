@@ -49,7 +49,8 @@ def delay_cells(result):
 
 
 def contestant_cells(result):
-    return {"Unit": result["unit"], **{name: spread(result["figures"][name]) for name in CONTESTANTS}}
+    figures = {name: spread(result["figures"][name]) for name in CONTESTANTS}
+    return {"Unit": result["unit"], **figures}
 
 
 def standing_cells(result):
@@ -88,8 +89,8 @@ def cells(result, baseline):
 def table(rows):
     widths = {name: max(len(name), *(len(str(row[name])) for row in rows)) for name in rows[0]}
     lines = [{name: name for name in widths}, {name: "-" * widths[name] for name in widths}, *rows]
-    return "".join("| " + " | ".join(str(line[name]).ljust(widths[name]) for name in widths) + " |\n"
-                   for line in lines)
+    padded = ((str(line[name]).ljust(widths[name]) for name in widths) for line in lines)
+    return "".join(f"| {' | '.join(line)} |\n" for line in padded)
 
 
 def main_numbers(results):

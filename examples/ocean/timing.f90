@@ -30,7 +30,9 @@ contains
     if (rank /= timed_rank) return
     started_at = now()
     step_ended_at = started_at
-    if (allocated(step_times_file)) open (newunit=times_unit, file=step_times_file, status='replace')
+    if (allocated(step_times_file)) then
+      open (newunit=times_unit, file=step_times_file, status='replace')
+    end if
     call note_time(0)
   end subroutine
 

@@ -1,0 +1,97 @@
+"""Each kind of process state survives moves. The programs in tests/programs/state check it."""
+
+import itertools
+
+import pytest
+
+from harness import SOURCE, program, wait_until
+
+MOVES_FOR_EACH_REQUEST = 2
+PROGRAMS = sorted(path.stem for path in (SOURCE / "tests/programs/state").glob("*.c"))
+CHECKED_FROM_OUTSIDE = {"input", "output", "redirected_output"}
+
+
+class Traveller:
+    """A job of one rank, which is sent round the nodes whenever it asks."""
+
+    def __init__(self, ferry, name, cluster=None, **options):
+        self.request = ferry.root / "move-request"
+        options["env"] = {"MOVE_REQUEST": str(self.request)}
+        arguments = ["-n", 1, "--spares", 2, program(f"state/{name}")]
+        if cluster:
+            self.job = cluster.start(*arguments, **options)
+        else:
+            self.job = ferry.start("--local", 3, *arguments, **options)
+        self.route = itertools.cycle(f"{'host' if cluster else 'local'}{i}" for i in (1, 2, 0))
+
+    def asks(self):
+        wait_until(lambda: self.request.exists() or not self.job.is_running(), "a request to move")
+        return self.request.exists() and self.job.wait_running()
+
+    def try_move(self):
+        return self.job.ferry("move", "--json", 0, "--to", next(self.route))
+
+    def finish(self):
+        moves = 0
+        while self.asks():
+            for _ in range(MOVES_FOR_EACH_REQUEST):
+                moved = self.try_move()
+                assert moved.status == 0, f"{moved}\n{self.job.stderr[-2000:]}"
+                moves += moved.json()["moves"][0]["outcome"] == "committed"
+            self.request.unlink()
+        finished = self.job.wait().ok()
+        assert moves >= MOVES_FOR_EACH_REQUEST and "passed\n" in finished.stderr
+        return finished
+
+
+@pytest.mark.parametrize("name", [name for name in PROGRAMS if name not in CHECKED_FROM_OUTSIDE])
+def test_state_survives(ferry, name):
+    Traveller(ferry, name).finish()
+
+
+def test_output_loses_repeats_and_reorders_nothing(ferry):
+    finished = Traveller(ferry, "output").finish()
+    *lines, total = finished.stdout.splitlines()
+    assert lines == [f"line {number}" for number in range(int(total.split()[0]))]
+    assert finished.stderr.splitlines()[:len(lines) + 1] == [*lines, "passed"]
+
+
+def test_input_follows_rank_0(ferry):
+    text = "".join(f"{number}\n" for number in range(200_000))
+    (ferry.root / "input").write_text(text)
+    with (ferry.root / "input").open() as stdin:
+        assert Traveller(ferry, "input", stdin=stdin).finish().stdout == text
+
+
+def test_redirected_output_stays_redirected(ferry):
+    assert Traveller(ferry, "redirected_output").finish().stdout == "before\nbetween\nafter\n"
+
+
+@pytest.fixture
+def strangers(ferry, cluster):
+    """Three hosts with different names and uptimes, each with a working directory of its own."""
+    hosts = cluster(3, wrappers={
+        name: ["unshare", "--time", f"--monotonic={seconds}", f"--boottime={seconds}"]
+        for name, seconds in (("host0", 2_000_000), ("host2", 1_000_000))})
+    for name in hosts.names:
+        hosts.network.make_private(name, ferry.folder)
+    return hosts
+
+
+@pytest.mark.parametrize("name", [
+    "clocks", "identity", "posix_timers", "timed_waits", "timerfd",
+    "file_locks", "growing_file", "mapped_files", "open_files", "scratch_folder", "unlinked_files"])
+def test_state_survives_between_hosts_that_share_nothing(ferry, strangers, name):
+    Traveller(ferry, name, strangers).finish()
+
+
+def test_file_of_someone_else_at_the_destination_is_left_alone(ferry, strangers):
+    theirs = ferry.folder / "digits"
+    destination = strangers.network.hosts["host1"]
+    destination.shell(f"echo theirs > {theirs}; chmod 666 {theirs}")
+    traveller = Traveller(ferry, "open_files", strangers)
+    assert traveller.asks()
+    assert "digits" in traveller.try_move().json()["moves"][0]["reason"]
+    traveller.route = itertools.cycle(["host2", "host0"])
+    traveller.finish()
+    assert destination.shell(f"cat {theirs}") == "theirs\n"
