@@ -254,16 +254,58 @@ def test_job_stops_with_a_clear_error_when_the_rank_is_lost(ferry, point, victim
     assert command.wait().status == 1
 
 
-def test_move_completes_when_source_and_destination_are_cut_apart_in_the_vote(ferry, cluster):
+def on_hosts(ferry, cluster, layout):
+    """The ocean model on four hosts. Its rank 0 holds a lock on the history file."""
     holds = HoldPoints(ferry)
     hosts = cluster(4, agent_env=holds.environment)
-    trial = Trial(ferry, "-n 3 --spares 1", start=hosts.start, holds=holds)
-    holds.arm("destination.request")
+    return hosts, Trial(ferry, layout, "ocean", ["--grid", 48], start=hosts.start, holds=holds)
+
+
+def test_move_completes_when_source_and_destination_are_cut_apart_in_the_vote(ferry, cluster):
+    hosts, trial = on_hosts(ferry, cluster, "-n 3 --spares 1")
+    trial.job.move([0], "host1")
+    trial.job.move([1], "host0")
+    trial.holds.arm("destination.request")
     command = trial.begin("drain", "host1", "--to", "host3")
-    holds.wait("destination.request")
+    trial.holds.wait("destination.request")
     hosts.network.cut(["host1", "host3"], ["host1", "host3"])
-    holds.release("destination.request")
+    trial.holds.release("destination.request")
     assert outcomes(command.wait().ok()) == ["committed"]
     hosts.power_off("host1")
     trial.wait_for_progress()
+    trial.finish()
+
+
+def test_job_stops_when_a_cut_off_source_keeps_the_ranks_lock(ferry, cluster):
+    hosts, trial = on_hosts(ferry, cluster, "-n 3 --spares 1 --node-timeout 5")
+    trial.holds.arm("destination.resume")
+    trial.begin("move", 0, "--to", "host3", "--timeout", 10)
+    trial.holds.wait("destination.resume")
+    hosts.network.isolate("host0")
+    trial.holds.release("destination.resume")
+    run = trial.job.wait()
+    assert run.status == 125 and "host0" in run.stderr and "rank 0" in run.stderr
+
+
+def test_restarted_destination_has_no_part_in_the_old_move(ferry, cluster):
+    hosts, trial = on_hosts(ferry, cluster, "-n 3 --spares 1")
+    trial.holds.arm("source.commit")
+    command = trial.begin("move", 0, "--to", "host3")
+    trial.holds.wait("source.commit")
+    first = trial.job.node("host3")["pid"]
+    hosts.restart("host3")
+    wait_until(lambda: trial.job.node("host3")["pid"] not in (first, None), "host3 to rejoin")
+    trial.holds.release("source.commit")
+    assert outcomes(command.wait()) == ["aborted"]
+    trial.job.move([0], "host3")
+    trial.finish()
+
+
+def test_node_with_too_little_memory_is_refused_or_passed_over(ferry, cluster):
+    hosts, trial = on_hosts(ferry, cluster, "-n 2 --spares 2")
+    (ferry.folder / "meminfo").write_text("MemAvailable: 100 kB\n")
+    hosts.network.hosts["host2"].shell(f"mount --bind {ferry.folder}/meminfo /proc/meminfo")
+    refused = trial.job.ferry("drain", "host1", "--to", "host2", "--json")
+    assert outcomes(refused) == ["refused"] and "too little memory" in refused.stderr
+    assert [move["to"] for move in trial.job.drain("host1")["moves"]] == ["host3"]
     trial.finish()
