@@ -92,10 +92,10 @@ TEST_F(ListenerTest, CancellingAStreamFreesBothEnds) {
 }
 
 TEST(Address, ParsesWhatItPrints) {
-  for (const std::string text : {"node7:7000", "10.0.0.1:0", "[::1]:65535"}) {
+  for (const std::string text : {"gull:7000", "10.0.0.1:0", "[::1]:65535"}) {
     EXPECT_EQ(to_string(parse_address(text).value()), text);
   }
-  for (const char* text : {"node7", "7000", "node7:", "node7:65536", "node7:1x"}) {
+  for (const char* text : {"gull", "7000", "gull:", "gull:65536", "gull:1x"}) {
     EXPECT_FALSE(parse_address(text)) << text;
   }
 }
