@@ -85,8 +85,9 @@ class Inquiry {
   }
 
   void go_on() {
+    // No other part of the job can see more ranks than one that sees most of them.
     const bool suffices =
-        best_ && (in_haste_ || ranks_accounted(*best_) == best_->overview.ranks.size());
+        best_ && (in_haste_ || 2 * ranks_accounted(*best_) > best_->overview.ranks.size());
     if (!suffices) ask_another();
     if (suffices || (!search_ && waiting_.empty())) loop_.stop();
   }

@@ -70,7 +70,7 @@ void Member::handle(NodeId from, const Reply& reply) {
     actions_.emplace_back(Superseded{});
     return;
   }
-  if (parent() != from || reply.child != self_.incarnation) return;
+  if (parent() != from || reply.child != self_.incarnation || !is_sound(reply.history)) return;
   const bool parent_gave_up = reply.facts.ending && !reply.facts.ending->binding;
   const bool knows_better =
       is_launcher() ? now_ - last_complete_ < timing_.loss : table_.hosts_ranks();

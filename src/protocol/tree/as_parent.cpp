@@ -38,10 +38,7 @@ void Member::handle(NodeId from, const Heartbeat& heartbeat) {
 
 bool Member::turns_away(NodeId from, const Heartbeat& heartbeat) {
   const bool from_launcher = from == launcher_node;
-  const auto is_stranger = [this](const Record& record) {
-    return record.report.node >= spec_.node_count();
-  };
-  if (is_launcher() || std::ranges::any_of(heartbeat.changes.records, is_stranger)) return true;
+  if (is_launcher() || !is_sound(heartbeat.changes)) return true;
   if (from_launcher && heartbeat.incarnation < facts_.launcher) {
     send(from, Reply{.facts = facts_});
   } else if (has_given_up() && !children_.contains(from)) {

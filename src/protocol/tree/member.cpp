@@ -168,6 +168,12 @@ void Member::settle() {
   release_if_done();
 }
 
+bool Member::is_sound(const Changes& changes) const {
+  return std::ranges::all_of(changes.records, [this](const Record& record) {
+    return record.report.node < spec_.node_count();
+  });
+}
+
 void Member::sample() {
   if (is_launcher()) return;
   Record record = sampler_();

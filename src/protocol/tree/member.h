@@ -135,6 +135,7 @@ class Member {
   // member.cpp
   void advance(Instant now);
   void settle();
+  bool is_sound(const Changes& changes) const;
   void sample();
   void merge(const Facts& facts);
   void merge(const SignalLog& log);

@@ -10,8 +10,8 @@ namespace ferry::protocol::tree {
 struct Timing {
   explicit Timing(Duration node_timeout)
       : timeout(node_timeout),
-        heartbeat(std::clamp<Duration>(timeout / 16, 50ms, 500ms)),
-        silence(4 * heartbeat) {}
+        heartbeat(std::clamp<Duration>(timeout / 16, 50ms, 1s)),
+        silence(std::min<Duration>(4 * heartbeat, 3s)) {}
 
   Duration timeout;
   Duration heartbeat;
