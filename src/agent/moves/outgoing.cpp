@@ -181,9 +181,11 @@ void Outgoing::let_run_here() {
 
 void Outgoing::act(Source::Relinquish) {
   const Source::Plan& plan = machine().plan();
+  const Location location{plan.destination, plan.from.epoch + 1};
+  site_.tree.handed_over(rank(), location);
   site_.output.forget(rank());
   site_.ranks.forget(rank());
-  site_.switchboard.departed(rank(), {plan.destination, plan.from.epoch + 1});
+  site_.switchboard.departed(rank(), location);
   tree_messages_ += site_.messages_to_root();  // the report of its departure
   copy_dying_ = true;
   worker_.run(

@@ -26,6 +26,10 @@ void Tree::report_now() {
   report_.after(0s, [this] { membership_.apply(std::mem_fn(&Member::report_now)); });
 }
 
+void Tree::handed_over(Rank rank, Location to) {
+  membership_.apply([&](Member& member, Instant now) { member.handed_over(rank, to, now); });
+}
+
 void Tree::stop_job(protocol::Verdict verdict) {
   membership_.apply([&](Member& member, Instant now) { member.stop_job(verdict, now); });
 }

@@ -21,6 +21,9 @@ class Tree {
   // own_report() is read at every heartbeat; this sends it at once.
   void report_now();
 
+  // Before the report that no longer lists the rank.
+  void handed_over(Rank rank, Location to);
+
   void stop_job(protocol::Verdict verdict);
 
   // After the verdict, with the ranks gone and their output settled: `done` is called when no

@@ -20,6 +20,7 @@ void Ledger::update(const Table& table, Instant now) {
     entry.moving = entry.claimed = false;
   }
   for (const auto& [identity, row] : table.rows()) enter_ranks(row);
+  for (const auto& [identity, row] : table.rows()) enter_handovers(row, now);
   for (const auto& [identity, row] : table.rows()) enter_moves(row);
   accounted_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.accounted; });
   exited_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.exited; });
@@ -35,10 +36,23 @@ void Ledger::enter_ranks(const Table::Row& row) {
     if (rank.rank >= entries_.size()) continue;
     Entry& entry = entries_[rank.rank];
     if (rank.epoch < entry.view.location.epoch) continue;
-    if (rank.epoch > entry.view.location.epoch) entry.move.reset();
+    if (rank.epoch > entry.view.location.epoch || !entry.host) entry.move.reset();
     const bool exited = rank.exited || entry.view.exited;
     entry.view = {{report.node, rank.epoch}, rank.pid, rank.stage, exited, exited || present(row)};
     entry.host = report.incarnation;
+  }
+}
+
+void Ledger::enter_handovers(const Table::Row& row, Instant now) {
+  for (const auto& [rank, to] : row.record.handovers) {
+    if (rank >= entries_.size() || to.node >= node_count_) continue;
+    Entry& entry = entries_[rank];
+    if (to.epoch <= entry.view.location.epoch) continue;
+    entry.view.location = to;
+    entry.view.accounted = entry.view.exited;
+    entry.host.reset();
+    entry.move = {rank, row.record.report.node, to.node, MovePhase::resume};
+    entry.move_ended = now;
   }
 }
 

@@ -10,7 +10,7 @@ class Ledger {
  public:
   struct Entry {
     RankView view;
-    std::optional<Incarnation> host;  // nothing until the rank has been reported
+    std::optional<Incarnation> host;  // nothing until its node has reported the rank
     Instant missing_since;            // while it is not accounted for
     std::optional<MoveReport> move;   // the last that it was seen in, as far as that got
     Instant move_ended;
@@ -34,6 +34,7 @@ class Ledger {
  private:
   bool present(const Table::Row& row) const;
   void enter_ranks(const Table::Row& row);
+  void enter_handovers(const Table::Row& row, Instant now);
   void enter_moves(const Table::Row& row);
 
   std::uint32_t node_count_;

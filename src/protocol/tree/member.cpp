@@ -86,6 +86,11 @@ void Member::report_now(Instant now) {
   settle();
 }
 
+void Member::handed_over(Rank rank, Location to, Instant now) {
+  advance(now);
+  handovers_[rank] = {to, now_};
+}
+
 void Member::finish(Instant now) {
   finished_ = true;
   report_now(now);
@@ -180,6 +185,12 @@ void Member::sample() {
   record.report.node = self_.node;
   record.report.incarnation = self_.incarnation;
   if (retired_) record.report.cordon = Cordon::drained;
+  std::erase_if(handovers_, [this](const auto& entry) {
+    return now_ - entry.second.second > timing_.patience;
+  });
+  for (const auto& [rank, where_and_when] : handovers_) {
+    record.handovers.push_back({rank, where_and_when.first});
+  }
   record.finished = finished_;
   record.in_touch = true;
   record.version = own_.version;

@@ -67,6 +67,7 @@ class Member {
 
   // For an agent.
   void report_now(Instant now);
+  void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
   void finish(Instant now);
   void retire(Instant now);
   void rejoin(Instant now);
@@ -212,6 +213,7 @@ class Member {
 
   Table table_;
   Record own_;
+  std::map<Rank, std::pair<Location, Instant>> handovers_;
   Facts facts_;
   Bulletin bulletin_;
   std::optional<Parent> parent_;

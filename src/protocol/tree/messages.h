@@ -15,9 +15,17 @@ struct Identity {
   auto operator<=>(const Identity&) const = default;
 };
 
+// A rank's new node may die before its own report of the rank gets anywhere.
+struct Handover {
+  Rank rank = 0;
+  Location to;
+  bool operator==(const Handover&) const = default;
+};
+
 // A report as the tree passes it on.
 struct Record {
   NodeReport report;
+  std::vector<Handover> handovers;  // recent ones
   std::uint64_t version = 0;
   bool owes_output = false;  // of ranks that have exited
   bool finished = false;     // has acted on the verdict, and only relays now

@@ -80,6 +80,17 @@ TEST(TreeVerdict, ANewRootNamesTheRanksThatHadMovedToTheOldOne) {
   EXPECT_THAT(world[2].verdict->reason, HasSubstr("with ranks 0-1,6-7"));
 }
 
+TEST(TreeVerdict, NamesADestinationThatDiedBeforeItCouldReportItsNewRanks) {
+  for (const NodeId destination : {0, 3}) {
+    World world({.hosts = {1, 2}});
+    world.move_ranks(2, destination);
+    world.power_off(destination);
+    expect_loss(world, fmt::format("node n{} was lost (silent for over 8 s) with ranks 2-3, in "
+                                   "phase resume",
+                                   destination));
+  }
+}
+
 TEST(TreeVerdict, TheDestinationTellsThePhaseOfADeadSource) {
   World world({});
   world[3].report.moves = {{.rank = 2, .source = 1, .destination = 3, .phase = MovePhase::copy}};

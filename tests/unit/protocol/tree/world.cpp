@@ -158,7 +158,8 @@ void World::exit_all_ranks() {
 void World::move_ranks(NodeId source, NodeId destination) {
   trace(source, fmt::format("moves its ranks to {}", destination));
   for (RankReport rank : std::exchange(participants_[source].report.ranks, {})) {
-    ++rank.epoch;
+    const Location to{destination, ++rank.epoch};
+    apply(source, [=](Member& member, Instant now) { member.handed_over(rank.rank, to, now); });
     participants_[destination].report.ranks.push_back(rank);
   }
 }

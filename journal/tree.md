@@ -1,0 +1,69 @@
+# The tree of agents
+
+**Problem.** Someone must know that all ranks have exited, or that one has no host. But any node may be
+drained and switched off, node 0 first of all, and the launcher may die. No process may talk to every
+node.
+
+## Who is the root
+
+Only reasoned about, and rejected:
+
+| Option | Why not |
+|---|---|
+| The launcher | Its loss must not matter |
+| An elected leader with a replicated log | Needs a majority, and a job may drain 9 of its 10 nodes |
+| Gossip | Every node learns of every move, and no moment comes at which a status is fresh |
+
+So all state is soft: each node repeats its own report, and the root only adds up. A node without a
+parent is a root at once. Two roots do no harm as long as neither acts rashly, so all the care went
+into when a root may stop the job.
+
+The first plan let a node attach only to lower numbers. Thinking through a cut between nodes 0 and 1
+alone showed that node 1 would then stop a job whose nodes are all connected. Now a parent is any node
+whose path leads to a lower root and does not contain the child.
+
+Incarnations are random, so two lives of a node have no order. Ordering them by the wall clock would
+fail on a replaced machine. Each life has its own row instead, and is dead once another is in touch.
+
+## When a root may stop the job
+
+The rule was "a rank has been missing for the timeout, and this tree hosts ranks itself". It passed the
+first real runs. Storms of faults on a made-up network (tests/unit/protocol/tree), in which only nodes
+without ranks fail for good, showed it wrong:
+
+1. Two spares are cut off for long, and one is their root. The first host to come back makes that root
+   a judge whose clocks have already run out. Now only time with ranks in sight counts.
+2. The short cut on certain death excused nodes that had been silent for long. For a root that is
+   itself cut off, that is everyone, the rank's new host included (1 in 3,900 seeds). Now a node is
+   excused only if it was long gone while the rank was still in sight.
+3. A launcher that reaches both sides attached to the lone spare, and was told at once that all was
+   lost. Now it leaves such a root for one that accounts for more ranks.
+
+After these fixes and the three smaller ones in docs/bugs.md, 20,000 seeds passed both storm tests.
+
+Reading the code that calls the tree turned up one more: a destination that dies before its first
+report made the root name the healthy source. A source now says for a while where each rank went.
+
+## Cost
+
+Measured on one machine with 32 cores and a load of 50 to 75, with 4 idle ranks a node:
+
+| | 20 nodes | 512 nodes |
+|---|---|---|
+| Root, share of a core, 2 heartbeats a second | 0.64% | 0.72% |
+| Root, 1 heartbeat a second (chosen) | 0.29% | 0.44% |
+| Leaf, 1 heartbeat a second | 0.09% | 0.11% |
+| Root's resident memory, and descriptors | 12 MB, 47 | 13 MB, 47 |
+| `ferry status` | 0.02 s | 0.08 to 0.22 s |
+| The same with the root paused | 0.62 s | 0.64 to 0.71 s |
+| From killing a host's agent to exit status 125 | 1.1 s | 1.8 s |
+
+The guess had been that 32 small messages a second cost nothing. They missed the 0.5% bound. The price
+of the slower beat is that a silent relay holds up output for 3 s and not 2.
+
+Free memory would change every report at every beat, so it is passed on only when it has moved by an
+eighth. Draining the root first took 2.0 s longer than any other node, waiting for goodbyes that were
+never sent; a whole drain of it now takes 0.07 s with small ranks.
+
+`ferry status` calls the roll down the whole tree. Reading the root's table would be cheaper, but could
+show a rank at its old node just after `ferry move` has returned.
