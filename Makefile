@@ -8,7 +8,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
-.PHONY: verify verify-long plant-bugs
+.PHONY: verify verify-long plant-bugs matrix soak
 
 all:
 	@scripts/install-packages build
@@ -61,6 +61,11 @@ plant-bugs: everything
 
 system: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(( ($$(nproc) + 3) / 4 ))
+
+# The cases wait far more than they compute.
+matrix: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_fault_matrix.py --whole-matrix \
+		-n $$((3 * $$(nproc)))
 
 sanitize:
 	@scripts/install-packages build examples test

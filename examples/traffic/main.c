@@ -15,6 +15,7 @@
 #include "options.h"
 #include "record.h"
 #include "state.h"
+#include "ticks.h"
 #include "timing.h"
 
 static void set_up(void) {
@@ -22,6 +23,7 @@ static void set_up(void) {
   job.steps = options.steps;
   job.digest = mix(options.seed, job.rank);
   record_open();
+  ticks_start();
   state_create();
   messages_create();
   halo_create();

@@ -52,6 +52,7 @@ static const Option table[] = {
     {"--progress", count, &options.progress_every, "1000", "steps between lines of output"},
     {"--all-print", flag, &options.all_print, NULL, "every rank prints, not rank 0 alone"},
     {"--record", path, &options.record_folder, NULL, "record all messages in this folder"},
+    {"--ticks", path, &options.ticks_folder, NULL, "count in this folder while a rank runs"},
     {"--step-times", path, &options.step_times_file, NULL, "write when each step ended here"},
     {"--timed-rank", count, &options.timed_rank, "0", "the rank whose steps are timed"},
 };

@@ -41,6 +41,7 @@ typedef struct {
   uint64_t progress_every;
   bool all_print;
   const char* record_folder;
+  const char* ticks_folder;
   const char* step_times_file;
   uint64_t timed_rank;
 } Options;

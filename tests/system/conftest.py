@@ -1,10 +1,16 @@
+import functools
 import os
 
 import pytest
 
+from faults.scene import Scene
 from harness import Cluster, Ferry
 
 FAILED = pytest.StashKey[bool]()
+
+
+def pytest_addoption(parser):
+    parser.addoption("--whole-matrix", action="store_true", help="every case of the fault matrix")
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -18,12 +24,24 @@ def ferry(request):
     """A private home for ferry. A test that leaves a process behind fails."""
     instance = Ferry(privileged=request.node.get_closest_marker("privileged") is not None)
     yield instance
+    if FAILED in request.node.stash:
+        print(instance.transcript())
     instance.close(check=FAILED not in request.node.stash)
 
 
 @pytest.fixture
-def cluster(ferry):
-    """Makes nodes in network namespaces: cluster(4) gives a Cluster whose agents are running."""
+def namespaces():
     if os.geteuid() != 0:
         pytest.skip("network namespaces need root")
+
+
+@pytest.fixture
+def stage(ferry, namespaces):
+    """Makes a Scene: a recorded job on a Cluster, for faults to strike."""
+    return functools.partial(Scene, ferry)
+
+
+@pytest.fixture
+def cluster(ferry, namespaces):
+    """Makes nodes in network namespaces: cluster(4) gives a Cluster whose agents are running."""
     return lambda *arguments, **options: ferry.own(Cluster(ferry, *arguments, **options))

@@ -1,8 +1,11 @@
 // What all the moves on one node share.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "agent/moves/meter.h"
 #include "agent/switchboard/switchboard.h"
+#include "protocol/directory/holders.h"
 #include "protocol/move/messages.h"
 #include "protocol/move/timing.h"
 
@@ -65,9 +68,12 @@ struct Site {
 
   std::string describe_parties(const protocol::MoveReport& report,
                                const std::optional<move::SeatedWitness>& witness) const {
-    return fmt::format(R"({{"rank": {}, "source": "{}", "destination": "{}", "witness": "{}"}})",
-                       report.rank, name_of(report.source), name_of(report.destination),
-                       witness ? name_of(witness->node) : "");
+    const auto holders = protocol::directory::holders_of(report.rank, context.spec.node_count(),
+                                                         [](NodeId) { return true; });
+    return fmt::format(
+        R"({{"rank": {}, "source": "{}", "destination": "{}", "witness": "{}", "holders": [{}]}})",
+        report.rank, name_of(report.source), name_of(report.destination),
+        witness ? name_of(witness->node) : "", fmt::join(holders, ", "));
   }
 };
 

@@ -5,18 +5,19 @@ import signal
 
 from .network import Network
 from .paths import FERRY
-from .processes import family_of, is_alive, send_signal, wait_until
+from .processes import is_alive, send_signal, wait_until
 
 PORT = 7600
 
 
 class Cluster:
-    """Nodes host0, host1, ... and a host called head for the launcher and the commands."""
+    """Nodes host0, host1, ... and hosts without agents for the launcher and the commands."""
 
-    def __init__(self, ferry, node_count, slots=16, agent_env=None, **network_options):
+    def __init__(self, ferry, node_count, slots=16, agent_env=None, logins=("head",),
+                 **network_options):
         self.ferry = ferry
         self.names = [f"host{index}" for index in range(node_count)]
-        self.network = Network([*self.names, "head"], **network_options)
+        self.network = Network([*self.names, *logins], **network_options)
         self.agents = {}
         self._agent_env = agent_env
         self._key = ferry.root / "key"
@@ -31,7 +32,7 @@ class Cluster:
 
     def start_agent(self, name):
         self.agents[name] = self.ferry.spawn(
-            FERRY, "agent", "--listen", f"0.0.0.0:{PORT}", "--key", self._key,
+            "env", f"HOSTNAME={name}", FERRY, "agent", "--listen", f"0.0.0.0:{PORT}", "--key", self._key,
             inside=self.network.inside(name), env=self._agent_env)
         self.agents[name].wait_for(
             lambda: self.network.hosts[name].shell(f"ss -Hltn sport = {PORT}"), f"{name} to listen")
@@ -46,16 +47,22 @@ class Cluster:
         return self.ferry.command(*arguments, inside=self.network.inside(on), **options)
 
     def signal(self, name, number):
-        """To the node's agent and all that it started."""
-        if not self.agents[name].is_running():
-            return []
-        family = family_of(self.agents[name].pid)
+        """To all that runs on the node: first to its agent, which must not see the others go."""
+        agent = self.agents[name]
+        agent.process.send_signal(number)
+        family = self.network.processes(name)
         send_signal(family, number)
         return family
+
+    def guests(self):
+        """The processes on the nodes other than their agents."""
+        agents = {agent.pid for agent in self.agents.values()}
+        return [pid for pid in self.network.processes(*self.names) if pid not in agents]
 
     def kill(self, name):
         family = self.signal(name, signal.SIGKILL)
         wait_until(lambda: not any(map(is_alive, family)), f"{name} to die")
+        self.agents[name].wait()
 
     def power_off(self, name):
         """Unlike kill(), this tells no peer."""

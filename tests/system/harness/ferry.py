@@ -89,8 +89,15 @@ class Ferry:
         # The folder is entered last: entering a host's mounts leaves it.
         words = [*inside, *(AS_NOBODY if self.unprivileged else []),
                  "env", f"--chdir={cwd or self.folder}", *command]
-        return kind(words, self._logs / str(next(self._numbers)),
-                    env={**self.environment, **(env or {})}, **options)
+        stem = self._logs / f"{next(self._numbers):06}"
+        stem.write_text(" ".join(map(str, command)))
+        return kind(words, stem, env={**self.environment, **(env or {})}, **options)
+
+    def transcript(self, lines=30):
+        """The last that each program said on its standard error, for a test that has failed."""
+        said = [(path.with_suffix("").read_text(), path.read_text(errors="replace").splitlines())
+                for path in sorted(self._logs.glob("*.err"))]
+        return "\n".join("\n    ".join([command, *text[-lines:]]) for command, text in said if text)
 
     def execute(self, *command, input=None, timeout=PATIENCE_SECONDS, **options):
         """Any program, to its end."""
@@ -105,9 +112,9 @@ class Ferry:
     def run(self, *arguments, **options):
         return self.command("run", *arguments, **options)
 
-    def start(self, *arguments, inside=(), **options):
+    def start(self, *arguments, subcommand="run", inside=(), **options):
         kind = functools.partial(Job, self.command, inside)
-        return self.spawn(FERRY, "run", *arguments, inside=inside, kind=kind, **options)
+        return self.spawn(FERRY, subcommand, *arguments, inside=inside, kind=kind, **options)
 
     def mpirun(self, *arguments, **options):
         """Open MPI's own launcher, for the results to compare with."""

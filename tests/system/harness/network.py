@@ -1,6 +1,14 @@
 """Hosts in network namespaces, joined by a bridge that leads nowhere else. Needs root."""
 
+import os
 import subprocess
+
+
+def _network_of(pid):
+    try:
+        return os.readlink(f"/proc/{pid}/ns/net")
+    except OSError:
+        return None
 
 
 class _Namespace:
@@ -32,6 +40,7 @@ class Network:
 
     def __init__(self, names, rate=None, mtu=1500, wrappers=None):
         self._wrappers = wrappers or {}
+        self._rules = []
         self._switch = _Namespace("switch")
         self._switch.shell("ip link add lan up type bridge; nft add table bridge faults\n"
                            "nft add chain bridge faults cuts "
@@ -63,27 +72,44 @@ class Network:
         """The prefix that runs a command on that host."""
         return self.hosts[name].inside + self._wrappers.get(name, [])
 
+    def processes(self, *names):
+        """All that run on those hosts, whoever their parents are."""
+        holders = {self.hosts[name].pid for name in names}
+        networks = set(map(_network_of, holders))
+        pids = (int(entry) for entry in os.listdir("/proc") if entry.isdigit())
+        return [pid for pid in pids if _network_of(pid) in networks and pid not in holders]
+
     def make_private(self, name, folder):
         """From now on that host sees an empty folder of its own there."""
         self.hosts[name].shell(f"mount -t tmpfs -o mode=777 private {folder}")
 
     def cut(self, senders, receivers):
         """Drops, silently and in this one direction, all that these send to those."""
-        self._switch.shell(f"nft add rule bridge faults cuts "
-                           f"ip saddr '{self._set(senders)}' ip daddr '{self._set(receivers)}' drop")
+        self._drop(f"ip saddr {self._set(senders)} ip daddr {self._set(receivers)}")
 
-    def isolate(self, name, hearing=False):
-        others = [other for other in self.hosts if other != name]
-        self.cut([name], others)
-        if not hearing:
-            self.cut(others, [name])
+    def isolate(self, name, hearing=False, heard=False):
+        ends = ["saddr"] * (not heard) + ["daddr"] * (not hearing)
+        self._drop(*(f"ip {end} {self.addresses[name]}" for end in ends))
 
     def lose_packets(self, percent):
-        self._switch.shell(f"nft add rule bridge faults cuts ether type ip "
-                           f"numgen random mod 100 '<' {percent} drop")
+        self._drop(f"ether type ip numgen random mod 100 < {percent}")
 
-    def heal(self):
-        self._switch.shell("nft flush chain bridge faults cuts")
+    def reconnect(self, name):
+        """Undoes isolate() for this host alone."""
+        self._install([rule for rule in self._rules if not rule.endswith(self.addresses[name])])
+
+    def heal(self, but=()):
+        """Ends every fault, except the isolation of those hosts."""
+        kept = tuple(self.addresses[name] for name in but)
+        self._install([rule for rule in self._rules if rule.endswith(kept)])
+
+    def _drop(self, *rules):
+        self._install([*self._rules, *rules])
+
+    def _install(self, rules):
+        self._rules = rules
+        commands = "".join(f"; add rule bridge faults cuts {rule} drop" for rule in rules)
+        self._switch.shell(f"nft 'flush chain bridge faults cuts{commands}'")
 
     def _set(self, names):
         return "{" + ",".join(self.addresses[name] for name in names) + "}"

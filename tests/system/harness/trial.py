@@ -18,6 +18,7 @@ class Trial:
         self._ranks = layout.split()[1]
         self._program = [mpi.example(name) if mpi else example(name), "--progress", 50, *settings]
         self._evidence = ["--history", "history.nc"] if name == "ocean" else ["--record", "record"]
+        self._earlier_output = ""
         self.job = (start or ferry.start)(
             *layout.split(), *self._program, *self._evidence, "--until", "stop",
             *(PACE[name] if timing is None else timing), env=self.holds.environment)
@@ -27,6 +28,12 @@ class Trial:
     def begin(self, *arguments):
         """One of ferry's commands, in the background."""
         return self.ferry.spawn(FERRY, *arguments, "--json", inside=self.job.inside)
+
+    def attach(self):
+        """Puts a new launcher in the place of one that has ended."""
+        text = self.job.wait().stdout
+        self._earlier_output += text[:text.rfind("\n") + 1]
+        self.job = self.ferry.start(subcommand="attach", inside=self.job.inside)
 
     def placement(self):
         return [rank["node"] for rank in self.job.status()["ranks"]]
@@ -38,6 +45,10 @@ class Trial:
         """Compares the output and the files with those of the MPI's own run of as many steps."""
         (self.ferry.folder / "stop").touch()
         run = self.job.wait().ok()
+        if self._earlier_output:
+            # What a launcher had written but not yet acknowledged comes again.
+            lines = (self._earlier_output + run.stdout).splitlines(keepends=True)
+            run.stdout = "".join(dict.fromkeys(lines))
         steps = next(line for line in run.stdout.splitlines() if line.startswith("steps "))
         history = ["--history", "expected.nc"] if self.name == "ocean" else []
         expected = self._mpirun("-n", self._ranks, *self._program, *history, "--steps",

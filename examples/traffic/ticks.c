@@ -1,0 +1,31 @@
+#include "ticks.h"
+
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "job.h"
+#include "options.h"
+
+static const useconds_t tick_microseconds = 20000;
+
+static int file;
+
+static void* count(void* unused) {
+  for (unsigned long tick = 0; dprintf(file, "%lu\n", tick) > 0; tick++) usleep(tick_microseconds);
+  return unused;
+}
+
+void ticks_start(void) {
+  if (!options.ticks_folder) return;
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "%s/rank-%d.ticks", options.ticks_folder, job.rank);
+  mkdir(options.ticks_folder, 0777);
+  file = open(path, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND, 0666);
+  if (file < 0) fail("cannot create %s: %m", path);
+  pthread_t thread;
+  if (pthread_create(&thread, NULL, count, NULL) != 0) fail("cannot start the thread of --ticks");
+}

@@ -1,0 +1,1 @@
+"""What the fault matrix, the named scenarios and the soak have in common."""

@@ -1,0 +1,78 @@
+"""Every moment, victim and fault, and how each case must end.
+
+The endings follow from docs/architecture.md alone: only the death of something that holds a rank
+may end a job, and all else costs time at most.
+"""
+
+import enum
+import itertools
+from dataclasses import dataclass
+
+from .moments import MOMENTS, Moment
+
+FATAL = ("kill", "power_off", "restart")
+PASSING = ("pause", "partition", "one_way")
+
+# Only the source and the peer host ranks when the move begins. The source's faults strike its agent
+# alone where they can; the rank's partitions part it from its peers and from nobody else.
+NODES = ("source", "destination", "witness", "peer", "holder", "root")
+FAULTS_OF = {**dict.fromkeys(NODES, FATAL + PASSING),
+             "rank": ("kill", *PASSING),
+             "launcher": ("kill", "restart", *PASSING),
+             "command": ("kill", "restart", *PASSING)}
+
+
+class Ending(enum.Enum):
+    UNDISTURBED = 0
+    STOPPED = 125
+    RANK_KILLED = 128 + 9
+
+
+@dataclass(frozen=True)
+class Case:
+    moment: Moment
+    victim: str
+    fault: str
+
+    def __str__(self):
+        return f"{self.moment.point}-{self.victim}-{self.fault}"
+
+    @property
+    def fatal(self):
+        return self.fault in FATAL
+
+    @property
+    def endings(self):
+        """More than one only where the fault races with the vote."""
+        if not self.fatal:
+            return {Ending.UNDISTURBED}
+        if self.victim == "peer" or (self.victim == "source" and not self.moment.consented):
+            return {Ending.STOPPED}
+        if self.victim == "destination" and self.moment.may_be_granted:
+            return {Ending.STOPPED} if self.moment.committed else {Ending.STOPPED, Ending.UNDISTURBED}
+        if self.victim == "rank":
+            # A frozen copy that is killed after its image was taken need not be missed.
+            spare_copy = self.moment.copied and self.moment.point != "destination.running"
+            return {Ending.RANK_KILLED, Ending.UNDISTURBED} if spare_copy else {Ending.RANK_KILLED}
+        return {Ending.UNDISTURBED}
+
+    @property
+    def must_pass_soon(self):
+        """The victim holds a rank or is waited for. Others stay down for as long as the job runs."""
+        if self.victim == "destination":
+            return self.moment.may_be_granted
+        return self.victim in ("source", "rank", "peer", "launcher", "command")
+
+    @property
+    def drain_may_fail(self):
+        """A stopped rank is refused, and a dead agent cannot answer. Other drains must succeed."""
+        if self.victim == "rank":
+            return self.fault in ("kill", "pause")
+        return self.victim == "source" and self.fatal
+
+
+PAIRS = [(victim, fault) for victim, faults in FAULTS_OF.items() for fault in faults]
+WHOLE = [Case(moment, *pair) for moment in MOMENTS for pair in PAIRS]
+
+# Every victim with each of its faults, and every moment several times.
+SAMPLE = [Case(moment, *pair) for pair, moment in zip(PAIRS, itertools.cycle(MOMENTS))]

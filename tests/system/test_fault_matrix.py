@@ -1,0 +1,153 @@
+"""One drain, held at one moment while one party suffers one fault. faults/matrix.py has the cases.
+
+A sample runs by default, and all of them with --whole-matrix.
+"""
+
+import signal
+import time
+
+import pytest
+
+from faults.matrix import NODES, SAMPLE, WHOLE, Ending
+from faults.moments import MOMENTS
+from harness.processes import send_signal
+
+NODE_TIMEOUT = 12
+OUTAGE_SECONDS = 4  # longer than the parties of a move or the tree wait for each other
+
+MOVER = 2
+ROOT, PEER, SOURCE, WITNESS = "host0", "host1", "host2", "host3"
+DRAIN = ["drain", SOURCE, "--to", "host4,host5"]
+
+
+def pytest_generate_tests(metafunc):
+    if "case" in metafunc.fixturenames:
+        cases = WHOLE if metafunc.config.getoption("whole_matrix") else SAMPLE
+        metafunc.parametrize("case", cases, ids=str)
+
+
+class Incident:
+    """One case's fault, from the moment at which the move is held."""
+
+    def __init__(self, scene, case):
+        self.scene, self.case = scene, case
+        self.drain, parties = scene.hold_at(case.moment.point, *DRAIN)
+        assert parties["witness"] in ("", WITNESS)
+        self.host = {"source": SOURCE, "rank": SOURCE, "destination": parties["destination"],
+                     "witness": WITNESS, "peer": PEER, "root": ROOT, "launcher": "head",
+                     "holder": f"host{max(parties['holders'])}", "command": "desk"}[case.victim]
+        assert case.victim != "holder" or self.host == "host6", "the holder has another role too"
+        status = scene.status()
+        self.phase = next((move["phase"] for move in status["moves"]), None)
+        self._mover_pid = status["ranks"][MOVER]["pid"]
+
+    def _signal(self, number):
+        """To a single process where the victim is one, else to all on its node."""
+        pid = {"source": self.scene.nodes.agents[SOURCE].pid, "rank": self._mover_pid,
+               "launcher": self.scene.job.pid, "command": self.drain.pid}.get(self.case.victim)
+        send_signal([pid], number) if pid else self.scene.nodes.signal(self.host, number)
+
+    def strike(self):
+        fault, network = self.case.fault, self.scene.network
+        if fault == "power_off":
+            self.scene.nodes.power_off(self.host)
+        elif fault in ("kill", "restart", "pause"):
+            self._signal(signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+        elif self.case.victim == "rank":
+            network.cut([SOURCE], [PEER])
+            if fault == "partition":
+                network.cut([PEER], [SOURCE])
+        else:
+            network.isolate(self.host, hearing=fault == "one_way")
+        self.struck_at = time.monotonic()
+        self.scene.holds.release(self.case.moment.point)
+        if fault == "restart":
+            self._restart()
+
+    def _restart(self):
+        if self.case.victim == "launcher":
+            self.scene.trial.attach()
+        elif self.case.victim == "command":
+            self.drain = self.scene.begin(*DRAIN)
+        else:
+            self.scene.nodes.agents[self.host].wait()
+            self.scene.nodes.start_agent(self.host)
+
+    def let_pass(self):
+        time.sleep(OUTAGE_SECONDS)
+        self.scene.network.heal()
+        self._signal(signal.SIGCONT)
+
+    def await_drain(self):
+        """Whether the drain has succeeded, as far as an operator can tell."""
+        if (self.case.victim, self.case.fault) == ("command", "kill"):
+            self.scene.job.wait_for(lambda: self.scene.node(SOURCE)["state"] == "drained",
+                                    "the drain to go on without its command")
+            return True
+        self.answer = self.drain.wait()
+        assert self.answer.status in (0, 1), self.answer
+        assert self.answer.json()["ok"] == (self.answer.status == 0)
+        return self.answer.status == 0
+
+
+def ending_of(scene, incident):
+    """Waits until the job has either ended or outlived the node timeout."""
+    try:
+        scene.outlast_node_timeout(incident.struck_at)
+        return Ending.UNDISTURBED
+    except AssertionError:
+        return Ending(scene.job.wait(timeout=1).status)
+
+
+def check_stopped_job(scene, case, incident):
+    if case.victim == "rank":
+        assert f"rank {MOVER} " in scene.job.stderr
+        return scene.check_wreck()
+    # A rank that runs at its destination has ended its move, whether or not the source knows it.
+    moving = case.victim != "peer" and not case.moment.may_be_granted
+    scene.check_stop(incident.host, "0-1" if case.victim == "peer" else MOVER,
+                     incident.phase if moving else None)
+
+
+def check_living_job(scene, case, incident):
+    """A node that has failed comes back as a spare, and is as good as any other."""
+    if case.victim in NODES and (case.fatal or not case.must_pass_soon):
+        scene.mend(incident.host)
+        if scene.status()["ranks"][MOVER]["node"] != incident.host:
+            scene.command("undrain", incident.host)
+            scene.wait_for_spare(incident.host)
+            scene.command("move", MOVER, "--to", incident.host).ok()
+    scene.trial.wait_for_progress()
+    scene.finish()
+
+
+def test_fault(stage, case):
+    scene = stage(7, "-n 3 --spares 4", NODE_TIMEOUT)
+    scene.command("move", 0, "--to", PEER).ok()
+    incident = Incident(scene, case)
+    incident.strike()
+    if case.must_pass_soon and not case.fatal:
+        incident.let_pass()
+    if (case.victim, case.fault) == ("rank", "pause"):  # the signal may have moved with the rank
+        scene.nodes.resume("host4")
+    drained = incident.await_drain()
+    if (case.victim, case.fault) == ("launcher", "kill"):
+        time.sleep(1.5 * NODE_TIMEOUT)
+        scene.trial.attach()
+
+    # The answer is taken at its word at once.
+    if drained and not (case.victim == "source" and case.fatal):
+        scene.nodes.power_off(SOURCE)
+        incident.struck_at = time.monotonic()
+    ending = ending_of(scene, incident)
+    assert ending in case.endings, scene.job.stderr
+    if ending != Ending.UNDISTURBED:
+        return check_stopped_job(scene, case, incident)
+    assert drained or case.drain_may_fail, incident.answer
+    if not drained and not case.fatal:
+        scene.command(*DRAIN).ok()
+    check_living_job(scene, case, incident)
+
+
+def test_the_sample_has_every_moment():
+    assert {case.moment for case in SAMPLE} == set(MOMENTS)
