@@ -31,7 +31,7 @@ class Opener {
   Result<Fd> open(const Descriptor& descriptor) {
     flags_ = descriptor.flags & lasting_flags;
     Fd opened = FERRY_TRY(
-        std::visit([this](const auto& target) { return open_target(target); }, descriptor.target));
+        std::visit([this](const auto& target) { return this->open_target(target); }, descriptor.target));
     fcntl(opened.get(), F_SETFL, flags_);
     return opened;
   }
