@@ -12,6 +12,7 @@
 #include <algorithm>
 
 #include "image/descriptors/borrow.h"
+#include "image/proc.h"
 #include "image/process.h"
 #include "image/threads/clocks.h"
 
@@ -90,24 +91,13 @@ Result<> ask_kernel_about(SocketEnd& end) {
   return {};
 }
 
-// Without taking it out, as the process may yet go on here.
-Result<std::vector<Bytes>> unread_messages(int socket, const SocketEnd& end) {
-  const int peek_offset = option_of(socket, SO_PEEK_OFF);
-  set_option(socket, SO_PEEK_OFF, 0);
+std::vector<Bytes> read_messages(int socket, int flags, std::size_t size_max) {
   std::vector<Bytes> messages;
-  Bytes buffer(mebibyte);
-  int flags = 0;
-  for (;;) {
-    iovec body{buffer.data(), buffer.size()};
-    msghdr header{.msg_iov = &body, .msg_iovlen = 1};
-    const ssize_t size = recvmsg(socket, &header, MSG_PEEK | MSG_DONTWAIT);
-    if (size < 0 || (size == 0 && (end.shut_down & 1) != 0)) break;
-    flags |= header.msg_flags;
+  Bytes buffer(size_max);
+  for (ssize_t size = 0; (size = recv(socket, buffer.data(), size_max, flags | MSG_DONTWAIT)) >= 0;) {
+    if (size == 0 && flags == MSG_PEEK) break;  // a stream's end
     messages.emplace_back(buffer.begin(), buffer.begin() + size);
   }
-  set_option(socket, SO_PEEK_OFF, peek_offset);
-  if ((flags & (MSG_CTRUNC | MSG_TRUNC)) != 0)
-    return fail("it has descriptors or a huge message in a socket");
   return messages;
 }
 
@@ -119,6 +109,27 @@ Result<> fill(const SocketEnd& end, int sender) {
     }
   }
   return {};
+}
+
+// Leaves it there, as the process may yet go on here. Peeking would do for datagrams too, but the
+// kernel shows an empty one only once: those are taken out and sent again.
+Result<> capture_unread(SocketEnd& end, int socket, const Sighting* peer) {
+  if (end.type == SOCK_STREAM) {
+    const int peek_offset = option_of(socket, SO_PEEK_OFF);
+    set_option(socket, SO_PEEK_OFF, 0);
+    end.unread = read_messages(socket, MSG_PEEK, 64 * kibibyte);
+    set_option(socket, SO_PEEK_OFF, peek_offset);
+    return {};
+  }
+  if (peer == nullptr || (end.shut_down & 1) != 0) {
+    int waiting = 0;
+    ioctl(socket, FIONREAD, &waiting);
+    if (waiting > 0) return fail("it has unread datagrams in a socket that was shut down");
+    return {};
+  }
+  const Fd sender = FERRY_TRY(borrow(peer->pidfd, peer->number));
+  end.unread = read_messages(socket, 0, option_of(sender.get(), SO_SNDBUF));
+  return fill(end, sender.get());
 }
 
 void finish(const SocketEnd& end, int socket) {
@@ -162,9 +173,12 @@ Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>&
                 .receive_timeout = to_duration(option_of<timeval>(socket.get(), SO_RCVTIMEO)),
                 .send_timeout = to_duration(option_of<timeval>(socket.get(), SO_SNDTIMEO))};
   FERRY_TRY(ask_kernel_about(end));
-  const std::string peer = fmt::format("socket:[{}]", end.peer);
-  if (end.peer != 0 && std::ranges::count(all, peer, &Sighting::name) == 0) return foreign();
-  if (frozen) end.unread = FERRY_TRY(unread_messages(socket.get(), end));
+  const auto peer = std::ranges::find(all, fmt::format("socket:[{}]", end.peer), &Sighting::name);
+  if (end.peer != 0 && peer == all.end()) return foreign();
+  if (leading_number(value_after(seen.info, "scm_fds")) > 0) {
+    return fail("it has descriptors on their way through socket {}", seen.number);
+  }
+  if (frozen) FERRY_TRY(capture_unread(end, socket.get(), peer == all.end() ? nullptr : &*peer));
   return end;
 }
 

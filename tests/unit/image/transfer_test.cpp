@@ -53,6 +53,19 @@ TEST(Transfer, AbortAfterTheCopyLeavesNoTrace) {
   EXPECT_EQ(finish(hosted), "True\n");
 }
 
+TEST(Transfer, EmptyDatagramSurvivesAnAbortAndThenAMove) {
+  Hosted hosted = python(R"(
+near, far = socket.socketpair(type=socket.SOCK_DGRAM)
+for message in b'a', b'', b'b': near.send(message)
+ready(); input()
+print([far.recv(9, socket.MSG_DONTWAIT) for _ in range(3)]))");
+  Departure aborted(*hosted.process);
+  must(aborted.freeze());
+  aborted.thaw();
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "[b'a', b'', b'b']\n");
+}
+
 TEST(Transfer, FlippedBitIsNoticedWhereverItIs) {
   Hosted hosted = python(busy_script);
   for (std::uint64_t position = 1; position < 8 * mebibyte; position *= 5) {

@@ -1,0 +1,58 @@
+# Files and locks
+
+A rank knows its files by path. At the destination a path may lead to the same file, an equal one,
+none, an old copy, or someone else's. Mistaking one for another gives a wrong result in silence.
+
+## Telling them apart
+
+`files/verdict.cpp` decides, once before the freeze so as to refuse early, and again in it.
+
+| At the destination | Known by | Then |
+|---|---|---|
+| the same file | the inode, on the same boot and device or on a networked file system | reopened, after `fsync` at the source |
+| an equal copy, and the rank only reads | a digest; size and time for data over 64 MB | reopened |
+| nothing | | it travels, unless it is code |
+| what this rank left there earlier | inode, size and time, from a list that moves with the rank | it travels and replaces that |
+| anything else | | refused |
+
+Options that were only reasoned about: the inode alone fails on machines made from one disk image,
+and a probe file beside each open file needs the right to write there. Digests are cached by inode
+and change time, so an agent reads each library once: inspecting Python with NumPy took 10 ms the
+first time and 3.6 ms afterwards.
+
+A wrong guess: that inode, size and time in nanoseconds single out one copy. Travelling keeps the
+time, and two fresh tmpfs give out the same inode, so the copies on two nodes looked alike. Replacing
+one struck both from the list, and the rank was refused when it came round to the other.
+
+A library that was replaced or deleted under a running rank is not an error. Its pages go as plain
+memory, so rebuilding a program does not tie its running jobs to their nodes.
+
+## No effect before the commit
+
+A travelling file waits under a hidden name, which the keeper removes however the agent ends, and is
+renamed after the commit. `O_TMPFILE` would need no cleaning up, but `/proc` goes on calling such a
+file deleted once it is linked, and the next move would believe that. Two ranks that bring different
+files to one path must collide before either commits, so each binds an abstract socket named after
+the path. A local file that another process also writes is not sent, as it would become two files.
+
+The copy at the source stays. A file that has travelled once goes on travelling after it is closed,
+or the rank could come back and open its own old version. A file that was never open during a move
+does not travel: only `TMPDIR` goes whole.
+
+`TMPDIR` must be the same string everywhere, and a different folder for each copy of the rank on one
+machine. So each copy mounts its own folder on `/tmp/ferry-tmpdir.UID`, in its own namespace.
+
+## Locks
+
+No kernel hands a lock from one process to another. The destination takes it when the source's copy
+has died, and a third process could get in between. Three things guard that gap.
+
+1. A rank that holds a lock is stopped up to four times, a millisecond apart, to catch it without.
+2. If another process on the node waits for the lock, the rank is not moved.
+3. The length and the first 64 KB of the locked range are compared afterwards. If they differ the
+   job stops: it cannot go back to the source, and must not go on.
+
+A lasting lock that no one else wants, such as HDF5's, passes all three. A waiter on another machine
+is caught only by the third, and a change beyond those 64 KB by none.
+
+Nodes without a shared file system were tested as mount namespaces. No real NFS or Lustre was.
