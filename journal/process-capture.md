@@ -38,8 +38,8 @@ has it unmap all of itself, and fills it.
 Changing the timeout's register in place would have been shorter, but a system call keeps its
 arguments' registers and compilers rely on that.
 
-The kernel never tells how long a thread has already slept, so at first a ten-minute `usleep` that
-was moved after nine took nineteen. `/proc/TID/sched` says when the thread last ran, but on a clock
+The kernel never tells how long a thread has already slept, so a ten-minute `usleep` that is first
+moved after nine would take nineteen. `/proc/TID/sched` says when the thread last ran, but on a clock
 of its CPU's own. `SleepWatch` reads that clock by running there, before the freeze. It errs only
 towards sleeping longer.
 

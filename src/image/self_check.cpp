@@ -101,9 +101,9 @@ class Trial {
   std::unique_ptr<Process> moved_;
 };
 
-Finding finding(std::string subject, const Result<>& outcome, std::string success) {
+Finding finding(std::string subject, const Result<>& outcome, const std::string& success) {
   return {std::move(subject), outcome.has_value(),
-          outcome ? std::move(success) : outcome.error().message};
+          outcome ? success : outcome.error().message};
 }
 
 }  // namespace

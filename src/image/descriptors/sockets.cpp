@@ -121,7 +121,9 @@ Result<> capture_unread(SocketEnd& end, int socket, const Sighting* peer) {
     set_option(socket, SO_PEEK_OFF, peek_offset);
     return {};
   }
-  if (peer == nullptr || (end.shut_down & 1) != 0) {
+  SocketEnd other{.self = end.peer};
+  if (peer != nullptr) FERRY_TRY(ask_kernel_about(other));
+  if (peer == nullptr || (end.shut_down & 1) != 0 || (other.shut_down & 2) != 0) {
     int waiting = 0;
     ioctl(socket, FIONREAD, &waiting);
     if (waiting > 0) return fail("it has unread datagrams in a socket that was shut down");

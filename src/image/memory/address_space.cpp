@@ -52,7 +52,7 @@ Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files) {
 Result<std::vector<Range>> clear_address_space(Tracee& blank) {
   Calls calls(blank);
   const Address middle = (stub::parking + stub::end) / 2;
-  const auto parked = move_vdso(calls, FERRY_TRY(kernel_mappings(blank.pid())), middle);
+  auto parked = move_vdso(calls, FERRY_TRY(kernel_mappings(blank.pid())), middle);
   calls.add("clear memory", SYS_munmap, 0, stub::code);
   calls.add("clear memory", SYS_munmap, stub::end, user_space_end - stub::end);
   FERRY_TRY(calls.run());

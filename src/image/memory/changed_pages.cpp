@@ -47,7 +47,8 @@ Result<std::vector<Range>> scan_changed_pages(int pagemap, Range& rest) {
                .required = unwanted,
                .any_of = is_present | is_swapped,
                .reported = is_present};
-    if ((count = ioctl(pagemap, pagemap_scan, &request)) >= 0) break;
+    count = ioctl(pagemap, pagemap_scan, &request);
+ if (count >= 0) break;
   }
   if (count < 0) return fail_errno("cannot scan the process's pages");
   std::vector<Range> runs;
