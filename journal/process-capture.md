@@ -47,6 +47,10 @@ Wrong guesses, found by the programs in `tests/programs/state`: that only `write
 that timer slack does not matter; and that peeking at a socket has no effect. The last showed only
 with two aborts before each of 40 moves: an empty datagram can be peeked at once.
 
+Every thread had five seconds to stop, on the theory that only a dead file server takes longer. At a
+load average of 3,300, three to five of eleven tests then failed in each run, with the thread
+runnable but given no CPU. A runnable thread now has a minute.
+
 ## Clocks
 
 A time namespace keeps the monotonic clocks going. Its offsets must be set before the process

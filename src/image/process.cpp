@@ -16,7 +16,7 @@ int pid_for(const Launch& launch) {
   return static_cast<int>(1000 + launch.job % 15000 + launch.index);
 }
 
-// An empty folder that stays, and that all the user's processes mount their own scratch folder on.
+// An empty folder that all the user's processes mount their own scratch folder on.
 std::string scratch_mount_point() {
   std::string path = fmt::format("/tmp/ferry-tmpdir.{}", geteuid());
   // Another user may have the name: in containers, many are user 0.

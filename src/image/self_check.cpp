@@ -102,8 +102,7 @@ class Trial {
 };
 
 Finding finding(std::string subject, const Result<>& outcome, const std::string& success) {
-  return {std::move(subject), outcome.has_value(),
-          outcome ? success : outcome.error().message};
+  return {std::move(subject), outcome.has_value(), outcome ? success : outcome.error().message};
 }
 
 }  // namespace

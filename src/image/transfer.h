@@ -26,8 +26,8 @@ class Departure {
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
 
-  // Stops every thread, and gives up after a few seconds if one will not stop. After an error the
-  // process runs.
+  // Stops every thread, and gives up if one is stuck for seconds or starved for a minute. After an
+  // error the process runs.
   Result<> freeze();
 
   // The frozen process. When this returns, the streams are free for the host's own use.

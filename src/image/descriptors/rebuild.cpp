@@ -30,8 +30,8 @@ class Opener {
 
   Result<Fd> open(const Descriptor& descriptor) {
     flags_ = descriptor.flags & lasting_flags;
-    Fd opened = FERRY_TRY(
-        std::visit([this](const auto& target) { return this->open_target(target); }, descriptor.target));
+    Fd opened = FERRY_TRY(std::visit(
+        [this](const auto& target) { return this->open_target(target); }, descriptor.target));
     fcntl(opened.get(), F_SETFL, flags_);
     return opened;
   }

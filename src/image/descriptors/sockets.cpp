@@ -94,7 +94,8 @@ Result<> ask_kernel_about(SocketEnd& end) {
 std::vector<Bytes> read_messages(int socket, int flags, std::size_t size_max) {
   std::vector<Bytes> messages;
   Bytes buffer(size_max);
-  for (ssize_t size = 0; (size = recv(socket, buffer.data(), size_max, flags | MSG_DONTWAIT)) >= 0;) {
+  for (ssize_t size = 0;
+       (size = recv(socket, buffer.data(), size_max, flags | MSG_DONTWAIT)) >= 0;) {
     if (size == 0 && flags == MSG_PEEK) break;  // a stream's end
     messages.emplace_back(buffer.begin(), buffer.begin() + size);
   }

@@ -45,10 +45,11 @@ class Keeper {
     return {};
   }
 
-  void clean_up() const {
+  void clean_up() {
     do kill_children();
     while (wait(nullptr) > 0);
     for (const std::string& path : litter_) unlink(path.c_str());
+    if (mount_point_) release_mount_point(orders_.identity->scratch_path, std::move(mount_point_));
     if (orders_.scratch_folder.empty()) return;
     const std::filesystem::path folder = orders_.scratch_folder;
     std::error_code ignored;

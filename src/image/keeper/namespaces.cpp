@@ -13,6 +13,21 @@ namespace {
 
 constexpr int namespaces = CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWUTS | CLONE_NEWTIME;
 
+constexpr int claims_max = 100;
+
+uid_t owner_of(int folder) {
+  struct stat status{};
+  fstat(folder, &status);
+  return status.st_uid;
+}
+
+bool is_at(const std::string& path, int folder) {
+  struct stat held{};
+  struct stat named{};
+  return fstat(folder, &held) == 0 && lstat(path.c_str(), &named) == 0 && held.st_nlink > 0 &&
+         held.st_dev == named.st_dev && held.st_ino == named.st_ino;
+}
+
 Result<> write_setting(const std::string& path, const std::string& text) {
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY));
   if (write(file.get(), text.data(), text.size()) < 0) return fail_errno("cannot write {}", path);
@@ -45,14 +60,22 @@ unsigned long access_time_flags() {
 }  // namespace
 
 Result<Fd> claim_mount_point(const std::string& path) {
-  mkdir(path.c_str(), 0700);
-  Fd folder = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
-  struct stat status{};
-  if (fstat(folder.get(), &status) != 0 || status.st_uid != geteuid()) {
-    return fail("{} belongs to user {}; have it removed", path, status.st_uid);
+  // Until it is locked, a keeper that is ending may remove it.
+  for (int attempt = 0; attempt < claims_max; ++attempt) {
+    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST)
+      return fail_errno("cannot make {}", path);
+    Result<Fd> folder = open_file(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+    if (!folder) continue;
+    if (owner_of(folder->get()) != geteuid()) break;
+    flock(folder->get(), LOCK_SH);
+    if (is_at(path, folder->get())) return folder;
   }
-  flock(folder.get(), LOCK_SH | LOCK_NB);
-  return folder;
+  return fail("{} belongs to someone else; have it removed", path);
+}
+
+void release_mount_point(const std::string& path, Fd claim) {
+  if (getpid() == 1) umount2(path.c_str(), MNT_DETACH);
+  if (flock(claim.get(), LOCK_EX | LOCK_NB) == 0 && is_at(path, claim.get())) rmdir(path.c_str());
 }
 
 Result<> make_namespaces(const Identity& identity) {

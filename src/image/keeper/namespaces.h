@@ -6,9 +6,10 @@
 
 namespace ferry::image::keeper {
 
-// Makes the folder that the scratch folder is mounted on. While the result is open, cleaners of
-// /tmp leave it alone.
+// Makes the empty folder that all of a user's keepers mount their scratch folders on. The result
+// holds a shared lock, which also keeps cleaners of /tmp away. The last to release it removes it.
 Result<Fd> claim_mount_point(const std::string& path);
+void release_mount_point(const std::string& path, Fd claim);
 
 // The caller's next child is the init of new namespaces.
 Result<> make_namespaces(const Identity& identity);

@@ -48,7 +48,7 @@ Result<std::vector<Range>> scan_changed_pages(int pagemap, Range& rest) {
                .any_of = is_present | is_swapped,
                .reported = is_present};
     count = ioctl(pagemap, pagemap_scan, &request);
- if (count >= 0) break;
+    if (count >= 0) break;
   }
   if (count < 0) return fail_errno("cannot scan the process's pages");
   std::vector<Range> runs;

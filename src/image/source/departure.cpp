@@ -46,7 +46,8 @@ struct Departure::State {
   std::optional<Tracer> tracer;  // whose end kills a process that is still frozen
 
   Result<> stop() {
- if (process.kept->wait_status()) return fail("the process has ended");  // its pid may be another's
+    if (process.kept->wait_status())
+      return fail("the process has ended");  // its pid may be another's
 
     frozen.emplace(process, FERRY_TRY(RemoteMemory::open(process.kept->pid())));
     return frozen->stop(sleepers);

@@ -41,7 +41,8 @@ Result<PosixTimer> parse_timer(std::string_view text) {
 Result<std::vector<PosixTimer>> list_posix_timers(int pid) {
   const std::string text = FERRY_TRY(read_proc(pid, "timers"));
   std::vector<PosixTimer> timers;
-  for (std::size_t start = 0; start < text.size(); start = std::min(text.find("\nID:", start + 1), text.size())) {
+  for (std::size_t start = 0; start < text.size();
+       start = std::min(text.find("\nID:", start + 1), text.size())) {
     timers.push_back(FERRY_TRY(parse_timer(std::string_view(text).substr(start))));
   }
   std::ranges::sort(timers, {}, &PosixTimer::id);

@@ -1,6 +1,7 @@
 // Stopping every thread of a running process, and letting them go again.
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "image/memory/vdso.h"
@@ -10,12 +11,36 @@
 namespace ferry::image {
 namespace {
 
-constexpr Duration stop_timeout = 5s;
-constexpr Duration poll_interval = 20us;
+// A thread that only lacks a CPU will stop, and an overloaded node is one that most needs draining.
+constexpr Duration blocked_patience = 5s;
+constexpr Duration runnable_patience = 60s;
+constexpr Duration poll_interval_min = 20us;
+constexpr Duration poll_interval_max = 10ms;
+
+// As ps shows it.
+char state_of(int thread) {
+  const std::string status = read_proc(thread, "status").value_or("");
+  const std::string_view state = value_after(status, "State");
+  return state.empty() ? 'X' : state.front();
+}
 
 bool has_ended(int thread) {
-  const auto status = read_proc(thread, "status");
-  return !status || value_after(*status, "State").find_first_of("ZX") == 0;
+  const char state = state_of(thread);
+  return state == 'Z' || state == 'X';
+}
+
+Result<> wait_a_little(int thread, Instant began) {
+  const Duration waited = Clock::now() - began;
+  if (waited > runnable_patience) {
+    return fail("thread {} got too little CPU time to stop within {} s", thread,
+                runnable_patience / 1s);
+  }
+  if (waited > blocked_patience && state_of(thread) == 'D') {
+    return fail("thread {} did not stop within {} s; it waits for a disk or a file server", thread,
+                waited / 1s);
+  }
+  std::this_thread::sleep_for(std::clamp(waited / 16, poll_interval_min, poll_interval_max));
+  return {};
 }
 
 Result<Context> context_of(int thread) {
@@ -28,12 +53,12 @@ Result<Context> context_of(int thread) {
 }  // namespace
 
 Result<> Tracee::stop() {
-  const Instant deadline = Clock::now() + stop_timeout;
+  const Instant began = Clock::now();
   const Range vdso = FERRY_TRY(vdso_of(pid_));
   // A thread that still runs may start another.
   for (std::vector<int> fresh; !(fresh = FERRY_TRY(seize_new_threads())).empty();) {
-    FERRY_TRY(await_stops(fresh, deadline));
-    for (const int thread : fresh) FERRY_TRY(leave_vdso(thread, vdso, deadline));
+    FERRY_TRY(await_stops(fresh, began));
+    for (const int thread : fresh) FERRY_TRY(leave_vdso(thread, vdso, began));
   }
   if (!threads_.contains(pid_)) return fail("its main thread has ended");
   for (const auto& [thread, context] : threads_) {
@@ -59,18 +84,13 @@ Result<std::vector<int>> Tracee::seize_new_threads() const {
 }
 
 // Polls, because a thread in a call to a dead file server would never stop.
-Result<> Tracee::await_stops(std::vector<int> threads, Instant deadline) {
+Result<> Tracee::await_stops(std::vector<int> threads, Instant began) {
   while (!threads.empty()) {
     int status = 0;
     const int thread = waitpid(-1, &status, __WALL | __WNOTHREAD | WNOHANG);
     if (thread < 0) return fail("the process has ended");
     if (thread == 0) {
-      if (Clock::now() > deadline) {
-        return fail(
-            "thread {} did not stop within {} s; it may be waiting for a disk or a file server",
-            threads.front(), to_seconds(stop_timeout));
-      }
-      std::this_thread::sleep_for(poll_interval);
+      FERRY_TRY(wait_a_little(threads.front(), began));
     } else if (WIFSTOPPED(status) && status >> 16 != PTRACE_EVENT_STOP) {
       // A signal came first. The thread takes it, and stops before it runs the handler.
       std::ignore = trace(PTRACE_INTERRUPT, thread);
@@ -84,14 +104,14 @@ Result<> Tracee::await_stops(std::vector<int> threads, Instant deadline) {
 }
 
 // A thread in the middle of reading the clock would mix two machines' times.
-Result<> Tracee::leave_vdso(int thread, Range vdso, Instant deadline) {
+Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
   while (threads_.contains(thread) && vdso.contains(threads_[thread].registers.rip)) {
-    if (Clock::now() > deadline) return fail("thread {} does not leave the vDSO", thread);
     threads_.erase(thread);
     FERRY_TRY(trace(PTRACE_CONT, thread));
-    std::this_thread::sleep_for(poll_interval);
+    const Result<> waited = wait_a_little(thread, began);
     std::ignore = trace(PTRACE_INTERRUPT, thread);
-    FERRY_TRY(await_stops({thread}, deadline));
+    FERRY_TRY(await_stops({thread}, began));
+    FERRY_TRY(waited);
   }
   return {};
 }

@@ -54,8 +54,8 @@ class Tracee {
 
  private:
   Result<std::vector<int>> seize_new_threads() const;
-  Result<> await_stops(std::vector<int> threads, Instant deadline);
-  Result<> leave_vdso(int thread, Range vdso, Instant deadline);
+  Result<> await_stops(std::vector<int> threads, Instant began);
+  Result<> leave_vdso(int thread, Range vdso, Instant began);
   Result<> resume(int thread, int request, int awaited_signal);
   Result<> adopt_newborn(int parent);
   Result<> take_over(int thread, Registers registers) const;
