@@ -39,7 +39,7 @@ The draft was checked by hand before it was built. These came out of that, and e
 5. **With no witness the source may abort until its own grant**, as nobody else can grant.
 
 What remains cannot be removed: a destination that dies between a grant and its word may or may not have
-run the rank. The window is one round trip. The job then stops with status 125.
+run the rank. The window is about one round trip. The job then stops with status 125.
 
 ## Telling slow from silent
 

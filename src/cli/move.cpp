@@ -47,7 +47,7 @@ Result<> ask_sources(const Contact& contact, std::set<Rank>& ranks, const move::
       summary.add_failure(fmt::format("rank {} has exited", rank));
       continue;
     }
-    if (!orders.contains(where.node)) orders[where.node] = move::MoveOrder{{}, terms, known.nodes};
+    if (!orders.contains(where.node)) orders[where.node] = move::MoveOrder{{}, terms, known};
     std::get<move::MoveOrder>(orders[where.node]).ranks.push_back(rank);
   }
   for (const auto& [node, completion] : dispatch(contact, orders, limit)) {

@@ -80,7 +80,7 @@ struct Job::Parts {
   void note_change(Rank rank) {
     switchboard.on_rank_change(rank);
     moves.on_rank_change(rank);
-    tree.report_now();
+    if (ranks.find(rank)) tree.report_now();  // a move decides when to report a departure
     leave_if_finished();
   }
 

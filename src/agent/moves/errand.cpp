@@ -16,7 +16,7 @@ constexpr std::uint32_t attempts_max = 24;
 constexpr std::uint32_t aborts_max = 4;  // each has stalled the job
 
 // A survey can be a heartbeat old, and a node that has just started may be missing from it.
-constexpr std::uint32_t surveys_without_room_max = 6;
+constexpr std::uint32_t surveys_without_room_max = 10;
 
 constexpr Duration exit_patience = 5s;
 
@@ -66,7 +66,7 @@ void Errand::call_off(const std::string& reason) {
 bool Errand::advance() {
   collect_outcomes();
   if (!called_off()) {
-    if (!surveying_ && !startable().empty()) survey();
+    if (!surveying_ && !startable().empty()) ask_for_survey();
     freeze_together();
   }
   if (!moves_.empty()) {
@@ -141,43 +141,43 @@ std::vector<Rank> Errand::startable() const {
   return ranks;
 }
 
-void Errand::survey() {
+void Errand::ask_for_survey() {
   surveying_ = std::make_shared<Errand*>(this);
-  site_.tree.survey([asker = std::weak_ptr(surveying_)](const auto& nodes) {
-    if (const auto errand = asker.lock()) (*errand)->start_moves(nodes);
+  site_.survey([asker = std::weak_ptr(surveying_)](const move::Survey& survey) {
+    if (const auto errand = asker.lock()) (*errand)->start_moves(survey);
   });
 }
 
-void Errand::start_moves(const std::vector<protocol::NodeView>& nodes) {
+void Errand::start_moves(const move::Survey& survey) {
   surveying_.reset();
-  uncharged_messages_ += site_.messages_to_root();
+  uncharged_messages_ += survey.messages;
   site_.on_change();
-  const NodeId self = site_.context.self;
-  if (nodes.size() != site_.context.spec.node_count()) return;
+  if (survey.nodes.size() != site_.context.spec.node_count()) return;
   std::vector<move::Traveller> travellers;
   for (const Rank rank : startable()) {
     const int pid = site_.ranks.find(rank)->pid;
     travellers.push_back({rank, private_memory_bytes(pid), records_[rank].shunned});
   }
-  const auto destinations = move::place(travellers, self, nodes, terms_.only);
+  const auto chosen = move::place(travellers, site_.context.self, survey.nodes, terms_.only);
   for (move::Traveller& traveller : travellers) traveller.memory_bytes = 0;
-  const auto slots = move::place(travellers, self, nodes, terms_.only);
+  const auto slots = move::place(travellers, site_.context.self, survey.nodes, terms_.only);
 
   for (std::size_t index = 0; index < travellers.size(); ++index) {
     const Rank rank = travellers[index].rank;
-    const auto destination = destinations[index] ? destinations[index] : named_but_untried(rank);
-    if (!destination) {
-      lack_room(rank, slots[index].has_value());
-      continue;
-    }
-    moves_.emplace_back(site_,
-                        move::Source::Plan{site_.issue_seat(),
-                                           rank,
-                                           {self, site_.ranks.find(rank)->epoch},
-                                           *destination,
-                                           move::choose_witnesses(rank, self, *destination, nodes),
-                                           terms_.dry_run});
+    const auto destination = chosen[index] ? chosen[index] : named_but_untried(rank);
+    destination ? start_move(rank, *destination, survey.nodes)
+                : lack_room(rank, slots[index].has_value());
   }
+}
+
+void Errand::start_move(Rank rank, NodeId destination, std::span<const protocol::NodeView> nodes) {
+  const Location here{site_.context.self, site_.ranks.find(rank)->epoch};
+  std::vector<NodeId> witnesses = move::choose_witnesses(rank, here.node, destination, nodes);
+  // A node that has just failed as a destination may be dead, though the survey still lists it.
+  std::ranges::partition(witnesses,
+                         [&](NodeId node) { return !records_[rank].shunned.contains(node); });
+  moves_.emplace_back(site_, move::Source::Plan{site_.issue_seat(), rank, here, destination,
+                                                std::move(witnesses), terms_.dry_run});
 }
 
 // A node that the user named is asked even if the survey speaks against it, and gives its reason.

@@ -25,7 +25,7 @@ class Errand {
   void call_off(const std::string& reason);
 
   // With a survey that is at hand. Otherwise advance() asks for one.
-  void start_moves(const std::vector<protocol::NodeView>& nodes);
+  void start_moves(const move::Survey& survey);
 
   // Does whatever has become possible. True once it is over, and its callers have been told.
   bool advance();
@@ -52,7 +52,8 @@ class Errand {
   std::vector<Rank> wanted() const;
   std::vector<Rank> remaining() const;
   std::vector<Rank> startable() const;
-  void survey();
+  void ask_for_survey();
+  void start_move(Rank rank, NodeId destination, std::span<const protocol::NodeView> nodes);
   std::optional<NodeId> named_but_untried(Rank rank) const;
   void lack_room(Rank rank, bool has_slot);
   void freeze_together();

@@ -35,8 +35,8 @@ std::string Moves::find_objection(const move::Order& order) const {
 }
 
 void Moves::obey(Caller caller, const move::SurveyOrder&) {
-  site_.tree.survey([=, this](std::vector<protocol::NodeView> nodes) {
-    answer(caller, move::Completion{.survey = {site_.context.spec.rank_count(), std::move(nodes)}});
+  site_.survey([caller](move::Survey survey) {
+    answer(caller, move::Completion{.survey = std::move(survey)});
   });
 }
 

@@ -12,6 +12,10 @@ constexpr Duration stream_dial_timeout = 10s;
 constexpr Duration progress_check_interval = 200ms;
 constexpr Duration explanation_patience = 200ms;
 
+// The root hears of a move from its destination. Deeper in the tree than this, news of the free
+// slot waits for a heartbeat, so that a move costs no more messages in a large job.
+constexpr std::size_t prompt_report_hops_max = 2;
+
 Outgoing::Outgoing(Site& site, Source::Plan plan)
     : Driver(site.context.loop, Source(std::move(plan), site.timing, Clock::now())),
       site_(site),
@@ -186,7 +190,10 @@ void Outgoing::act(Source::Relinquish) {
   site_.output.forget(rank());
   site_.ranks.forget(rank());
   site_.switchboard.departed(rank(), location);
-  tree_messages_ += site_.messages_to_root();  // the report of its departure
+  if (site_.tree.hops_to_root() <= prompt_report_hops_max) {
+    site_.tree.report_now();
+    tree_messages_ += site_.messages_to_root();
+  }
   copy_dying_ = true;
   worker_.run(
       [cargo = cargo_] {

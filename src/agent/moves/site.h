@@ -7,6 +7,7 @@
 #include "agent/switchboard/switchboard.h"
 #include "protocol/directory/holders.h"
 #include "protocol/move/messages.h"
+#include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
 
 namespace ferry::agent {
@@ -56,6 +57,12 @@ struct Site {
 
   // For a report or a survey: up the tree, and back.
   std::uint32_t messages_to_root() const { return 2 * tree.hops_to_root(); }
+
+  void survey(std::function<void(move::Survey)> done) {
+    tree.survey([this, done](std::vector<protocol::NodeView> nodes) {
+      done({context.spec.rank_count(), messages_to_root(), std::move(nodes)});
+    });
+  }
 
   bool hosts(Rank rank) const {
     const auto report = ranks.find(rank);

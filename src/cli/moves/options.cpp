@@ -41,6 +41,7 @@ Instant MoveOptions::limit() const {
 
 Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const std::string> words) {
   std::vector<std::string> known;
+  known.reserve(contact.nodes.size());
   for (const protocol::NodeSpec& node : contact.nodes) known.push_back(node.name);
   std::vector<NodeId> nodes;
   for (const std::string& word : words) {

@@ -155,7 +155,7 @@ void Destination::tell_source(decltype(FromDestination::news) news) {
 
 void Destination::tell_witness(ToWitness message) {
   ++control_messages_;
-  actions_.emplace_back(Send{witness_->node, {plan_.id, std::move(message)}});
+  actions_.emplace_back(Send{witness_->node, {plan_.id, message}});
 }
 
 }  // namespace ferry::protocol::move

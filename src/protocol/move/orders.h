@@ -17,6 +17,12 @@ struct Terms {
   std::string cause;  // for the record of each move
 };
 
+struct Survey {
+  std::uint32_t rank_count = 0;
+  std::uint32_t messages = 0;   // that it took
+  std::vector<NodeView> nodes;  // by number
+};
+
 struct SurveyOrder {};
 struct CordonOrder {};
 struct UndrainOrder {};
@@ -29,7 +35,7 @@ struct DrainOrder {
 struct MoveOrder {
   std::vector<Rank> ranks;
   Terms terms;
-  std::vector<NodeView> survey;  // by which the command found the ranks; it spares a second one
+  Survey survey;  // by which the command found the ranks; it spares a second one
 };
 
 using Order = std::variant<SurveyOrder, CordonOrder, UndrainOrder, DrainOrder, MoveOrder>;
@@ -46,11 +52,6 @@ struct RankProgress {
 struct Progress {
   std::vector<RankProgress> moves;
   std::string waiting_for;  // if it is not those moves
-};
-
-struct Survey {
-  std::uint32_t rank_count = 0;
-  std::vector<NodeView> nodes;  // by number
 };
 
 // The last answer to every order.

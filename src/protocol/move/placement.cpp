@@ -37,13 +37,13 @@ std::vector<Room> find_rooms(NodeId source, std::span<const NodeView> nodes,
 
 // Sources that choose at the same moment, from the same survey, start from different empty nodes.
 void stagger(std::vector<Room>& rooms, NodeId source, std::span<const NodeView> nodes) {
-  const auto others =
-      std::ranges::stable_partition(rooms, [](const Room& room) { return room.residents == 0; });
-  const auto empty = others.begin() - rooms.begin();
+  std::ranges::sort(rooms, {},
+                    [](const Room& room) { return std::pair(room.residents, room.node); });
+  const auto empty = std::ranges::count(rooms, 0, &Room::residents);
   const auto earlier = std::ranges::count_if(nodes.first(source), [](const NodeView& node) {
     return node.in_touch && node.report.cordon == Cordon::draining;
   });
-  if (empty > 0) std::rotate(rooms.begin(), rooms.begin() + earlier % empty, others.begin());
+  if (empty > 0) std::rotate(rooms.begin(), rooms.begin() + earlier % empty, rooms.begin() + empty);
 }
 
 bool fits(const Traveller& traveller, const Room& room) {

@@ -206,7 +206,7 @@ void Source::tell_destination(ToDestination message) {
 
 void Source::tell_witness(NodeId node, ToWitness message) {
   ++outcome_.control_messages;
-  actions_.emplace_back(Send{node, {plan_.id, std::move(message)}});
+  actions_.emplace_back(Send{node, {plan_.id, message}});
 }
 
 std::optional<Send> answer_stray(Incarnation self, NodeId from, MoveId move,
