@@ -16,6 +16,9 @@ constexpr Duration core_shared_max = 500ms;
 // An answer from a peer that runs comes sooner than this.
 constexpr Duration yield_after = 20us;
 
+// Long enough for a peer to wake up and answer.
+constexpr Duration shared_spin_for = 60us;
+
 constexpr Duration sleep_min = 2ms;
 constexpr Duration sleep_max = 100ms;
 
@@ -25,9 +28,22 @@ Patience::Advice Patience::advise(Instant now) {
   const bool first_round = vain_polls_ <= polls_in_round;
   const bool worked = now - std::exchange(round_began_, now) > idle_round_max;
   if (first_round || worked) wait_began_ = now;
+  if (first_round) waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;
   if (worked && !first_round) return Advice::spin;
-  if (shares_core() || now - wait_began_ > spin_for) return Advice::sleep;
-  return now - wait_began_ > yield_after ? Advice::yield : Advice::spin;
+  const Duration waited = now - wait_began_;
+  if (waited >= spin_limit()) {
+    slept_in_wait_ = true;
+    return Advice::sleep;
+  }
+  return waited > yield_after && !shares_core() ? Advice::yield : Advice::spin;
+}
+
+// The core may be shared with a stranger while the peers run on theirs. Then a short spin still
+// pays, so it is kept up while it ends waits, and tried again now and then when it does not.
+Duration Patience::spin_limit() const {
+  if (!shares_core()) return spin_for;
+  const bool promising = waits_slept_in_a_row_ < 3 || waits_slept_in_a_row_ % 32 == 0;
+  return promising ? shared_spin_for : Duration::zero();
 }
 
 // Where a core is shared, spinning takes it from the very rank that is waited for. One slow yield

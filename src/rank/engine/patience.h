@@ -32,7 +32,11 @@ class Patience {
   Instant wake_at() const;
 
  private:
+  Duration spin_limit() const;
+
   std::uint64_t vain_polls_ = 0;
+  std::uint64_t waits_slept_in_a_row_ = 0;
+  bool slept_in_wait_ = false;
   Instant wait_began_;
   Instant round_began_;
   Instant core_shared_until_;

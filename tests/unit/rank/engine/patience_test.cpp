@@ -32,9 +32,12 @@ TEST_F(PatienceTest, OnItsOwnCoreAThreadSpinsFirstAndThenSleepsForAWhile) {
   EXPECT_LE(patience.wake_at(), now + spun);
 }
 
-TEST_F(PatienceTest, OnASharedCoreItSleepsAtOnceUntilTheCoreIsFreeAgain) {
+TEST_F(PatienceTest, OnASharedCoreItSoonStopsSpinningUntilTheCoreIsFreeAgain) {
   poll_until_sleep(100ns, 3ms);
-  EXPECT_LT(poll_until_sleep(100ns, 3ms), 5us);
+  EXPECT_GT(poll_until_sleep(100ns, 3ms), 50us);
+  Duration spun{};
+  for (int wait = 0; wait < 100; ++wait) spun += poll_until_sleep(100ns, 3ms);
+  EXPECT_LT(spun / 100, 5us);
   now += 1s;
   EXPECT_GE(poll_until_sleep(100ns, 1us), Patience::spin_for);
 }
