@@ -11,25 +11,12 @@ from pathlib import Path
 
 import pytest
 
-from harness import FERRY, SOURCE, example, program
+from harness import FERRY, SOURCE, Trial, example, program
 
 PIDFD_GETFD = 438
 libc = ctypes.CDLL(None, use_errno=True)
 
 over_both_links = pytest.mark.parametrize("nodes", [1, 2], ids=["rings", "tcp"])
-
-
-def start_traffic(ferry, ranks, nodes, *settings):
-    job = ferry.start("-n", ranks, "--local", nodes, example("traffic"), *settings,
-                      "--record", "record", "--until", "stop")
-    job.wait_for_output("step 1 ")
-    return job.wait_running()
-
-
-def finish_traffic(ferry, job):
-    (ferry.folder / "stop").touch()
-    job.wait().ok()
-    ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
 
 
 def borrow_links(pid):
@@ -74,8 +61,10 @@ def test_every_size_to_oneself(ferry):
 
 
 def test_links_reset_at_random_lose_nothing(ferry):
-    job = start_traffic(ferry, 6, 3, "--max-size", "300K", "--large", "3M", "--large-every", 5,
-                        "--window", 4, "--wildcard", "--state", "10K", "--progress", 10)
+    trial = Trial(ferry, "-n 6 --local 3", timing=[],
+                  settings=["--max-size", "300K", "--large", "3M", "--large-every", 5,
+                            "--window", 4, "--wildcard", "--state", "10K", "--progress", 10])
+    job = trial.job
     pids = [rank["pid"] for rank in job.status()["ranks"]]
     chance = random.Random(1)
     resets = 0
@@ -87,7 +76,7 @@ def test_links_reset_at_random_lose_nothing(ferry):
                     reset(link)
                     resets += 1
         time.sleep(chance.uniform(0, 0.01))
-    finish_traffic(ferry, job)
+    trial.finish()
 
 
 def test_256_ranks_share_two_cores(ferry):
@@ -99,22 +88,43 @@ def test_256_ranks_share_two_cores(ferry):
 
 
 def test_all_to_all_with_more_peers_than_descriptors(ferry):
+    each_with_each = {"OMPI_MCA_coll_tuned_use_dynamic_rules": "1",
+                      "OMPI_MCA_coll_tuned_alltoall_algorithm": "linear"}
     ferry.run("-n", 72, "--local", 4, "prlimit", "--nofile=64", example("traffic"), "--alltoall",
-              "--state", "10K", "--steps", 5, "--neighbours", 26, "--record", "record").ok()
+              "--state", "10K", "--steps", 5, "--neighbours", 26, "--record", "record",
+              env=each_with_each).ok()
     ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
 
 
-@over_both_links
+@contextlib.contextmanager
+def stopped(trial, rank):
+    pid = trial.job.rank(rank)["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    yield
+    os.kill(pid, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def held_in_a_move(trial, rank):
+    trial.holds.arm("source.copy")
+    command = trial.begin("move", rank, "--to", "local0")
+    trial.holds.wait("source.copy")
+    yield
+    trial.holds.release("source.copy")
+    command.wait().ok()
+
+
+@pytest.mark.parametrize("nodes, frozen", [(1, stopped), (2, stopped), (2, held_in_a_move)])
 @pytest.mark.parametrize("rate, size", [("40K", "4K"), ("400K", "200")])
-def test_sends_to_a_frozen_rank_take_bounded_memory(ferry, nodes, rate, size):
-    job = start_traffic(ferry, 2, nodes, "--sinks", 1, "--rate", rate, "--min-size", size,
-                        "--max-size", size, "--state", "1K", "--window", 8, "--progress", 5000)
-    pids = [job.rank(number)["pid"] for number in (0, 1)]
-    before = [peak_megabytes(pid) for pid in pids]
-    os.kill(pids[1], signal.SIGSTOP)
-    time.sleep(4)
-    os.kill(pids[1], signal.SIGCONT)
-    job.wait_for_output("step ", job.stdout.count("step ") + 2)
-    growth = [peak_megabytes(pid) - megabytes for pid, megabytes in zip(pids, before)]
-    assert max(growth) < 64
-    finish_traffic(ferry, job)
+def test_sends_to_a_frozen_rank_take_bounded_memory(ferry, nodes, frozen, rate, size):
+    trial = Trial(ferry, f"-n 2 --local {nodes}", timing=["--rate", rate],
+                  settings=["--sinks", 1, "--min-size", size, "--max-size", size, "--state", "1K",
+                            "--window", 8, "--progress", 5000])
+    def peaks():
+        return [peak_megabytes(trial.job.rank(number)["pid"]) for number in (0, 1)]
+    before = peaks()
+    with frozen(trial, 1):
+        time.sleep(4)
+    trial.wait_for_progress()
+    assert max(peak - first for peak, first in zip(peaks(), before)) < 64
+    trial.finish()

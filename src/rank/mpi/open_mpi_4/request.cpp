@@ -73,9 +73,13 @@ void Request::release() {
 }
 
 int progress() {
-  std::array<Completion, 8> batch;
-  const std::size_t count = messenger->poll(batch);
-  for (const Completion& completion : std::span(batch.data(), count)) {
+  // Not cleared, which would be a good part of the cost of a poll that finds nothing.
+  union Batch {
+    Batch() {}
+    std::array<Completion, 8> entries;
+  } batch;
+  const std::size_t count = messenger->poll(batch.entries);
+  for (const Completion& completion : std::span(batch.entries.data(), count)) {
     if (completion.context != nullptr)
       static_cast<Request*>(completion.context)->handle(completion);
   }

@@ -1,0 +1,53 @@
+# Flow control
+
+**Problem.** Two promises pull against each other. Memory must be bounded while a peer is frozen or
+slow. Yet programs lean on MPI's buffering: they send 100,000 messages before a barrier, or send head
+to head, and a bound that waits for a matching receive would hang them.
+
+## Credit
+
+| Option | Outcome |
+|---|---|
+| Return credit when a message is received by the program | Only reasoned about: hangs a receiver that waits in a barrier |
+| Beyond the credit, send an envelope and leave the data at the sender | Only reasoned about: a blocking send then never returns, and envelopes are unbounded too |
+| Return credit on arrival, always | Only reasoned about: the service thread would fill a computing rank without limit, which native MPI does not |
+| Return credit on arrival up to 32 MiB of unexpected messages; beyond that, only while the program waits | Built |
+
+So memory grows past the bound only when the program cannot go on otherwise, as it would natively. A
+program counts as waiting after 16 polls in vain, or if it keeps calling MPI and takes none of its
+backlog. A channel's window is 1 MiB. A sender copies up to 16 MiB for one peer and 32 MiB in all, and
+beyond that leaves messages in the caller's buffers.
+
+With the receiver stopped for 4 s, the peak memory of the sender grew by 17.7 MB at 40,000 messages of
+4 KB a second and by 16.4 MB at 400,000 of 200 bytes; the receiver's by at most 18.3 MB as it caught up.
+
+## The copy for the resend
+
+A frame must survive its link, and the obvious ways cost either a copy of every message or a round
+trip before every completion. Here a message is written from the caller's buffer first. Up to 4 KiB it
+is then copied. Up to 256 KiB it is copied only when the program polls in vain, in time that was idle
+anyway, unless the acknowledgement comes first. Larger ones go by rendezvous and are never copied.
+
+## One system call for many messages
+
+The first version wrote each message at once: 8.9 µs for each in a stream over TCP, the same as Open
+MPI. From the fourth small write to a link since the last poll, writes are now held until the next
+poll: 0.9 µs. If the program computes instead, the service thread sends them within 1 ms, and holding is
+given up for a hundred times as long as it delayed them. The kernel's own ways were not tried: MSG_MORE
+and Nagle's rule still cost a call for each message, and may hold the last for 40 to 200 ms.
+
+## Rings
+
+The first ring took 0.96 µs for 8 bytes against Open MPI's 0.49. The writer cleared the next record's
+length along with each record, so the reader missed in its cache twice. Clearing 32 lines ahead,
+together with no longer zeroing a 1 KB array in each poll, gave 0.73.
+
+## Against Open MPI 4.1.4
+
+`tests/programs/channels/speed.c`, two pinned ranks, µs for each message, median of 5 alternating runs.
+The machine was a virtual one, shared with builds (load @LOAD@ on 32 cores); differences under 20% are noise.
+
+@TABLE@
+
+Small messages within a node are still slower than on Open MPI's own rings. The profile shows the lock
+(13%) and the ring's fence, which a peer that may be asleep needs and Open MPI, which never sleeps, does not.

@@ -1,0 +1,45 @@
+# Waiting
+
+**Problem.** A rank with a core of its own should spin, since a wake-up costs tens of microseconds. 256
+ranks on 2 cores must sleep. MPI_Test must never sleep. And MPI polls a transport in the same way in
+all three cases.
+
+## Test or wait
+
+In the earlier prototype a missed MPI_Test went from 0.3 µs to 1 ms once the rank was idle. Its
+suggestion was to sleep only when polls come back to back. That is here, but cannot be enough: a loop
+of a million tests, or of tests with a microsecond of work between them, looks just like a wait. So
+before it sleeps a thread unwinds its own stack, and stays awake if PMPI_Test or a relative is on it.
+Doing so in every round made a vain MPI_Iprobe cost 0.53 µs against 0.08 natively. The answer is now
+trusted for 32 rounds.
+
+## Own core or shared
+
+A thread yields once it has waited 20 µs, and a yield that takes over 25 µs shows that the core is
+shared. On its own core it spins for 10 ms. Counting ranks and cores was not tried: it knows nothing of
+other jobs, and goes stale with each move.
+
+256 ranks on 2 cores, 6 neighbours and a reduction in each step:
+
+| Version | Step |
+|---|---|
+| Sleeps of 2 to 20 ms; lone acknowledgements after 20 ms | 308 ms |
+| Sleeps of up to 100 ms; acknowledgements after 100 ms | 237 to 279 ms |
+| The verdict "shared" lasts in proportion to the slow yield; 16 polls a round, not 32; the service thread looks every 40 ms; acknowledgements after 500 ms | 78 to 81 ms |
+
+The first guess, that the timeouts of the sleeps were the load, was mostly wrong. Counting context
+switches showed a loop instead: once a step takes longer than a timer, every message also costs a
+wake-up of the service thread, an acknowledgement and a wake-up of the peer, and the step grows
+further. The last row's changes were made together, so their shares are not known. Open MPI with
+`mpi_yield_when_idle` had not finished these 100 steps, start-up included, after 60 s; ferry takes 17 s.
+
+That version then did badly on a busy machine: an allreduce of 4 ranks took 70 µs against 1.7. With a
+stranger on one rank's core, that rank slept for every message although its peer was about to answer.
+It now spins for 60 µs while that keeps ending its waits, and tries once in 32 waits when it does not.
+Beside a CPU hog, one way went from 13-26 µs to 1.5-3.7 µs, and the 256 ranks stayed at 78 ms.
+
+## The service thread
+
+If it always watched the links, every message would wake it on the program's own core. It watches them
+only after 10 ms in which the program has not called MPI, and the next call sends it away again. With
+no link open and no call, it sleeps with no timeout.
