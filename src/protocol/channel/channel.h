@@ -13,6 +13,7 @@ constexpr Instant never = Instant::max();
 // What is true of one link only, and starts afresh with the next.
 struct LinkState {
   Instant opened;
+  bool heard = false;
 
   FrameHeader incoming;
   std::size_t header_bytes_read = 0;
@@ -84,6 +85,7 @@ struct Channel {
   std::uint64_t generation = 0;  // the highest dialed or accepted
   Instant dial_at = Instant::min();
   Duration backoff{};
+  bool queued = false;
   bool owes_greeting = false;  // the peer may be holding its sends until this rank calls
 
   bool live = false;

@@ -10,7 +10,7 @@ namespace ferry::protocol::channel {
 
 Channels::Channels(Rank self, std::uint32_t size, Host& host, const Limits& limits,
                    std::pmr::memory_resource& memory)
-    : self_(self), commons_{host, memory, limits}, by_peer_(size, &memory), live_(&memory) {
+    : self_(self), commons_{host, memory, limits}, by_peer_(size, &memory), live_(&memory), open_(&memory), dial_queue_(&memory) {
   FERRY_CHECK(limits.eager_bytes <= eager_bytes_max && limits.chunk_bytes <= chunk_bytes_max);
 }
 
@@ -44,13 +44,14 @@ bool Channels::is_due(Instant instant) {
 
 void Channels::tick(Instant now) {
   now_ = now;
+  if (now < next_tick_) return;
   next_tick_ = never;
-  dials_waiting_ = false;
   if (phase_ == Phase::flushing && is_due(flush_deadline_)) cut_off_late_peers();
   for (Channel* channel : live_) {
     if (channel->is_open()) tend_link(*channel);
   }
   for (Channel* channel : live_) consider_dialing(*channel);
+  dial_while_there_is_room();
   std::erase_if(live_, [](Channel* channel) {
     channel->live = channel->is_open() || channel->needs_link();
     return !channel->live;

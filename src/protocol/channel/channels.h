@@ -9,6 +9,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -110,7 +111,9 @@ class Channels {
   void end_chunk(Channel& channel, const FrameHeader& chunk);
 
   // dialing.cpp
+  bool wants_to_dial(const Channel& channel);
   void consider_dialing(Channel& channel);
+  void dial_while_there_is_room();
   void dial(Channel& channel, std::uint64_t rounds);
   bool open_link(Channel& channel, std::uint64_t peer_received);
   void close_link(Channel& channel);
@@ -128,12 +131,12 @@ class Channels {
   Commons commons_;
   std::pmr::vector<Channel*> by_peer_;  // null until first used
   std::pmr::vector<Channel*> live_;     // all that have or need a link
+  std::pmr::vector<Channel*> open_;  // oldest link first
+  std::pmr::deque<Channel*> dial_queue_;
   std::array<ByteView, 128> pieces_;
   Instant now_;
   Instant next_tick_ = never;
-  std::size_t links_ = 0;
   std::size_t dials_ = 0;
-  bool dials_waiting_ = false;  // for room, since the last tick
   bool withholding_ = false;
   bool bulk_unacknowledged_ = false;
 

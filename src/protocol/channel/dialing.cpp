@@ -12,13 +12,29 @@ namespace ferry::protocol::channel {
 
 using State = Channel::State;
 
+bool Channels::wants_to_dial(const Channel& channel) {
+  return channel.state == State::closed && channel.needs_link() && is_due(channel.dial_at);
+}
+
 void Channels::consider_dialing(Channel& channel) {
-  if (phase_ != Phase::running || channel.state != State::closed || !channel.needs_link()) return;
-  if (!is_due(channel.dial_at)) return;
-  dials_waiting_ = dials_waiting_ || dials_ >= commons_.limits.dials ||
-                   (links_ >= commons_.limits.links && !make_room_for_link(false));
-  if (dials_waiting_) return tick_by(now_ + commons_.limits.backoff_min);
-  dial(channel, 1);
+  if (channel.queued || !wants_to_dial(channel)) return;
+  channel.queued = true;
+  dial_queue_.push_back(&channel);
+  if (dial_queue_.size() == 1) dial_while_there_is_room();
+}
+
+// Called on each event that can make room. In an all-to-all, thousands of channels wait here.
+void Channels::dial_while_there_is_room() {
+  const Limits& limits = commons_.limits;
+  while (phase_ == Phase::running && !dial_queue_.empty() && dials_ < limits.dials) {
+    Channel& channel = *dial_queue_.front();
+    if (wants_to_dial(channel)) {
+      if (open_.size() >= limits.links && !make_room_for_link(false)) return;
+      dial(channel, 1);
+    }
+    channel.queued = false;
+    dial_queue_.pop_front();
+  }
 }
 
 void Channels::dial(Channel& channel, std::uint64_t rounds) {
@@ -54,9 +70,11 @@ void Channels::on_dial_failed(const DialFailed& failure) {
     channel.backoff = std::max(channel.backoff, commons_.limits.backoff_min);
     set_state(channel, State::closed);
     back_off(channel);
-    return consider_dialing(channel);
+    consider_dialing(channel);
+    return dial_while_there_is_room();
   }
   set_state(channel, State::peer_exited);
+  dial_while_there_is_room();
   channel.owes_greeting = false;
   channel.outbox.discard_all();
   for (const auto& [sequence, offer] : channel.offers)
@@ -72,6 +90,7 @@ void Channels::link_broke(Rank peer) {
   back_off(channel);
   close_link(channel);
   consider_dialing(channel);
+  dial_while_there_is_room();
 }
 
 bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
@@ -80,7 +99,7 @@ bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
     return false;
   }
   const Limits& limits = commons_.limits;
-  if (links_ >= limits.links) make_room_for_link(links_ >= limits.links + limits.links / 2);
+  if (open_.size() >= limits.links) make_room_for_link(open_.size() >= limits.links + limits.links / 2);
   set_state(channel, State::open);
   channel.link.credit_earned = channel.link.credit_granted = limits.window_bytes;
   channel.link.announced = channel.stamp();
@@ -103,7 +122,8 @@ void Channels::close_link(Channel& channel) {
 }
 
 void Channels::set_state(Channel& channel, State state) {
-  links_ += (state == State::open) - (channel.state == State::open);
+  if (channel.is_open()) std::erase(open_, &channel);
+  if (state == State::open) open_.push_back(&channel);
   dials_ += (state == State::dialing) - (channel.state == State::dialing);
   channel.state = state;
 }
@@ -115,15 +135,14 @@ void Channels::back_off(Channel& channel) {
   channel.backoff = std::clamp(2 * channel.backoff, limits.backoff_min, limits.backoff_max);
 }
 
-// Closes the link that has rested longest or, by force, a busy one if none rests.
+// Closes the oldest link that rests or, by force, the oldest. A new one first gets to carry a frame.
 bool Channels::make_room_for_link(bool by_force) {
-  const auto worth = [](const Channel* channel) {
-    return std::tuple(!channel->is_open(), !channel->at_rest(), channel->used,
-                      channel->idle_since());
-  };
-  Channel& least = **std::ranges::min_element(live_, {}, worth);
-  if (!by_force && !least.at_rest()) return false;
-  close_link(least);
+  const auto resting = std::ranges::find_if(open_, [this](const Channel* channel) {
+    const LinkState& link = channel->link;
+    return channel->at_rest() && (link.heard || now_ - link.opened > commons_.limits.active_for);
+  });
+  if (resting == open_.end() && !by_force) return false;
+  close_link(resting != open_.end() ? **resting : *open_.front());
   return true;
 }
 

@@ -27,7 +27,7 @@ void Channels::on_flush() {
   phase_ = Phase::flushing;
   flush_deadline_ = now_ + commons_.limits.flush_within;
   tick_by(flush_deadline_);
-  flush_report_.channels = flush_report_.control_messages = static_cast<std::uint32_t>(links_);
+  flush_report_.channels = flush_report_.control_messages = static_cast<std::uint32_t>(open_.size());
   for (Channel* channel : live_) {
     if (!channel->is_open()) continue;
     channel->owes_greeting = channel->link.marker_due = true;
@@ -46,13 +46,11 @@ void Channels::close_if_markers_met(Channel& channel) {
 }
 
 void Channels::cut_off_late_peers() {
-  for (Channel* channel : live_) {
-    if (channel->is_open()) close_link(*channel);
-  }
+  while (!open_.empty()) close_link(*open_.back());
 }
 
 void Channels::finish_flush_if_closed() {
-  if (phase_ != Phase::flushing || links_ > 0) return;
+  if (phase_ != Phase::flushing || !open_.empty()) return;
   phase_ = Phase::flushed;
   commons_.host.tell_agent(flush_report_);
 }
@@ -69,6 +67,7 @@ void Channels::on_resume() {
   commons_.host.tell_agent(report);
   for (const FromRank& message : std::exchange(after_resume_, {})) tell_agent(message);
   for (Channel* channel : live_) consider_dialing(*channel);
+  dial_while_there_is_room();
 }
 
 }  // namespace ferry::protocol::channel

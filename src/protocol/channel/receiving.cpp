@@ -39,6 +39,7 @@ void Channels::arrived(Rank peer, ByteView bytes) {
     end_frame_if_whole(channel);
   }
   if (channel.is_open()) pump(channel);
+  if (!dial_queue_.empty() && channel.at_rest()) dial_while_there_is_room();
 }
 
 MutableByteView Channels::landing_room(Rank peer) {
@@ -70,6 +71,7 @@ bool Channels::begin_frame(Channel& channel) {
   if (header.numbered() && header.sequence != channel.received) return false;
   if (!channel.outbox.acknowledge({header.received, header.credit})) return false;
   channel.backoff = {};
+  channel.link.heard = true;
   switch (header.kind) {
     case FrameKind::message:
       if (header.bytes > eager_bytes_max) return false;

@@ -53,7 +53,7 @@ bool Channels::try_inject(const Envelope& envelope, ByteView message) {
 // Only acknowledgements free copies, and let links rest so that others can take their place.
 bool Channels::is_short_of_room() const {
   const Limits& limits = commons_.limits;
-  return commons_.copied_bytes >= limits.rank_copies_bytes || links_ + dials_ >= limits.links;
+  return commons_.copied_bytes >= limits.rank_copies_bytes || open_.size() + dials_ >= limits.links;
 }
 
 bool Channels::use_idle_time() {
@@ -73,6 +73,7 @@ void Channels::writable(Rank peer) {
   Channel& channel = open_channel(peer);
   channel.link.writable = true;
   pump(channel);
+  dial_while_there_is_room();
 }
 
 // A frame has joined the outbox.

@@ -54,7 +54,7 @@ TEST(ChannelDialing, AnIdleLinkClosesAndLeavesNoTimer) {
   }
 }
 
-TEST(ChannelDialing, AtTheCapTheLinkThatRestedLongestMakesRoom) {
+TEST(ChannelDialing, AtTheCapTheOldestLinkThatRestsMakesRoom) {
   Desk a(0, {.links = 2}), b(1), c(2), d(3);
   acquaint(a, c);
   a.wait(1s);
