@@ -45,9 +45,21 @@ together with no longer zeroing a 1 KB array in each poll, gave 0.73.
 ## Against Open MPI 4.1.4
 
 `tests/programs/channels/speed.c`, two pinned ranks, µs for each message, median of 5 alternating runs.
-The machine was a virtual one, shared with builds (load @LOAD@ on 32 cores); differences under 20% are noise.
+The machine was a virtual one, and heavily loaded; the best and the median run differ by up to 2x.
+The table is good for the larger differences only.
 
-@TABLE@
+| Test | Bytes | Open MPI, rings | ferry, rings | Open MPI, TCP | ferry, TCP |
+|---|---|---|---|---|---|
+| one-way | 8 | 0.46 | 0.67 | 10.07 | 9.29 |
+| one-way | 16384 | 5.03 | 3.24 | 14.82 | 12.97 |
+| one-way | 1048576 | 106.18 | 75.83 | 291.40 | 278.80 |
+| exchange | 1024 | 1.40 | 1.71 | 15.46 | 13.17 |
+| exchange | 16384 | 8.25 | 4.60 | 20.44 | 20.00 |
+| exchange | 131072 | 30.21 | 21.52 | 104.17 | 86.72 |
+| stream | 8 | 0.16 | 0.45 | 8.18 | 1.16 |
+| stream | 1048576 | 100.32 | 72.15 | 358.31 | 401.98 |
+| allreduce | 8 | 0.62 | 0.98 | 14.91 | 12.48 |
+| iprobe | 0 | 0.07 | 0.18 | 1.09 | 0.76 |
 
 Small messages within a node are still slower than on Open MPI's own rings. The profile shows the lock
 (13%) and the ring's fence, which a peer that may be asleep needs and Open MPI, which never sleeps, does not.

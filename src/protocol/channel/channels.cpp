@@ -10,7 +10,12 @@ namespace ferry::protocol::channel {
 
 Channels::Channels(Rank self, std::uint32_t size, Host& host, const Limits& limits,
                    std::pmr::memory_resource& memory)
-    : self_(self), commons_{host, memory, limits}, by_peer_(size, &memory), live_(&memory), open_(&memory), dial_queue_(&memory) {
+    : self_(self),
+      commons_{host, memory, limits},
+      by_peer_(size, &memory),
+      live_(&memory),
+      open_(&memory),
+      dial_queue_(&memory) {
   FERRY_CHECK(limits.eager_bytes <= eager_bytes_max && limits.chunk_bytes <= chunk_bytes_max);
 }
 

@@ -131,7 +131,7 @@ class Channels {
   Commons commons_;
   std::pmr::vector<Channel*> by_peer_;  // null until first used
   std::pmr::vector<Channel*> live_;     // all that have or need a link
-  std::pmr::vector<Channel*> open_;  // oldest link first
+  std::pmr::vector<Channel*> open_;     // oldest link first
   std::pmr::deque<Channel*> dial_queue_;
   std::array<ByteView, 128> pieces_;
   Instant now_;

@@ -99,7 +99,8 @@ bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
     return false;
   }
   const Limits& limits = commons_.limits;
-  if (open_.size() >= limits.links) make_room_for_link(open_.size() >= limits.links + limits.links / 2);
+  if (open_.size() >= limits.links)
+    make_room_for_link(open_.size() >= limits.links + limits.links / 2);
   set_state(channel, State::open);
   channel.link.credit_earned = channel.link.credit_granted = limits.window_bytes;
   channel.link.announced = channel.stamp();
@@ -135,7 +136,8 @@ void Channels::back_off(Channel& channel) {
   channel.backoff = std::clamp(2 * channel.backoff, limits.backoff_min, limits.backoff_max);
 }
 
-// Closes the oldest link that rests or, by force, the oldest. A new one first gets to carry a frame.
+// Closes the oldest link that rests or, by force, the oldest. A new one first gets to carry a
+// frame.
 bool Channels::make_room_for_link(bool by_force) {
   const auto resting = std::ranges::find_if(open_, [this](const Channel* channel) {
     const LinkState& link = channel->link;

@@ -27,7 +27,8 @@ void Channels::on_flush() {
   phase_ = Phase::flushing;
   flush_deadline_ = now_ + commons_.limits.flush_within;
   tick_by(flush_deadline_);
-  flush_report_.channels = flush_report_.control_messages = static_cast<std::uint32_t>(open_.size());
+  flush_report_.channels = flush_report_.control_messages =
+      static_cast<std::uint32_t>(open_.size());
   for (Channel* channel : live_) {
     if (!channel->is_open()) continue;
     channel->owes_greeting = channel->link.marker_due = true;

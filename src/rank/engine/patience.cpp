@@ -28,7 +28,8 @@ Patience::Advice Patience::advise(Instant now) {
   const bool first_round = vain_polls_ <= polls_in_round;
   const bool worked = now - std::exchange(round_began_, now) > idle_round_max;
   if (first_round || worked) wait_began_ = now;
-  if (first_round) waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;
+  if (first_round)
+    waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;
   if (worked && !first_round) return Advice::spin;
   const Duration waited = now - wait_began_;
   if (waited >= spin_limit()) {
