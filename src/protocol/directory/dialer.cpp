@@ -46,6 +46,7 @@ void Dialer::drop_dials_of(Rank caller, Instant now) {
   const auto its = [caller](const auto& entry) { return entry.first.second == caller; };
   std::erase_if(active_, its);
   std::erase_if(waiting_, its);
+  std::erase_if(closures_, its);
   std::erase_if(turns_, [caller](const Key& key) { return key.second == caller; });
   fill_slots(now);
 }
@@ -57,9 +58,9 @@ void Dialer::fill_slots(Instant now) {
 }
 
 // A rank declines by closing the link, and so does a stranger on a reused port. Only the stranger
-// does it again and again.
+// does it to the same caller again and again.
 void Dialer::start(Pursuit& pursuit, Instant now) {
-  const auto closures = closures_.find(pursuit.call.callee.rank);
+  const auto closures = closures_.find(key_of(pursuit.call));
   const bool suspect = closures != closures_.end() && closures->second >= 2;
   if (!suspect || pursuit.failures > 0) return place(pursuit, now);
   pursuit.failures = closures->second - 2;
@@ -139,7 +140,7 @@ void Dialer::on_welcome(Attempt attempt, std::uint64_t received, Instant now) {
 void Dialer::on_closed(Attempt attempt, Instant now) {
   Pursuit* pursuit = find(attempt);
   if (pursuit == nullptr) return;
-  ++closures_[pursuit->call.callee.rank];
+  ++closures_[key_of(pursuit->call)];
   hang_up(*pursuit);
   fail(pursuit->call, false);
   finish(pursuit->call, now);
@@ -167,6 +168,10 @@ void Dialer::on_news(Rank peer, Instant now) {
     pursuit = {.call = pursuit.call};
     place(pursuit, now);
   }
+}
+
+void Dialer::on_heard_from(Rank peer) {
+  closures_.erase(closures_.lower_bound({peer, 0}), closures_.lower_bound({peer + 1, 0}));
 }
 
 void Dialer::on_exit(Rank peer, Instant now) {

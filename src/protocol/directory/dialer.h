@@ -30,7 +30,7 @@ class Dialer {
 
   void on_news(Rank peer, Instant now);  // its entry in Locations has changed
   void on_exit(Rank peer, Instant now);
-  void on_heard_from(Rank peer) { closures_.erase(peer); }
+  void on_heard_from(Rank peer);
 
   void on_time(Instant now);
   Instant deadline() const;
@@ -64,7 +64,7 @@ class Dialer {
   std::deque<Key> turns_;  // of those waiting
   std::map<Attempt, Key> attempts_;
   Attempt last_attempt_ = 0;
-  std::map<Rank, std::uint32_t> closures_;  // calls in a row that were closed without a word
+  std::map<Key, std::uint32_t> closures_;  // calls in a row that were closed without a word
 };
 
 }  // namespace ferry::protocol::directory

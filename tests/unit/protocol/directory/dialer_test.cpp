@@ -86,6 +86,16 @@ TEST_F(Dialing, OneDeclineIsReportedAndRepeatedOnesStartALookup) {
   EXPECT_THAT(only<Place>(wait(5ms)), SizeIs(1));
 }
 
+TEST_F(Dialing, APeerThatDeclinesSeveralRanksOnceIsNotLookedUp) {
+  for (const Rank caller : {0, 2}) {
+    exchange.on_rank_change(caller, RankReport{}, now);
+    exchange.dial(caller, {remote_rank, {1, 0}}, now);
+    exchange.on_closed(the<Place>().call.serial, now);
+  }
+  exchange.dial(local_rank, {remote_rank, {1, 0}}, now);
+  EXPECT_THAT(only<Send>(exchange.take_actions()), IsEmpty());
+}
+
 TEST_F(Dialing, AnExitEndsTheDialWhoeverReportsIt) {
   exchange.on_refusal(dial().serial, {Refusal::Reason::exited, {remote_node, 0}}, now);
   EXPECT_TRUE(the<ReportFailure>().failure.peer_exited);
