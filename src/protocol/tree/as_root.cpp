@@ -45,7 +45,7 @@ void Member::publish() {
 }
 
 void Member::call_roll() {
-  ++bulletin_.roll_call;
+  bulletin_.roll_call += random_();  // so that no answer to another root's call fits this one
   bulletin_.calls_retired = death_suspected_at_.has_value();
   news_for_children_ = true;
   sample();
