@@ -21,10 +21,10 @@ constexpr std::array must_happen = {"jobs finished",    "jobs stopped",      "mo
 
 thread_local std::uint64_t seed_in_progress = 0;
 
-// A FERRY_CHECK that fails ends the process.
+// A FERRY_CHECK that fails ends the process, and so does a wild pointer.
 void name_seed(int) {
   std::array<char, 64> line{};
-  const auto end = fmt::format_to(line.begin(), "violation in seed {}\n", seed_in_progress);
+  const auto end = fmt::format_to(line.begin(), "violation in seed {}: a crash\n", seed_in_progress);
   _exit(write(STDOUT_FILENO, line.data(), end - line.begin()) < 0 ? 2 : 1);
 }
 
@@ -61,7 +61,7 @@ bool replay(std::uint64_t seed) {
 }
 
 bool run_seeds(std::uint64_t first_seed, std::uint64_t count, unsigned threads) {
-  std::signal(SIGABRT, name_seed);
+  for (const int number : {SIGABRT, SIGSEGV}) std::signal(number, name_seed);
   std::atomic<std::uint64_t> taken = 0;
   std::atomic<bool> failed = false;
   std::vector<Tally> tallies(threads);

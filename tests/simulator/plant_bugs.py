@@ -45,7 +45,7 @@ BUGS = [
     ("the source takes the rank back after its own grant", "spec/commit.pml",
      "s_stage == withdrawing && !s_granted", "s_stage == withdrawing"),
     ("a witness that has forgotten votes again in its old seat", "spec/commit.pml",
-     "(w_standing != no_vote && HAS(set, w_seat))", "HAS(set, w_seat)"),
+     "w_seat++; w_standing = open", "w_seat = 1; w_standing = open"),
     ("the destination never tells the witness what it did", "spec/commit.pml",
      "inline testify() {\n  if\n  :: d_witness &&", "inline testify() {\n  if\n  :: false &&"),
     ("a peer does not answer a marker", "spec/flush.pml",
