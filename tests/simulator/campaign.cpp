@@ -24,7 +24,8 @@ thread_local std::uint64_t seed_in_progress = 0;
 // A FERRY_CHECK that fails ends the process, and so does a wild pointer.
 void name_seed(int) {
   std::array<char, 64> line{};
-  const auto end = fmt::format_to(line.begin(), "violation in seed {}: a crash\n", seed_in_progress);
+  const auto end =
+      fmt::format_to(line.begin(), "violation in seed {}: a crash\n", seed_in_progress);
   _exit(write(STDOUT_FILENO, line.data(), end - line.begin()) < 0 ? 2 : 1);
 }
 

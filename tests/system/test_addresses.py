@@ -14,6 +14,12 @@ HELLO_BYTES = 128
 REFUSAL_BYTES = 45
 
 
+def start(launch, rank_count, layout, targets):
+    job = launch("-n", rank_count, *layout.split(), FIRST_CONTACT, *targets)
+    job.wait_for_output("ready", rank_count)
+    return job.wait_running()
+
+
 def make_contact(ferry, job, targets):
     (ferry.folder / "go").touch()
     job.wait_for_output("has all", len(targets))
@@ -23,7 +29,8 @@ def finish(ferry, job, targets):
     make_contact(ferry, job, targets)
     (ferry.folder / "stop").touch()
     run = job.wait().ok()
-    assert run.lines() == [f"rank {rank} has all" for rank in targets]
+    assert [line for line in run.lines() if line != "ready"] == [
+        f"rank {rank} has all" for rank in targets]
     print(run.stderr)
 
 
@@ -40,7 +47,7 @@ def is_free(address):
 
 def start_and_vacate(ferry):
     """Rank 7 goes to local8, and the port that most nodes know it by is free again."""
-    job = ferry.start("-n", 8, "--local", 9, "--spares", 1, FIRST_CONTACT, 7).wait_running()
+    job = start(ferry.start, 8, "--local 9 --spares 1", [7])
     address = address_of(ferry, "local7")
     job.drain("local7")
     job.kill_node("local7")
@@ -85,7 +92,7 @@ def test_old_port_reused_by_a_stranger(ferry, behaviour):
 
 
 def test_old_node_now_hosts_another_rank(ferry):
-    job = ferry.start("-n", 8, "--local", 9, "--spares", 1, FIRST_CONTACT, 6, 7).wait_running()
+    job = start(ferry.start, 8, "--local 9 --spares 1", [6, 7])
     job.move([7], "local8")
     job.move([6], "local7")
     job.move([7], "local6")
@@ -111,7 +118,7 @@ def test_recorded_or_doctored_hello_opens_no_link(ferry):
 
 def test_two_movers_meet_though_both_old_nodes_are_switched_off(ferry, cluster):
     nodes = cluster(8, slots=1)
-    job = nodes.start("-n", 6, "--spares", 2, FIRST_CONTACT, 4, 5).wait_running()
+    job = start(nodes.start, 6, "--spares 2", [4, 5])
     job.drain("host4", "host5")
     nodes.power_off("host4")
     nodes.power_off("host5")
@@ -121,7 +128,7 @@ def test_two_movers_meet_though_both_old_nodes_are_switched_off(ferry, cluster):
 def test_calls_parked_at_a_source_that_dies_silently(ferry, cluster):
     holds = HoldPoints(ferry)
     nodes = cluster(7, slots=1, agent_env=holds.environment)
-    job = nodes.start("-n", 6, "--spares", 1, FIRST_CONTACT, 5).wait_running()
+    job = start(nodes.start, 6, "--spares 1", [5])
     holds.arm("source.copy")
     holds.arm("source.resume")
     ferry.spawn(FERRY, "move", 5, "--to", "host6", inside=job.inside)

@@ -26,7 +26,10 @@ void Member::detach() {
   parent_.reset();
   judge_.emplace(spec_, table_, now_);
   search_ = {.since = now_, .leads = bulletin_.path};
-  adopt({.path = {self_.node}, .elders = bulletin_.elders, .roll_call = bulletin_.roll_call, .calls_retired = bulletin_.calls_retired});
+  adopt({.path = {self_.node},
+         .elders = bulletin_.elders,
+         .roll_call = bulletin_.roll_call,
+         .calls_retired = bulletin_.calls_retired});
   if (own_.version > 0 || is_launcher()) search();
 }
 

@@ -29,6 +29,8 @@ int main(int argc, char** argv) {
   int rank, size;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
+  printf("ready\n");
+  fflush(stdout);
   wait_for("go");
 
   int is_target = 0;
