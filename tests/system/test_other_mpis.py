@@ -1,9 +1,12 @@
 """MPICH, Intel MPI and Open MPI 5 run and move as Debian's Open MPI does, with no flag."""
 
+import signal
+
 import pytest
 
 from harness import Trial
 from harness.other_mpis import PACKAGES, OtherMpi
+from harness.processes import family_of, send_signal
 from test_mpi_corners import CORNERS
 
 
@@ -35,3 +38,38 @@ def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi):
     trial.job.kill_node("local0")
     trial.wait_for_progress()
     trial.finish()
+
+
+def test_failed_moves_and_a_paused_node_cost_only_time(ferry, mpi):
+    trial = Trial(ferry, "-n 2 --local 5 --spares 3", mpi=mpi)
+    for point, destination in ("source.copy", "local2"), ("destination.request", "local3"):
+        trial.holds.arm(point)
+        command = trial.begin("move", 0, "--to", destination)
+        trial.holds.wait(point)
+        trial.job.kill_node(destination)
+        trial.holds.release(point)
+        assert command.wait().json()["moves"][0]["outcome"] == "aborted"
+        trial.wait_for_progress()
+    paused = family_of(trial.job.node("local1")["pid"])
+    send_signal(paused, signal.SIGSTOP)
+    trial.job.move([0], "local4")
+    send_signal(paused, signal.SIGCONT)
+    trial.wait_for_progress()
+    trial.finish()
+
+
+def test_a_source_that_dies_in_mid_move_stops_the_job(ferry, mpi):
+    trial = Trial(ferry, "-n 2 --local 3 --spares 1 --node-timeout 5", mpi=mpi)
+    trial.holds.arm("source.copy")
+    command = trial.begin("move", 1, "--to", "local2")
+    trial.holds.wait("source.copy")
+    trial.job.kill_node("local1")
+    run = trial.job.wait()
+    assert (run.status, command.wait().status) == (125, 1) and "rank 1" in run.stderr
+
+
+@pytest.mark.parametrize("mode", [[], ["--native"]])
+def test_mpi_abort_gives_its_code(ferry, mpi, mode):
+    # This program checks that the ranks are even in number, and aborts with 1.
+    run = ferry.run(*mode, "--local", 2, "-n", 3, mpi.program("defects/communicators"))
+    assert run.status == 1 and "MPI_Abort" in run.stderr
