@@ -17,6 +17,12 @@ def test_a_corner_works_as_on_native_open_mpi(ferry, name):
     assert ferry.run("--local", 2, "-n", 4, program(f"defects/{name}")).ok().stdout == "ok\n"
 
 
+def test_each_synchronous_send_waits_for_its_own_receive(ferry):
+    """Apart from the other corners, because MPICH and Intel MPI mix these up on any libfabric."""
+    command = ["-n", 4, program("defects/ssend_to_mrecv"), "out-of-order"]
+    assert ferry.run("--local", 2, *command).ok().stdout == ferry.mpirun(*command).ok().stdout
+
+
 @pytest.mark.parametrize("name", ["mrecv_strided", "persistent_bsend", "window_epochs"])
 def test_a_lone_rank_talks_to_itself(ferry, name):
     assert ferry.run("--local", 1, "-n", 1, program(f"defects/{name}")).ok().stdout == "ok\n"

@@ -77,6 +77,8 @@ Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec)
   } else {
     select_provider(variables);
   }
+  // Under mpirun its output is a terminal, and comes line by line.
+  variables.suggest("PYTHONUNBUFFERED", "1");
   set_up_open_mpi(spec, variables);
   set_up_mpich(spec, variables);
   set_up_intel_mpi(spec, variables);

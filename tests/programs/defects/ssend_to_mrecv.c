@@ -1,8 +1,22 @@
 // A synchronous send ends when a matched receive takes it, and not before.
 #include "defect.h"
 
-int main(void) {
+static void second_ends_first(void) {
+  MPI_Request requests[2];
+  MPI_Message messages[2];
+  for (int index = 0; index < 2; ++index) {
+    MPI_Issend(NULL, 0, MPI_INT, right, 8, MPI_COMM_WORLD, &requests[index]);
+    MPI_Mprobe(left, 8, MPI_COMM_WORLD, &messages[index], MPI_STATUS_IGNORE);
+  }
+  for (int index = 1; index >= 0; --index) {
+    MPI_Mrecv(NULL, 0, MPI_INT, &messages[index], MPI_STATUS_IGNORE);
+    MPI_Wait(&requests[index], MPI_STATUS_IGNORE);
+  }
+}
+
+int main(int argc, char** argv) {
   begin();
+  if (argc > 1 && strcmp(argv[1], "out-of-order") == 0) second_ends_first();
   EACH_COUNT(count) {
     int *sent = own_values(count), *received = zeros(count), done;
     MPI_Request request;

@@ -10,10 +10,13 @@
 namespace ferry::rank::mpi::open_mpi_4 {
 
 constexpr std::uint64_t any_tag_bits = 0x7fff'ffff;
-constexpr std::uint64_t wants_receipt_bit = std::uint64_t{1} << 32;  // a synchronous send
-constexpr std::uint64_t receipt_bit = std::uint64_t{1} << 33;
-constexpr int context_shift = 34;
-constexpr std::uint32_t context_max = (1U << 30) - 1;
+// Not 0 in a synchronous send, which ends when a receipt with the same number comes back.
+constexpr int receipt_number_shift = 32;
+constexpr std::uint64_t receipt_numbers = (1U << 11) - 1;
+constexpr std::uint64_t receipt_number_bits = receipt_numbers << receipt_number_shift;
+constexpr std::uint64_t receipt_bit = std::uint64_t{1} << 43;
+constexpr int context_shift = 44;
+constexpr std::uint32_t context_max = (1U << 20) - 1;
 
 struct Envelope {
   ompi_communicator_t* communicator = nullptr;
@@ -26,8 +29,8 @@ struct Envelope {
 
   Pattern pattern() const {
     const Rank source = peer == MPI_ANY_SOURCE ? any_rank : world_rank();
-    if (tag == MPI_ANY_TAG) return {source, tag_bits(0), wants_receipt_bit | any_tag_bits};
-    return {source, tag_bits(tag), wants_receipt_bit};
+    if (tag == MPI_ANY_TAG) return {source, tag_bits(0), receipt_number_bits | any_tag_bits};
+    return {source, tag_bits(tag), receipt_number_bits};
   }
 
  private:

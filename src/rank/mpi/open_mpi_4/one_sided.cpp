@@ -120,7 +120,7 @@ constexpr ompi_osc_base_module_t calls{
     .osc_rget = get<Handle>,
     .osc_raccumulate = accumulate<Handle>,
     .osc_rget_accumulate = get_accumulate<Handle>,
-    .osc_fence = [](int, Win win) { return window(win).fence(); },
+    .osc_fence = [](int flags, Win win) { return window(win).fence(flags); },
     .osc_start = [](MPI_Group group, int flags,
                     Win win) { return window(win).start(group, flags); },
     .osc_complete = [](Win win) { return window(win).complete(); },

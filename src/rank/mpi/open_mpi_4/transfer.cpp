@@ -5,9 +5,11 @@
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
 
-// Messages with one tag are matched in order, so their receipts need no further name.
-std::uint64_t receipt_tag(std::uint64_t tag) {
-  return (tag & ~wants_receipt_bit) | receipt_bit;
+// Matched receives can take messages with one tag out of order, hence the numbers. Where they have
+// come round, receipts go to their sends in order.
+std::uint64_t next_receipt_number() {
+  static std::atomic<std::uint64_t> synchronous_sends = 0;
+  return (1 + synchronous_sends++ % receipt_numbers) << receipt_number_shift;
 }
 
 }  // namespace
@@ -27,8 +29,8 @@ void Send::begin() {
   awaited_ = 1;
   if (mode_ == MCA_PML_BASE_SEND_SYNCHRONOUS) {
     awaited_ = 2;
-    label.tag |= wants_receipt_bit;
-    messenger->receive({label.peer, receipt_tag(label.tag)}, {}, context());
+    label.tag |= next_receipt_number();
+    messenger->receive({label.peer, label.tag | receipt_bit}, {}, context());
   }
   if (messenger->try_inject(label, message)) return handle({});
   messenger->send(label, message, context());
@@ -70,8 +72,8 @@ void Receive::handle(const Completion& completion) {
     return finish();
   }
   const Label& label = completion.label;
-  if ((label.tag & wants_receipt_bit) != 0) {
-    messenger->send({label.peer, receipt_tag(label.tag)}, {}, nullptr);
+  if ((label.tag & receipt_number_bits) != 0) {
+    messenger->send({label.peer, label.tag | receipt_bit}, {}, nullptr);
   }
   describe(label, completion.message_bytes, &req_status);
   if (completion.message_bytes > data.bytes()) req_status.MPI_ERROR = MPI_ERR_TRUNCATE;

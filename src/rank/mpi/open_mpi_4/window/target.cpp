@@ -3,23 +3,23 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/check.h"
-
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
 
 // Both are packed. Pairs such as MPI_DOUBLE_INT have padding in memory, so they are laid out first.
-Bytes reduced(const Order& order, ByteView operand, Bytes current) {
+void reduce(const Order& order, ByteView operand, MutableByteView current) {
   auto* type = const_cast<ompi_datatype_t*>(ompi_datatype_basicDatatypes[order.element_type]);
-  const std::size_t count = current.size() / type->super.size;
+  const std::size_t count = operand.size() / type->super.size;
+  const auto apply = [&](const void* left, void* right) {
+    PMPI_Reduce_local(left, right, static_cast<int>(count), type, PMPI_Op_f2c(order.operation));
+  };
+  if (Data{nullptr, 2, type}.contiguous()) return apply(operand.data(), current.data());
   Bytes left(count * (type->super.ub - type->super.lb));
   Bytes right(left.size());
   Data{left.data(), count, type}.unpack_from(operand);
-  Data{right.data(), count, type}.unpack_from(current);
-  PMPI_Reduce_local(left.data(), right.data(), static_cast<int>(count), type,
-                    PMPI_Op_f2c(order.operation));
-  Data{right.data(), count, type}.pack_into(current);
-  return current;
+  Data{right.data(), count, type}.unpack_from(current.first(operand.size()));
+  apply(left.data(), right.data());
+  Data{right.data(), count, type}.pack_into(current.first(operand.size()));
 }
 
 }  // namespace
@@ -97,16 +97,24 @@ void Target::carry_out() {
 }
 
 void Target::access() {
-  const bool needs_old = order_.reply_tag != 0 || order_.kind == Order::Kind::reduce;
-  Bytes old = needs_old ? gather() : Bytes();
+  Bytes old = order_.reply_tag != 0 ? gather() : Bytes();
   const ByteView operand = operand_;
   if (order_.kind == Order::Kind::write) scatter(operand);
-  if (order_.kind == Order::Kind::reduce) scatter(reduced(order_, operand, old));
+  if (order_.kind == Order::Kind::reduce) reduce_into_window();
   if (order_.kind == Order::Kind::compare_and_swap &&
       std::ranges::equal(old, operand.last(old.size()))) {
     scatter(operand.first(old.size()));
   }
   if (order_.reply_tag != 0) reply(std::move(old));
+}
+
+void Target::reduce_into_window() const {
+  if (runs_.size() == 1 && runs_.front().bytes == operand_.size()) {
+    return reduce(order_, operand_, place_of(runs_.front()));
+  }
+  Bytes current = gather();
+  reduce(order_, std::span(operand_).first(std::min(operand_.size(), current.size())), current);
+  scatter(current);
 }
 
 // Shared locks pass exclusive ones that wait: a rank that holds shared locks on several targets

@@ -39,6 +39,7 @@ class Target {
   void carry_out();
 
   void access();
+  void reduce_into_window() const;
   void grant_locks();
   void reply(Bytes bytes) const;
   Envelope reply_envelope() const { return {communicator_, origin_, order_.reply_tag}; }

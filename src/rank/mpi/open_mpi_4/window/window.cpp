@@ -22,12 +22,13 @@ Window::Window(ompi_communicator_t* communicator, const WindowMemory& memory,
 
 Window::~Window() {
   // Open MPI frees the windows that a program forgot when the other ranks may already have gone.
-  if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) fence();
+  if (ompi_mpi_state < OMPI_MPI_STATE_FINALIZE_PAST_COMM_SELF_DESTRUCT) meet();
   target_.reset();
   ompi_comm_free(&communicator_);
 }
 
 int Window::access(int target, const Access& access) {
+  if (epoch_ == Epoch::none && lock_on(target) == Lock::none) return MPI_ERR_RMA_SYNC;
   if (locking_on_access_) take_share_of_lock_all(target);
   origin_.give(target, access);
   return MPI_SUCCESS;
@@ -46,7 +47,13 @@ int Window::flush_all(bool remote) {
   return MPI_SUCCESS;
 }
 
-int Window::fence() {
+int Window::fence(int assertions) {
+  if (is_accessing()) return MPI_ERR_RMA_SYNC;
+  epoch_ = (assertions & MPI_MODE_NOSUCCEED) != 0 ? Epoch::none : Epoch::fence;
+  return meet();
+}
+
+int Window::meet() {
   origin_.flush_all(true);
   const mca_coll_base_comm_coll_t& collectives = *communicator_->c_coll;
   return collectives.coll_barrier(communicator_, collectives.coll_barrier_module);
@@ -71,6 +78,8 @@ int Window::post(ompi_group_t* origins, int assertions) {
 }
 
 int Window::start(ompi_group_t* targets, int assertions) {
+  if (is_accessing()) return MPI_ERR_RMA_SYNC;
+  epoch_ = Epoch::group;
   started_targets_ = ranks_of(targets);
   if (unchecked(assertions)) return MPI_SUCCESS;
   for (const int target : started_targets_) {
@@ -82,6 +91,8 @@ int Window::start(ompi_group_t* targets, int assertions) {
 }
 
 int Window::complete() {
+  if (epoch_ != Epoch::group) return MPI_ERR_RMA_SYNC;
+  epoch_ = Epoch::none;
   for (const int target : std::exchange(started_targets_, {})) {
     origin_.give(target, {.order = {.kind = Order::Kind::end_access}});
   }
@@ -101,6 +112,11 @@ Window::Lock Window::lock_on(int target) {
   return found == locks_.end() ? Lock::none : found->second;
 }
 
+bool Window::is_accessing() {
+  const std::scoped_lock guard(locks_mutex_);
+  return epoch_ > Epoch::fence || !locks_.empty();
+}
+
 void Window::set_lock(int target, Lock state) {
   const std::scoped_lock guard(locks_mutex_);
   if (state == Lock::none) {
@@ -111,7 +127,7 @@ void Window::set_lock(int target, Lock state) {
 }
 
 int Window::lock(int type, int target, int assertions) {
-  if (lock_on(target) != Lock::none) return MPI_ERR_RMA_SYNC;
+  if (epoch_ > Epoch::fence || lock_on(target) != Lock::none) return MPI_ERR_RMA_SYNC;
   if (!unchecked(assertions)) {
     origin_.give_and_await_answer(target, type == MPI_LOCK_EXCLUSIVE ? Order::Kind::lock_exclusive
                                                                      : Order::Kind::lock_shared);
@@ -130,6 +146,8 @@ int Window::unlock(int target) {
 }
 
 int Window::lock_all(int assertions) {
+  if (is_accessing()) return MPI_ERR_RMA_SYNC;
+  epoch_ = Epoch::all_locked;
   if (unchecked(assertions)) return MPI_SUCCESS;
   locking_on_access_ = true;
   take_share_of_lock_all(communicator_->c_my_rank);  // the program may now read its own memory
@@ -148,6 +166,8 @@ void Window::take_share_of_lock_all(int target) {
 }
 
 int Window::unlock_all() {
+  if (epoch_ != Epoch::all_locked) return MPI_ERR_RMA_SYNC;
+  epoch_ = Epoch::none;
   locking_on_access_ = false;
   std::unique_lock guard(locks_mutex_);
   const std::map<int, Lock> held = std::exchange(locks_, {});

@@ -19,7 +19,7 @@ class Window : public ompi_osc_base_module_t {
   int flush(int target, bool remote);
   int flush_all(bool remote);
 
-  int fence();
+  int fence(int assertions);
 
   int post(ompi_group_t* origins, int assertions);
   int start(ompi_group_t* targets, int assertions);
@@ -33,10 +33,14 @@ class Window : public ompi_osc_base_module_t {
 
  private:
   enum class Lock { none, assumed, asked, held };
+  // What lets this rank access others. A fence may be the last of its kind, so it yields to the rest.
+  enum class Epoch { none, fence, group, all_locked };
 
+  int meet();
   std::vector<int> ranks_of(ompi_group_t* group) const;
   Lock lock_on(int target);
   void set_lock(int target, Lock state);
+  bool is_accessing();  // by a group or a lock
   void take_share_of_lock_all(int target);
 
   ompi_communicator_t* communicator_;
@@ -45,6 +49,7 @@ class Window : public ompi_osc_base_module_t {
   Origin origin_;
   std::optional<Target> target_;
 
+  std::atomic<Epoch> epoch_ = Epoch::none;
   std::vector<int> started_targets_;
   int posted_origins_ = 0;
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "rank/pmi/placement.h"
 #include "rank/pmi/table.h"
 
 namespace ferry::rank::pmi {
@@ -47,6 +48,11 @@ TEST(PmiTable, TakesAFewBytesForEachRank) {
                        fmt::format("bXRsLm9maS40LjEAMTQAMDAwNAA{:08x}AAAAAAAA-", rank)});
   }
   EXPECT_LT(encode(make_table(entries)).size(), 12 * ranks);
+}
+
+TEST(PmiPlacement, SpellsBlocksAsMpichDoes) {
+  EXPECT_EQ(process_mapping({0, 1, 2, 3}), "(vector,(0,4,1))");
+  EXPECT_EQ(process_mapping({0, 0, 1, 1, 2, 4}), "(vector,(0,2,2),(2,1,1),(4,1,1))");
 }
 
 }  // namespace
