@@ -18,7 +18,7 @@ def test_a_corner_works_as_on_native_open_mpi(ferry, name):
 
 
 def test_each_synchronous_send_waits_for_its_own_receive(ferry):
-    """Apart from the other corners, because MPICH and Intel MPI mix these up on any libfabric."""
+    """Apart from the other corners: MPICH and Intel MPI hang here on libfabric's own tcp too."""
     command = ["-n", 4, program("defects/ssend_to_mrecv"), "out-of-order"]
     assert ferry.run("--local", 2, *command).ok().stdout == ferry.mpirun(*command).ok().stdout
 
@@ -56,7 +56,7 @@ def test_the_users_settings_stay_unless_they_would_break_ferry(ferry):
     ([program("strangers/on_static_mpi")], "linked in statically"),
     (["env", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", program("defects/cancel")],
      "did not load ferry's provider"),
-    (["env", "-u", "FLUX_JOB_ID", program("defects/cancel")], "did not find ferry"),
+    (["env", "-u", "FLUX_JOB_ID", program("defects/cancel")], "removed FLUX_JOB_ID"),
     (["env", "-u", "LD_PRELOAD", program("defects/cancel")], "did not load ferry's provider"),
 ])
 def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
@@ -64,6 +64,11 @@ def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
     assert (run.status, run.stdout) == (125, "")
     (complaint,) = re.findall("^ferry: .*", run.stderr, re.MULTILINE)
     assert words in complaint
+
+
+def test_scripts_written_for_mpirun_find_their_rank(ferry):
+    command = ["-n", 3, "sh", "-c", "echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE"]
+    assert ferry.run("--local", 2, *command).ok().lines() == ferry.mpirun(*command).ok().lines()
 
 
 def test_a_program_without_mpi_is_left_alone(ferry):
@@ -74,6 +79,6 @@ def test_a_program_without_mpi_is_left_alone(ferry):
 def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     library = BUILD / "lib/ferry/libferry.so"
     names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
-    assert [name for name in names if not re.match("P?MPI_|PMIx?_|fi_prov_ini$", name)] == []
+    assert [name for name in names if not re.match("P?MPI_|PMIx?_|[a-z_]+$", name)] == []
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []

@@ -64,6 +64,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
     launch.environment.push_back(prefix + std::to_string(value));
   };
   set(protocol::rank_variable, rank);
+  set("OMPI_COMM_WORLD_RANK", rank);  // for scripts that were written for mpirun
   set(protocol::size_variable, spec.rank_count());
   set(protocol::agent_socket_variable, agent_socket_number);
   return launch;

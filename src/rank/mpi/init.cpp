@@ -9,6 +9,7 @@
 
 #include "rank/export.h"
 #include "rank/mpi/libraries.h"
+#include "rank/mpi/plain_hardware.h"
 #include "rank/mpi/segments.h"
 #include "rank/mpi/start_up.h"
 #include "rank/mpi/symbols.h"
@@ -36,8 +37,8 @@ std::string name_in(const std::string& version) {
 }
 
 void prepare(std::string_view version) {
-  if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4(version);
-  if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5(version);
+  if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4();
+  if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5();
   if (version.starts_with("Open MPI")) refuse_library("is not of the series 4 or 5");
   prepare_mpich(version);  // most others descend from it, and end_start_up() catches the rest
 }
@@ -57,6 +58,8 @@ int initialize(const char* name, Arguments... arguments) {
   const std::string version = library_version();
   begin_start_up(name_in(version));
   prepare(version);
+  std::optional<PlainHardware> hardware;
+  if (!pmi::job_is_native()) hardware.emplace();
   std::optional<SegmentFolder> segments;
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);

@@ -6,9 +6,9 @@
 
 namespace ferry::rank::mpi {
 
-// Just before the library initialises, with all that MPI_Get_library_version says.
-void prepare_open_mpi_4(std::string_view version);
-void prepare_open_mpi_5(std::string_view version);
+// Just before the library initialises. `version` is all that MPI_Get_library_version says.
+void prepare_open_mpi_4();
+void prepare_open_mpi_5();
 void prepare_mpich(std::string_view version);
 
 }  // namespace ferry::rank::mpi

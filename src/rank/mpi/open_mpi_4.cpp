@@ -1,8 +1,10 @@
 // Open MPI 4 loses data on libfabric (journal/where-the-layer-sits.md), so it gets a plug-in.
 #include <dlfcn.h>
 
+#include <cstdlib>
 #include <filesystem>
 
+#include "protocol/mpi_variables.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/messenger.h"
 #include "rank/mpi/start_up.h"
@@ -19,7 +21,11 @@ std::string beside_libferry(std::string_view name) {
 
 }  // namespace
 
-void prepare_open_mpi_4(std::string_view /*version*/) {
+void prepare_open_mpi_4() {
+  if (std::getenv(protocol::job_number_variable) == nullptr) {
+    refuse_library(fmt::format("cannot find ferry as its launcher: a script has removed {}",
+                               protocol::job_number_variable));
+  }
   if (pmi::job_is_native()) return;
   void* module = dlopen(beside_libferry("libferry-open-mpi-4.so").c_str(), RTLD_NOW);
   if (module == nullptr) {

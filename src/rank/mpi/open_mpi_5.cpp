@@ -9,7 +9,7 @@
 
 namespace ferry::rank::mpi {
 
-void prepare_open_mpi_5(std::string_view /*version*/) {
+void prepare_open_mpi_5() {
   unsetenv("OMPI_MCA_pmix");
   unsetenv("PMI_FD");
   pmi::take_over_pmix();

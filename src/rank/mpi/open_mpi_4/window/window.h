@@ -33,7 +33,8 @@ class Window : public ompi_osc_base_module_t {
 
  private:
   enum class Lock { none, assumed, asked, held };
-  // What lets this rank access others. A fence may be the last of its kind, so it yields to the rest.
+  // What lets this rank access others. A fence may be the last of its kind, so it yields to the
+  // rest.
   enum class Epoch { none, fence, group, all_locked };
 
   int meet();
