@@ -42,6 +42,15 @@ The first ring took 0.96 µs for 8 bytes against Open MPI's 0.49. The writer cle
 length along with each record, so the reader missed in its cache twice. Clearing 32 lines ahead,
 together with no longer zeroing a 1 KB array in each poll, gave 0.73.
 
+## Each with each
+
+A rank keeps links on a third of its descriptor limit. The first test of that proved little: for small
+messages Open MPI's all-to-all talks to few peers, and 2,048 ranks took 37 s. With the linear algorithm
+forced, they had not finished after 7 minutes on 8 cores, and 40% of the time went into going through
+the waiting channels on a timer. They now wait in a queue that events move on. With 1,024 descriptors,
+512 ranks take 30 s and 1,024 take 109 s: about 1.6 ms of CPU for each pair, half of it in the kernel.
+2,048 were not run again.
+
 ## Against Open MPI 4.1.4
 
 `tests/programs/channels/speed.c`, two pinned ranks, µs for each message, median of 5 alternating runs.
