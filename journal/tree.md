@@ -65,5 +65,10 @@ Free memory would change every report at every beat, so it is passed on only whe
 eighth. Draining the root first took 2.0 s longer than any other node, waiting for goodbyes that were
 never sent; a whole drain of it now takes 0.07 s with small ranks.
 
+A new path was at first pushed to every descendant. In the simulator, draining node 1 of 513 then took
+575 of the tree's messages against 54 for a leaf. Now only a lower root or a launcher's coming is
+pushed, and the rest waits for the heartbeats: 143. A drained root also swept the whole job for a
+parent, since the first paths that it was offered still named itself.
+
 `ferry status` calls the roll down the whole tree. Reading the root's table would be cheaper, but could
 show a rank at its old node just after `ferry move` has returned.

@@ -7,6 +7,7 @@ namespace ferry::protocol::tree {
 
 // On trust: a node that turns out to be dead or unfit is given up like any other parent.
 void Member::attach(NodeId node) {
+  const bool was_root = !parent_;
   if (parent_) former_parents_.insert(parent_->node);
   parent_ = Parent{.node = node, .heard = now_};
   judge_.reset();
@@ -14,6 +15,7 @@ void Member::attach(NodeId node) {
   held_.clear();
   news_for_parent_ = true;
   if (children_.contains(launcher_node)) redirect(launcher_node, node);
+  if (!was_root) return;
 
   Bulletin bulletin = bulletin_;
   bulletin.path = {node, self_.node};
@@ -60,11 +62,12 @@ void Member::beat_if_needed() {
 }
 
 bool Member::accepts_path(const std::vector<NodeId>& path) const {
-  const auto is_other_node = [this](NodeId node) {
-    return node < spec_.node_count() && node != self_.node;
+  // A leaf cannot close a circle, and the paths of one that has just retired still name it.
+  const auto fits = [this](NodeId node) {
+    return node < spec_.node_count() && (node != self_.node || is_leaf());
   };
   if (path.empty() || path.size() >= route_hops_max) return false;
-  return std::ranges::all_of(path, is_other_node) && (is_leaf() || path.front() < self_.node);
+  return std::ranges::all_of(path, fits) && (is_leaf() || path.front() < self_.node);
 }
 
 void Member::handle(NodeId from, const Reply& reply) {

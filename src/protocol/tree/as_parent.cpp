@@ -61,7 +61,19 @@ void Member::reply(NodeId node, Child& child) {
     reply.history = table_.changes_after(child.history_sent);
     child.history_sent = reply.history.through;
   }
+  child.told_root = root();
+  child.told_attended = bulletin_.attended;
   send(node, std::move(reply));
+}
+
+// Of a changed path, only a lower root or a launcher's coming cannot wait for the next heartbeat.
+// So a drain, even the root's, is not broadcast.
+void Member::tell_children() {
+  const bool has_news = std::exchange(news_for_children_, false);
+  for (auto& [node, child] : children_) {
+    const bool is_behind = root() < child.told_root || (bulletin_.attended && !child.told_attended);
+    if (!child.leaving && (has_news || is_behind)) reply(node, child);
+  }
 }
 
 void Member::tell_heirs() {

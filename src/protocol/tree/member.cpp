@@ -158,11 +158,7 @@ void Member::settle() {
     if (row != nullptr) incarnation = row->record.report.incarnation;
   }
   if (!parent_) preside();
-  if (std::exchange(news_for_children_, false)) {
-    for (auto& [node, child] : children_) {
-      if (!child.leaving) reply(node, child);
-    }
-  }
+  tell_children();
   if (parent_) beat_if_needed();
   if (std::exchange(rerouted_, false)) {
     actions_.emplace_back(Rerouted{});
@@ -233,9 +229,8 @@ void Member::end(const Ending& ending) {
 
 void Member::adopt(Bulletin bulletin) {
   bulletin.dismissed |= bulletin_.dismissed;
-  const bool rerouted = bulletin.path != bulletin_.path || bulletin.attended != bulletin_.attended;
-  rerouted_ |= rerouted;
-  news_for_children_ |= rerouted || bulletin.roll_call != bulletin_.roll_call;
+  rerouted_ |= bulletin.path != bulletin_.path || bulletin.attended != bulletin_.attended;
+  news_for_children_ |= bulletin.roll_call != bulletin_.roll_call;
   if (bulletin_.attended && !bulletin.attended) launcher_lost_at_ = now_;
   if (!bulletin_.attended && bulletin.attended) launcher_came_at_ = now_;
   if (bulletin.dismissed && !dismissed_at_) {

@@ -105,6 +105,8 @@ class Member {
     std::uint64_t received = 0;
     std::uint64_t history_sent = 0;
     std::uint64_t roll_call = 0;
+    NodeId told_root = 0;
+    bool told_attended = false;
     bool retired = false;
     bool leaving = false;  // redirected; its word stands until it has a new parent
     bool troubled = false;
@@ -164,6 +166,7 @@ class Member {
   void hand_over_children();
   void drop_child(NodeId node);
   void drop_silent_children();
+  void tell_children();
   void tell_heirs();
   bool is_heir(NodeId node) const;
   bool roll_call_answered() const;

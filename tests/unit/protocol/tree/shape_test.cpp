@@ -62,6 +62,23 @@ TEST(TreeShape, TellsNoBystanderOfAMove) {
   EXPECT_EQ(intake([&] { world.drain(280, 290); }), idle);
 }
 
+TEST(TreeShape, TheDrainOfARelayOrTheRootIsNotBroadcast) {
+  for (const NodeId relay : {0, 1}) {
+    World world({.nodes = 1000, .node_timeout = 60s});
+    const auto messages_during = [&](auto event) {
+      const Instant end = world.now() + 5 * world.timing.heartbeat;
+      for (NodeId node = 0; node < 1000; ++node) world[node].messages_received = 0;
+      event();
+      world.run_for(end - world.now());
+      std::uint64_t count = 0;
+      for (NodeId node = 0; node < 1000; ++node) count += world[node].messages_received;
+      return count;
+    };
+    const auto idle = messages_during([] {});
+    EXPECT_LT(messages_during([&] { world.drain(relay, 999); }), idle + 250);
+  }
+}
+
 TEST(TreeShape, ADrainedRootHandsOverAtOnceAndCanBeSwitchedOff) {
   World world({.nodes = 100, .node_timeout = 60s});
   const Instant start = world.now();
