@@ -15,8 +15,17 @@ The first three were only reasoned about.
 | Dial, and look up after a timeout | A switched-off node is silent, so the timeout is the cost of the usual case, and a short one breaks slow connections |
 | Dial, and after 10 ms look up as well | Chosen. A lookup cancels nothing; only a higher epoch does |
 
-Two ranks that had moved, with both old nodes switched off, had heard from all six ranks 15 and
-20 ms after the first send (one run, in network namespaces).
+The time until a moved rank has heard from all the others, over three runs on a busy machine:
+
+| The old address | Milliseconds |
+|---|---|
+| Redirects, and hosts another rank | 4 to 15 |
+| Two movers, both old nodes switched off | 15 to 20 |
+| A stranger hangs up, or talks nonsense | 12 to 45 |
+| A stranger takes the call and keeps it waiting | 505 to 522 |
+
+The last is slow on purpose. It looks like a parked call or a busy agent, and quick lookups for those
+would have every node of a loaded job connect to every other.
 
 ## Holders
 
