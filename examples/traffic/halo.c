@@ -29,10 +29,19 @@ static void add_peer(Transfers* transfers, int peer) {
   for (size_t i = 0; i < messages; i++) transfers->peers[transfers->count++] = peer;
 }
 
+// With --fewest, each block of ranks asks for two neighbours fewer than the last, and so round.
+static int neighbours_wanted(int rank) {
+  enum { block_ranks = 64 };
+  const int most = (int)options.neighbours;
+  if (options.fewest_neighbours == 0) return most;
+  return most - 2 * (rank / block_ranks % ((most - (int)options.fewest_neighbours) / 2 + 1));
+}
+
 static void plan_ring(void) {
   for (int i = 0; i < (int)options.neighbours; i++) {
     const int distance = job.size > 1 ? 1 + i / 2 % (job.size - 1) : 0;
     const int peer = (job.rank + (i % 2 ? job.size - distance : distance)) % job.size;
+    if (i >= neighbours_wanted(job.rank) && i >= neighbours_wanted(peer)) continue;
     add_peer(&sends, peer);
     add_peer(&receives, peer);
   }

@@ -5,6 +5,7 @@
 // what a run with --steps N prints.
 #include <inttypes.h>
 #include <mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <unistd.h>
 
@@ -18,7 +19,18 @@
 #include "ticks.h"
 #include "timing.h"
 
+static volatile sig_atomic_t signalled;
+
+static void note_signal(int number) {
+  signalled = number;
+}
+
+static bool asked_to_stop(void) {
+  return job.rank == 0 && options.until_file && (signalled || access(options.until_file, F_OK) == 0);
+}
+
 static void set_up(void) {
+  if (options.until_file) signal(SIGUSR1, note_signal);
   job.senders = job.size - (int)options.sinks;
   job.steps = options.steps;
   job.digest = mix(options.seed, job.rank);
@@ -35,8 +47,7 @@ static void set_up(void) {
 
 // One more step follows the agreement, and its messages tell the sinks.
 static void reduce_and_agree_on_end(void) {
-  const bool asked = job.rank == 0 && options.until_file && access(options.until_file, F_OK) == 0;
-  if (reduce(asked) && job.step + 2 < job.steps) job.steps = job.step + 2;
+  if (reduce(asked_to_stop()) && job.step + 2 < job.steps) job.steps = job.step + 2;
 }
 
 static void take_step(void) {

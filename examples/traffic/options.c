@@ -22,14 +22,17 @@ typedef struct {
 
 static const Option table[] = {
     {"--steps", count, &options.steps, NULL, "steps to take; 100 unless --until is given"},
-    {"--until", path, &options.until_file, NULL, "stop soon after this file appears"},
+    {"--until", path, &options.until_file, NULL, "stop once this file appears, or on SIGUSR1"},
     {"--seed", count, &options.seed, "1", "another seed gives other state and messages"},
     {"--state", count, &options.state_bytes, "1M", "bytes of state in each rank"},
+    {"--heavy-ranks", count, &options.heavy_ranks, "0", "the first N ranks hold other state"},
+    {"--heavy-state", count, &options.heavy_bytes, "1.5G", "that many bytes"},
     {"--rewrite", real, &options.rewritten_share, "1", "share of the state rewritten each step"},
     {"--wander", flag, &options.wander, NULL, "rewrite another part each step"},
     {"--smooth", flag, &options.smooth, NULL, "a smooth field instead of incompressible state"},
     {"--huge-pages", flag, &options.huge_pages, NULL, "ask for huge pages for the state"},
     {"--neighbours", count, &options.neighbours, "6", "even; they repeat if the job is too small"},
+    {"--fewest", count, &options.fewest_neighbours, NULL, "vary the neighbours down to N"},
     {"--messages", count, &options.messages, "1", "messages to each neighbour in a step"},
     {"--min-size", count, &options.min_bytes, "64", "smallest message, 24 bytes at least"},
     {"--max-size", count, &options.max_bytes, "4K", "largest message; each octave is as likely"},
@@ -108,6 +111,7 @@ static const Option* find_option(const char* name) {
 static void validate(void) {
   const uint64_t ranks = job.size;
   require(options.neighbours % 2 == 0, "--neighbours", "must be even");
+  require(options.fewest_neighbours <= options.neighbours, "--fewest", "exceeds --neighbours");
   require(options.min_bytes <= options.max_bytes, "--min-size", "must not exceed --max-size");
   require(options.rewritten_share <= 1, "--rewrite", "must be from 0 to 1");
   require(options.sinks < ranks, "--sinks", "must leave a rank that sends");

@@ -10,12 +10,15 @@ typedef struct {
   uint64_t seed;
 
   uint64_t state_bytes;
+  uint64_t heavy_ranks;
+  uint64_t heavy_bytes;
   double rewritten_share;
   bool wander;
   bool smooth;
   bool huge_pages;
 
   uint64_t neighbours;
+  uint64_t fewest_neighbours;
   uint64_t messages;
   uint64_t min_bytes;
   uint64_t max_bytes;

@@ -27,7 +27,8 @@ static void fill_wave(uint64_t seed) {
 }
 
 void state_create(void) {
-  word_count = options.state_bytes / sizeof *words + 1;
+  const bool heavy = (uint64_t)job.rank < options.heavy_ranks;
+  word_count = (heavy ? options.heavy_bytes : options.state_bytes) / sizeof *words + 1;
   const size_t bytes = word_count * sizeof *words;
   words = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (words == MAP_FAILED) fail("no memory for %zu bytes of state", bytes);
