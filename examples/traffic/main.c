@@ -26,7 +26,8 @@ static void note_signal(int number) {
 }
 
 static bool asked_to_stop(void) {
-  return job.rank == 0 && options.until_file && (signalled || access(options.until_file, F_OK) == 0);
+  return job.rank == 0 && options.until_file &&
+         (signalled || access(options.until_file, F_OK) == 0);
 }
 
 static void set_up(void) {

@@ -40,7 +40,6 @@ struct Requirements {
   keeper::Identity identity;
   ClockReadings clocks;
   CpuNeeds cpu;
-  std::uint64_t vdso_signature = 0;
   FileList files;
   std::string working_directory;
   std::vector<std::string> paths;  // that must exist

@@ -12,7 +12,6 @@
 
 #include "base/random.h"
 #include "image/local_route.h"
-#include "image/memory/vdso.h"
 #include "image/proc.h"
 #include "image/process_state.h"
 
@@ -111,9 +110,7 @@ std::vector<Finding> check_host() {
   utsname names{};
   uname(&names);
   std::vector<Finding> findings{
-      {"kernel", true,
-       fmt::format("{}; ranks move between nodes with vDSO {:016x}", names.release,
-                   vdso_signature())},
+      {"kernel", true, names.release},
       {"cpu", true, fmt::format("{}", fmt::join(host_cpu_features(), " "))}};
   Trial trial;
   findings.push_back(

@@ -17,11 +17,12 @@ Result<> Blank::empty() {
 
 Result<> Blank::make_room(const Image& image, const Landing& files) {
   FERRY_TRY(restore_attributes(tracee_, image.attributes));
-  return lay_out(tracee_, image.belongings.layout, parked_vdso_, files, lender_);
+  return lay_out(tracee_, image.belongings.layout, files, lender_);
 }
 
 Result<> Blank::finish(const Image& image, const Landing& files,
                        const std::vector<Tether>& tethers) {
+  FERRY_TRY(place_vdso(tracee_, image.belongings.layout, image.landmarks.vdso, parked_vdso_));
   Calls calls(tracee_);
   seal_layout(calls, image.belongings.layout);
   FERRY_TRY(restore_landmarks(calls, image.landmarks, files, lender_));

@@ -1,21 +1,9 @@
 #include "image/destination/fit.h"
 
-#include <sys/utsname.h>
 #include <unistd.h>
-
-#include "image/memory/vdso.h"
 
 namespace ferry::image {
 namespace {
-
-Result<> check_vdso(std::uint64_t signature) {
-  if (signature == vdso_signature()) return {};
-  utsname names{};
-  uname(&names);
-  return fail(
-      "the destination's kernel, {}, has a different vDSO; nodes need the same kernel build",
-      names.release);
-}
 
 // A missing one is made after the commit.
 Result<> check_working_directory(const Requirements& requirements) {
@@ -31,7 +19,6 @@ Result<> check_working_directory(const Requirements& requirements) {
 
 Result<> check_fit(const Requirements& requirements) {
   FERRY_TRY(check_cpu(requirements.cpu.features));
-  FERRY_TRY(check_vdso(requirements.vdso_signature));
   for (const File& file : requirements.files.files) {
     if (file.kind == FileKind::named) FERRY_TRY(judge(file, requirements.files));
   }

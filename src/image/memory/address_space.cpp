@@ -22,6 +22,14 @@ std::vector<Range> move_vdso(Calls& calls, std::vector<Range> parts, Address tar
   return parts;
 }
 
+// Each kernel has a place of its own. A signal handler that is frozen above one kernel's code then
+// returns to a fault, and not into the middle of another's.
+Address parking_place() {
+  constexpr std::uint64_t place_bytes = 256 * kibibyte;
+  constexpr std::uint64_t places = (stub::end - stub::parking) / place_bytes;
+  return stub::parking + vdso_signature(host_vdso()) % places * place_bytes + place_bytes / 2;
+}
+
 // Unlike a private one, a shared mapping cannot be filled from outside unless it is writable.
 bool opened_for_filling(const Mapping& mapping) {
   return (mapping.flags & MAP_SHARED) != 0 && mapping.contents == Contents::all_pages;
@@ -46,23 +54,21 @@ Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files) {
   return Landmarks{.addresses = {stat[26], stat[27], stat[45], stat[46], stat[47], heap_end,
                                  stat[28], stat[48], stat[49], stat[50], stat[51]},
                    .auxiliary_vector = FERRY_TRY(read_proc(tracee.pid(), "auxv")),
-                   .executable = files.find(FERRY_TRY(read_link(proc_path(tracee.pid(), "exe"))))};
+                   .executable = files.find(FERRY_TRY(read_link(proc_path(tracee.pid(), "exe")))),
+                   .vdso = FERRY_TRY(read_first_vdso(tracee.pid(), tracee.memory()))};
 }
 
 Result<std::vector<Range>> clear_address_space(Tracee& blank) {
   Calls calls(blank);
-  const Address middle = (stub::parking + stub::end) / 2;
-  auto parked = move_vdso(calls, FERRY_TRY(kernel_mappings(blank.pid())), middle);
+  auto parked = move_vdso(calls, FERRY_TRY(kernel_mappings(blank.pid())), parking_place());
   calls.add("clear memory", SYS_munmap, 0, stub::code);
   calls.add("clear memory", SYS_munmap, stub::end, user_space_end - stub::end);
   FERRY_TRY(calls.run());
   return parked;
 }
 
-Result<> lay_out(Tracee& blank, const Layout& layout, const std::vector<Range>& parked,
-                 const Landing& files, Lender& lender) {
+Result<> lay_out(Tracee& blank, const Layout& layout, const Landing& files, Lender& lender) {
   Calls calls(blank);
-  move_vdso(calls, parked, layout.vdso);
   // A library's mappings follow one another, and share a descriptor.
   std::pair<FileIndex, int> lent;
   int descriptor = -1;
@@ -79,6 +85,24 @@ Result<> lay_out(Tracee& blank, const Layout& layout, const std::vector<Range>& 
   if (descriptor >= 0) lender.close(calls, descriptor);
   FERRY_TRY(calls.run());
   return {};
+}
+
+// A gateway is ordinary memory, so a process that has one keeps it.
+Result<> place_vdso(Tracee& blank, const Layout& layout, const FirstVdso& first,
+                    const std::vector<Range>& parked) {
+  const bool has_gateway = layout.vdso != first.address;
+  const bool fits = !has_gateway && vdso_signature(first.elf) == vdso_signature(host_vdso());
+  Calls calls(blank);
+  if (fits) {
+    move_vdso(calls, parked, first.address);
+  } else if (!has_gateway) {
+    const Range place{first.address, first.elf.size()};
+    map(calls, {.range = place, .protection = PROT_READ | PROT_EXEC, .flags = MAP_PRIVATE}, -1);
+  }
+  FERRY_TRY(calls.run());
+  if (fits) return {};
+  const Bytes gateway = FERRY_TRY(make_gateway(first.elf, parked.front().start));
+  return blank.memory().write(first.address, gateway);
 }
 
 void seal_layout(Calls& calls, const Layout& layout) {

@@ -3,6 +3,7 @@
 
 #include "image/files/landing.h"
 #include "image/memory/mappings.h"
+#include "image/memory/vdso.h"
 #include "image/trace/lender.h"
 
 namespace ferry::image {
@@ -12,6 +13,7 @@ struct Landmarks {
   std::array<std::uint64_t, 11> addresses{};  // as struct prctl_mm_map begins
   std::string auxiliary_vector;
   std::optional<FileIndex> executable;
+  FirstVdso vdso;
 };
 Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files);
 
@@ -19,10 +21,11 @@ Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files);
 Result<std::vector<Range>> clear_address_space(Tracee& blank);
 
 // Before the pages come.
-Result<> lay_out(Tracee& blank, const Layout& layout, const std::vector<Range>& parked,
-                 const Landing& files, Lender& lender);
+Result<> lay_out(Tracee& blank, const Layout& layout, const Landing& files, Lender& lender);
 
 // After they have.
+Result<> place_vdso(Tracee& blank, const Layout& layout, const FirstVdso& first,
+                    const std::vector<Range>& parked);
 void seal_layout(Calls& calls, const Layout& layout);
 Result<> restore_landmarks(Calls& calls, const Landmarks& landmarks, const Landing& files,
                            Lender& lender);

@@ -4,7 +4,6 @@
 #include "image/descriptors/locks.h"
 #include "image/files/scratch.h"
 #include "image/memory/pages.h"
-#include "image/memory/vdso.h"
 #include "image/proc.h"
 #include "image/source/frozen.h"
 #include "image/source/survey.h"
@@ -96,7 +95,6 @@ Result<Manifest> Departure::inspect() {
   const Requirements requirements{.identity = identity,
                                   .clocks = read_clocks(identity.clocks),
                                   .cpu = process.cpu,
-                                  .vdso_signature = vdso_signature(),
                                   .files = belongings.files,
                                   .working_directory = belongings.working_directory,
                                   .paths = needed_paths(belongings, identity.scratch_path)};

@@ -82,7 +82,8 @@ Result<> Tracee::map_directly(Address instruction, Range range, int protection) 
 
 Result<> Tracee::plant_stub() {
   if (holds_stub(memory_)) return {};
-  const Address instruction = FERRY_TRY(vdso_of(pid_)).start + FERRY_TRY(vdso_system_call_offset());
+  const Address instruction =
+      FERRY_TRY(first_vdso_range(pid_)).start + FERRY_TRY(vdso_system_call_offset());
   FERRY_TRY(map_directly(instruction, {stub::cpu_times, stub::parking - stub::cpu_times},
                          PROT_READ | PROT_WRITE));
   FERRY_TRY(map_directly(instruction, {stub::code, page_bytes}, PROT_READ | PROT_EXEC));

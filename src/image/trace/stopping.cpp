@@ -54,7 +54,7 @@ Result<Context> context_of(int thread) {
 
 Result<> Tracee::stop() {
   const Instant began = Clock::now();
-  const Range vdso = FERRY_TRY(vdso_of(pid_));
+  const Range vdso = FERRY_TRY(first_vdso_range(pid_));
   // A thread that still runs may start another.
   for (std::vector<int> fresh; !(fresh = FERRY_TRY(seize_new_threads())).empty();) {
     FERRY_TRY(await_stops(fresh, began));
@@ -105,7 +105,9 @@ Result<> Tracee::await_stops(std::vector<int> threads, Instant began) {
 
 // A thread in the middle of reading the clock would mix two machines' times.
 Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
-  while (threads_.contains(thread) && vdso.contains(threads_[thread].registers.rip)) {
+  const Range parked{stub::parking, stub::end - stub::parking};
+  const auto inside = [&](Address at) { return vdso.contains(at) || parked.contains(at); };
+  while (threads_.contains(thread) && inside(threads_[thread].registers.rip)) {
     threads_.erase(thread);
     FERRY_TRY(trace(PTRACE_CONT, thread));
     const Result<> waited = wait_a_little(thread, began);

@@ -17,8 +17,8 @@ constexpr Address code = 0x2000'0000'0000;
 constexpr Address cpu_times = code + page_bytes;  // writable from here up to `parking`
 constexpr Address call_data = cpu_times + 64 * kibibyte;
 constexpr Address call_table = call_data + 2 * mebibyte;
-constexpr Address parking = call_table + 2 * mebibyte;  // for the vDSO, while memory is replaced
-constexpr Address end = parking + mebibyte;
+constexpr Address parking = call_table + 2 * mebibyte;  // for the host's vDSO
+constexpr Address end = parking + 512 * mebibyte;
 
 // Places in the code, as stub.cpp pins them.
 constexpr Address run_calls = code;

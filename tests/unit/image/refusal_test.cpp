@@ -77,11 +77,6 @@ std::string refusal_if(const std::function<void(Requirements&)>& change) {
   return error_of(Arrival::prepare(manifest, Hosted().make_berth()));
 }
 
-TEST(Refusals, AnotherKernel) {
-  EXPECT_THAT(refusal_if([](Requirements& needs) { ++needs.vdso_signature; }),
-              HasSubstr("different vDSO"));
-}
-
 TEST(Refusals, LesserCpu) {
   EXPECT_THAT(refusal_if([](Requirements& needs) { needs.cpu.features.emplace_back("ZZZ"); }),
               HasSubstr("CPU lacks ZZZ"));
