@@ -49,12 +49,17 @@ removes it.
 No kernel hands a lock from one process to another. The destination takes it when the source's copy
 has died, and a third process could get in between. Three things guard that gap.
 
-1. A rank that holds a lock is stopped up to four times, a millisecond apart, to catch it without.
+1. A rank inside a critical section is thawed, and stopped again a millisecond later, for up to a
+   second. A lock counts as lasting, and gets only four stops, if 20 looks before the freeze all saw it.
+   A write lock on a part of a file never does: that is MPI-IO's, and a busy rank is nearly always in one.
 2. If another process on the node waits for the lock, the rank is not moved.
-3. The length and the first 64 KB of the locked range are compared afterwards. If they differ the
-   job stops: it cannot go back to the source, and must not go on.
+3. What is locked is compared afterwards: every byte, or for a whole file of over 64 MB its size and
+   time, after waiting out the tick of the file system's clock. If they differ the job stops: it cannot
+   go back to the source, and must not go on.
 
-A lasting lock that no one else wants, such as HDF5's, passes all three. A waiter on another machine
-is caught only by the third, and a change beyond those 64 KB by none.
+The first version stopped a rank only four times and compared only the first 64 KB. A rank that spends
+three quarters of its time in sections of 30 ms was then frozen inside one, and a writer on another
+machine could change the rest unseen. What remains is a process on another machine that only reads, in
+that instant, a file that the rank keeps locked for long.
 
 Nodes without a shared file system were tested as mount namespaces. No real NFS or Lustre was.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "image/proc.h"
+#include "image/threads/clocks.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -15,7 +16,11 @@ namespace {
 
 // An NFS server keeps the locks of a machine that has gone silent for 90 s.
 constexpr Duration lock_timeout = 120s;
-constexpr std::int64_t guarded_bytes_max = 64 * kibibyte;
+
+// A larger file that is locked as a whole is guarded by its size and time.
+constexpr std::int64_t digested_file_bytes_max = 64 * mebibyte;
+
+constexpr int looks_for_lasting_locks = 20;
 
 // "lock: 1: POSIX ADVISORY WRITE 359 00:13:11691 0 EOF", in words.
 std::vector<std::vector<std::string_view>> lock_lines(std::string_view info) {
@@ -26,16 +31,58 @@ std::vector<std::vector<std::string_view>> lock_lines(std::string_view info) {
   return lines;
 }
 
-// The start of the locked bytes, and how many there are.
-std::uint64_t digest_guarded(const std::string& link, const Lock& lock) {
-  const Fd file(open(link.c_str(), O_RDONLY | O_CLOEXEC));
+// Bytes past the file's end count as zeros, which they become when another process writes further
+// on.
+Result<std::uint64_t> digest_range(int file, std::int64_t start, std::uint64_t size) {
+  std::uint64_t digest = 0;
+  Bytes buffer;
+  for (std::uint64_t done = 0; done < size; done += buffer.size()) {
+    buffer.assign(std::min(size - done, block_bytes_max), std::byte{});
+    const auto count = pread(file, buffer.data(), buffer.size(), start + static_cast<off_t>(done));
+    if (count < 0) return fail_errno("cannot read a locked file");
+    if (count == 0) break;
+    const bool blank = std::ranges::count(buffer, std::byte{}) == std::ssize(buffer);
+    if (!blank) digest = digest_of(buffer, digest + done);
+  }
+  return digest;
+}
+
+// A write within the same tick of the file system's clock would leave the time as it is, so that
+// tick is waited out. Lustre's lasts a second.
+Result<std::uint64_t> digest_stamp(int file) {
   struct stat status{};
-  if (fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode)) return 0;
+  fdatasync(file);
+  if (fstat(file, &status) != 0) return fail_errno("cannot look at a locked file");
+  std::this_thread::sleep_for(status.st_mtim.tv_nsec == 0 ? 1010ms : 10ms);
+  return digest_of(encode(to_duration(status.st_mtim)), status.st_size);
+}
+
+// Others may write beside a locked part, so there the file's time says nothing.
+Result<std::uint64_t> digest_guarded(const std::string& link, const Lock& lock) {
+  struct stat status{};
+  if (stat(link.c_str(), &status) != 0) return fail_errno("cannot look at a locked file");
+  if (!S_ISREG(status.st_mode)) return 0;
+  const Fd file = FERRY_TRY(open_file(link, O_RDONLY));
+  // Opening has made a networked file system fetch the size afresh.
+  if (fstat(file.get(), &status) != 0) return fail_errno("cannot look at a locked file");
+  const bool whole = lock.start == 0 && lock.length == 0;
+  if (whole && status.st_size > digested_file_bytes_max) return digest_stamp(file.get());
+  if (lock.length != 0) return digest_range(file.get(), lock.start, lock.length);
   const std::int64_t rest = std::max(0L, status.st_size - lock.start);
-  const std::int64_t size = lock.length == 0 ? rest : lock.length;
-  Bytes bytes(std::min(size, guarded_bytes_max));
-  if (pread(file.get(), bytes.data(), bytes.size(), lock.start) < 0) return 0;
-  return digest_of(bytes, size);
+  return rest + FERRY_TRY(digest_range(file.get(), lock.start, rest));
+}
+
+std::vector<LockWatch::Held> locks_held_by(int pid) {
+  std::vector<LockWatch::Held> held;
+  for (const int number : list_proc(pid, "fdinfo").value_or(std::vector<int>())) {
+    const std::string info = read_proc(pid, fmt::format("fdinfo/{}", number)).value_or("");
+    for (const auto& words : lock_lines(info)) {
+      held.push_back({std::string(words.at(6)),
+                      fmt::format("{} {} {} {}", words[2], words[4], words.at(7), words.at(8)),
+                      words[4] == "WRITE" && words[8] != "EOF"});
+    }
+  }
+  return held;
 }
 
 Result<> try_lock(Tracee& blank, int number, const Lock& lock) {
@@ -61,13 +108,13 @@ Result<> take_lock(Tracee& blank, int number, const Lock& lock, Instant deadline
     if (!busy || Clock::now() > deadline) return fail("{}: {}", name, taken.error().message);
     std::this_thread::sleep_for(pause);
   }
-  if (digest_guarded(link, lock) == lock.guarded) return {};
+  if (FERRY_TRY(digest_guarded(link, lock)) == lock.guarded) return {};
   return fail("another process changed {} while its lock passed between hosts", name);
 }
 
 }  // namespace
 
-Result<std::vector<Lock>> capture_locks(const Sighting& seen) {
+Result<std::vector<Lock>> capture_locks(const Sighting& seen, bool frozen) {
   std::vector<Lock> locks;
   for (const auto& words : lock_lines(seen.info)) {
     const std::string_view kind = words.at(2);
@@ -80,26 +127,35 @@ Result<std::vector<Lock>> capture_locks(const Sighting& seen) {
               .start = static_cast<std::int64_t>(leading_number(words.at(7)))};
     if (words.at(8) != "EOF")
       lock.length = static_cast<std::int64_t>(leading_number(words[8])) - lock.start + 1;
-    lock.guarded = digest_guarded(seen.link, lock);
+    if (frozen) lock.guarded = FERRY_TRY(digest_guarded(seen.link, lock));
     locks.push_back(lock);
   }
   return locks;
 }
 
-Result<Locking> locking_of(int pid) {
-  std::vector<std::string> files;
-  for (const int number : FERRY_TRY(list_proc(pid, "fdinfo"))) {
-    const std::string info = read_proc(pid, fmt::format("fdinfo/{}", number)).value_or("");
-    for (const auto& words : lock_lines(info)) files.emplace_back(words.at(6));
+// A write lock on a part of a file is how MPI-IO guards a read-modify-write, and a busy rank can be
+// in one at every look.
+void LockWatch::observe(int pid) {
+  lasting_ = locks_held_by(pid);
+  std::erase_if(lasting_, [](const Held& lock) { return lock.writes_a_part; });
+  for (int look = 1; look < looks_for_lasting_locks && !lasting_.empty(); ++look) {
+    std::this_thread::sleep_for(1ms);
+    const std::vector<Held> held = locks_held_by(pid);
+    std::erase_if(lasting_, [&](const Held& lock) { return std::ranges::count(held, lock) == 0; });
   }
-  if (files.empty()) return Locking::none;
+}
+
+Result<Locking> LockWatch::locking_of(int pid) const {
+  const std::vector<Held> held = locks_held_by(pid);
+  if (held.empty()) return Locking::none;
   const std::string all = FERRY_TRY(read_file("/proc/locks"));
   for (const std::string_view line : lines_of(all)) {
     const auto words = words_of(line);  // a waiter's has "->" for its second
-    if (words.size() > 6 && words[1] == "->" && std::ranges::count(files, words[6]) > 0)
+    if (words.size() > 6 && words[1] == "->" && std::ranges::count(held, words[6], &Held::file) > 0)
       return Locking::disputed;
   }
-  return Locking::undisputed;
+  const auto lasts = [this](const Held& lock) { return std::ranges::count(lasting_, lock) > 0; };
+  return std::ranges::all_of(held, lasts) ? Locking::lasting : Locking::passing;
 }
 
 Result<> take_locks(Tracee& blank, const std::vector<Descriptor>& descriptors) {

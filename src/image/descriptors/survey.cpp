@@ -45,7 +45,7 @@ class Surveyor {
       }
       Descriptor descriptor{seen.number, seen.flags, FERRY_TRY(target_of(seen))};
       if (!std::holds_alternative<Duplicate>(descriptor.target))
-        descriptor.locks = FERRY_TRY(capture_locks(seen));
+        descriptor.locks = FERRY_TRY(capture_locks(seen, frozen_));
       descriptors.push_back(std::move(descriptor));
     }
     return descriptors;

@@ -17,9 +17,9 @@ namespace {
 constexpr int looks_max = 3;
 constexpr Duration between_looks = 10ms;
 
-// A lock that is still held after these stops is taken to be a lasting one.
-constexpr int stops_for_locks = 4;
-constexpr Duration disputed_lock_patience = 1s;
+// Even a lock that seems to last gets a few chances to go. One that outlives the patience lasts.
+constexpr int stops_for_lasting_locks = 4;
+constexpr Duration lock_patience = 1s;
 
 std::vector<std::string> needed_paths(const Belongings& belongings,
                                       const std::string& scratch_path) {
@@ -39,6 +39,7 @@ std::vector<std::string> needed_paths(const Belongings& belongings,
 struct Departure::State {
   const Process::State& process;
   SleepWatch sleepers;
+  LockWatch locks;
   std::optional<Frozen> frozen;
   std::optional<FileTable> files;
   std::optional<Image> image;
@@ -52,15 +53,16 @@ struct Departure::State {
     return frozen->stop(sleepers);
   }
 
-  // At a moment when it holds no lock that another process wants.
+  // Outside any critical section, and holding no lock that another process wants.
   Result<> stop_between_locks() {
-    const Instant deadline = Clock::now() + disputed_lock_patience;
+    const Instant deadline = Clock::now() + lock_patience;
     for (int stops = 1;; ++stops) {
       FERRY_TRY(stop());
-      const Locking locking = FERRY_TRY(locking_of(process.kept->pid()));
-      if (locking == Locking::none || (locking == Locking::undisputed && stops >= stops_for_locks))
-        return {};
-      if (locking == Locking::disputed && Clock::now() > deadline) {
+      const Locking locking = FERRY_TRY(locks.locking_of(process.kept->pid()));
+      if (locking == Locking::none) return {};
+      if (locking == Locking::lasting && stops >= stops_for_lasting_locks) return {};
+      if (Clock::now() > deadline && stops >= stops_for_lasting_locks) {
+        if (locking != Locking::disputed) return {};
         return fail("it holds a file lock that another process waits for");
       }
       frozen->thaw();
@@ -91,6 +93,7 @@ Result<Manifest> Departure::inspect() {
     found = survey(process, false);
   }
   const Belongings belongings = FERRY_TRY(std::move(found)).belongings;
+  state_->locks.observe(process.kept->pid());
   state_->sleepers.observe(process.kept->pid());
   const Requirements requirements{.identity = identity,
                                   .clocks = read_clocks(identity.clocks),

@@ -1,0 +1,72 @@
+// The instant in which a lock belongs to neither copy of the process.
+#include <fcntl.h>
+
+#include "image/proc.h"
+#include "unit/image/moving.h"
+
+namespace ferry::image {
+namespace {
+
+using testing::HasSubstr;
+
+class Locks : public testing::Test {
+ protected:
+  Hosted hold(std::uint64_t file_bytes, const std::string& range) const {
+    return python(fmt::format(R"(
+file = open('{}', 'w'); file.truncate({}); fcntl.lockf(file, fcntl.LOCK_EX, {})
+ready(); input(); print('runs on'))",
+                              path, file_bytes, range));
+  }
+
+  Result<> move_while_another_writes(Hosted& hosted, off_t offset) const {
+    Move attempt(hosted);
+    must(attempt.copy(Route()));
+    EXPECT_EQ(pwrite(must(open_file(path, O_WRONLY)).get(), "x", 1, offset), 1);
+    return attempt.commit();
+  }
+
+  Folder folder;
+  std::string path = folder.path + "/locked";
+};
+
+TEST_F(Locks, ChangeDeepInALockedPartIsNoticed) {
+  Hosted hosted = hold(8 * mebibyte, "4 << 20, 100");
+  EXPECT_THAT(error_of(move_while_another_writes(hosted, 4 * mebibyte + 99)),
+              HasSubstr("another process changed"));
+}
+
+TEST_F(Locks, ChangeDeepInALockedFileIsNoticed) {
+  for (const off_t size : {8 * mebibyte, 100 * gibibyte}) {
+    Hosted hosted = hold(size, "0");
+    move(hosted);
+    EXPECT_THAT(error_of(move_while_another_writes(hosted, size - 1)),
+                HasSubstr("another process changed"));
+  }
+}
+
+TEST_F(Locks, ChangeBesideALockedPartIsNoHarm) {
+  Hosted hosted = hold(mebibyte, "4 << 20, 100");
+  must(move_while_another_writes(hosted, 4 * mebibyte + 100));
+  EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
+TEST_F(Locks, ProcessIsFrozenOutsideItsCriticalSections) {
+  const Hosted hosted = python(fmt::format(R"(
+file = open('{}', 'w'); ready()
+while True:
+    fcntl.lockf(file, fcntl.LOCK_EX, 8); time.sleep(0.03)
+    fcntl.lockf(file, fcntl.LOCK_UN, 8); time.sleep(0.01))",
+                                           path));
+  for (int round = 0; round < 10; ++round) {
+    const std::string info = proc_path(hosted.process->pid(), "fdinfo/3");
+    Departure departure(*hosted.process);
+    must(departure.inspect());
+    await_in(info, "lock:");
+    must(departure.freeze());
+    EXPECT_THAT(must(read_file(info)), testing::Not(HasSubstr("lock:")));
+    departure.thaw();
+  }
+}
+
+}  // namespace
+}  // namespace ferry::image
