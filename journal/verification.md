@@ -57,7 +57,7 @@ why it now counts events.
 ### Planted bugs
 
 `tests/simulator/plant_bugs.py` plants 11 in the code and 5 in the models, and all are caught. The
-simulator took from 1 to 4,742 seeds; the hardest was a source that takes the rank back after its
+simulator took from 1 to 6,309 seeds; the hardest was a source that takes the rank back after its
 own grant, which the model finds at once. Two were missed at first. One crashed the simulator before
 it could complain, and the other turned out to be harmless and was replaced by the bug it was meant
 to be.
