@@ -270,6 +270,9 @@ void Errand::complete() {
     if (!left && !site_.hosts(rank)) completion.elsewhere.push_back(rank);
   }
   if (!completion.failure.empty() && std::ranges::all_of(callers_, &Caller::expired)) {
+    for (const auto& [rank, record] : records_) {
+      if (!record.last_reason.empty()) say("rank {} did not move: {}", rank, record.last_reason);
+    }
     say("{} failed: {}", terms_.cause, completion.failure);
   }
   for (const Caller& caller : callers_) answer(caller, completion);
