@@ -54,3 +54,6 @@ figures to quote.
   while the pulse shows that the destination lives.
 - Signals were first carried as a list of those held at the source, which loses or doubles one that comes
   during the vote. The rank now carries its place in the job's log of signals.
+- I took a refusal that concerns the rank itself for final. A test failed once under load, and 398 runs
+  then gave one more failure: Open MPI holds a UDP socket for a moment inside `MPI_Init`. Any program
+  may do the like, so such a rank is now tried five times in about 2 s, and a lasting refusal takes that long.

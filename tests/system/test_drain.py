@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import FERRY, Trial, example, is_alive, program, wait_until
+from harness import FERRY, HoldPoints, Trial, example, is_alive, program, wait_until
 
 
 def ways(result, outcome="committed"):
@@ -217,6 +217,25 @@ def test_drain_waits_for_ranks_that_are_still_starting(ferry):
     job.kill_node("local0")
     (ferry.folder / "stop").touch()
     assert "digest" in job.wait().ok().stdout
+
+
+def test_drain_tries_again_when_the_rank_holds_a_socket_for_a_moment(ferry):
+    holds = HoldPoints(ferry)
+    job = ferry.start("-n", 1, "--local", 2, "--spares", 1, program("moves/passing_socket"),
+                      env=holds.environment)
+    job.wait_for_output("open")
+    holds.arm("source.prepare")
+    command = ferry.spawn(FERRY, "drain", "local0", "--json")
+    holds.wait("source.prepare")
+    holds.arm("source.prepare")
+    holds.release("source.prepare")
+    holds.wait("source.prepare")
+    (ferry.folder / "close").touch()
+    job.wait_for_output("closed")
+    holds.release("source.prepare")
+    assert [move["outcome"] for move in command.wait().ok().json()["moves"]] == ["committed"]
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
 
 
 def test_exited_ranks_and_their_output_outlive_their_drained_node(ferry):

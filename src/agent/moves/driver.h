@@ -70,11 +70,13 @@ class Driver {
   }
 
   bool held() {
+    if (std::exchange(just_released_, false)) return false;
     return hold_.hold(
         hold_point_before(actions_.front()), [this] { return describe_parties(); },
         [this, since = Clock::now()] {
           stood_still_ += Clock::now() - since;
           wake_at_ = protocol::move::never;
+          just_released_ = true;
           busy_ = false;
           run();
         });
@@ -99,6 +101,7 @@ class Driver {
   std::deque<Event> events_;
   std::deque<Action> actions_;
   bool busy_ = false;
+  bool just_released_ = false;
   Duration stood_still_{};
   Instant rested_at_;
   Instant wake_at_ = protocol::move::never;

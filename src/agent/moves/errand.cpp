@@ -15,6 +15,10 @@ constexpr Duration tick_interval = 200ms;
 constexpr std::uint32_t attempts_max = 24;
 constexpr std::uint32_t aborts_max = 4;  // each has stalled the job
 
+// What keeps a rank from moving often passes: MPI_Init opens a socket, a program calls system().
+constexpr std::uint32_t postponements_max = 4;
+constexpr Duration first_postponement = 100ms;
+
 // A survey can be a heartbeat old, and a node that has just started may be missing from it.
 constexpr std::uint32_t surveys_without_room_max = 10;
 
@@ -87,22 +91,31 @@ void Errand::collect_outcomes() {
 }
 
 void Errand::note(move::Outcome outcome) {
+  debug("move of rank {} to {} ended in its {} phase: {}", outcome.rank,
+        site_.name_of(outcome.destination), name_of(outcome.last_phase), outcome.reason);
+  const bool again = plan_another_attempt(outcome);
+  if (!again) records_[outcome.rank].closed_at = Clock::now();
+  uncharged_messages_ += outcome.control_messages;
+  const bool postponed = again && outcome.remedy == Remedy::try_later;
+  if (postponed && outcome.ending == Ending::refused) return;
+  outcome.cause = terms_.cause;
+  outcome.control_messages = std::exchange(uncharged_messages_, 0);
+  outcomes_.push_back(std::move(outcome));
+}
+
+bool Errand::plan_another_attempt(const move::Outcome& outcome) {
   Record& record = records_[outcome.rank];
   record.attempts += 1;
   record.aborts += outcome.ending == Ending::aborted ? 1 : 0;
   record.last_reason = outcome.reason;
   if (outcome.remedy == Remedy::try_elsewhere) record.shunned.insert(outcome.destination);
-  if (outcome.remedy == Remedy::try_later) record.next_attempt = Clock::now() + tick_interval;
-  const bool nowhere_else = !terms_.only.empty() && !named_but_untried(outcome.rank);
-  if (outcome.remedy == Remedy::none || nowhere_else || record.attempts >= attempts_max ||
-      record.aborts >= aborts_max) {
-    record.closed_at = Clock::now();
+  if (outcome.remedy == Remedy::try_later) {
+    if (record.postponements == postponements_max) return false;
+    record.next_attempt = Clock::now() + first_postponement * (1 << record.postponements++);
   }
-  debug("move of rank {} to {} ended in its {} phase: {}", outcome.rank,
-        site_.name_of(outcome.destination), name_of(outcome.last_phase), outcome.reason);
-  outcome.cause = terms_.cause;
-  outcome.control_messages += std::exchange(uncharged_messages_, 0);
-  outcomes_.push_back(std::move(outcome));
+  const bool nowhere_else = !terms_.only.empty() && !named_but_untried(outcome.rank);
+  return outcome.remedy != Remedy::none && !nowhere_else && !called_off() &&
+         record.attempts < attempts_max && record.aborts < aborts_max;
 }
 
 // The source as its own destination stands for none.

@@ -40,6 +40,7 @@ class Errand {
     std::set<NodeId> shunned;
     std::uint32_t attempts = 0;
     std::uint32_t aborts = 0;
+    std::uint32_t postponements = 0;
     std::uint32_t surveys_without_room = 0;
     Instant next_attempt;
     std::string last_reason;
@@ -48,6 +49,7 @@ class Errand {
 
   void collect_outcomes();
   void note(move::Outcome outcome);
+  bool plan_another_attempt(const move::Outcome& outcome);
   void refuse(Rank rank, std::string reason);
   std::vector<Rank> wanted() const;
   std::vector<Rank> remaining() const;
@@ -71,7 +73,7 @@ class Errand {
   std::map<Rank, Record> records_;
   std::list<Outgoing> moves_;
   std::vector<move::Outcome> outcomes_;
-  std::uint32_t uncharged_messages_ = 0;  // of surveys; the next outcome counts them
+  std::uint32_t uncharged_messages_ = 0;  // of surveys and the like; the next outcome counts them
   std::shared_ptr<Errand*> surveying_;
   std::string obstacle_;
   std::string called_off_;

@@ -60,7 +60,7 @@ void Outgoing::act(Source::Inspect) {
         return {};
       },
       [this](const Result<>& inspected) {
-        if (!inspected) return abort(inspected.error().message, Remedy::none);
+        if (!inspected) return abort(inspected.error().message, Remedy::try_later);
         memory_bytes_ = cargo_->manifest.memory_bytes;
         feed([manifest = cargo_->manifest](Source& source, Instant now) {
           source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
@@ -123,7 +123,7 @@ void Outgoing::act(Source::Flush) {
 void Outgoing::act(Source::Freeze) {
   worker_.run([cargo = cargo_] { return cargo->departure->freeze(); },
               [this](const Result<>& frozen) {
-                if (!frozen) return abort(frozen.error().message, Remedy::none);
+                if (!frozen) return abort(frozen.error().message, Remedy::try_later);
                 feed([](Source& source, Instant now) { source.on_frozen(now); });
               });
 }
