@@ -145,11 +145,11 @@ def test_signal_for_a_frozen_rank_reaches_it_at_its_destination(ferry, point):
     trial.holds.arm(point)
     trial.begin("move", 0, "--to", "local1")
     trial.holds.wait(point)
-    os.kill(trial.job.pid, signal.SIGUSR1)
+    os.kill(trial.job.pid, signal.SIGUSR2)
     trial.job.status()  # by which time the agents have heard of it
     trial.holds.release(point)
     run = trial.job.wait()
-    assert run.status == 128 + signal.SIGUSR1 and "local1" in run.stderr
+    assert run.status == 128 + signal.SIGUSR2 and "local1" in run.stderr
 
 
 def test_commands_that_get_in_each_others_way(ferry):
