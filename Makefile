@@ -67,6 +67,10 @@ matrix: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_fault_matrix.py --whole-matrix \
 		-n $$((3 * $$(nproc)))
 
+soak: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_soak.py --soak-jobs 20 \
+		--soak-drains 50 --timeout 3600 -n $$(($$(nproc) < 20 ? $$(nproc) : 20))
+
 sanitize:
 	@scripts/install-packages build examples test
 	@scripts/run-sanitized $(BUILD)-asan address,undefined

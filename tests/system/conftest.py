@@ -1,3 +1,4 @@
+import collections
 import functools
 import os
 
@@ -11,6 +12,17 @@ FAILED = pytest.StashKey[bool]()
 
 def pytest_addoption(parser):
     parser.addoption("--whole-matrix", action="store_true", help="every case of the fault matrix")
+    parser.addoption("--soak-jobs", type=int, default=1, help="jobs in the soak, a seed each")
+    parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")
+
+
+def pytest_terminal_summary(terminalreporter):
+    """Adds up what the tests that passed have counted."""
+    total = collections.Counter()
+    for report in terminalreporter.stats.get("passed", []):
+        total.update(dict(report.user_properties).get("tally"))
+    if total:
+        terminalreporter.write_line(", ".join(f"{what}: {total[what]}" for what in sorted(total)))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -113,7 +113,7 @@ def check_living_job(scene, case, incident):
     """A node that has failed comes back as a spare, and is as good as any other."""
     if case.victim in NODES and (case.fatal or not case.must_pass_soon):
         scene.mend(incident.host)
-        if scene.status()["ranks"][MOVER]["node"] != incident.host:
+        if scene.node_of(MOVER) != incident.host:
             scene.command("undrain", incident.host)
             scene.wait_for_spare(incident.host)
             scene.command("move", MOVER, "--to", incident.host).ok()

@@ -15,7 +15,7 @@ class Scene:
     """The launcher runs on the host `head` and the commands on `desk`, so each can fail alone."""
 
     def __init__(self, ferry, node_count, layout, node_timeout, settings=LIGHT_TRAFFIC, rate=400,
-                 **cluster_options):
+                 timing=(), **cluster_options):
         self.ferry, self.node_timeout = ferry, node_timeout
         self.holds = HoldPoints(ferry)
         self.nodes = ferry.own(Cluster(
@@ -23,8 +23,8 @@ class Scene:
             agent_env={**self.holds.environment, "FERRY_DEBUG": "1"}, **cluster_options))
         self.network = self.nodes.network
         self.trial = Trial(ferry, f"{layout} --node-timeout {node_timeout}", settings=settings,
-                           timing=["--rate", rate, "--ticks", "ticks"], start=self.nodes.start,
-                           holds=self.holds)
+                           timing=["--rate", rate, "--ticks", "ticks", *timing],
+                           start=self.nodes.start, holds=self.holds)
 
     @property
     def job(self):
@@ -41,6 +41,9 @@ class Scene:
 
     def node(self, name):
         return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def node_of(self, rank):
+        return self.status()["ranks"][rank]["node"]
 
     def hold_at(self, point, *arguments):
         """Gives the command, and returns it and the parties of its move, which stands still."""
@@ -66,8 +69,9 @@ class Scene:
         self.trial.wait_for_progress()
 
     def finish(self):
-        self.trial.finish()
+        messages = self.trial.finish()
         self.check_aftermath()
+        return messages
 
     def check_stop(self, node, ranks, earliest_phase=None):
         """The error must name the node, its ranks, and the phase if that node was moving one."""

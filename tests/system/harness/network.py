@@ -88,27 +88,37 @@ class Network:
         self._drop(f"ip saddr {self._set(senders)} ip daddr {self._set(receivers)}")
 
     def isolate(self, name, hearing=False, heard=False):
-        ends = ["saddr"] * (not heard) + ["daddr"] * (not hearing)
-        self._drop(*(f"ip {end} {self.addresses[name]}" for end in ends))
+        mute, deaf = self._isolation(name)
+        self._install(self._rules + [mute] * (not heard) + [deaf] * (not hearing))
+
+    def _isolation(self, name):
+        return [f"ip {end} {self.addresses[name]} drop" for end in ("saddr", "daddr")]
 
     def lose_packets(self, percent):
         self._drop(f"ether type ip numgen random mod 100 < {percent}")
 
+    def flip_bits(self, sender, receiver):
+        """Sets one bit in each full packet. A veth checks no sums, so TCP does not notice."""
+        self._install([*self._rules, f"ip saddr {self.addresses[sender]} ip daddr "
+                       f"{self.addresses[receiver]} ip length > 1400 @th,8000,8 set @th,8000,8 | 1"])
+
+    def reset_connections(self, name):
+        self.hosts[name].shell("ss --kill --tcp --numeric state established")
+
     def reconnect(self, name):
         """Undoes isolate() for this host alone."""
-        self._install([rule for rule in self._rules if not rule.endswith(self.addresses[name])])
+        self._install([rule for rule in self._rules if rule not in self._isolation(name)])
 
     def heal(self, but=()):
         """Ends every fault, except the isolation of those hosts."""
-        kept = tuple(self.addresses[name] for name in but)
-        self._install([rule for rule in self._rules if rule.endswith(kept)])
+        self._install([rule for name in but for rule in self._isolation(name) if rule in self._rules])
 
-    def _drop(self, *rules):
-        self._install([*self._rules, *rules])
+    def _drop(self, packets):
+        self._install([*self._rules, f"{packets} drop"])
 
     def _install(self, rules):
         self._rules = rules
-        commands = "".join(f"; add rule bridge faults cuts {rule} drop" for rule in rules)
+        commands = "".join(f"; add rule bridge faults cuts {rule}" for rule in rules)
         self._switch.shell(f"nft 'flush chain bridge faults cuts{commands}'")
 
     def _set(self, names):

@@ -42,7 +42,10 @@ class Trial:
         self.job.wait_for_output("step ", self.job.stdout.count("step ") + 2)
 
     def finish(self):
-        """Compares the output and the files with those of the MPI's own run of as many steps."""
+        """Compares the output and the files with those of the MPI's own run of as many steps.
+
+        Returns the number of messages in the record, if there is one.
+        """
         (self.ferry.folder / "stop").touch()
         run = self.job.wait().ok()
         if self._earlier_output:
@@ -57,8 +60,9 @@ class Trial:
         if history:
             files = [(self.ferry.folder / name).read_bytes() for name in ("history.nc", "expected.nc")]
             assert files[0] == files[1]
-        else:
-            self.ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
+            return None
+        check = self.ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
+        return int(check.stdout.split()[0])
 
 
 def by_rank(output):

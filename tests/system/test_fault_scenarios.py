@@ -1,0 +1,212 @@
+"""Faults with more to their story than the matrix's one blow at one moment."""
+
+import signal
+import time
+
+import pytest
+
+from faults.scene import LIGHT_TRAFFIC
+from harness import wait_until
+from harness.processes import send_signal
+
+# Rank 1 leaves host1. Its first destination is host3, its witness host2, and host4 is in reserve.
+LAYOUT = 5, "-n 2 --spares 3"
+DRAIN = "drain", "host1", "--to", "host3,host4"
+PATIENT, IMPATIENT = 60, 5  # node timeouts
+
+
+def attempts(command):
+    return [(move["to"], move["outcome"]) for move in command.wait().ok().json()["moves"]]
+
+
+def finish_without(scene, *names):
+    for name in names:
+        scene.nodes.power_off(name)
+    scene.trial.wait_for_progress()
+    scene.finish()
+
+
+def check_second_choice(scene, drain, reason):
+    assert attempts(drain) == [("host3", "aborted"), ("host4", "committed")]
+    assert reason in drain.wait().json()["moves"][0]["reason"]
+    finish_without(scene, "host1")
+
+
+@pytest.mark.parametrize("point, senders, receivers", [
+    ("source.commit", ["host1"], ["host3"]),
+    ("destination.request", ["host3"], ["host1", "host2"]),
+    ("source.grant", ["host1"], ["host3"]),
+    ("destination.resume", ["host3"], ["host1"]),
+    ("destination.resume", ["host3"], ["host1", "host2"]),
+    ("destination.running", ["host3"], ["host1", "host2"]),
+], ids=["consent", "request", "grant", "commit", "commit and testimony", "confirmation"])
+def test_a_message_of_the_vote_is_lost_for_good(stage, point, senders, receivers):
+    scene = stage(*LAYOUT, PATIENT)
+    drain, _ = scene.hold_at(point, *DRAIN)
+    scene.network.cut(senders, receivers)
+    scene.holds.release(point)
+    drain.wait().ok()
+    finish_without(scene, "host1")
+
+
+@pytest.mark.parametrize("fault", ["pause", "isolate"])
+@pytest.mark.parametrize("point, victim", [("source.copy", "host1"), ("destination.resume", "host3")])
+def test_a_node_returns_to_a_move_after_the_job_was_stopped(stage, point, victim, fault):
+    scene = stage(*LAYOUT, IMPATIENT)
+    scene.hold_at(point, *DRAIN)
+    scene.nodes.pause(victim) if fault == "pause" else scene.network.isolate(victim)
+    scene.holds.release(point)
+    scene.job.wait()
+    scene.mend(victim)
+    scene.check_stop(victim, 1, "prepare")
+    wait_until(lambda: scene.nodes.start("-n", 5, "true").wait().status == 0, "all to be free")
+
+
+def test_a_source_returns_long_after_its_rank_has_gone_on_without_it(stage):
+    scene = stage(*LAYOUT, IMPATIENT)
+    scene.hold_at("destination.request", *DRAIN)
+    scene.nodes.pause("host1")
+    scene.holds.release("destination.request")
+    scene.outlast_node_timeout(time.monotonic() + 3 * IMPATIENT)  # the others forget the move
+    scene.command("move", 1, "--to", "host4").ok()
+    scene.mend("host1")
+    wait_until(lambda: scene.network.processes("host1") == [scene.nodes.agents["host1"].pid],
+               "the old copy to be discarded")
+    finish_without(scene)
+
+
+def in_mid_copy(stage):
+    """A copy that takes seconds, of which the destination has a part."""
+    scene = stage(*LAYOUT, PATIENT, [*LIGHT_TRAFFIC, "--state", "40M", "--rewrite", 0.001])
+    drain, _ = scene.hold_at("source.flush", *DRAIN, "--bandwidth", "10MB/s")
+    scene.holds.release("source.flush")
+    received = "cat /proc/net/dev | awk '/eth0/ {print $2}'"
+    wait_until(lambda: int(scene.network.hosts["host3"].shell(received)) > 4e6, "the copy to begin")
+    return scene, drain
+
+
+def test_the_destination_runs_out_of_memory_in_mid_copy(stage):
+    """As the kernel does then, it kills the newcomer."""
+    scene, drain = in_mid_copy(stage)
+    agent = scene.nodes.agents["host3"].pid
+    newcomer = max(set(scene.network.processes("host3")) - {agent},
+                   key=lambda pid: int(open(f"/proc/{pid}/statm").read().split()[0]))
+    send_signal([newcomer], signal.SIGKILL)
+    check_second_choice(scene, drain, "host3")
+
+
+def test_the_destinations_agent_can_get_no_more_memory(stage):
+    scene = stage(*LAYOUT, PATIENT)
+    drain, _ = scene.hold_at("destination.copy", *DRAIN)
+    scene.ferry.execute("prlimit", f"--pid={scene.nodes.agents['host3'].pid}", "--data=1").ok()
+    scene.holds.release("destination.copy")
+    drain.wait().ok()
+    finish_without(scene, "host1")
+
+
+def test_a_bit_of_the_image_flips_on_its_way(stage):
+    scene, drain = in_mid_copy(stage)
+    scene.network.flip_bits("host1", "host3")
+    check_second_choice(scene, drain, "")
+
+
+def with_a_local_file(ferry, stage):
+    """Rank 1 writes to a file on a disk that no two hosts share."""
+    disk = ferry.make_folder(ferry.root / "disk")
+    times = ["--step-times", disk / "times", "--timed-rank", 1]
+    return stage(*LAYOUT, PATIENT, timing=times, private_folder=disk), disk
+
+
+def test_the_destinations_disk_fills_up_in_mid_copy(ferry, stage):
+    scene, disk = with_a_local_file(ferry, stage)
+    scene.trial.wait_for_progress()
+    drain, _ = scene.hold_at("source.copy", *DRAIN)
+    scene.network.hosts["host3"].shell(
+        f"mount -o remount,size=4k {disk}; head -c 4096 /dev/zero >{disk}/filler")
+    scene.holds.release("source.copy")
+    check_second_choice(scene, drain, "has room for 0")
+    assert scene.network.hosts["host3"].shell(f"ls -A {disk}") == "filler\n"
+
+
+@pytest.mark.parametrize("files", ["old files", "no files"])
+@pytest.mark.parametrize("role", ["drained", "destination"])
+def test_a_node_restarts_rejoins_and_takes_a_rank(ferry, stage, role, files):
+    scene, disk = with_a_local_file(ferry, stage)
+    name = "host1" if role == "drained" else "host3"
+    drain, _ = scene.hold_at("destination.commit", *DRAIN)
+    if role == "destination":
+        scene.nodes.power_off(name)
+    scene.holds.release("destination.commit")
+    drain.wait().ok()
+    scene.nodes.power_off(name)
+    if files == "no files":
+        for folder in (disk, ferry.home, ferry.temporary):
+            scene.network.make_private(name, folder)
+    scene.mend(name)
+    scene.wait_for_spare(name)
+    scene.command("move", 1, "--to", name).ok()
+    finish_without(scene, *{"host1", "host2", "host3", "host4"} - {name})
+    steps = scene.network.hosts[name].shell(f"cut -d' ' -f1 {disk}/times").split()
+    assert list(map(int, steps)) == list(range(len(steps)))
+
+
+@pytest.mark.parametrize("point, fault, outcome", [
+    ("destination.request", lambda scene: scene.network.cut(["host0"], ["host1"]), "committed"),
+    ("destination.request", lambda scene: scene.nodes.power_off("host1"), "aborted"),
+    ("source.commit", lambda scene: scene.network.isolate("head"), "committed"),
+], ids=["the nodes are parted", "the destination is lost", "the launcher is cut off"])
+def test_the_launcher_is_the_witness_on_two_nodes(stage, point, fault, outcome):
+    scene = stage(2, "-n 2 --spares 1", PATIENT)
+    move, parties = scene.hold_at(point, "move", 1, "--to", "host1")
+    assert parties["witness"] == "the launcher"
+    fault(scene)
+    scene.holds.release(point)
+    if outcome == "committed":
+        wait_until(lambda: scene.node_of(1) == "host1", "the rank to run at its destination")
+        scene.network.heal()
+    assert [each["outcome"] for each in move.wait().json()["moves"]] == [outcome]
+    finish_without(scene)
+
+
+def test_one_drain_outlasts_three_destinations(stage):
+    scene = stage(6, "-n 2 --spares 4", PATIENT)
+    drain, parties = scene.hold_at("source.copy", "drain", "host1")
+    for fault in (scene.nodes.kill, scene.nodes.pause, scene.network.isolate):
+        fault(parties["destination"])
+        scene.holds.arm("source.flush")
+        scene.holds.release("source.copy")
+        scene.holds.wait("source.flush")
+        scene.holds.arm("source.copy")
+        scene.holds.release("source.flush")
+        parties = scene.holds.wait("source.copy")
+    scene.holds.release("source.copy")
+    assert [outcome for _, outcome in attempts(drain)] == ["aborted"] * 3 + ["committed"]
+    for name in scene.nodes.names:
+        scene.mend(name)
+    finish_without(scene, "host1")
+
+
+@pytest.mark.parametrize("point", ["source.prepare", "source.copy"])
+def test_a_drain_outlasts_its_own_node_being_cut_off(stage, point):
+    """That is no fault of the only destination, which must get another chance."""
+    scene = stage(3, "-n 2 --spares 1", PATIENT, slots=1)
+    drain, _ = scene.hold_at(point, "drain", "host1")
+    scene.network.isolate("host1")
+    scene.holds.release(point)
+    time.sleep(12)
+    scene.network.heal()
+    drain.wait().ok()
+    finish_without(scene, "host1")
+
+
+def test_commands_find_the_job_when_a_cut_off_spare_gives_it_up(stage):
+    """The spare shares the user's home folder, and cleans up after a job that it thinks is over."""
+    scene = stage(*LAYOUT, 3)
+    scene.network.isolate("host4")
+    until = time.monotonic() + 25
+    while time.monotonic() < until:
+        assert scene.status()["state"] == "running"
+        time.sleep(0.5)
+    scene.mend("host4")
+    scene.wait_for_spare("host4")
+    finish_without(scene)

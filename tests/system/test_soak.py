@@ -1,0 +1,111 @@
+"""Drain after drain under random faults, on uneven traffic of which every message is recorded.
+
+A seed fixes the dice, though not the timing. `make soak` runs many seeds side by side.
+"""
+
+import collections
+import random
+import time
+
+from faults.mischief import Mischief
+from faults.moments import MOMENTS
+
+NODE_TIMEOUT = 60
+OUTAGES_SECONDS = [0.05, 0.3, 1, 3, 5]
+UNEVEN_TRAFFIC = ["--all-print", "--wildcard", "--state", "500K", "--rewrite", 0.05, "--wander",
+                  "--neighbours", 4, "--busy-ranks", 2, "--busy-factor", 10, "--max-size", "64K",
+                  "--mostly-small", "--large", "400K", "--large-every", 25, "--late-pairs", 2,
+                  "--progress", 5]
+
+
+def pytest_generate_tests(metafunc):
+    metafunc.parametrize("seed", range(metafunc.config.getoption("soak_jobs")))
+
+
+class Round:
+    """One drain. Everything is mended by its end, and the drained node is a spare again."""
+
+    def __init__(self, scene, choose, tally):
+        self.scene, self.choose, self.tally = scene, choose, tally
+        self.ranks = {node["name"]: node["ranks"] for node in scene.status()["nodes"]}
+        self.source = choose.choice([name for name, ranks in self.ranks.items() if ranks])
+        self.others = [name for name in self.ranks if name != self.source]
+        self.targets = self._choose_targets()
+        self.order = "drain", self.source, "--to", ",".join(self.targets)
+        self.moment = choose.choice([*MOMENTS, None, None, None])
+
+    def _choose_targets(self):
+        """With room enough even if one of them dies."""
+        while True:
+            targets = self.choose.sample(self.others, self.choose.randint(2, 4))
+            room = sorted(2 - len(self.ranks[name]) for name in targets)
+            if sum(room[:-1]) >= len(self.ranks[self.source]):
+                return targets
+
+    def _begin(self):
+        """Returns the command, the nodes that matter most, and those that may die."""
+        mortal = [name for name in self.others if not self.ranks[name] and name not in self.targets]
+        if not self.moment:
+            drain = self.scene.begin(*self.order, "--bandwidth", "20MB/s")
+            time.sleep(self.choose.uniform(0, 0.4))
+            return drain, [self.source, *self.targets], mortal
+        drain, parties = self.scene.hold_at(self.moment.point, *self.order)
+        destination = parties["destination"]
+        alone = len(self.ranks[self.source]) == 1 and not self.ranks[destination]
+        if alone and not self.moment.may_be_granted:
+            mortal += [destination] * 3
+        return drain, [self.source, destination, parties["witness"]], mortal
+
+    def _strike(self, mischief, parties, mortal):
+        victims = self.scene.nodes.names + 3 * [name for name in parties if name in self.ranks]
+        blows = [(fault, self.choose.choice(victims))
+                 for fault in self.choose.sample(Mischief.PASSING, self.choose.randint(1, 3))]
+        if mortal and self.choose.random() < 0.4:
+            blows.append((self.choose.choice(Mischief.FATAL), self.choose.choice(mortal)))
+        for fault, victim in blows:
+            print(f"  {time.time():.3f} {fault.__name__} {victim}")
+            self.tally[fault.__name__] += 1
+            fault(mischief, victim)
+
+    def play(self):
+        print(*self.order, self.ranks, self.moment and self.moment.point)
+        drain, parties, mortal = self._begin()
+        with Mischief(self.scene, self.choose) as mischief:
+            self._strike(mischief, parties, mortal)
+            if self.moment:
+                self.scene.holds.release(self.moment.point)
+            until = time.monotonic() + self.choose.choice(OUTAGES_SECONDS)
+            while time.monotonic() < until:
+                if drain.process.poll() == 0 and self.source not in mischief.dead:
+                    mischief.power_off(self.source)
+                time.sleep(0.02)
+        self._see_through(drain)
+        self.scene.nodes.power_off(self.source)
+        self.scene.trial.wait_for_progress()
+        self._mend(mischief.dead | {self.source})
+
+    def _see_through(self, drain):
+        """A drain may give up on destinations that failed it, but not once the faults have ended."""
+        answer = drain.wait()
+        self.tally.update(move["outcome"] for move in answer.json()["moves"])
+        self.tally["drains"] += 1
+        if answer.status != 0:
+            print(answer.stderr)
+            self.tally["drains given again"] += 1
+            self.scene.trial.wait_for_progress()
+            self.scene.command("drain", self.source).ok()
+
+    def _mend(self, dead):
+        for name in dead:
+            self.scene.mend(name)
+        for name in dead:
+            self.scene.wait_for_spare(name)
+
+
+def test_soak(stage, seed, request, record_property):
+    scene = stage(8, "-n 5 --spares 3", NODE_TIMEOUT, UNEVEN_TRAFFIC, rate=2000, slots=2)
+    choose, tally = random.Random(seed), collections.Counter()
+    for _ in range(request.config.getoption("soak_drains")):
+        Round(scene, choose, tally).play()
+    tally["messages"] = scene.finish()
+    record_property("tally", dict(tally))
