@@ -139,6 +139,10 @@ void Agent::stop_job(std::string reason) {
   tree.stop_job({exit_stopped_by_ferry, std::move(reason)}, stage.now());
 }
 
+void Agent::lose_vote(std::string reason) {
+  tree.lose_vote({exit_stopped_by_ferry, std::move(reason)}, stage.now());
+}
+
 bool Agent::act_for_tree() {
   std::vector<tree::Action> actions = tree.take_actions();
   for (tree::Action& action : actions) {
@@ -164,10 +168,16 @@ bool Agent::act_for_tree() {
 // Nodes that have given up on the rest speak for the job only if nothing else is left of it.
 void Agent::end(const Verdict& verdict) {
   const bool binding = tree.facts().ending->binding;
-  const auto exited = [](const auto& entry) { return entry.second.report.exited; };
-  require(binding || std::ranges::all_of(residents, exited),
+  const NodeReport report = sample().report;
+  const auto exited_or_in_vote = [&](const RankReport& rank) {
+    return rank.exited || std::ranges::any_of(report.moves, [&](const MoveReport& move) {
+             return move.rank == rank.rank && move.phase == MovePhase::commit;
+           });
+  };
+  require(binding || std::ranges::all_of(report.ranks, exited_or_in_vote),
           "node {} gives up on the job while it runs ranks", self);
   if (binding || !cluster.any_rank_runs()) cluster.on_verdict(self, verdict);
+  ended_ = true;
   kill_ranks();
 }
 

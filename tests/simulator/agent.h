@@ -28,7 +28,8 @@ class Agent {
 
   void locate(Rank rank, std::function<void(const protocol::tree::RankView&)> done);
   void stop_job(std::string reason);
-  bool has_ended() const { return tree.facts().ending.has_value(); }
+  void lose_vote(std::string reason);
+  bool has_ended() const { return ended_; }
 
   struct Resident {
     protocol::RankReport report;
@@ -54,6 +55,7 @@ class Agent {
   void tick();
 
   std::map<std::uint64_t, std::function<void(const protocol::tree::RankView&)>> questions_;
+  bool ended_ = false;
 };
 
 }  // namespace ferry::simulator

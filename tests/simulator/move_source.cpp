@@ -31,7 +31,7 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                  [&](Source::Reinstate) { reinstate(move); },
                  [&](Source::Relinquish) { relinquish(move); },
                  [&](Source::Locate) { locate(move); },
-                 [&](Source::StopJob) { agent_.stop_job("a destination was lost in the vote"); },
+                 [&](Source::StopJob) { agent_.lose_vote("a destination was lost in the vote"); },
              },
              action);
 }

@@ -47,7 +47,7 @@ struct Job::Parts {
         net::Topic::status,
         [this](Caller caller, protocol::StatusRequest) { tell_status(caller); });
     publish_contact();
-    // On a shared file system, a node that was cut off may have given up and removed the file.
+    // Somebody may have cleaned up too eagerly.
     contact_check.every(contact_check_period, [this] { publish_contact(); });
   }
 
@@ -126,7 +126,8 @@ struct Job::Parts {
 
   void finish() {
     contact_check.cancel();
-    remove_contact(spec.id);
+    // On a shared file system the contact is also that of the nodes that may be going on.
+    if (!tree.has_given_up()) remove_contact(spec.id);
     on_over();
   }
 

@@ -218,7 +218,7 @@ void Outgoing::act(Source::Locate) {
 }
 
 void Outgoing::act(Source::StopJob) {
-  site_.tree.stop_job(
+  site_.tree.lose_vote(
       {protocol::exit_stopped_by_ferry,
        fmt::format("node {} was lost in the commit phase of moving rank {} from {}; the rank may "
                    "have run there, so it cannot be resumed",

@@ -26,6 +26,15 @@ class Tree {
 
   void stop_job(protocol::Verdict verdict);
 
+  // For a source that cannot learn how its vote ended: stops the job, unless it may be this node
+  // that is cut off from it. Call again for as long as the doubt lasts.
+  void lose_vote(protocol::Verdict verdict);
+
+  bool sees_every_rank() const { return membership_->sees_every_rank(); }
+
+  // After the verdict: it was this node's own, and the job may be going on elsewhere.
+  bool has_given_up() const { return membership_->has_given_up(); }
+
   // After the verdict, with the ranks gone and their output settled: `done` is called when no
   // other node needs this one any more, or has been waited for long enough.
   void leave(net::Task done);

@@ -111,7 +111,7 @@ void Member::take_reply(const Reply& reply) {
   bulletin.path.push_back(self_.node);
   bulletin.dismissed &= facts_.ending.has_value();
   adopt(std::move(bulletin));
-  if (bulletin_.ranks_accounted == spec_.rank_count()) last_complete_ = now_;
+  if (sees_every_rank()) last_complete_ = now_;
 }
 
 void Member::handle(NodeId from, const Redirect& redirect) {

@@ -66,6 +66,7 @@ class Member {
   void stop_job(const Verdict& verdict, Instant now);
 
   // For an agent.
+  void lose_vote(const Verdict& verdict, Instant now);  // its result cannot be learned
   void report_now(Instant now);
   void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
   void finish(Instant now);
@@ -81,6 +82,8 @@ class Member {
   void agent_died(NodeId node, Instant now);
 
   // The next hop on the way to the launcher, while there is one.
+  bool has_given_up() const { return facts_.ending && !facts_.ending->binding; }
+  bool sees_every_rank() const { return bulletin_.ranks_accounted == spec_.rank_count(); }
   std::optional<NodeId> toward_launcher() const;
   std::optional<NodeId> parent() const;
   bool is_attached_to(NodeId node) const { return parent() == node && parent_->incarnation; }
@@ -131,7 +134,6 @@ class Member {
   bool is_launcher() const { return self_.node == launcher_node; }
   bool is_leaf() const { return retired_ || is_launcher(); }
   bool is_root() const { return !parent_ && !is_leaf(); }
-  bool has_given_up() const { return facts_.ending && !facts_.ending->binding; }
   NodeId root() const { return bulletin_.path.front(); }
   void send(NodeId to, Message message) { actions_.emplace_back(Send{to, std::move(message)}); }
 

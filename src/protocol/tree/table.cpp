@@ -3,6 +3,23 @@
 #include <tuple>
 
 namespace ferry::protocol::tree {
+namespace {
+
+// Until a party has heard how the vote ended, the job may be going on without it.
+bool surely_hosts(const NodeReport& report) {
+  const auto has_won = [&](const MoveReport& move) {
+    return move.destination == report.node && move.phase > MovePhase::commit;
+  };
+  const auto is_sure = [&](const RankReport& rank) {
+    return !rank.exited && std::ranges::none_of(report.moves, [&](const MoveReport& move) {
+      return move.rank == rank.rank && move.source == report.node &&
+             move.phase == MovePhase::commit;
+    });
+  };
+  return std::ranges::any_of(report.ranks, is_sure) || std::ranges::any_of(report.moves, has_won);
+}
+
+}  // namespace
 
 bool Table::take(NodeId voucher, const Changes& changes, Instant now) {
   bool touch_changed = false;
@@ -87,9 +104,7 @@ bool Table::in_touch(NodeId node) const {
 
 bool Table::hosts_ranks() const {
   return std::ranges::any_of(rows_, [](const auto& entry) {
-    const Record& record = entry.second.record;
-    const bool runs = !std::ranges::all_of(record.report.ranks, &RankReport::exited);
-    return record.in_touch && (runs || !record.report.moves.empty());
+    return entry.second.record.in_touch && surely_hosts(entry.second.record.report);
   });
 }
 

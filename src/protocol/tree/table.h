@@ -37,7 +37,7 @@ class Table {
   bool in_touch(NodeId node) const;
 
   // Whether any node in touch runs a rank, or is about to.
-  bool hosts_ranks() const;
+  bool hosts_ranks() const;  // for certain: not those that are on their way or in a vote
 
  private:
   Row& learn(const Record& record, Instant now);
