@@ -85,7 +85,7 @@ void Mesh::adopt(NodeId caller, std::shared_ptr<Connection> connection) {
 void Mesh::serve(NodeId node, Peer& peer, Connection& connection) {
   connection.start(
       [this, node](Topic topic, ByteView message) {
-        use(node);
+        heard_at_ = use(node).last_used;
         deliver(node, topic, message);
       },
       [this, node, &connection](const Error& error) { drop(node, &connection, error); });

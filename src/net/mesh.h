@@ -38,6 +38,9 @@ class Mesh {
   // A connection that `caller` opened to this node's Listener.
   void adopt(NodeId caller, std::shared_ptr<Connection> connection);
 
+  // When the last message from any other node came.
+  Instant heard_at() const { return heard_at_; }
+
   bool connected_to(NodeId node) const;
   std::size_t queued_bytes(NodeId to) const;
 
@@ -59,6 +62,7 @@ class Mesh {
   std::map<NodeId, std::unique_ptr<Peer>> peers_;
   std::map<Topic, std::function<void(NodeId, ByteView)>> subscribers_;
   std::vector<std::function<void(NodeId, const Error&)>> trouble_handlers_;
+  Instant heard_at_ = Clock::now();
   Timer sweep_;
   std::shared_ptr<Mesh*> alive_ = std::make_shared<Mesh*>(this);
 };

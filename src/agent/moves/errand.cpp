@@ -24,6 +24,21 @@ constexpr std::uint32_t surveys_without_room_max = 10;
 
 constexpr Duration exit_patience = 5s;
 
+// A node that is in touch hears a heartbeat, or the reply to its own, every second.
+constexpr Duration cut_off_after = 2s;
+
+// The rank's own booking, from an attempt whose end that node has missed. It yields to a new one.
+std::optional<NodeId> still_booked(Rank rank, std::span<const protocol::NodeView> nodes,
+                                   const std::set<NodeId>& shunned) {
+  for (const auto& [report, in_touch] : nodes) {
+    const bool booked = std::ranges::any_of(report.moves, [&, node = report.node](const auto& move) {
+      return move.rank == rank && move.destination == node;
+    });
+    if (booked && in_touch && !shunned.contains(report.node)) return report.node;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void answer(const Caller& caller, const move::Answer& answer) {
@@ -93,6 +108,9 @@ void Errand::collect_outcomes() {
 void Errand::note(move::Outcome outcome) {
   debug("move of rank {} to {} ended in its {} phase: {}", outcome.rank,
         site_.name_of(outcome.destination), name_of(outcome.last_phase), outcome.reason);
+  // A node that hears from nobody has learned nothing about the destination.
+  const bool cut_off = Clock::now() - site_.context.mesh.heard_at() > cut_off_after;
+  if (cut_off && outcome.remedy == Remedy::try_elsewhere) outcome.remedy = Remedy::try_later;
   const bool again = plan_another_attempt(outcome);
   if (!again) records_[outcome.rank].closed_at = Clock::now();
   uncharged_messages_ += outcome.control_messages;
@@ -177,7 +195,14 @@ void Errand::start_moves(const move::Survey& survey) {
 
   for (std::size_t index = 0; index < travellers.size(); ++index) {
     const Rank rank = travellers[index].rank;
-    const auto destination = chosen[index] ? chosen[index] : named_but_untried(rank);
+    if (!chosen[index] && !site_.tree.sees_every_rank()) {
+      // This may be the wrong side of a partition. That heals, or else the job stops.
+      records_[rank].next_attempt = Clock::now() + tick_interval;
+      continue;
+    }
+    const auto destination = chosen[index]         ? chosen[index]
+                             : terms_.only.empty() ? still_booked(rank, survey.nodes, travellers[index].shunned)
+                                                   : named_but_untried(rank);
     destination ? start_move(rank, *destination, survey.nodes)
                 : lack_room(rank, slots[index].has_value());
   }
@@ -230,6 +255,7 @@ std::string Errand::find_obstacle() {
   for (const Rank rank : remaining()) {
     if (site_.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
     const bool starting = site_.ranks.find(rank)->stage == protocol::RankStage::started;
+    if (!starting && !site_.tree.sees_every_rank()) return "nodes that are out of touch";
     return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
   }
   if (!is_drain()) return "";

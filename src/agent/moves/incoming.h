@@ -24,6 +24,7 @@ class Incoming final : public Driver<move::Destination> {
 
   bool adopted() const { return adopted_; }
   bool finished() const { return machine().done() && at_rest(); }
+  Epoch epoch() const { return request_.epoch; }
   Rank rank() const { return request_.rank; }
   protocol::MoveReport report() const;
 

@@ -63,6 +63,11 @@ void Moves::receive_as_destination(NodeId from, move::MoveId id,
   }
   const auto* request = std::get_if<move::Prepare>(&message);
   if (request == nullptr || ended_ || request->rank >= site_.context.spec.rank_count()) return;
+  // The rank can be offered again only when its earlier move is over, whose end was lost then.
+  for (auto& [earlier_id, earlier] : incoming_) {
+    const bool superseded = std::pair(earlier.epoch(), earlier_id) < std::pair(request->epoch, id);
+    if (earlier.rank() == request->rank && superseded) earlier.concede("the rank has moved on");
+  }
   incoming_.try_emplace(id, site_, bookings_, from, id, *request);
 }
 
