@@ -14,9 +14,13 @@ static const useconds_t tick_microseconds = 20000;
 
 static int file;
 
+// Not by stdio, whose buffer exit() would write out a second time.
 static void* count(void* unused) {
-  for (unsigned long tick = 0; dprintf(file, "%lu\n", tick) > 0; tick++) usleep(tick_microseconds);
-  return unused;
+  for (unsigned long tick = 0;; tick++) {
+    char line[32];
+    if (write(file, line, snprintf(line, sizeof line, "%lu\n", tick)) < 0) return unused;
+    usleep(tick_microseconds);
+  }
 }
 
 void ticks_start(void) {

@@ -62,16 +62,27 @@ def test_a_node_returns_to_a_move_after_the_job_was_stopped(stage, point, victim
     wait_until(lambda: scene.nodes.start("-n", 5, "true").wait().status == 0, "all to be free")
 
 
-def test_a_source_returns_long_after_its_rank_has_gone_on_without_it(stage):
+@pytest.mark.parametrize("fault, timeouts, attended", [
+    ("pause", 5, True), ("isolate", 1.6, True), ("isolate", 5, True), ("isolate", 2.3, False)])
+@pytest.mark.parametrize("point, victim", [("destination.request", "host1"), ("source.copy", "host3")])
+def test_a_party_returns_long_after_the_job_has_gone_on_without_it(stage, point, victim, fault,
+                                                                   timeouts, attended):
+    """Alone, it may have concluded that the job is lost. That must not become true on its return."""
     scene = stage(*LAYOUT, IMPATIENT)
-    scene.hold_at("destination.request", *DRAIN)
-    scene.nodes.pause("host1")
-    scene.holds.release("destination.request")
-    scene.outlast_node_timeout(time.monotonic() + 3 * IMPATIENT)  # the others forget the move
-    scene.command("move", 1, "--to", "host4").ok()
-    scene.mend("host1")
-    wait_until(lambda: scene.network.processes("host1") == [scene.nodes.agents["host1"].pid],
-               "the old copy to be discarded")
+    if not attended:
+        scene.job.process.kill()
+        time.sleep(IMPATIENT)
+    scene.hold_at(point, *DRAIN)
+    scene.nodes.pause(victim) if fault == "pause" else scene.network.isolate(victim)
+    scene.holds.release(point)
+    time.sleep(timeouts * IMPATIENT)
+    scene.mend(victim)
+    wait_until(lambda: scene.network.processes(victim) == [scene.nodes.agents[victim].pid],
+               "the spare copy to be discarded")
+    if not attended:
+        time.sleep(IMPATIENT)
+        scene.trial.attach()
+    scene.outlast_node_timeout(time.monotonic())
     finish_without(scene)
 
 

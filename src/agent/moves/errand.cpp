@@ -31,9 +31,10 @@ constexpr Duration cut_off_after = 2s;
 std::optional<NodeId> still_booked(Rank rank, std::span<const protocol::NodeView> nodes,
                                    const std::set<NodeId>& shunned) {
   for (const auto& [report, in_touch] : nodes) {
-    const bool booked = std::ranges::any_of(report.moves, [&, node = report.node](const auto& move) {
-      return move.rank == rank && move.destination == node;
-    });
+    const bool booked =
+        std::ranges::any_of(report.moves, [&, node = report.node](const auto& move) {
+          return move.rank == rank && move.destination == node;
+        });
     if (booked && in_touch && !shunned.contains(report.node)) return report.node;
   }
   return std::nullopt;
@@ -200,9 +201,10 @@ void Errand::start_moves(const move::Survey& survey) {
       records_[rank].next_attempt = Clock::now() + tick_interval;
       continue;
     }
-    const auto destination = chosen[index]         ? chosen[index]
-                             : terms_.only.empty() ? still_booked(rank, survey.nodes, travellers[index].shunned)
-                                                   : named_but_untried(rank);
+    const auto destination = chosen[index] ? chosen[index]
+                             : terms_.only.empty()
+                                 ? still_booked(rank, survey.nodes, travellers[index].shunned)
+                                 : named_but_untried(rank);
     destination ? start_move(rank, *destination, survey.nodes)
                 : lack_room(rank, slots[index].has_value());
   }

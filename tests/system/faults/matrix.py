@@ -11,12 +11,14 @@ from dataclasses import dataclass
 from .moments import MOMENTS, Moment
 
 FATAL = ("kill", "power_off", "restart")
+EXILE = "exile"  # a partition that outlasts the node timeout: to the job, that node has died
 PASSING = ("pause", "partition", "one_way")
 
 # Only the source and the peer host ranks when the move begins. The source's faults strike its agent
 # alone where they can; the rank's partitions part it from its peers and from nobody else.
 NODES = ("source", "destination", "witness", "peer", "holder", "root")
 FAULTS_OF = {**dict.fromkeys(NODES, FATAL + PASSING),
+             **dict.fromkeys(("source", "destination", "peer"), (*FATAL, EXILE, *PASSING)),
              "rank": ("kill", *PASSING),
              "launcher": ("kill", "restart", *PASSING),
              "command": ("kill", "restart", *PASSING)}
@@ -39,7 +41,7 @@ class Case:
 
     @property
     def fatal(self):
-        return self.fault in FATAL
+        return self.fault not in PASSING
 
     @property
     def endings(self):
