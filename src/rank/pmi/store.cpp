@@ -25,7 +25,7 @@ class Exchange {
       std::vector<Entry> below = entries_of(receive_table(child));
       std::move(below.begin(), below.end(), std::back_inserter(entries));
     }
-    Table table = make_table(std::move(entries));
+    Table table = make_table(entries);
     if (endpoint_.rank() != 0) {
       const Rank parent = (endpoint_.rank() - 1) / fan_out;
       send_table({parent}, table);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -71,26 +72,20 @@ class BlockReader {
   std::string text_;
 };
 
-void sort_and_keep_last(std::vector<Entry>& entries) {
-  std::reverse(entries.begin(), entries.end());
-  std::stable_sort(entries.begin(), entries.end(),
-                   [](const Entry& a, const Entry& b) { return precedes(a.key, b.key); });
-  const auto same_key = [](const Entry& a, const Entry& b) { return a.key == b.key; };
-  entries.erase(std::unique(entries.begin(), entries.end(), same_key), entries.end());
-}
-
 }  // namespace
 
-Table make_table(std::vector<Entry> entries) {
-  sort_and_keep_last(entries);
+Table make_table(const std::vector<Entry>& entries) {
+  std::map<std::string_view, std::string_view, decltype(&precedes)> sorted(precedes);
+  for (const Entry& entry : entries) sorted[entry.key] = entry.value;
   Table table;
   std::string before;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (index % block_entries == 0) {
+  std::size_t count = 0;
+  for (const auto& [key, value] : sorted) {
+    if (count++ % block_entries == 0) {
       table.blocks.emplace_back();
       before.clear();
     }
-    std::string text = entries[index].key + '\0' + entries[index].value;
+    std::string text = std::string(key) + '\0' + std::string(value);
     append_patch(before, text, table.blocks.back());
     before = std::move(text);
   }

@@ -20,7 +20,7 @@ struct Table {
 };
 
 // Of entries with one key, the last is kept. Keys and values hold no null character.
-Table make_table(std::vector<Entry> entries);
+Table make_table(const std::vector<Entry>& entries);
 std::vector<Entry> entries_of(const Table& table);
 std::optional<std::string> find(const Table& table, std::string_view key);
 

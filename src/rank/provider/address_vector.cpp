@@ -28,8 +28,7 @@ int AddressVector::open(fid_domain* /*domain*/, fi_av_attr* attributes, fid_av**
     table.remove = [](fid_av*, fi_addr_t*, std::size_t, std::uint64_t) noexcept { return 0; };
     return table;
   }();
-  auto* vector = new AddressVector();
-  initialize(*vector, FI_CLASS_AV, context);
+  auto* vector = create<AddressVector>(FI_CLASS_AV, context);
   vector->ops = &operations;
   if (attributes->type == FI_AV_TABLE) vector->table_.resize(Endpoint::instance().size());
   *av = vector;

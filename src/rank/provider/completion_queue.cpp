@@ -49,8 +49,7 @@ int CompletionQueue::open(fid_domain* /*domain*/, fi_cq_attr* attributes, fid_cq
     table.strerror = [](fid_cq*, int, const void*, char*, std::size_t) noexcept { return ""; };
     return table;
   }();
-  auto* queue = new CompletionQueue();
-  initialize(*queue, FI_CLASS_CQ, context);
+  auto* queue = create<CompletionQueue>(FI_CLASS_CQ, context);
   queue->ops = &operations;
   queue->entry_bytes_ = entry_bytes_of(attributes->format);
   *cq = queue;

@@ -33,9 +33,9 @@ Object& object_of(fid* id) {
   return *static_cast<Object*>(reinterpret_cast<typename Object::Handle*>(id));
 }
 
-// Binding and enabling are accepted and mean nothing, unless the object says otherwise.
+// fi_close deletes it. Binding and enabling are accepted and mean nothing, unless the object says otherwise.
 template <class Object>
-void initialize(Object& object, std::size_t kind, void* context) {
+Object* create(std::size_t kind, void* context) {
   static fi_ops operations = [] {
     auto table = unsupported_operations<fi_ops>();
     table.close = [](fid* id) noexcept {
@@ -52,7 +52,9 @@ void initialize(Object& object, std::size_t kind, void* context) {
     };
     return table;
   }();
-  object.fid = {.fclass = kind, .context = context, .ops = &operations};
+  auto* object = new Object();
+  object->fid = {.fclass = kind, .context = context, .ops = &operations};
+  return object;
 }
 
 }  // namespace ferry::rank::provider

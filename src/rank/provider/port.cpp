@@ -20,8 +20,7 @@ void*& claim_in(void* context) {
 
 int Port::open(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** ep, void* context) noexcept {
   if (port_was_opened.exchange(true)) return -FI_EBUSY;
-  auto* port = new Port();
-  initialize(*port, FI_CLASS_EP, context);
+  auto* port = create<Port>(FI_CLASS_EP, context);
   connect_message_calls(*port);
   connect_memory_calls(*port);
   mpi::note_channels_found();

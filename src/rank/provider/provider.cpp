@@ -18,8 +18,7 @@ struct Plain : Struct {
 
 template <class Struct, class Operations>
 int open_plain(std::size_t kind, Operations& operations, Struct** handle, void* context) {
-  auto* object = new Plain<Struct>();
-  initialize(*object, kind, context);
+  auto* object = create<Plain<Struct>>(kind, context);
   object->ops = &operations;
   *handle = object;
   return 0;

@@ -31,8 +31,7 @@ int add(const iovec& memory, std::uint64_t key, fid_mr** handle, void* context) 
   const std::scoped_lock lock(registry().mutex);
   const MutableByteView view(static_cast<std::byte*>(memory.iov_base), memory.iov_len);
   if (!registry().regions.emplace(key, view).second) return -FI_ENOKEY;
-  auto* region = new Region();
-  initialize(*region, FI_CLASS_MR, context);
+  auto* region = create<Region>(FI_CLASS_MR, context);
   region->key = key;
   *handle = region;
   return 0;
