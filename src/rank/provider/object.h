@@ -33,7 +33,8 @@ Object& object_of(fid* id) {
   return *static_cast<Object*>(reinterpret_cast<typename Object::Handle*>(id));
 }
 
-// fi_close deletes it. Binding and enabling are accepted and mean nothing, unless the object says otherwise.
+// fi_close deletes it. Binding and enabling are accepted and mean nothing, unless the object says
+// otherwise.
 template <class Object>
 Object* create(std::size_t kind, void* context) {
   static fi_ops operations = [] {

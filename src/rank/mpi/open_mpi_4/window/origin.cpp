@@ -5,7 +5,7 @@
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
 
-constexpr int open_orders_max = 4096;
+constexpr std::size_t open_orders_max = 4096;
 constexpr std::uint32_t reply_tags = 1U << 30;
 
 // Bytes to send, and the ticket of their order.
@@ -28,28 +28,34 @@ void append(std::span<const T> values, Bytes& bytes) {
 }  // namespace
 
 void Origin::give(int target, const Access& access) {
-  progress_until([this] { return open_orders_ < open_orders_max; });
-  const std::scoped_lock lock(mutex_);
-  Peer& peer = peers_[target];
-  const std::shared_ptr<const void> ticket = open_order(peer, access.request);
+  progress_until([this] {
+    const std::scoped_lock lock(counting_);
+    return open_orders_.size() < open_orders_max;
+  });
+  const std::scoped_lock lock(giving_);
+  const std::shared_ptr<const void> ticket = open_order(target, access.request);
   Order order = access.order;
   if (access.result) {
     order.reply_tag = first_reply_tag + static_cast<int>(replies_asked_++ % reply_tags);
     (new Receive({communicator_, target, order.reply_tag}, *access.result))
         ->start_detached([ticket](const auto&) {});
   }
-  peer.unconfirmed = !access.result && order.kind != Order::Kind::end_access;
+  if (access.result || order.kind == Order::Kind::end_access) {
+    unconfirmed_.erase(target);
+  } else {
+    unconfirmed_.insert(target);
+  }
   send(target, access, order, ticket);
 }
 
 // Each message of an order holds its ticket, and the order is open until the last lets go.
-std::shared_ptr<const void> Origin::open_order(Peer& peer, Request* request) {
-  ++peer.open_orders;
-  ++open_orders_;
-  return {this, [this, &peer, request](const void*) {
+std::shared_ptr<const void> Origin::open_order(int target, Request* request) {
+  const std::scoped_lock lock(counting_);
+  const auto name = open_orders_.emplace(target, orders_given_++).first;
+  return {this, [this, name, request](const void*) {
             if (request != nullptr) request->finish();
-            --peer.open_orders;
-            --open_orders_;
+            const std::scoped_lock closing(counting_);
+            open_orders_.erase(name);
           }};
 }
 
@@ -78,28 +84,40 @@ void Origin::give_and_await_answer(int target, Order::Kind kind) {
 }
 
 // Orders are carried out in order, so the answer to a read of nothing confirms all before it.
-Origin::Peer& Origin::ask_for_confirmation(int target, bool remote) {
-  std::unique_lock lock(mutex_);
-  Peer& peer = peers_[target];
-  const bool ask = remote && peer.unconfirmed;
+void Origin::ask_for_confirmation(int target) {
+  std::unique_lock lock(giving_);
+  const bool needed = unconfirmed_.contains(target);
   lock.unlock();
-  if (ask) give(target, {.result = Data{}});
-  return peer;
+  if (needed) give(target, {.result = Data{}});
+}
+
+void Origin::await_orders(int first_target, int last_target) {
+  std::unique_lock lock(counting_);
+  const std::uint64_t given_before = orders_given_;
+  for (int target = first_target;;) {
+    const auto oldest = open_orders_.lower_bound({target, 0});
+    if (oldest == open_orders_.end() || oldest->first > last_target) return;
+    if (oldest->second >= given_before) {
+      target = oldest->first + 1;
+      continue;
+    }
+    lock.unlock();
+    opal_progress();
+    lock.lock();
+  }
 }
 
 void Origin::flush(int target, bool remote) {
-  const Peer& peer = ask_for_confirmation(target, remote);
-  progress_until([&] { return peer.open_orders == 0; });
+  if (remote) ask_for_confirmation(target);
+  await_orders(target, target);
 }
 
 void Origin::flush_all(bool remote) {
-  std::vector<int> targets;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& [target, peer] : peers_) targets.push_back(target);
-  }
-  for (const int target : targets) ask_for_confirmation(target, remote);
-  progress_until([this] { return open_orders_ == 0; });
+  std::unique_lock lock(giving_);
+  const std::set<int> targets = remote ? unconfirmed_ : std::set<int>();
+  lock.unlock();
+  for (const int target : targets) ask_for_confirmation(target);
+  await_orders(0, ompi_comm_size(communicator_) - 1);
 }
 
 }  // namespace ferry::rank::mpi::open_mpi_4

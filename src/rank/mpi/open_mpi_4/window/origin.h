@@ -1,9 +1,9 @@
 // The side of a window that gives orders, and knows which are still open. Safe for many threads.
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "rank/mpi/open_mpi_4/window/order.h"
 
@@ -29,21 +29,28 @@ class Origin {
   void flush_all(bool remote);
 
  private:
-  struct Peer {
-    std::atomic<int> open_orders = 0;
-    bool unconfirmed = false;  // no answer is due that would show the last order carried out
-  };
+  // An order is open while any of its messages is under way. They are numbered, so that a flush
+  // need not wait for those that other threads give after it.
+  using OrderName = std::pair<int, std::uint64_t>;  // the target, and a number
 
-  std::shared_ptr<const void> open_order(Peer& peer, Request* request);
+  std::shared_ptr<const void> open_order(int target, Request* request);
   void send(int target, const Access& access, Order order,
             const std::shared_ptr<const void>& ticket);
-  Peer& ask_for_confirmation(int target, bool remote);
+  void ask_for_confirmation(int target);
+
+  // Waits for the open orders to these targets.
+  void await_orders(int first_target, int last_target);
 
   ompi_communicator_t* const communicator_;
-  std::mutex mutex_;  // never held while making progress
-  std::map<int, Peer> peers_;
+
+  // Neither mutex is held while making progress. An order may close while the first is held.
+  std::mutex giving_;
+  std::set<int> unconfirmed_;  // no answer is due that would show their last order carried out
   std::uint32_t replies_asked_ = 0;
-  std::atomic<int> open_orders_ = 0;
+
+  std::mutex counting_;
+  std::set<OrderName> open_orders_;
+  std::uint64_t orders_given_ = 0;
 };
 
 }  // namespace ferry::rank::mpi::open_mpi_4

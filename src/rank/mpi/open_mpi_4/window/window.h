@@ -1,6 +1,8 @@
 // A window, and MPI's three ways to order the accesses to it: fences, groups and locks.
 #pragma once
 
+#include <map>
+
 #include "rank/mpi/open_mpi_4/window/origin.h"
 #include "rank/mpi/open_mpi_4/window/target.h"
 
