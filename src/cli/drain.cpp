@@ -1,4 +1,6 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
+#include <set>
+
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/subcommands.h"
@@ -13,10 +15,26 @@ struct DrainOptions : MoveOptions {
   bool no_wait = false;
 };
 
+// A node that is out of touch may have been given a rank since it last reported.
+bool all_ranks_are_elsewhere(const move::Survey& known, NodeId node) {
+  std::set<Rank> found;
+  for (const auto& [report, in_touch] : known.nodes) {
+    for (const protocol::RankReport& rank : report.ranks) {
+      if (rank.exited || (in_touch && report.node != node)) found.insert(rank.rank);
+    }
+    if (!in_touch) continue;
+    for (const protocol::MoveReport& move : report.moves) {
+      if (move.destination == node) return false;
+      if (move.phase == protocol::MovePhase::resume) found.insert(move.rank);
+    }
+  }
+  return found.size() == known.rank_count;
+}
+
 // A node that was drained, or never had a rank, may well have lost power already.
 bool is_gone_and_not_missed(const Contact& contact, NodeId node, Instant limit) {
   const auto known = survey(contact, limit);
-  if (!known) return false;
+  if (!known || !all_ranks_are_elsewhere(*known, node)) return false;
   const auto& [report, in_touch] = known->nodes.at(node);
   const bool empty = std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
   const bool was_heard = report.incarnation != 0;

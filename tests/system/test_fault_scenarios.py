@@ -221,3 +221,28 @@ def test_commands_find_the_job_when_a_cut_off_spare_gives_it_up(stage):
     scene.mend("host4")
     scene.wait_for_spare("host4")
     finish_without(scene)
+
+
+def test_a_cut_off_destination_is_not_declared_drained(stage):
+    """All that the others last heard from it is that it was empty."""
+    scene = stage(*LAYOUT, PATIENT)
+    drain, _ = scene.hold_at("destination.resume", *DRAIN)
+    scene.network.isolate("host3")
+    scene.holds.release("destination.resume")
+    assert scene.command("drain", "host3").status == 1
+    scene.network.heal()
+    drain.wait().ok()
+    finish_without(scene, "host1")
+
+
+@pytest.mark.parametrize("point, victim", [("source.copy", "host0"), ("destination.resume", "host1")])
+def test_a_job_stops_cleanly_when_no_rank_is_left_in_sight(stage, point, victim):
+    scene = stage(3, "-n 1 --spares 2", IMPATIENT, [*LIGHT_TRAFFIC, "--neighbours", 0],
+                  timing=["--compute", 0.001])
+    scene.hold_at(point, "drain", "host0", "--to", "host1")
+    scene.status()
+    scene.nodes.power_off(victim)
+    scene.holds.release(point)
+    scene.check_stop(victim, 0, "copy")
+    scene.mend(victim)
+    wait_until(lambda: scene.nodes.start("-n", 3, "true").wait().status == 0, "all to be free")

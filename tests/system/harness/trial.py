@@ -54,8 +54,9 @@ class Trial:
             run.stdout = "".join(dict.fromkeys(lines))
         steps = next(line for line in run.stdout.splitlines() if line.startswith("steps "))
         history = ["--history", "expected.nc"] if self.name == "ocean" else []
+        # This run is not on trial, and after a soak it is long.
         expected = self._mpirun("-n", self._ranks, *self._program, *history, "--steps",
-                                     steps.split()[1]).ok()
+                                steps.split()[1], timeout=None).ok()
         assert by_rank(run.stdout) == by_rank(expected.stdout)
         if history:
             files = [(self.ferry.folder / name).read_bytes() for name in ("history.nc", "expected.nc")]
