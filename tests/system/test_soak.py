@@ -4,6 +4,7 @@ A seed fixes the dice, though not the timing. `make soak` runs many seeds side b
 """
 
 import collections
+import fcntl
 import random
 import time
 
@@ -102,10 +103,15 @@ class Round:
             self.scene.wait_for_spare(name)
 
 
-def test_soak(stage, seed, request, record_property):
+def test_soak(stage, seed, request, record_property, tmp_path_factory):
     scene = stage(8, "-n 5 --spares 3", NODE_TIMEOUT, UNEVEN_TRAFFIC, rate=2000, slots=2)
     choose, tally = random.Random(seed), collections.Counter()
     for _ in range(request.config.getoption("soak_drains")):
         Round(scene, choose, tally).play()
-    tally["messages"] = scene.finish()
+    (scene.ferry.folder / "stop").touch()
+    scene.job.wait()
+    # The runs to compare with spin, and get nowhere if they all run at once.
+    with open(tmp_path_factory.getbasetemp().parent / f"turn-{seed % 2}", "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        tally["messages"] = scene.finish()
     record_property("tally", dict(tally))
