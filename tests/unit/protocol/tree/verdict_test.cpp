@@ -201,6 +201,30 @@ TEST(TreeVerdict, AHostThatIsCutOffStopsItsOwnRanksAndGoes) {
   }
 }
 
+TEST(TreeVerdict, ASourceThatWasCutOffInTheVoteBringsNoVerdictHome) {
+  for (const NodeId source : {0, 2}) {
+    for (int timeouts = 1; timeouts <= 5; ++timeouts) {
+      World world({.hosts = {source, 1}, .ranks_per_host = 1});
+      world.kill(launcher_node);
+      world.run_for(world.timing.loss);
+      NodeReport in_doubt = world[source].report;
+      in_doubt.moves = {{in_doubt.ranks.front().rank, source, 3, MovePhase::commit}};
+      world.separate({source});
+      world.move_ranks(source, 3);
+      world[source].report = in_doubt;
+      world.run_for(timeouts * world.timing.timeout);
+      if (timeouts > 1) {
+        world.apply(source, [](Member& member, Instant now) {
+          member.lose_vote({exit_stopped_by_ferry, "lost"}, now);
+        });
+      }
+      world.heal();
+      world.run_for(2 * world.timing.loss);
+      EXPECT_FALSE(world[1].verdict) << "node " << source << ", " << timeouts << " timeouts";
+    }
+  }
+}
+
 TEST(TreeVerdict, AHostThatSleptThroughTheVerdictGoesToo) {
   World world({});
   world.pause(2);
