@@ -1,0 +1,57 @@
+// The audit's MPI program. It judges nothing: it writes down what it sent and got, and prints a
+// digest of all that it has seen. The digest depends on the seed, the size and the step alone.
+#pragma once
+
+#include <mpi.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+enum { most_ranks = 64 };
+
+extern int rank, size;
+extern uint64_t seed;
+
+// common.c
+uint64_t mix(uint64_t left, uint64_t right);
+// The same on every rank that asks the same question.
+uint64_t draw(uint64_t step, uint64_t topic, uint64_t detail);
+void fill(void* bytes, size_t count, uint64_t key);
+uint64_t hash(const void* bytes, size_t count);
+void need(bool holds, const char* what);
+void nap(long microseconds);
+
+// diary.c
+void open_diary(int number);
+void note(const char* format, ...) __attribute__((format(printf, 1, 2)));
+void flush_diary(void);
+void close_diary(void);
+bool told_to_stop(void);
+
+// Each of the rest does one step's work, and returns a digest of what it learned.
+
+// letters.c. One thread owns each lane.
+struct lane {
+  int number;
+  MPI_Comm ranks;
+  uint64_t sent[most_ranks];
+};
+uint64_t exchange_letters(struct lane* lane, long step, uint64_t digest);
+
+// collectives.c
+uint64_t act_together(long step, uint64_t digest);
+
+// windows.c
+void open_windows(void);
+uint64_t reach_into_windows(long step, uint64_t digest);
+uint64_t close_windows(void);
+
+// files.c
+void open_files(bool share_one);
+uint64_t write_files(long step, uint64_t digest);
+uint64_t close_files(void);
+
+// memory.c
+void claim_memory(size_t bytes);
+uint64_t churn_memory(long step, uint64_t digest);
+uint64_t hash_memory(void);

@@ -1,0 +1,80 @@
+// The diary, and a thread that enters a numbered pulse in it whether or not MPI makes progress.
+// The file is only appended to, so a second incarnation of the rank would repeat a number.
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdarg.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "diarist.h"
+
+static FILE* diary;
+static pthread_t heart;
+static atomic_bool closing, stopping;
+static atomic_int signal_count;
+static bool reads_input;
+
+void note(const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  need(vfprintf(diary, format, arguments) > 0, "writing the diary");
+  va_end(arguments);
+}
+
+void flush_diary(void) { need(fflush(diary) == 0, "flushing the diary"); }
+
+bool told_to_stop(void) { return stopping; }
+
+static void on_signal(int number) {
+  if (number == SIGUSR1) stopping = true;
+  else signal_count++;
+}
+
+static void note_input(void) {
+  struct pollfd input = {.fd = 0, .events = POLLIN};
+  unsigned char byte;
+  for (int count = 0; count < 256 && poll(&input, 1, 0) == 1 && read(0, &byte, 1) == 1; count++)
+    note("input %d\n", byte);
+}
+
+// Each incarnation has a pid namespace of its own, which tells them apart.
+static void note_pulse(long number) {
+  char home[64] = "", host[64] = "";
+  struct timespec now;
+  need(readlink("/proc/self/ns/pid", home, sizeof home - 1) > 0, "readlink");
+  gethostname(host, sizeof host - 1);
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  note("pulse %ld %ld %s/%d %s %d\n", number, now.tv_sec * 1000000 + now.tv_nsec / 1000, host,
+       getpid(), home, signal_count);
+}
+
+static void* beat(void* unused) {
+  for (long number = 0; !closing; number++) {
+    if (reads_input) note_input();
+    note_pulse(number);
+    flush_diary();
+    nap(5000);
+  }
+  return unused;
+}
+
+void open_diary(int number) {
+  char name[32];
+  struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_RESTART};
+  sigaction(SIGUSR1, &action, NULL);
+  sigaction(SIGUSR2, &action, NULL);
+  snprintf(name, sizeof name, "diary.%d", number);
+  need((diary = fopen(name, "a")) != NULL, "opening the diary");
+  reads_input = number == 0;
+  need(pthread_create(&heart, NULL, beat, NULL) == 0, "pthread_create");
+}
+
+void close_diary(void) {
+  closing = true;
+  pthread_join(heart, NULL);
+  note("end\n");
+  need(fclose(diary) == 0, "closing the diary");
+}
