@@ -22,7 +22,7 @@ void need(bool holds, const char* what);
 void nap(long microseconds);
 
 // diary.c
-void open_diary(int number);
+void open_diary(void);
 void note(const char* format, ...) __attribute__((format(printf, 1, 2)));
 void flush_diary(void);
 void close_diary(void);

@@ -15,7 +15,6 @@ static FILE* diary;
 static pthread_t heart;
 static atomic_bool closing, stopping;
 static atomic_int signal_count;
-static bool reads_input;
 
 void note(const char* format, ...) {
   va_list arguments;
@@ -47,13 +46,15 @@ static void note_pulse(long number) {
   need(readlink("/proc/self/ns/pid", home, sizeof home - 1) > 0, "readlink");
   gethostname(host, sizeof host - 1);
   clock_gettime(CLOCK_MONOTONIC, &now);
-  note("pulse %ld %ld %s/%d %s %d\n", number, now.tv_sec * 1000000 + now.tv_nsec / 1000, host,
-       getpid(), home, signal_count);
+  note("pulse %ld %ld %s/%d %s\n", number, now.tv_sec * 1000000 + now.tv_nsec / 1000, host,
+       getpid(), home);
 }
 
 static void* beat(void* unused) {
+  int signals_told = 0;
   for (long number = 0; !closing; number++) {
-    if (reads_input) note_input();
+    while (signals_told < signal_count) fprintf(stderr, "%d signal %d\n", rank, signals_told++);
+    if (rank == 0) note_input();
     note_pulse(number);
     flush_diary();
     nap(5000);
@@ -61,14 +62,13 @@ static void* beat(void* unused) {
   return unused;
 }
 
-void open_diary(int number) {
+void open_diary(void) {
   char name[32];
   struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_RESTART};
   sigaction(SIGUSR1, &action, NULL);
   sigaction(SIGUSR2, &action, NULL);
-  snprintf(name, sizeof name, "diary.%d", number);
+  snprintf(name, sizeof name, "diary.%d", rank);
   need((diary = fopen(name, "a")) != NULL, "opening the diary");
-  reads_input = number == 0;
   need(pthread_create(&heart, NULL, beat, NULL) == 0, "pthread_create");
 }
 

@@ -28,7 +28,7 @@ static void join_job(void) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   need(provided == MPI_THREAD_MULTIPLE && size <= most_ranks, "MPI_Init_thread");
-  open_diary(rank);
+  open_diary();
   MPI_Comm_create_errhandler(note_refusal, &handler);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
   MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);

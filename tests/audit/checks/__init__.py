@@ -1,0 +1,13 @@
+"""Holds a Record against the promises. Each check yields (promise, what broke it)."""
+
+from collections import Counter
+
+from . import answers, diaries, outcome
+
+
+def judge(record):
+    """Returns the broken promises, and how much evidence was weighed."""
+    tally = Counter(jobs=1)
+    tally.update(f"fault: {fault['kind']}" for fault in record.faults)
+    broken = [finding for part in (outcome, diaries, answers) for finding in part.check(record, tally)]
+    return broken, tally

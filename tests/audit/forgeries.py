@@ -1,0 +1,109 @@
+"""Doctors a sound record in many ways. The checks must catch each, under the right promise."""
+
+import copy
+import json
+import re
+
+from checks import judge
+
+
+def _edit_diary(pattern, replacement):
+    def forge(record):
+        record.diaries[0][0] = re.sub(pattern, replacement, record.diaries[0][0], 1, re.M | re.S)
+    return forge
+
+
+def _edit_stream(stream, pattern, replacement):
+    def forge(record):
+        launcher = record.launchers[0]
+        launcher[stream] = re.sub(pattern, replacement, launcher[stream], 1, re.M | re.S)
+    return forge
+
+
+def _set(**values):
+    return lambda record: vars(record).update(values)
+
+
+def _end_with(status, fate):
+    def forge(record):
+        record.launchers[0]["status"], record.fate = status, fate
+    return forge
+
+
+def _add_commands(*commands):
+    """Each is the words, the exit status and the JSON of a command that never ran."""
+    def forge(record):
+        record.ranks, record.diaries, record.commands = 1, record.diaries[:1], [
+            {"words": words.split(), "began": 2 * index, "ended": 2 * index + 1, "status": status,
+             "stdout": json.dumps(answer), "stderr": "why"}
+            for index, (words, status, answer) in enumerate(commands)]
+    return forge
+
+
+def _status(node, epoch, state="active", copies=1):
+    nodes = [{"name": name, "state": state if name == node else "spare", "pid": 1,
+              "ranks": [0] * (name == node)} for name in "ab"]
+    ranks = [{"rank": 0, "node": node, "epoch": epoch, "pid": 2}] * copies
+    return "status", 0, {"job": "j", "state": "running", "nodes": nodes, "ranks": ranks}
+
+
+def _result(words, status, ok, **changes):
+    move = {"rank": 0, "from": "a", "to": "b", "epoch": 1, "outcome": "committed", "reason": "why",
+            "freeze_seconds": 1, "bytes": 10**7, "channels": 1, "control_messages": 1, **changes}
+    return words, status, {"ok": ok, "seconds": 1, "moves": [move]}
+
+
+def _moved(words, **changes):
+    return _add_commands(_status("a", 0), _result(words, 0, True, **changes), _status("b", 1))
+
+
+GOT, LINE = r"^got 0 1 [^\n]*\n", r"^0 step [^\n]*\n"
+# The name of each, words that the finding must hold, and the forgery.
+FORGERIES = [
+    ("message lost", "once-in-order", _edit_diary(GOT, "")),
+    ("message twice", "once-in-order", _edit_diary(GOT, r"\g<0>\g<0>")),
+    ("messages swapped", "once-in-order", _edit_diary(f"({GOT})(.*?)({GOT})", r"\3\2\1")),
+    ("message altered", "once-in-order", _edit_diary(r"^(got [^\n]*)\n", r"\g<1>0\n")),
+    ("ticket twice", "once-in-order", _edit_diary(r"^end\n", r"ticket 0\nticket 0\nend\n")),
+    ("send refused", "never-refused", _edit_diary(r"^end\n", r"refused 16\nend\n")),
+    ("twin", "one-incarnation", _edit_diary(r"^pulse 0 [^\n]*\n", r"\g<0>\g<0>")),
+    ("twin elsewhere", "one-incarnation", lambda record: record.diaries[0].append("pulse 0 twin\n")),
+    ("never ended", "one-incarnation", _edit_diary(r"^end\n", "")),
+    ("clock ran back", "identity", _edit_diary(r"^pulse 1 \d+", "pulse 1 0")),
+    ("input lost", "input", lambda record: record.input_sent.append(0)),
+    ("signal twice", "signals", _edit_stream("stderr", r"\A", r"0 signal 0\n")),
+    ("wrong digit", "bit-for-bit", _edit_stream("stdout", r"^(0 result )", r"\g<1>1")),
+    ("wrong file", "bit-for-bit", _set(shared_file="other")),
+    ("line lost", "output", _edit_stream("stdout", LINE, "")),
+    ("line twice", "output", _edit_stream("stdout", LINE, r"\g<0>\g<0>")),
+    ("lines swapped", "output", _edit_stream("stdout", f"({LINE})(.*?)({LINE})", r"\3\2\1")),
+    ("ferry's words", "output", _edit_stream("stdout", r"\A", r"ferry: hello\n")),
+    ("aside lost", "output", _edit_stream("stderr", r"^0 aside 0\n", "")),
+    ("needless stop", "survives", _end_with(125, "finish")),
+    ("silent stop", "clear-error", _end_with(125, "either")),
+    ("loss unnoticed", "clear-error", _end_with(0, "stop")),
+    ("hang", "no-hang", _set(mishaps=["waited"])),
+    ("orphan", "nothing-left", _set(leftovers=["process 1"])),
+    ("crashed command", "exit-status", _add_commands(("status", -11, {}))),
+    ("ok but failed", "json", _add_commands(_result("move 0", 1, True))),
+    ("field missing", "json", _moved("move 0 --to b", channels=None)),
+    ("dry run moved", "json", _moved("move 0 --to b --dry-run")),
+    ("listed twice", "lists [(0, 'a'), (0, 'a')]", _add_commands(_status("a", 0, copies=2))),
+    ("two homes", "rank 0, epoch 0", _add_commands(_status("a", 0), _status("b", 0))),
+    ("stale status", "misses rank 0", _add_commands(_result("move 0", 0, True), _status("a", 0))),
+    ("abort moved it", "abort-resumes", _moved("move 0 --to b", outcome="aborted")),
+    ("drained with a rank", "drained", _add_commands(_status("a", 0, "drained"))),
+    ("drain not done", "drained", _moved("drain a")),
+    ("other destination", "options", _moved("drain a --to c")),
+    ("cap passed", "options", _moved("move 0 --to b --bandwidth 1MB/s")),
+]
+
+
+def undetected(record, tally):
+    for name, sign, forge in FORGERIES:
+        forged = copy.deepcopy(record)
+        forge(forged)
+        if any(promise == sign or (" " in sign and sign in detail) for promise, detail in judge(forged)[0]):
+            tally["forged records caught"] += 1
+        else:
+            yield "checker", f"missed a forgery: {name}"

@@ -1,0 +1,92 @@
+"""What users do to a running job. Each is an action for Session.keep()."""
+
+import signal
+import time
+
+from harness import wait_until
+from record import read_diaries
+
+
+def _some(dice, things, most):
+    things = list(things)
+    return ",".join(map(str, dice.sample(things, dice.randint(1, min(most, len(things))))))
+
+
+def _terms(dice):
+    """Often none; else such that the move is slow, or is called off at any instant."""
+    return dice.choice((
+        (), (), (), (), ("--dry-run",), ("--timeout", f"{dice.uniform(0.005, 0.4):.3f}"),
+        ("--bandwidth", f"{dice.randint(100, 400)}MB/s"),
+        ("--bandwidth", "20MB/s", "--timeout", f"{dice.uniform(0.1, 1):.3f}")))
+
+
+def move(session, dice, **how):
+    session.ask("move", _some(dice, range(session.record.ranks), 4), "--to",
+                dice.choice(session.nodes), *_terms(dice), **how)
+
+
+def _undrain(session, nodes):
+    for node in nodes:
+        with session.locks[node]:
+            session.ask("undrain", node)
+
+
+def _drain(session, dice, *more, **how):
+    nodes = _some(dice, session.nodes, 2)
+    others = [node for node in session.nodes if node not in nodes.split(",")]
+    targets = ("--to", _some(dice, others, 2)) if others and dice.random() < 0.3 else ()
+    session.ask("drain", nodes, *targets, *(more or _terms(dice)), **how)
+    return nodes.split(",")
+
+
+def drain_and_undrain(session, dice):
+    _undrain(session, _drain(session, dice))
+
+
+def change_mind(session, dice):
+    """Commands that are killed, and drains that are called off."""
+    delay = dice.uniform(0, 0.3)
+    move(session, dice, kill_after=delay)
+    nodes = _drain(session, dice, kill_after=delay) if delay < 0.15 else _drain(session, dice, "--no-wait")
+    time.sleep(dice.uniform(0, 0.3))
+    _undrain(session, nodes)
+
+
+def work_in_order(session, dice):
+    session.ask("status")
+    move(session, dice)
+    session.ask("status")
+    nodes = _drain(session, dice)
+    session.ask("status")
+    _undrain(session, nodes)
+
+
+def watch(session, dice):
+    session.ask("status")
+    time.sleep(dice.uniform(0, 0.2))
+
+
+def signal_ranks(session, dice):
+    """One at a time, since the kernel merges signals that are pending together."""
+    launcher, number = session.launcher, session.record.signals_sent
+    session.record.signals_sent += 1
+    launcher.process.send_signal(signal.SIGUSR2)
+    wait_until(lambda: launcher.stderr.count(f" signal {number}\n") >= session.record.ranks
+               or not launcher.is_running(), f"signal {number} to reach every rank")
+    time.sleep(dice.uniform(0, 0.1))
+
+
+def type_input(session, dice):
+    text = dice.randbytes(dice.randint(1, 40))
+    session.record.input_sent += text
+    session.launcher.process.stdin.write(text)
+    session.launcher.process.stdin.flush()
+    time.sleep(dice.uniform(0, 0.05))
+
+
+def wait_for_input(session):
+    """Until rank 0 has read it all, which it does only while it runs."""
+    def count():
+        return max(text.count("\ninput ") + text.startswith("input ")
+                   for text in read_diaries(session.folders(), 1)[0])
+    session.launcher.wait_for(lambda: count() >= len(session.record.input_sent), "the input to arrive")

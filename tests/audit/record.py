@@ -1,0 +1,49 @@
+"""All that one job did and all that was done to it. The checks see nothing else."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+
+@dataclass
+class Record:
+    seed: int
+    ranks: int
+    megabytes: int
+    shares_a_file: bool
+    # "finish"; or "stop", if a fault must end the job; or "either", if that depends on the instant.
+    fate: str = "finish"
+    # One command at a time and no faults, so that every effect has a known cause.
+    orderly: bool = False
+    commands: list = field(default_factory=list)   # words, began, ended, status, stdout, stderr
+    faults: list = field(default_factory=list)     # kind, target, began
+    launchers: list = field(default_factory=list)  # status, stdout, stderr; each replaced the last
+    diaries: list = field(default_factory=list)    # for each rank, every copy that was found
+    signals_sent: int = 0
+    input_sent: list = field(default_factory=list)
+    shared_file: str = ""
+    leftovers: list = field(default_factory=list)
+    mishaps: list = field(default_factory=list)    # what was waited for in vain
+    reference_stdout: str = ""
+    reference_file: str = ""
+
+    @property
+    def finished(self):
+        return self.launchers[-1]["status"] == 0
+
+    def save(self, path):
+        Path(path).write_text(json.dumps(asdict(self)))
+
+    @classmethod
+    def load(cls, path):
+        return cls(**json.loads(Path(path).read_text()))
+
+
+def whole_lines(text):
+    """A writer that was killed may have left half a line."""
+    return text.split("\n")[:-1]
+
+
+def read_diaries(folders, ranks):
+    return [[path.read_text(errors="replace") for folder in folders
+             if (path := Path(folder) / f"diary.{rank}").exists()] for rank in range(ranks)]

@@ -1,0 +1,171 @@
+"""Each scenario starts a job, troubles it for about so many seconds, and sees that it will end."""
+
+import signal
+import threading
+import time
+
+import nemesis
+from harness import Cluster
+from harness.processes import send_signal
+from operators import (change_mind, drain_and_undrain, move, signal_ranks, type_input,
+                       wait_for_input, watch, work_in_order)
+from session import DIARIST
+
+
+def _endure(session, seconds, *actions):
+    session.wait_under_way()
+    session.keep(*actions, signal_ranks, type_input)
+    time.sleep(seconds)
+    session.dismiss_actors()
+    wait_for_input(session)
+    session.stop()
+
+
+def orderly(session, seconds):
+    """One command at a time, each between two statuses."""
+    session.record.orderly = True
+    session.start_local(session.dice.choice((2, 4)))
+    _endure(session, seconds, work_in_order)
+
+
+def races(session, seconds):
+    """Operators who know nothing of each other."""
+    session.start_local(5, spares=1)
+    _endure(session, seconds, move, move, drain_and_undrain, change_mind, watch)
+
+
+def pauses(session, seconds):
+    """Agents, ranks and whole nodes are stopped and continued under moves."""
+    session.start_local(4, spares=1)
+    _endure(session, seconds, move, drain_and_undrain, nemesis.pause_something)
+
+
+def reclaim(session, seconds):
+    """Each node but one is drained and killed at once, while others try to move ranks onto it."""
+    session.start_local(6, spares=2)
+    session.wait_under_way()
+    pids = nemesis.agent_pids(session)
+    session.keep(move, watch, signal_ranks)
+    for name in session.dice.sample(session.nodes, 5):
+        time.sleep(session.dice.uniform(0, seconds / 5))
+        assert any(session.ask("drain", name) for _ in range(5)), f"{name} cannot be drained"
+        send_signal([pids[name]], signal.SIGKILL)
+        session.note_fault("power off when drained", name)
+        session.nodes = [node for node in session.nodes if node != name]
+    session.stop()
+
+
+def _kill_destination(session, name, pid):
+    """At this rate no rank's memory can have arrived by then."""
+    def strike():
+        session.note_fault("kill destination before commit", name)
+        send_signal([pid], signal.SIGKILL)
+    killer = threading.Timer(session.dice.uniform(0, 1), strike)
+    killer.start()
+    session.ask("status")
+    session.ask("move", "0-2", "--to", name, "--bandwidth", "0.2MB/s", due=1)
+    session.ask("status")
+    killer.join()
+
+
+def lost_destinations(session, _):
+    """A destination dies in mid-copy, again and again, and the ranks run on where they were."""
+    session.record.orderly = True
+    session.start_local(6, spares=4)
+    session.wait_under_way()
+    pids = nemesis.agent_pids(session)
+    for name in session.dice.sample(session.nodes[2:], 4):
+        _kill_destination(session, name, pids[name])
+    session.ask("drain", "local0", due=0)
+    session.stop()
+
+
+def crash(session, _):
+    """Something is killed while ranks move. The job stops and says why, or has lost nothing."""
+    session.record.fate = "either"
+    session.start_local(4, "--node-timeout", 15, spares=1)
+    session.wait_under_way()
+    session.keep(move, move, drain_and_undrain)
+    time.sleep(session.dice.uniform(0.3, 2))
+    nemesis.kill_something(session, session.dice)
+    time.sleep(1)
+    session.stop()
+
+
+def edges(session, _):
+    """Commands from before MPI_Init until after the last rank has exited."""
+    session.record.megabytes = 4
+    session.start_local(4, steps=session.dice.randint(1, 40),
+                        linger=session.dice.choice((0, 50_000, 400_000)))
+    session.keep(move, move, drain_and_undrain, watch)
+
+
+def launchers(session, seconds):
+    """The launcher is killed under moves, and `ferry attach` takes over."""
+    session.start_local(4, spares=1)
+    session.wait_under_way()
+    session.keep(move, drain_and_undrain)
+    for _ in range(3):
+        time.sleep(session.dice.uniform(0, seconds / 4))
+        session.note_fault("launcher killed", "")
+        session.launcher.process.kill()
+        time.sleep(session.dice.uniform(0, seconds / 4))
+        session.replace_launcher()
+        session.launcher.wait_for_output(" step ")
+    session.stop()
+
+
+def _start_on_cluster(session, *options):
+    session.cluster = cluster = session.ferry.own(Cluster(session.ferry, 5))
+    session.nodes = cluster.names
+    session.record.shares_a_file = session.dice.random() < 0.5
+    if not session.record.shares_a_file:
+        for name in cluster.names:
+            cluster.network.make_private(name, session.ferry.folder)
+    session.start("--spares", 1, *options)
+
+
+def weather(session, seconds):
+    """Hosts in namespaces, often with no shared files: cuts, resets, pauses and reboots."""
+    _start_on_cluster(session)
+    faults = nemesis.Weather(session.cluster)
+    _endure(session, 2 * seconds, move, drain_and_undrain, watch, faults.break_network,
+            faults.pause_node, faults.reset_connections, faults.reboot_drained_node)
+
+
+def blackout(session, _):
+    """The source of a move loses power in silence."""
+    session.record.fate = "stop"
+    _start_on_cluster(session, "--node-timeout", 5)
+    session.wait_under_way()
+    victim = session.dice.choice(session.ask("status")["ranks"])["node"]
+    session.ask("drain", victim, "--no-wait", "--bandwidth", "0.2MB/s", due=0)
+    time.sleep(session.dice.uniform(0, 1))
+    session.note_fault("kill node", victim)
+    session.cluster.power_off(victim)
+
+
+def usage(session, _):
+    """The exit statuses that scripts depend on."""
+    for due, *words in ((7, "sh", "-c", "exit 7"), (128 + 11, "sh", "-c", "kill -SEGV $$"),
+                        (127, "./missing"), (126, "/dev/null"), (2, "--spares", 2, "true"),
+                        (110, "--timeout", 1, "sleep", 100), (70, DIARIST)):
+        session.ask("run", "--local", 2, "-n", 3, *words, due=due)
+    session.ask("drain", "local0", due=1)
+    session.start_local(2, "--job", "audited")
+    session.wait_under_way()
+    for due, *words in ((2, "drain"), (2, "drain", "nowhere"), (2, "move", 0),
+                        (2, "move", 99, "--to", "local1"), (2, "move", 0, "--to", "nowhere"),
+                        (2, "drain", "local0", "--bandwidth", "fast"), (0, "check"),
+                        (1, "drain", "local0", "--job", "other"), (0, "status", "--job", "audited"),
+                        (0, "move", 0, "--to", "local0"), (0, "drain", "local0"), (0, "drain", "local0"),
+                        (1, "drain", "local1"), (1, "move", 0, "--to", "local0"),
+                        (0, "undrain", "local0", "local1"), (0, "move", 0, 1, "--to", "local0")):
+        session.ask(*words, due=due)
+    session.stop()
+
+
+# How many jobs of each make one round.
+ROUND = {weather: 2, blackout: 1, pauses: 2, races: 1, orderly: 1, reclaim: 1, launchers: 1,
+         lost_destinations: 1, crash: 4, edges: 6, usage: 1}
+NEED_ROOT = (weather, blackout)

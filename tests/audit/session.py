@@ -1,0 +1,150 @@
+"""One job of the diarist, and the keeping of its Record."""
+
+import hashlib
+import json
+import random
+import re
+import signal
+import subprocess
+import threading
+import time
+import traceback
+from collections import defaultdict
+
+from harness import BUILD, FERRY, Ferry, wait_until
+from record import Record, read_diaries
+
+DIARIST = BUILD / "tests/audit/bin/diarist"
+PAUSE_MICROSECONDS = 3000
+
+
+def _digest_of(path):
+    return hashlib.sha256(path.read_bytes()).hexdigest() if path.exists() else ""
+
+
+def _arguments(record, steps, pause=0, linger=0):
+    return [record.seed, steps, record.megabytes, pause, linger, int(record.shares_a_file)]
+
+
+def add_reference(record):
+    """Runs as many steps under plain mpirun as the job printed."""
+    printed = "".join(launcher["stdout"] for launcher in record.launchers)
+    steps = 1 + max(map(int, re.findall(r"^\d+ step (\d+) ", printed, re.MULTILINE)), default=0)
+    with Ferry() as plain:
+        record.reference_stdout = plain.mpirun("-n", record.ranks, DIARIST, *_arguments(record, steps),
+                                               timeout=900).ok().stdout
+        record.reference_file = _digest_of(plain.folder / "shared")
+
+
+class Session:
+    def __init__(self, ferry, seed):
+        self.ferry = ferry
+        self.dice = random.Random(seed)
+        self.record = Record(seed, ranks=self.dice.choice((3, 5, 6)), shares_a_file=True,
+                             megabytes=self.dice.choice((4, 16, 64)))
+        self.nodes = []
+        # Whoever means to switch a node off holds its lock, so that nobody undrains it meanwhile.
+        self.locks = defaultdict(threading.Lock)
+        self.cluster = None
+        self.launcher = None
+        self.closing = threading.Event()
+        self._inside = ()
+        self._launchers = []
+        self._actors = []
+        self._began = time.monotonic()
+
+    def now(self):
+        return time.monotonic() - self._began
+
+    def start(self, *options, steps=0, linger=0, program=DIARIST):
+        self._inside = self.cluster.network.inside("head") if self.cluster else ()
+        self._launchers.append((self.cluster or self.ferry).start(
+            *options, "-n", self.record.ranks, program,
+            *_arguments(self.record, steps, PAUSE_MICROSECONDS, linger), stdin=subprocess.PIPE))
+        self.launcher = self._launchers[0]
+
+    def start_local(self, count, *options, spares=0, **how):
+        self.nodes = [f"local{index}" for index in range(count)]
+        self.start("--local", count, "--spares", spares, *options, **how)
+
+    def wait_under_way(self):
+        self.launcher.wait_for_output(" step 0 ", self.record.ranks)
+        self.launcher.wait_running()
+
+    def replace_launcher(self):
+        self.launcher = self.ferry.start(subcommand="attach", inside=self._inside)
+        self._launchers.append(self.launcher)
+
+    def ask(self, verb, *words, due=None, kill_after=None):
+        """Runs a command and records its answer. Returns its JSON if it succeeded."""
+        words = [verb, *map(str, words), *(["--json"] if verb != "run" else [])]
+        entry = {"words": words, "began": self.now(), "due": due}
+        running = self.ferry.spawn(FERRY, *words, inside=self._inside)
+        if kill_after is not None:
+            time.sleep(kill_after)
+            running.process.kill()
+        done = running.wait()
+        killed = kill_after is not None and done.status == -signal.SIGKILL
+        self.record.commands.append({**entry, "ended": self.now(), "stdout": done.stdout,
+                                     "stderr": done.stderr, "status": None if killed else done.status})
+        return json.loads(done.stdout) if done.status == 0 and verb != "run" else None
+
+    def note_fault(self, kind, target):
+        self.record.faults.append({"kind": kind, "target": str(target), "began": self.now()})
+
+    def attempt(self, action, *arguments):
+        try:
+            action(*arguments)
+        except Exception:
+            self.record.mishaps.append(traceback.format_exc(limit=-3)[:1500])
+
+    def keep(self, *actions):
+        """Repeats each action(session, dice) in a thread of its own, until the session closes."""
+        def repeat(action, dice):
+            while not self.closing.is_set() and self._may_be_running():
+                action(self, dice)
+        for action in actions:
+            dice = random.Random(self.dice.random())
+            self._actors.append(threading.Thread(target=self.attempt, args=(repeat, action, dice)))
+            self._actors[-1].start()
+
+    def _may_be_running(self):
+        return self.launcher.process.poll() in (None, -signal.SIGKILL)
+
+    def dismiss_actors(self):
+        self.closing.set()
+        for actor in self._actors:
+            actor.join()
+
+    def stop(self):
+        self.dismiss_actors()
+        self.launcher.process.send_signal(signal.SIGUSR1)
+
+    def close(self):
+        self.attempt(self.launcher.wait)
+        self.dismiss_actors()
+        self.record.launchers = [{"status": each.process.poll(), "stdout": each.stdout,
+                                  "stderr": each.stderr} for each in self._launchers]
+        self._find_leftovers()
+        self.record.diaries = read_diaries(self.folders(), self.record.ranks)
+        self.record.shared_file = _digest_of(self.ferry.folder / "shared")
+        return self.record
+
+    def folders(self):
+        """The working folder, as each node sees it."""
+        if self.record.shares_a_file or not self.cluster:
+            return [self.ferry.folder]
+        return [f"/proc/{host.pid}/root{self.ferry.folder}"
+                for host in self.cluster.network.hosts.values()]
+
+    def _find_leftovers(self):
+        processes = self.cluster.guests if self.cluster else self.ferry.processes
+        try:
+            wait_until(lambda: not processes(), "", timeout=60)
+        except AssertionError:
+            self.record.leftovers += [f"process {pid}" for pid in processes()]
+        files = [*self.ferry.folder.glob(".*")]
+        # A node that dies whole cannot tidy up.
+        if not any(fault["kind"] == "kill node" for fault in self.record.faults):
+            files += [*self.ferry.temporary.iterdir(), *self.ferry.home.glob("jobs/*")]
+        self.record.leftovers += map(str, files)
