@@ -8,7 +8,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
-.PHONY: verify verify-long plant-bugs matrix soak
+.PHONY: verify verify-long plant-bugs matrix soak audit audit-short
 
 all:
 	@scripts/install-packages build
@@ -39,7 +39,7 @@ everything:
 	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
-test: lint unit verify sanitize system
+test: lint unit verify sanitize system audit-short
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
@@ -70,6 +70,13 @@ matrix: everything
 soak: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_soak.py --soak-jobs 20 \
 		--soak-drains 50 --timeout 3600 -n $$(($$(nproc) < 20 ? $$(nproc) : 20))
+
+# AUDIT takes scenarios and options: make audit AUDIT="weather --seed 7 --each 1"
+audit: everything
+	FERRY_BUILD=$(BUILD) tests/audit/run $(AUDIT)
+
+audit-short: everything
+	FERRY_BUILD=$(BUILD) tests/audit/run --each 1 --seconds 4
 
 sanitize:
 	@scripts/install-packages build examples test

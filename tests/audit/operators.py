@@ -27,8 +27,9 @@ def move(session, dice, **how):
 
 def _undrain(session, nodes):
     for node in nodes:
-        with session.locks[node]:
+        if session.locks[node].acquire(blocking=False):
             session.ask("undrain", node)
+            session.locks[node].release()
 
 
 def _drain(session, dice, *more, **how):

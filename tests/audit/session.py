@@ -31,8 +31,11 @@ def add_reference(record):
     printed = "".join(launcher["stdout"] for launcher in record.launchers)
     steps = 1 + max(map(int, re.findall(r"^\d+ step (\d+) ", printed, re.MULTILINE)), default=0)
     with Ferry() as plain:
-        record.reference_stdout = plain.mpirun("-n", record.ranks, DIARIST, *_arguments(record, steps),
-                                               timeout=900).ok().stdout
+        # Into a file for each rank, since mpirun mixes the pieces of long lines.
+        plain.mpirun("--output-filename", "printed:nocopy", "-n", record.ranks, DIARIST,
+                     *_arguments(record, steps), timeout=900).ok()
+        record.reference_stdout = "".join(
+            path.read_text() for path in plain.folder.glob("printed/*/*/stdout"))
         record.reference_file = _digest_of(plain.folder / "shared")
 
 

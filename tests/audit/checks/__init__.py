@@ -11,3 +11,8 @@ def judge(record):
     tally.update(f"fault: {fault['kind']}" for fault in record.faults)
     broken = [finding for part in (outcome, diaries, answers) for finding in part.check(record, tally)]
     return broken, tally
+
+
+def print_tally(tally):
+    for name, count in sorted(tally.items()):
+        print(f"{count:12,} {name}")

@@ -76,9 +76,9 @@ def _attempts(answer):
 
 def _table(record, answer):
     ranks, nodes = answer.json["ranks"], answer.json["nodes"]
-    by_rank = sorted((rank["rank"], rank["node"]) for rank in ranks)
+    by_rank = sorted((rank["rank"], rank["node"]) for rank in ranks if rank.get("state") != "exited")
     by_node = sorted((rank, node["name"]) for node in nodes for rank in node["ranks"])
-    if [rank for rank, _ in by_rank] != list(range(record.ranks)):
+    if sorted(rank["rank"] for rank in ranks) != list(range(record.ranks)):
         yield "one-incarnation", f"{answer} lists {by_rank}"
     if by_rank != by_node:
         yield "json", f"{answer} has {by_rank} by rank, but {by_node} by node"

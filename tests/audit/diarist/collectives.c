@@ -20,15 +20,32 @@ static void call_one(long step, double* mine, double* result, int count) {
   MPI_Comm all = MPI_COMM_WORLD;
   int root = draw(step, 13, 0) % size, share = count / size;
   switch (draw(step, 10, 0) % 24) {
-    case 0: MPI_Allreduce(mine, result, count, MPI_DOUBLE, MPI_SUM, all); break;
-    case 1: MPI_Reduce(mine, result, count, MPI_DOUBLE, MPI_SUM, root, all); break;
-    case 2: MPI_Bcast(rank == root ? mine : result, count, MPI_DOUBLE, root, all); break;
-    case 3: MPI_Scan(mine, result, count, MPI_DOUBLE, MPI_SUM, all); break;
-    case 4: MPI_Reduce_scatter_block(mine, result, share, MPI_DOUBLE, MPI_SUM, all); break;
-    case 5: gather_in_halves(step, mine, result); break;
-    case 6: reduce_in_background(mine, result, count); break;
-    case 7: MPI_Alltoall(mine, share, MPI_DOUBLE, result, share, MPI_DOUBLE, all); break;
-    default: break;
+    case 0:
+      MPI_Allreduce(mine, result, count, MPI_DOUBLE, MPI_SUM, all);
+      break;
+    case 1:
+      MPI_Reduce(mine, result, count, MPI_DOUBLE, MPI_SUM, root, all);
+      break;
+    case 2:
+      MPI_Bcast(rank == root ? mine : result, count, MPI_DOUBLE, root, all);
+      break;
+    case 3:
+      MPI_Scan(mine, result, count, MPI_DOUBLE, MPI_SUM, all);
+      break;
+    case 4:
+      MPI_Reduce_scatter_block(mine, result, share, MPI_DOUBLE, MPI_SUM, all);
+      break;
+    case 5:
+      gather_in_halves(step, mine, result);
+      break;
+    case 6:
+      reduce_in_background(mine, result, count);
+      break;
+    case 7:
+      MPI_Alltoall(mine, share, MPI_DOUBLE, result, share, MPI_DOUBLE, all);
+      break;
+    default:
+      break;
   }
 }
 

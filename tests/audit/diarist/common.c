@@ -24,8 +24,10 @@ uint64_t draw(uint64_t step, uint64_t topic, uint64_t detail) {
 void fill(void* bytes, size_t count, uint64_t key) {
   for (size_t at = 0; at < count; at += 8) {
     uint64_t word = mix(key, at);
-    if (count - at >= 8) memcpy((char*)bytes + at, &word, 8);
-    else memcpy((char*)bytes + at, &word, count - at);
+    if (count - at >= 8)
+      memcpy((char*)bytes + at, &word, 8);
+    else
+      memcpy((char*)bytes + at, &word, count - at);
   }
 }
 
@@ -33,8 +35,10 @@ uint64_t hash(const void* bytes, size_t count) {
   uint64_t sum = count;
   for (size_t at = 0; at < count; at += 8) {
     uint64_t word = 0;
-    if (count - at >= 8) memcpy(&word, (const char*)bytes + at, 8);
-    else memcpy(&word, (const char*)bytes + at, count - at);
+    if (count - at >= 8)
+      memcpy(&word, (const char*)bytes + at, 8);
+    else
+      memcpy(&word, (const char*)bytes + at, count - at);
     sum += mix(word, at);
   }
   return sum;

@@ -23,13 +23,19 @@ void note(const char* format, ...) {
   va_end(arguments);
 }
 
-void flush_diary(void) { need(fflush(diary) == 0, "flushing the diary"); }
+void flush_diary(void) {
+  need(fflush(diary) == 0, "flushing the diary");
+}
 
-bool told_to_stop(void) { return stopping; }
+bool told_to_stop(void) {
+  return stopping;
+}
 
 static void on_signal(int number) {
-  if (number == SIGUSR1) stopping = true;
-  else signal_count++;
+  if (number == SIGUSR1)
+    stopping = true;
+  else
+    signal_count++;
 }
 
 static void note_input(void) {

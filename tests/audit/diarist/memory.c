@@ -63,11 +63,20 @@ static uint64_t rework(struct plot* plot, uint64_t die) {
   uint64_t learned = open_plot(*plot);
   size_t length = page_bytes * (1 + (die >> 8) % most_plot_pages);
   switch (die % 5) {
-    case 0: resize(plot, length); break;
-    case 1: replace(plot, length, die); break;
-    case 2: map(plot->bytes, plot->length); break;
-    case 3: write_and_protect(plot, die); break;
-    default: need(madvise(plot->bytes, plot->length, MADV_DONTNEED) == 0, "madvise");
+    case 0:
+      resize(plot, length);
+      break;
+    case 1:
+      replace(plot, length, die);
+      break;
+    case 2:
+      map(plot->bytes, plot->length);
+      break;
+    case 3:
+      write_and_protect(plot, die);
+      break;
+    default:
+      need(madvise(plot->bytes, plot->length, MADV_DONTNEED) == 0, "madvise");
   }
   return learned;
 }
@@ -77,9 +86,12 @@ static uint64_t touch_page(uint64_t die) {
   size_t pages = estate.length / page_bytes;
   char* page = estate.bytes + (die >> 16) % (die % 4 ? pages / 16 : pages) * page_bytes;
   uint64_t learned = hash(page, page_bytes);
-  if (die % 61 == 0) need(madvise(page, page_bytes, MADV_DONTNEED) == 0, "madvise");
-  else if (die % 7 == 0) write_by_kernel(page + learned % (page_bytes - 8), learned);
-  else fill(page + learned % (page_bytes - 8), 8, learned);
+  if (die % 61 == 0)
+    need(madvise(page, page_bytes, MADV_DONTNEED) == 0, "madvise");
+  else if (die % 7 == 0)
+    write_by_kernel(page + learned % (page_bytes - 8), learned);
+  else
+    fill(page + learned % (page_bytes - 8), 8, learned);
   return learned;
 }
 

@@ -1,4 +1,5 @@
-// One-sided calls. Tickets come from one counter, so a call lost or made twice shows in the diaries.
+// One-sided calls. Tickets come from one counter, so a call lost or made twice shows in the
+// diaries.
 #include <inttypes.h>
 
 #include "diarist.h"
