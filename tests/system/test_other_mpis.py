@@ -1,6 +1,8 @@
 """MPICH, Intel MPI and Open MPI 5 run and move as Debian's Open MPI does, with no flag."""
 
+import re
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -30,6 +32,8 @@ def test_native_transports_work_within_and_between_nodes(ferry, mpi):
 
 def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi):
     trial = Trial(ferry, "-n 4 --local 3", settings=["--large", "1M", "--wildcard"], mpi=mpi)
+    maps = Path(f"/proc/{trial.job.rank(0)['pid']}/maps").read_text()
+    assert re.findall(r"/dev/shm/\S+$", maps, re.MULTILINE) == []  # would be left behind
     for _ in range(5):
         for rank, node in enumerate(trial.placement()):
             trial.job.move([rank], f"local{(int(node[-1]) + 1) % 3}")

@@ -64,6 +64,7 @@ int initialize(const char* name, Arguments... arguments) {
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);
   end_start_up();
+  if (version.starts_with("MPICH")) unlink_mpich_segments();
   return status;
 }
 
