@@ -1,4 +1,6 @@
 // ferry attach: becomes the launcher of a job that is running, or that has ended with none.
+#include <numeric>
+
 #include "agent/daemon/request.h"
 #include "cli/foreground.h"
 #include "cli/status/inquiry.h"
@@ -14,26 +16,36 @@ struct Options {
   bool tag_output = false;
 };
 
-Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
-  net::Loop loop;
-  Result<protocol::JobSpec> spec;
-  net::Pending question;
-  const auto hear = [&](Result<agent::Response> response) {
-    auto* answer = response ? std::get_if<protocol::JobSpec>(&response->reply) : nullptr;
-    spec = fail("job {} is not running any more", contact.name);
-    if (answer != nullptr) spec = std::move(*answer);
+// Runs the loop until what `start` begins has called back.
+template <class T, class Start>
+Result<T> await(net::Loop& loop, Start start) {
+  std::optional<Result<T>> outcome;
+  const net::Pending pending = start([&](Result<T> result) {
+    outcome = std::move(result);
     loop.stop();
-  };
-  const net::Pending search = reach_any_agent(loop, contact, [&](Result<Reached> reached) {
-    if (!reached) {
-      spec = tl::unexpected(reached.error());
-      return loop.stop();
-    }
-    question = agent::request(loop, contact.nodes[reached->node].address, contact.credentials,
-                              protocol::AskSpec{}, answer_timeout, hear);
   });
-  loop.run();
-  return spec;
+  while (!outcome) loop.run();
+  return std::move(*outcome);
+}
+
+// A node may die between answering the knock and the question, so the rest are tried then.
+Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
+  std::vector<NodeId> unasked(contact.nodes.size());
+  std::iota(unasked.begin(), unasked.end(), 0);
+  net::Loop loop;
+  while (!unasked.empty()) {
+    const Reached reached = FERRY_TRY(
+        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, unasked, done); }));
+    std::erase(unasked, reached.node);
+    auto response = await<agent::Response>(loop, [&](auto done) {
+      return agent::request(loop, contact.nodes[reached.node].address, contact.credentials,
+                            protocol::AskSpec{}, answer_timeout, done);
+    });
+    if (auto* spec = response ? std::get_if<protocol::JobSpec>(&response->reply) : nullptr) {
+      return std::move(*spec);
+    }
+  }
+  return fail("job {} is not running any more", contact.name);
 }
 
 Result<int> attach(const Options& options) {

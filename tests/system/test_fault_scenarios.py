@@ -246,3 +246,15 @@ def test_a_job_stops_cleanly_when_no_rank_is_left_in_sight(stage, point, victim)
     scene.check_stop(victim, 0, "copy")
     scene.mend(victim)
     wait_until(lambda: scene.nodes.start("-n", 3, "true").wait().status == 0, "all to be free")
+
+
+def test_attach_goes_on_to_another_node_when_the_first_fails_it(stage):
+    """The first node answers the knock, and the next connection to it is reset."""
+    scene = stage(*LAYOUT, PATIENT)
+    scene.job.process.kill()
+    scene.network.hosts["head"].shell(
+        "nft 'add table inet test; add chain inet test out { type filter hook output priority 0; };"
+        f"add rule inet test out ip daddr {scene.network.addresses['host0']} tcp flags syn "
+        "numgen inc mod 1000 == 1 reject with tcp reset'")
+    scene.trial.attach()
+    finish_without(scene)
