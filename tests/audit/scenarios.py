@@ -34,6 +34,17 @@ def races(session, seconds):
     _endure(session, seconds, move, move, drain_and_undrain, change_mind, watch)
 
 
+def _move_one(session, dice):
+    session.ask("move", dice.randrange(session.record.ranks), "--to", dice.choice(session.nodes))
+
+
+def shuttle(session, seconds):
+    """As many moves as will go, of ranks that are small or large."""
+    session.record.ranks, session.record.megabytes = 3, (2, 400)[session.record.seed % 2]
+    session.start_local(4)
+    _endure(session, seconds, _move_one, _move_one)
+
+
 def pauses(session, seconds):
     """Agents, ranks and whole nodes are stopped and continued under moves."""
     session.start_local(4, spares=1)
@@ -166,6 +177,6 @@ def usage(session, _):
 
 
 # How many jobs of each make one round.
-ROUND = {weather: 2, blackout: 1, pauses: 2, races: 1, orderly: 1, reclaim: 1, launchers: 1,
+ROUND = {weather: 2, blackout: 1, pauses: 2, races: 1, shuttle: 2, orderly: 1, reclaim: 1, launchers: 1,
          lost_destinations: 1, crash: 4, edges: 6, usage: 1}
 NEED_ROOT = (weather, blackout)

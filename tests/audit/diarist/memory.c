@@ -1,6 +1,7 @@
 // Memory that changes in every way that a copy made while the rank runs could miss. Nothing is
 // overwritten or given up before it is hashed, so one stale page alters every later digest.
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "diarist.h"
@@ -95,7 +96,18 @@ static uint64_t touch_page(uint64_t die) {
   return learned;
 }
 
+// For a moment every page is shared, and what the child writes must not show here.
+static void fork_briefly(void) {
+  pid_t child = fork();
+  if (child == 0) {
+    fill(estate.bytes, page_bytes, 0);
+    _exit(0);
+  }
+  need(child > 0 && waitpid(child, NULL, 0) == child, "fork");
+}
+
 uint64_t churn_memory(long step, uint64_t digest) {
+  if (digest % 300 == 0) fork_briefly();
   uint64_t learned = step % 4 ? digest : rework(&plots[digest % plot_count], mix(digest, step));
   for (int count = 0; count < 16; count++) learned = mix(learned, touch_page(learned));
   return learned;
