@@ -1,8 +1,9 @@
 // A link within a node: a ring of records each way, with one writer and one reader.
 //
-// A record starts on a cache line with its length, which is stored last and is zero until then. The
-// reader watches that word, so a small message costs it one cache miss. The memory holds no
-// pointer, pid or time, since the two ranks share none of them.
+// A record starts on a cache line with a seal, which is stored last and gives its length and its
+// position in the stream. The reader watches that word, and what is left there from an earlier lap
+// names another position. So nothing has to be cleared, and a small message moves one line, once.
+// The memory holds no pointer, pid or time, since the two ranks share none of them.
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -19,7 +20,7 @@
 namespace ferry::link {
 namespace {
 
-using Length = std::uint64_t;
+using Seal = std::uint64_t;
 
 constexpr std::size_t line_bytes = 64;
 constexpr std::size_t control_page_bytes = 4 * kibibyte;
@@ -27,6 +28,9 @@ constexpr std::size_t ring_bytes_min = 4 * kibibyte;
 
 // Short enough that the reader copies one record out while the writer copies the next in.
 constexpr std::size_t record_bytes_max = 16 * kibibyte;
+
+constexpr int seal_length_bits = 16;
+static_assert(record_bytes_max < 1 << seal_length_bits);
 
 // Two lines apart, because processors fetch lines in pairs.
 struct Control {
@@ -42,13 +46,25 @@ struct Ring {
 
   MutableByteView up_to_end() const { return memory.subspan(position & (memory.size() - 1)); }
 
-  std::atomic_ref<Length> length_at(std::uint64_t where) const {
-    return std::atomic_ref(*reinterpret_cast<Length*>(&memory[where & (memory.size() - 1)]));
+  std::byte* line_at(std::uint64_t where) const { return &memory[where & (memory.size() - 1)]; }
+
+  std::atomic_ref<Seal> seal_at(std::uint64_t where) const {
+    return std::atomic_ref(*reinterpret_cast<Seal*>(line_at(where)));
+  }
+
+  static Seal seal_for(std::uint64_t where, std::size_t length) {
+    return where / line_bytes << seal_length_bits | length;
+  }
+
+  // Zero unless a record starts there in this lap.
+  std::size_t length_at(std::uint64_t where) const {
+    const Seal length = seal_at(where).load() ^ seal_for(where, 0);
+    return length >> seal_length_bits == 0 ? length : 0;
   }
 };
 
 constexpr std::size_t record_bytes_for(std::size_t length) {
-  return (sizeof(Length) + length + line_bytes - 1) & ~(line_bytes - 1);
+  return (sizeof(Seal) + length + line_bytes - 1) & ~(line_bytes - 1);
 }
 
 Ring ring_in(MutableByteView mapping, std::size_t index) {
@@ -97,7 +113,7 @@ class RingLink final : public Link {
     while (!source.empty() && has_room()) written += write_record(source);
     if (written == 0) return 0;
     wake_if(out_.control.reader_sleeps);
-    if (written < 2 * line_bytes) clear_ahead();
+    __builtin_prefetch(out_.line_at(out_.position + line_bytes));
     return written;
   }
 
@@ -110,18 +126,17 @@ class RingLink final : public Link {
     if (signalled) drain_socket();
     const std::uint64_t start = in_.position;
     while (in_.position - start < in_.memory.size()) {
-      const Length length = in_.length_at(in_.position).load(std::memory_order_acquire);
-      __builtin_prefetch(in_.memory.data() +
-                         ((in_.position + line_bytes) & (in_.memory.size() - 1)));
+      const std::size_t length = in_.length_at(in_.position);
+      __builtin_prefetch(in_.line_at(in_.position + line_bytes));
       if (length == 0) break;
-      const ByteView rest = in_.up_to_end().subspan(sizeof length);
+      const ByteView rest = in_.up_to_end().subspan(sizeof(Seal));
       if (length > rest.size()) return Intake::ended;
       sink.take(rest.first(length));
       in_.position += record_bytes_for(length);
       in_.control.bytes_read.store(in_.position, std::memory_order_release);
     }
     if (in_.position == start) return hung_up_ ? Intake::ended : Intake::nothing;
-    wake_if(in_.control.writer_sleeps);
+    offer_room();
     return Intake::something;
   }
 
@@ -130,12 +145,12 @@ class RingLink final : public Link {
   std::uint32_t arm(bool wants_room) override {
     in_.control.reader_sleeps = true;
     if (wants_room) out_.control.writer_sleeps = true;
-    const bool ready = in_.length_at(in_.position).load() != 0 || (wants_room && has_room());
+    const bool ready = in_.length_at(in_.position) != 0 || (wants_room && has_room());
     return ready ? 0 : POLLIN;
   }
 
  private:
-  // One line stays free for the zero that follows the last record.
+  // One line stays free so that the word after the last record is the writer's.
   std::size_t free_bytes() const {
     const std::size_t capacity = out_.memory.size() - line_bytes;
     return capacity - std::min(capacity, out_.position - peer_read_);
@@ -144,24 +159,20 @@ class RingLink final : public Link {
   std::size_t write_record(Source& source) {
     const MutableByteView rest = out_.up_to_end();
     const std::size_t room = std::min({rest.size(), free_bytes(), record_bytes_max});
-    const std::size_t length = source.copy_to(rest.first(room).subspan(sizeof(Length)));
+    const std::size_t length = source.copy_to(rest.first(room).subspan(sizeof(Seal)));
     const std::uint64_t next = out_.position + record_bytes_for(length);
-    if (next > cleared_to_) clear_length_at(next);
-    out_.length_at(out_.position).store(length, std::memory_order_release);
+    const bool old_payload_passes_for_seal = out_.length_at(next) != 0;
+    if (old_payload_passes_for_seal) out_.seal_at(next).store(0, std::memory_order_relaxed);
+    out_.seal_at(out_.position).store(Ring::seal_for(out_.position, length), std::memory_order_release);
     out_.position = next;
     return length;
   }
 
-  void clear_length_at(std::uint64_t position) {
-    out_.length_at(position).store(0, std::memory_order_relaxed);
-    cleared_to_ = position;
-  }
-
-  // A length that is cleared with the record before it costs both sides a second cache miss.
-  void clear_ahead() {
-    if (cleared_to_ >= out_.position + 4 * line_bytes) return;
-    const std::uint64_t end = out_.position + std::min(free_bytes(), 32 * line_bytes);
-    while (cleared_to_ < end) clear_length_at(cleared_to_ + line_bytes);
+  // A writer sleeps only on a full ring, which cannot be emptied without coming through here.
+  void offer_room() {
+    if (in_.position - room_offered_at_ < in_.memory.size() / 4) return;
+    room_offered_at_ = in_.position;
+    wake_if(in_.control.writer_sleeps);
   }
 
   // The fence pairs with arm(): either the sleeper sees the news, or this side sees the sleeper.
@@ -181,7 +192,7 @@ class RingLink final : public Link {
   Ring out_;
   Ring in_;
   std::uint64_t peer_read_ = 0;   // an old value of out_.control.bytes_read
-  std::uint64_t cleared_to_ = 0;  // each line from out_.position to here starts with a zero
+  std::uint64_t room_offered_at_ = 0;
   bool hung_up_ = false;
 };
 

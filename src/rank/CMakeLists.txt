@@ -18,7 +18,15 @@ function(ferry_module name)
     LIBRARY_OUTPUT_DIRECTORY ${FERRY_LIB_DIR} LINK_DEPENDS ${exports})
 endfunction()
 
-ferry_module(ferry export.h ../image/guest/cpu_time.cpp)
+# A message passes through a dozen short files, which are therefore optimised as one. The channels
+# are compiled once more for that, so that the other users of the protocol link as fast as before.
+file(GLOB channel_sources CONFIGURE_DEPENDS ../protocol/channel/*.cpp)
+include(CheckIPOSupported)
+check_ipo_supported(RESULT CMAKE_INTERPROCEDURAL_OPTIMIZATION OUTPUT why_not LANGUAGES CXX)
+set_target_properties(ferry_rank ferry_link PROPERTIES
+  INTERPROCEDURAL_OPTIMIZATION ${CMAKE_INTERPROCEDURAL_OPTIMIZATION})
+
+ferry_module(ferry export.h ../image/guest/cpu_time.cpp ${channel_sources})
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD

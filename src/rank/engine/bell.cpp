@@ -19,7 +19,7 @@ void Bell::start_ringing() {
   eventfd_write(event_.get(), 1);
 }
 
-void Bell::sleep(std::unique_lock<std::mutex>& lock, Instant until, pollfd first, pollfd second) {
+void Bell::sleep(Lock& lock, Instant until, pollfd first, pollfd second) {
   constexpr std::int64_t per_second = Duration(1s).count();
   const std::int64_t nanoseconds = std::max(until - Clock::now(), Duration::zero()).count();
   const timespec timeout{nanoseconds / per_second, nanoseconds % per_second};

@@ -3,10 +3,9 @@
 
 #include <poll.h>
 
-#include <mutex>
-
 #include "base/fd.h"
 #include "base/time.h"
+#include "rank/engine/mutex.h"
 
 namespace ferry::rank {
 
@@ -20,7 +19,7 @@ class Bell {
   }
 
   // Without the lock, until the bell rings, one of the others is ready, or the time is up.
-  void sleep(std::unique_lock<std::mutex>& lock, Instant until, pollfd first,
+  void sleep(Lock& lock, Instant until, pollfd first,
              pollfd second = {.fd = -1});
 
  private:

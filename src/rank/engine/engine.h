@@ -43,7 +43,6 @@ class Engine final : protocol::channel::Host {
   bool is_usable();
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
   using Envelope = protocol::channel::Envelope;
   using Landing = protocol::channel::Landing;
 
@@ -84,7 +83,7 @@ class Engine final : protocol::channel::Host {
 
   const Rank rank_;
   const std::uint32_t size_;
-  std::mutex mutex_;
+  Mutex mutex_;
   Heap heap_;
   protocol::channel::Channels channels_;
   Mailbox mailbox_;

@@ -15,7 +15,8 @@ constexpr unsigned calls_without_progress_max = 64;
 constexpr std::uint64_t vain_polls_until_idle = 2;
 constexpr std::uint64_t vain_polls_until_stuck = 16;
 
-constinit thread_local Patience patience;
+// The library is preloaded, so its thread-local data can be reached without a call.
+[[gnu::tls_model("initial-exec")]] constinit thread_local Patience patience;
 
 // A look at the stack costs as much as a hundred polls, and a loop of tests would pay it each
 // round.

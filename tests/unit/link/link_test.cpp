@@ -64,6 +64,19 @@ TEST_P(LinkTest, CarriesBytesInOrderWhateverTheirPortions) {
   EXPECT_TRUE(sink.text == text);
 }
 
+TEST_P(LinkTest, TakesNoOldPayloadForTheSealOfANewRecord) {
+  // The ring has 64 lines. Each word says what a seal in its line would say one lap later.
+  std::vector<std::uint64_t> words;
+  for (std::uint64_t word = 1; word < 500; ++word) words.push_back((64 + word / 8) << 16 | 1);
+  std::string text(as_text(std::as_bytes(std::span(words))));
+  ASSERT_EQ(write(text), text.size());
+  for (int record = 0; record < 100; ++record) {
+    reader->read(sink, false);
+    ASSERT_TRUE(sink.text == text);
+    text.append(write("ab"), 'a').back() = 'b';
+  }
+}
+
 TEST_P(LinkTest, WakesASleepingReaderAndASleepingWriter) {
   const std::uint32_t for_input = reader->arm(false);
   EXPECT_FALSE(is_signalled(*reader, for_input));

@@ -1,4 +1,4 @@
-// Open MPI's internal headers, and the two things that every file of the plug-in needs.
+// Open MPI's internal headers, and the few things that every file of the plug-in needs.
 #pragma once
 
 // The configuration comes first.
@@ -25,6 +25,16 @@
 namespace ferry::rank::mpi::open_mpi_4 {
 
 inline Messenger* messenger = nullptr;
+
+// Atomic only under MPI_THREAD_MULTIPLE, like Open MPI's own counts.
+class Counter {
+ public:
+  explicit Counter(std::int32_t value) : value_(value) {}
+  std::int32_t add(std::int32_t step) { return OPAL_THREAD_ADD_FETCH32(&value_, step); }
+
+ private:
+  std::int32_t value_;
+};
 
 // Keeps one of Open MPI's counted objects alive, whenever the program frees its handle.
 template <class Object>

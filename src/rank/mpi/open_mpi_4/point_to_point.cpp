@@ -46,7 +46,11 @@ int send(const void* buffer, std::size_t count, Datatype type, int peer, int tag
 
 int start_send(const void* buffer, std::size_t count, Datatype type, int peer, int tag, Mode mode,
                Communicator communicator, ompi_request_t** handle) {
-  return hand_out_started(new Send({communicator, peer, tag}, {buffer, count, type}, mode), handle);
+  const Envelope to{communicator, peer, tag};
+  const Data data{buffer, count, type};
+  if (!sent_at_once(to, data, mode)) return hand_out_started(new Send(to, data, mode), handle);
+  *handle = &ompi_request_empty;
+  return MPI_SUCCESS;
 }
 
 int prepare_send(const void* buffer, std::size_t count, Datatype type, int peer, int tag, Mode mode,
@@ -57,7 +61,10 @@ int prepare_send(const void* buffer, std::size_t count, Datatype type, int peer,
 
 int receive(void* buffer, std::size_t count, Datatype type, int peer, int tag,
             Communicator communicator, Status* status) {
-  return run(new Receive({communicator, peer, tag}, {buffer, count, type}), status);
+  const Envelope from{communicator, peer, tag};
+  const Data data{buffer, count, type};
+  if (opal_using_threads() || !data.contiguous()) return run(new Receive(from, data), status);
+  return receive_in_place(from, data.in_place(), status);
 }
 
 int start_receive(void* buffer, std::size_t count, Datatype type, int peer, int tag,

@@ -32,7 +32,7 @@ void Request::make_persistent() {
 }
 
 void Request::start() {
-  ++references_;
+  references_.add(1);
   req_complete = REQUEST_PENDING;
   req_state = OMPI_REQUEST_ACTIVE;
   req_status = ompi_status_empty;
@@ -69,7 +69,7 @@ void Request::start_detached(std::function<void(const ompi_status_public_t&)> on
 }
 
 void Request::release() {
-  if (--references_ == 0) delete this;
+  if (references_.add(-1) == 0) delete this;
 }
 
 int progress() {
@@ -81,7 +81,7 @@ int progress() {
   const std::size_t count = messenger->poll(batch.entries);
   for (const Completion& completion : std::span(batch.entries.data(), count)) {
     if (completion.context != nullptr)
-      static_cast<Request*>(completion.context)->handle(completion);
+      static_cast<Listener*>(completion.context)->handle(completion);
   }
   return static_cast<int>(count);
 }

@@ -9,7 +9,17 @@
 
 namespace ferry::rank::mpi::open_mpi_4 {
 
-class Request : public ompi_request_t {
+// The context of a send or a receive.
+class Listener {
+ public:
+  virtual void handle(const Completion& /*completion*/) {}
+
+ protected:
+  ~Listener() = default;
+  void* context() { return this; }
+};
+
+class Request : public ompi_request_t, public Listener {
  public:
   Request(ompi_request_type_t type, ompi_mpi_object_t owner);
   Request(const Request&) = delete;
@@ -27,14 +37,13 @@ class Request : public ompi_request_t {
   void release();
 
   virtual void cancel() {}
-  virtual void handle(const Completion& /*completion*/) {}
 
  protected:
   virtual ~Request();
   virtual void begin() {}
 
  private:
-  std::atomic<int> references_ = 1;
+  Counter references_{1};
   std::function<void(const ompi_status_public_t&)> on_end_;
 };
 

@@ -12,7 +12,40 @@ std::uint64_t next_receipt_number() {
   return (1 + synchronous_sends++ % receipt_numbers) << receipt_number_shift;
 }
 
+// Returns the receive's error code.
+int take_delivery(const Completion& completion, ompi_status_public_t* status) {
+  const Label& label = completion.label;
+  if ((label.tag & receipt_number_bits) != 0) {
+    messenger->send({label.peer, label.tag | receipt_bit}, {}, nullptr);
+  }
+  describe(label, completion.message_bytes, status);
+  return completion.message_bytes > completion.buffer.size() ? MPI_ERR_TRUNCATE : MPI_SUCCESS;
+}
+
+class BlockingReceive final : Listener {
+ public:
+  explicit BlockingReceive(ompi_status_public_t* status) : status_(status) {}
+
+  int run(const Pattern& pattern, MutableByteView buffer) {
+    messenger->receive(pattern, buffer, context());
+    progress_until([this] { return outcome_.has_value(); });
+    return *outcome_;
+  }
+
+ private:
+  void handle(const Completion& completion) override {
+    outcome_ = take_delivery(completion, status_);
+  }
+
+  ompi_status_public_t* const status_;
+  std::optional<int> outcome_;
+};
+
 }  // namespace
+
+int receive_in_place(const Envelope& from, MutableByteView buffer, ompi_status_public_t* status) {
+  return BlockingReceive(status).run(from.pattern(), buffer);
+}
 
 Transfer::Transfer(const Envelope& own_envelope, const Data& own_data)
     : Request(OMPI_REQUEST_PML, {.comm = own_envelope.communicator}),
@@ -26,9 +59,9 @@ void Send::begin() {
   describe(label, data.bytes(), &req_status);
   if (mode_ == MCA_PML_BASE_SEND_BUFFERED) return begin_buffered();
   const ByteView message = staging.outgoing(data);
-  awaited_ = 1;
+  awaited_.add(1);
   if (mode_ == MCA_PML_BASE_SEND_SYNCHRONOUS) {
-    awaited_ = 2;
+    awaited_.add(1);
     label.tag |= next_receipt_number();
     messenger->receive({label.peer, label.tag | receipt_bit}, {}, context());
   }
@@ -53,7 +86,7 @@ void Send::begin_buffered() {
 }
 
 void Send::handle(const Completion& /*completion*/) {
-  if (--awaited_ == 0) finish();
+  if (awaited_.add(-1) == 0) finish();
 }
 
 void Receive::begin() {
@@ -71,12 +104,7 @@ void Receive::handle(const Completion& completion) {
     req_status._cancelled = 1;
     return finish();
   }
-  const Label& label = completion.label;
-  if ((label.tag & receipt_number_bits) != 0) {
-    messenger->send({label.peer, label.tag | receipt_bit}, {}, nullptr);
-  }
-  describe(label, completion.message_bytes, &req_status);
-  if (completion.message_bytes > data.bytes()) req_status.MPI_ERROR = MPI_ERR_TRUNCATE;
+  req_status.MPI_ERROR = take_delivery(completion, &req_status);
   staging.deliver(data, std::min(completion.message_bytes, data.bytes()));
   finish();
 }

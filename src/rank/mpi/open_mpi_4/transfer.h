@@ -10,7 +10,6 @@ namespace ferry::rank::mpi::open_mpi_4 {
 class Transfer : public Request {
  protected:
   Transfer(const Envelope& envelope, const Data& data);
-  void* context() { return static_cast<Request*>(this); }
 
   const Envelope envelope;
   const Data data;
@@ -34,7 +33,7 @@ class Send final : public Transfer {
   void begin_buffered();
 
   const mca_pml_base_send_mode_t mode_;
-  std::atomic<int> awaited_ = 0;  // the send itself, and a synchronous one's receipt
+  Counter awaited_{0};  // the send itself, and a synchronous one's receipt
 };
 
 class Receive final : public Transfer {
@@ -51,5 +50,8 @@ class Receive final : public Transfer {
 
   void* const claim_;
 };
+
+// A blocking receive of contiguous data, where no other thread can be in MPI, needs no request.
+int receive_in_place(const Envelope& from, MutableByteView buffer, ompi_status_public_t* status);
 
 }  // namespace ferry::rank::mpi::open_mpi_4

@@ -1,0 +1,29 @@
+#include "rank/engine/mutex.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+#include <ctime>
+
+namespace ferry::rank {
+
+// unlock() has no fence, so it may miss the flag while its own store is still on its way. The looks
+// outlast that. Should they ever not, the price is one timeout.
+void Mutex::sleep_while_held() {
+  constexpr int looks = 4000;
+  constexpr timespec timeout{.tv_nsec = 5'000'000};
+  wanted_ = 1;
+  for (int look = 0; look < looks; ++look) {
+    if (!held_) return;
+  }
+  syscall(SYS_futex, &wanted_, FUTEX_WAIT_PRIVATE, 1, &timeout);
+}
+
+void Mutex::wake_sleepers() {
+  wanted_ = 0;
+  syscall(SYS_futex, &wanted_, FUTEX_WAKE_PRIVATE, INT_MAX);
+}
+
+}  // namespace ferry::rank

@@ -1,0 +1,39 @@
+// The engine's lock. It is taken for every poll and hardly ever contended, so what counts is its
+// one atomic exchange; std::mutex has two, and a call for each.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+
+namespace ferry::rank {
+
+class Mutex {
+ public:
+  bool try_lock() { return !held_.exchange(true, std::memory_order_acquire); }
+
+  void lock() {
+    while (!try_lock()) [[unlikely]] {
+      sleep_while_held();
+    }
+  }
+
+  void unlock() {
+    held_.store(false, std::memory_order_release);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (wanted_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
+      wake_sleepers();
+    }
+  }
+
+ private:
+  void sleep_while_held();
+  void wake_sleepers();
+
+  std::atomic<bool> held_ = false;
+  std::atomic<std::uint32_t> wanted_ = 0;  // a futex
+};
+
+using Lock = std::unique_lock<Mutex>;
+
+}  // namespace ferry::rank
