@@ -34,6 +34,45 @@ static void stream(int bytes) {
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
+static void compute(double microseconds) {
+  for (const double until = MPI_Wtime() + microseconds / 1e6; MPI_Wtime() < until;) continue;
+}
+
+// Six fields go out, and should travel during the 100 microseconds that follow.
+static void overlap(int bytes) {
+  enum { fields = 6 };
+  MPI_Request requests[2 * fields];
+  for (int each = 0; each < fields; each++) {
+    MPI_Irecv(in + each * bytes, bytes, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, &requests[each]);
+    MPI_Isend(out, bytes, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, &requests[fields + each]);
+  }
+  compute(100);
+  MPI_Waitall(2 * fields, requests, MPI_STATUSES_IGNORE);
+}
+
+static void exchange_column(int bytes) {
+  MPI_Datatype column;
+  MPI_Type_vector(bytes / 8, 1, 16, MPI_DOUBLE, &column);
+  MPI_Type_commit(&column);
+  MPI_Sendrecv(out, 1, column, 1 - rank, 0, in, 1, column, 1 - rank, 0, MPI_COMM_WORLD,
+               MPI_STATUS_IGNORE);
+  MPI_Type_free(&column);
+}
+
+static void test_until_done(int bytes) {
+  MPI_Request request;
+  MPI_Irecv(in, bytes, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, &request);
+  MPI_Send(out, bytes, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD);
+  for (int done = 0; !done;) MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+}
+
+// The ranks take turns at being late, so that every wake-up delays the next step.
+static void straggle(int microseconds) {
+  static int turn;
+  if (turn++ % 2 == rank) compute(microseconds);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
 static void reduce(int bytes) {
   MPI_Allreduce(out, in, bytes, MPI_BYTE, MPI_BOR, MPI_COMM_WORLD);
 }
@@ -74,6 +113,12 @@ int main(int argc, char** argv) {
   measure("stream", stream, 8, 50, window);
   measure("stream", stream, bytes_max, 1, window);
   measure("allreduce", reduce, 8, 1000, 1);
+  measure("allreduce", reduce, 64 << 10, 100, 1);
+  measure("overlap", overlap, 2 << 10, 100, 1);
+  measure("column", exchange_column, 16 << 10, 100, 1);
+  measure("test", test_until_done, 8, 1000, 1);
+  measure("straggler", straggle, 2000, 4, 1);
+  measure("straggler", straggle, 25000, 2, 1);
   measure("iprobe", probe_in_vain, 0, 100000, 1);
   MPI_Finalize();
 }
