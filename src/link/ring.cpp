@@ -163,7 +163,8 @@ class RingLink final : public Link {
     const std::uint64_t next = out_.position + record_bytes_for(length);
     const bool old_payload_passes_for_seal = out_.length_at(next) != 0;
     if (old_payload_passes_for_seal) out_.seal_at(next).store(0, std::memory_order_relaxed);
-    out_.seal_at(out_.position).store(Ring::seal_for(out_.position, length), std::memory_order_release);
+    out_.seal_at(out_.position)
+        .store(Ring::seal_for(out_.position, length), std::memory_order_release);
     out_.position = next;
     return length;
   }
@@ -191,7 +192,7 @@ class RingLink final : public Link {
   MutableByteView mapping_;
   Ring out_;
   Ring in_;
-  std::uint64_t peer_read_ = 0;   // an old value of out_.control.bytes_read
+  std::uint64_t peer_read_ = 0;  // an old value of out_.control.bytes_read
   std::uint64_t room_offered_at_ = 0;
   bool hung_up_ = false;
 };

@@ -27,6 +27,9 @@ set_target_properties(ferry_rank ferry_link PROPERTIES
   INTERPROCEDURAL_OPTIMIZATION ${CMAKE_INTERPROCEDURAL_OPTIMIZATION})
 
 ferry_module(ferry export.h ../image/guest/cpu_time.cpp ${channel_sources})
+foreach(target libferry ferry_rank ferry_link)
+  target_compile_options(${target} PRIVATE $<$<CONFIG:RelWithDebInfo>:-O3> -fno-plt)
+endforeach()
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD

@@ -19,8 +19,7 @@ class Bell {
   }
 
   // Without the lock, until the bell rings, one of the others is ready, or the time is up.
-  void sleep(Lock& lock, Instant until, pollfd first,
-             pollfd second = {.fd = -1});
+  void sleep(Lock& lock, Instant until, pollfd first, pollfd second = {.fd = -1});
 
  private:
   void start_ringing();

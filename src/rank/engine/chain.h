@@ -74,14 +74,17 @@ class KeyedQueues {
   static constexpr std::size_t buckets_min = 16;
   static constexpr std::size_t buckets_kept_max = 1024;
 
+  static int shift_for(std::size_t buckets) { return 64 - std::countr_zero(buckets); }
+
   std::size_t bucket_of(std::uint64_t key) const {
     constexpr std::uint64_t golden_ratio = 0x9e37'79b9'7f4a'7c15;
-    return ((key ^ key >> 29) * golden_ratio) >> (64 - std::countr_zero(buckets_.size()));
+    return ((key ^ key >> 29) * golden_ratio) >> shift_;
   }
 
   void rebuild(std::size_t count) {
     std::pmr::vector<Chain<T>> old(count, buckets_.get_allocator());
     old.swap(buckets_);
+    shift_ = shift_for(count);
     for (Chain<T>& bucket : old) {
       while (!bucket.empty()) {
         auto& place = static_cast<Place&>(*bucket.next);
@@ -92,6 +95,7 @@ class KeyedQueues {
   }
 
   std::pmr::vector<Chain<T>> buckets_;
+  int shift_ = shift_for(buckets_min);
   std::size_t size_ = 0;
 };
 

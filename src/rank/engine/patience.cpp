@@ -9,7 +9,8 @@ namespace {
 // A round that takes longer had work between its polls.
 constexpr Duration idle_round_max = Patience::polls_in_round * 10us;
 
-// A yield that takes longer has let another thread run, and no mere interrupt or the service thread.
+// A yield that takes longer has let another thread run, and no mere interrupt or the service
+// thread.
 constexpr Duration lone_yield_max = 200us;
 constexpr Duration core_shared_max = 500ms;
 

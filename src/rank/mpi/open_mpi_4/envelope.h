@@ -5,6 +5,8 @@
 // communicator.
 #pragma once
 
+#include <bit>
+
 #include "rank/mpi/open_mpi_4/internals.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
@@ -35,7 +37,14 @@ struct Envelope {
 
  private:
   Rank world_rank() const {
-    return ompi_group_get_proc_name(communicator->c_remote_group, peer).vpid;
+    ompi_group_t* const group = communicator->c_remote_group;
+    // For a peer that it has not looked up yet, which is any, Open MPI would search a hash table.
+    if (OMPI_GROUP_IS_DENSE(group) && ompi_proc_is_sentinel(group->grp_proc_pointers[peer])) {
+      return ompi_proc_sentinel_to_name(
+                 std::bit_cast<std::uintptr_t>(group->grp_proc_pointers[peer]))
+          .vpid;
+    }
+    return ompi_group_get_proc_name(group, peer).vpid;
   }
   std::uint64_t tag_bits(int mpi_tag) const {
     return std::uint64_t{communicator->c_contextid} << context_shift |

@@ -2,7 +2,29 @@
 
 #include <array>
 
+#include "base/check.h"
+
 namespace ferry::rank::mpi::open_mpi_4 {
+namespace {
+
+constexpr std::size_t request_bytes_max = 384;
+
+// Not for MPI_THREAD_MULTIPLE, where malloc's own caches do better than a lock.
+std::array<void*, 256> spare_blocks;
+std::size_t spare_count = 0;
+
+}  // namespace
+
+void* Request::operator new(std::size_t bytes) {
+  FERRY_CHECK(bytes <= request_bytes_max);
+  if (opal_using_threads() || spare_count == 0) return ::operator new(request_bytes_max);
+  return spare_blocks[--spare_count];
+}
+
+void Request::operator delete(void* block) {
+  if (opal_using_threads() || spare_count == spare_blocks.size()) return ::operator delete(block);
+  spare_blocks[spare_count++] = block;
+}
 
 Request::Request(ompi_request_type_t type, ompi_mpi_object_t owner) {
   OBJ_CONSTRUCT(static_cast<ompi_request_t*>(this), ompi_request_t);

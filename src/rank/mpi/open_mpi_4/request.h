@@ -25,6 +25,10 @@ class Request : public ompi_request_t, public Listener {
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
 
+  // Requests are used again, so that a steady exchange leaves the program's heap alone.
+  static void* operator new(std::size_t bytes);
+  static void operator delete(void* block);
+
   void make_persistent();
   void start();
   static int start_all(std::size_t count, ompi_request_t** requests);
