@@ -1,9 +1,20 @@
 // A rank that waits leaves its core to others, and one that only tests is never put to sleep.
+#include <poll.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 #include "expect.h"
+
+// ferry sleeps in ppoll, and this one stands in for the C library's.
+static _Thread_local long naps;
+int ppoll(struct pollfd* entries, nfds_t count, const struct timespec* timeout,
+          const sigset_t* mask) {
+  naps++;
+  struct timespec left = timeout ? *timeout : (struct timespec){0};
+  return (int)syscall(SYS_ppoll, entries, count, timeout ? &left : NULL, mask, 8);
+}
 
 static long sleeps(void) {
   struct rusage usage;
@@ -13,8 +24,10 @@ static long sleeps(void) {
 
 static void wait_for_a_late_peer(void) {
   const clock_t began = clock();
+  naps = 0;
   if (rank == 0) sleep(2);
   MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT(rank == 0 || naps > 0);
   EXPECT(clock() - began < CLOCKS_PER_SEC / 4);
 }
 
@@ -31,10 +44,12 @@ static long test_for(double seconds, MPI_Request* request) {
 static void test_in_vain(void) {
   MPI_Request request;
   MPI_Irecv(NULL, 0, MPI_BYTE, rank, 0, MPI_COMM_WORLD, &request);
+  naps = 0;
   test_for(0.1, &request);
   const long sleeps_before = sleeps();
   const long tests = test_for(0.3, &request);
   EXPECT(sleeps() - sleeps_before < tests / 50);
+  EXPECT(naps == 0);
   MPI_Send(NULL, 0, MPI_BYTE, rank, 0, MPI_COMM_WORLD);
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
