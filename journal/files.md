@@ -40,9 +40,8 @@ or the rank could come back and open its own old version. A file that was never 
 does not travel: only `TMPDIR` goes whole.
 
 `TMPDIR` must be the same string everywhere, and a different folder for each copy of the rank on one
-machine. So each copy mounts its own folder on `/tmp/ferry-tmpdir.UID`, in its own namespace. Removing
-that folder would undo the mount in every namespace, so keepers share a lock on it, and the last one
-removes it.
+machine. So each copy mounts its own folder on `/var/local/ferry-tmp`, in its own namespace.
+[security.md](security.md) says why there.
 
 ## Locks
 

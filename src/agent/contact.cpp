@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/fd.h"
+#include "base/folders.h"
 #include "base/random.h"
 #include "base/text.h"
 
@@ -26,17 +27,6 @@ std::string contact_path(JobId job) {
   return fmt::format("{}/{}.json", jobs_folder(), format_job_id(job));
 }
 
-Result<> make_private_folders(const std::filesystem::path& path) {
-  std::filesystem::path partial;
-  for (const auto& part : path) {
-    partial /= part;
-    if (mkdir(partial.c_str(), 0700) != 0 && access(partial.c_str(), F_OK) != 0) {
-      return fail_errno("cannot make the folder {}", partial.string());
-    }
-  }
-  return {};
-}
-
 std::string to_text(const Contact& contact) {
   Json nodes = Json::array();
   for (const auto& [name, address, slots] : contact.nodes) {
@@ -50,20 +40,6 @@ std::string to_text(const Contact& contact) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-Result<Contact> from_text(const std::string& text) try {
-  const Json json = Json::parse(text);
-  Contact contact{.name = json.at("job")};
-  contact.credentials.job = parse_number<JobId>(json.at("id").get<std::string>(), 16).value_or(0);
-  contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("key").get<std::string>()));
-  for (const Json& node : json.at("nodes")) {
-    contact.nodes.push_back(
-        {node.at("name"), {node.at("host"), node.at("port")}, node.at("slots")});
-  }
-  return contact;
-} catch (const Json::exception& error) {
-  return fail("{}", error.what());
-}
-
 // A file that someone else has planted would send this user's commands to their agents.
 Result<Contact> read_contact(const std::string& path) {
   const Fd file = FERRY_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
@@ -71,7 +47,7 @@ Result<Contact> read_contact(const std::string& path) {
   if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid()) {
     return fail("{} belongs to another user", path);
   }
-  return from_text(FERRY_TRY(read_to_end(file.get())));
+  return parse_contact(FERRY_TRY(read_to_end(file.get())));
 }
 
 }  // namespace
@@ -102,6 +78,20 @@ Result<net::Key> load_root_key(const std::string& path) {
 
 std::string format_job_id(JobId job) {
   return fmt::format("{:016x}", job);
+}
+
+Result<Contact> parse_contact(std::string_view text) try {
+  const Json json = Json::parse(text);
+  Contact contact{.name = json.at("job")};
+  contact.credentials.job = parse_number<JobId>(json.at("id").get<std::string>(), 16).value_or(0);
+  contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("key").get<std::string>()));
+  for (const Json& node : json.at("nodes")) {
+    contact.nodes.push_back(
+        {node.at("name"), {node.at("host"), node.at("port")}, node.at("slots")});
+  }
+  return contact;
+} catch (const Json::exception& error) {
+  return fail("{}", error.what());
 }
 
 Result<> write_contact(const Contact& contact) {

@@ -27,6 +27,8 @@ Result<net::Key> load_root_key(const std::string& path);
 
 std::string format_job_id(JobId job);
 
+Result<Contact> parse_contact(std::string_view text);
+
 Result<> write_contact(const Contact& contact);  // unless it is there already
 void remove_contact(JobId job);
 

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/folders.h"
 #include "base/installation.h"
 #include "base/packet.h"
 
@@ -24,15 +25,16 @@ constexpr Duration patience = 50ms;
 
 // A folder of its own inside the berth's, since the last keeper there may still be cleaning up.
 Result<std::string> make_scratch_folder(const std::string& parent) {
-  const std::string base =
-      parent.empty() ? fmt::format("/tmp/ferry-scratch.{}", geteuid()) : parent;
   for (int attempt = 0; attempt < 3; ++attempt) {
-    std::error_code ignored;
-    std::filesystem::create_directories(base, ignored);
-    std::string path = std::filesystem::absolute(base) / "XXXXXX";
+    FERRY_TRY(make_private_folders(parent));
+    struct stat status{};
+    if (lstat(parent.c_str(), &status) == 0 && status.st_uid != geteuid()) {
+      return fail("{} belongs to user {}", parent, status.st_uid);
+    }
+    std::string path = std::filesystem::absolute(parent) / "XXXXXX";
     if (mkdtemp(path.data()) != nullptr) return path;
   }
-  return fail("cannot make a scratch folder in {}: {}", base, std::strerror(errno));
+  return fail_errno("cannot make a scratch folder in {}", parent);
 }
 
 void reap(int pid) {

@@ -1,8 +1,6 @@
 #include "image/process.h"
 
-#include <sys/stat.h>
 #include <sys/utsname.h>
-#include <unistd.h>
 
 #include "image/process_state.h"
 #include "image/threads/clocks.h"
@@ -16,21 +14,16 @@ int pid_for(const Launch& launch) {
   return static_cast<int>(1000 + launch.job % 15000 + launch.index);
 }
 
-// An empty folder that all the user's processes mount their own scratch folder on.
-std::string scratch_mount_point() {
-  std::string path = fmt::format("/tmp/ferry-tmpdir.{}", geteuid());
-  // Another user may have the name: in containers, many are user 0.
-  for (struct stat status{}; lstat(path.c_str(), &status) == 0 && status.st_uid != geteuid();)
-    path += '_';
-  return path;
-}
+// Not in /tmp, where any user could take the name first on the next host. Only root can in this
+// folder, which every Linux has and hardly any uses.
+constexpr const char* scratch_path = "/var/local/ferry-tmp";
 
 keeper::Identity first_identity(const Launch& launch) {
   utsname names{};
   uname(&names);
   return {.pid = pid_for(launch),
           .host_name = names.nodename,
-          .scratch_path = scratch_mount_point(),
+          .scratch_path = scratch_path,
           .clocks = host_clock_offsets()};
 }
 

@@ -1,7 +1,6 @@
 #include "image/destination/blank.h"
 
-#include <filesystem>
-
+#include "base/folders.h"
 #include "image/descriptors/locks.h"
 #include "image/proc.h"
 #include "image/threads/interrupted_call.h"
@@ -55,9 +54,7 @@ Result<> Blank::restore_threads(const Image& image) {
 Result<> Blank::let_go(const Image& image) {
   FERRY_TRY(take_locks(tracee_, image.belongings.descriptors));
   const std::string& folder = image.belongings.working_directory;
-  std::error_code ignored;  // chdir reports it
-  if (!folder.starts_with(process_.identity->scratch_path))
-    std::filesystem::create_directories(folder, ignored);
+  if (!folder.starts_with(process_.identity->scratch_path)) FERRY_TRY(make_private_folders(folder));
   Calls calls(tracee_);
   calls.add("enter " + folder, SYS_chdir, calls.place_text(folder));
   start_timers(calls, image.timers, now() - image.frozen_at.monotonic);

@@ -8,10 +8,10 @@ namespace {
 // A missing one is made after the commit.
 Result<> check_working_directory(const Requirements& requirements) {
   const std::string& path = requirements.working_directory;
-  if (path.starts_with(requirements.identity.scratch_path) || access(path.c_str(), X_OK) == 0)
-    return {};
+  if (path.starts_with(requirements.identity.scratch_path)) return {};
+  if (access(path.c_str(), X_OK) == 0) return check_owner(path, requirements.files);
   if (errno != ENOENT) return fail_errno("the destination cannot enter {}", path);
-  FERRY_TRY(writable_ancestor(path));
+  FERRY_TRY(writable_ancestor(path, requirements.files));
   return {};
 }
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/folders.h"
 #include "base/random.h"
 #include "image/files/contents.h"
 #include "image/proc.h"
@@ -89,7 +90,7 @@ Result<Landing::Place> Landing::place_named(const File& file, const FileList& li
   }
   left_copies_.push_back({file.path, file.stamp});
   if (verdict == Verdict::equal_copy) return place;
-  const std::string folder = FERRY_TRY(writable_ancestor(file.path));
+  const std::string folder = FERRY_TRY(writable_ancestor(file.path, list));
   place.reservation = FERRY_TRY(reserve(file, folder));
   place.path = fmt::format("{}/.ferry-{:016x}", folder, random_number());
   blank_.ask(keeper::Litter{place.path});
@@ -121,7 +122,6 @@ Result<Fd> Landing::open(FileIndex index, int flags) const {
 void Landing::restrict_access() {
   for (Place& place : places_) {
     if (!place.made) continue;
-    if (place.file.kind == FileKind::named) fchmod(place.made.get(), place.file.mode);
     if (place.file.seals != 0) fcntl(place.made.get(), F_ADD_SEALS, place.file.seals);
     place.made.reset();
   }
@@ -129,12 +129,12 @@ void Landing::restrict_access() {
 
 Result<> Landing::publish(const Place& place) const {
   const std::string& path = place.file.path;
-  std::error_code ignored;  // the renaming reports it
-  std::filesystem::create_directories(std::filesystem::path(path).parent_path(), ignored);
+  FERRY_TRY(make_private_folders(std::filesystem::path(path).parent_path()));
   struct stat here{};
   const bool replace = stat(path.c_str(), &here) == 0 && stamp_of(here) == place.replaces;
   if ((replace ? rename(place.path.c_str(), path.c_str())
                : rename_to_free_name(place.path, path)) == 0) {
+    chmod(path.c_str(), place.file.mode);  // not before it is in a folder that may shield it
     return {};
   }
   // A reader loses nothing if its copy stays without a name.

@@ -19,7 +19,7 @@ class Landing {
 
   Result<Fd> open(FileIndex index, int flags) const;
 
-  // Once all are open and mapped, so that their own modes and seals cannot hinder that.
+  // Once all are open and mapped, so that their own seals cannot hinder that.
   void restrict_access();
 
   // After the commit. Returns the copies that the process has now left on other hosts.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "image/proc.h"
 
@@ -31,8 +32,13 @@ bool look_up(const std::string& path, struct stat& status) {
   return stat(path.c_str(), &status) == 0;
 }
 
-Result<Verdict> if_room(const File& file, Verdict verdict) {
-  const std::string folder = FERRY_TRY(writable_ancestor(file.path));
+// Leaves out the folders that are listed already, and so all above those.
+void add_with_folders(std::string_view path, std::set<std::string_view>& paths) {
+  while (path.starts_with('/') && paths.insert(path).second) path = path.substr(0, path.rfind('/'));
+}
+
+Result<Verdict> if_room(const File& file, const FileList& list, Verdict verdict) {
+  const std::string folder = FERRY_TRY(writable_ancestor(file.path, list));
   if (file.networked && is_networked(folder)) {
     return fail("the destination does not see {} on the shared file system yet", file.path);
   }
@@ -45,13 +51,40 @@ Result<Verdict> if_room(const File& file, Verdict verdict) {
 
 }  // namespace
 
-Result<std::string> writable_ancestor(const std::string& path) {
+std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& working_directory) {
+  std::set<std::string_view> paths;
+  add_with_folders(working_directory, paths);
+  for (const File& file : files) {
+    if (file.kind == FileKind::named) add_with_folders(file.path, paths);
+  }
+  std::set<uid_t> owners;
+  for (struct stat status{}; const std::string_view path : paths) {
+    if (stat(std::string(path).c_str(), &status) == 0) owners.insert(status.st_uid);
+  }
+  return {owners.begin(), owners.end()};
+}
+
+Result<> check_owner(const std::string& path, const FileList& list) {
+  std::set<std::string_view> steps;
+  add_with_folders(path, steps);
+  for (struct stat status{}; const std::string_view step : steps) {
+    if (lstat(std::string(step).c_str(), &status) != 0) continue;
+    const uid_t owner = status.st_uid;
+    if (owner == 0 || owner == geteuid() || std::ranges::count(list.owners, owner) > 0) continue;
+    return fail("{} at the destination belongs to user {}, and at the source it does not", step,
+                owner);
+  }
+  return {};
+}
+
+Result<std::string> writable_ancestor(const std::string& path, const FileList& list) {
   std::filesystem::path folder = std::filesystem::path(path).parent_path();
   while (folder.has_relative_path() && access(folder.c_str(), F_OK) != 0)
     folder = folder.parent_path();
   if (access(folder.c_str(), W_OK | X_OK) != 0) {
     return fail_errno("the destination lacks {}, and cannot make it in {}", path, folder.native());
   }
+  FERRY_TRY(check_owner(folder, list));
   return folder.native();
 }
 
@@ -60,13 +93,14 @@ Result<Verdict> judge(const File& file, const FileList& list) {
   if (!look_up(file.path, here)) {
     if (errno != ENOENT) return fail_errno("the destination cannot reach {}", file.path);
     if (file.executed) return fail("the destination lacks the program or library {}", file.path);
-    return if_room(file, Verdict::missing);
+    return if_room(file, list, Verdict::missing);
   }
   if (is_same_file(file, list, here)) return Verdict::same_file;
+  FERRY_TRY(check_owner(file.path, list));
   if (S_ISREG(here.st_mode) && FERRY_TRY(is_equal_copy(file, stamp_of(here))))
     return Verdict::equal_copy;
   if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here)}) > 0) {
-    return if_room(file, Verdict::left_copy);
+    return if_room(file, list, Verdict::left_copy);
   }
   if (file.executed)
     return fail("the program or library {} is different at the destination", file.path);

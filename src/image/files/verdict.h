@@ -11,7 +11,14 @@ struct FileList {
   std::string boot_id;  // the source's
   std::vector<File> files;
   std::vector<LeftCopy> left_copies;
+  std::vector<uid_t> owners;  // of the process's paths at the source, which it trusts already
 };
+
+// Of the files, the working directory, and all folders above them.
+std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& working_directory);
+
+// Whoever owns a path can read or swap what is in it, and anyone can lay one out in /tmp.
+Result<> check_owner(const std::string& path, const FileList& list);
 
 enum class Verdict {
   same_file,   // both hosts see it
@@ -23,7 +30,7 @@ enum class Verdict {
 // An error if a different file is in the way, or this one cannot be put here.
 Result<Verdict> judge(const File& file, const FileList& list);
 
-// The nearest folder above `path` that exists, if the user may make files in it.
-Result<std::string> writable_ancestor(const std::string& path);
+// The nearest folder above `path` that exists, if the user may safely make files in it.
+Result<std::string> writable_ancestor(const std::string& path, const FileList& list);
 
 }  // namespace ferry::image

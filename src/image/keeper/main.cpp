@@ -49,7 +49,6 @@ class Keeper {
     do kill_children();
     while (wait(nullptr) > 0);
     for (const std::string& path : litter_) unlink(path.c_str());
-    if (mount_point_) release_mount_point(orders_.identity->scratch_path, std::move(mount_point_));
     if (orders_.scratch_folder.empty()) return;
     const std::filesystem::path folder = orders_.scratch_folder;
     std::error_code ignored;
@@ -70,7 +69,6 @@ class Keeper {
 
   // Goes on in a new process: the namespaces' init, and like this one a child of the host.
   Result<> isolate() {
-    mount_point_ = FERRY_TRY(claim_mount_point(orders_.identity->scratch_path));
     FERRY_TRY(make_namespaces(*orders_.identity));
     Pipe turn = FERRY_TRY(make_pipe());
     const long init = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
@@ -131,7 +129,6 @@ class Keeper {
   }
 
   Orders orders_;
-  Fd mount_point_;
   int child_ = 0;
   std::vector<std::string> litter_;
 };

@@ -2,31 +2,21 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <filesystem>
+
+#include "base/fd.h"
+
 namespace ferry::image::keeper {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr int namespaces = CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWUTS | CLONE_NEWTIME;
-
-constexpr int claims_max = 100;
-
-uid_t owner_of(int folder) {
-  struct stat status{};
-  fstat(folder, &status);
-  return status.st_uid;
-}
-
-bool is_at(const std::string& path, int folder) {
-  struct stat held{};
-  struct stat named{};
-  return fstat(folder, &held) == 0 && lstat(path.c_str(), &named) == 0 && held.st_nlink > 0 &&
-         held.st_dev == named.st_dev && held.st_ino == named.st_ino;
-}
 
 Result<> write_setting(const std::string& path, const std::string& text) {
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY));
@@ -57,26 +47,43 @@ unsigned long access_time_flags() {
   return directories | ((old.f_flag & ST_RELATIME) != 0 ? MS_RELATIME : MS_STRICTATIME);
 }
 
-}  // namespace
-
-Result<Fd> claim_mount_point(const std::string& path) {
-  // Until it is locked, a keeper that is ending may remove it.
-  for (int attempt = 0; attempt < claims_max; ++attempt) {
-    if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST)
-      return fail_errno("cannot make {}", path);
-    Result<Fd> folder = open_file(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-    if (!folder) continue;
-    if (owner_of(folder->get()) != geteuid()) break;
-    flock(folder->get(), LOCK_SH);
-    if (is_at(path, folder->get())) return folder;
+Result<> bind_mount(const fs::path& from, const fs::path& to) {
+  std::error_code unknown;  // the mount reports it
+  const int made =
+      fs::is_directory(from, unknown) ? mkdir(to.c_str(), 0) : mknod(to.c_str(), S_IFREG, 0);
+  if (made != 0 || mount(from.c_str(), to.c_str(), nullptr, MS_BIND | MS_REC, nullptr) != 0) {
+    return fail_errno("cannot mount {}", to.native());
   }
-  return fail("{} belongs to someone else; have it removed", path);
+  return {};
 }
 
-void release_mount_point(const std::string& path, Fd claim) {
-  if (getpid() == 1) umount2(path.c_str(), MNT_DETACH);
-  if (flock(claim.get(), LOCK_EX | LOCK_NB) == 0 && is_at(path, claim.get())) rmdir(path.c_str());
+// Gives `folder` a name where the user may make none: the parent is covered, in this namespace
+// alone, by a read-only likeness with one entry more.
+Result<> graft(const std::string& folder, const fs::path& path) {
+  const fs::path parent = path.parent_path();
+  const Fd covered = FERRY_TRY(open_file(parent, O_PATH | O_DIRECTORY));
+  const Fd scion = FERRY_TRY(open_file(folder, O_PATH | O_DIRECTORY));
+  if (mount("ferry", parent.c_str(), "tmpfs", 0, "mode=755") != 0) {
+    return fail_errno("cannot mount on {}", parent.native());
+  }
+  FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", scion.get()), path));
+  std::error_code error;
+  for (const auto& entry :
+       fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {
+    const fs::path twin = parent / entry.path().filename();
+    if (twin == path) continue;
+    if (entry.is_symlink(error)) {
+      fs::copy_symlink(entry, twin, error);
+    } else {
+      FERRY_TRY(bind_mount(entry, twin));
+    }
+  }
+  // Or root's programs could write files there that nobody will ever see.
+  if (mount(nullptr, parent.c_str(), nullptr, MS_REMOUNT | MS_RDONLY, nullptr) == 0) return {};
+  return fail_errno("cannot make {} read-only", parent.native());
 }
+
+}  // namespace
 
 Result<> make_namespaces(const Identity& identity) {
   // Root needs no user namespace, and would lose its rights to other users' files in one.
@@ -96,10 +103,7 @@ Result<> furnish_namespaces(const Identity& identity, const std::string& scratch
   }
   const unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOEXEC | access_time_flags();
   if (mount("proc", "/proc", "proc", flags, nullptr) != 0) return fail_errno("cannot mount /proc");
-  if (mount(scratch_folder.c_str(), identity.scratch_path.c_str(), nullptr, MS_BIND, nullptr) !=
-      0) {
-    return fail_errno("cannot mount {} on {}", scratch_folder, identity.scratch_path);
-  }
+  FERRY_TRY(graft(scratch_folder, identity.scratch_path));
   if (sethostname(identity.host_name.data(), identity.host_name.size()) != 0) {
     return fail_errno("cannot set the host name");
   }

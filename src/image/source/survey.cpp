@@ -18,6 +18,7 @@ Result<Survey> survey(const Process::State& process, bool frozen) {
   belongings.working_directory = FERRY_TRY(read_link(proc_path(pid, "cwd")));
   if (belongings.working_directory.ends_with(" (deleted)"))
     return fail("its working directory has been removed");
+  belongings.files.owners = owners_of(belongings.files.files, belongings.working_directory);
   return Survey{std::move(belongings), std::move(table)};
 }
 

@@ -1,0 +1,104 @@
+"""Another user of the same machines learns nothing from a job and slips nothing into it."""
+
+import os
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import FERRY, program
+
+ENDS = program("launch/ends")
+AS_INTRUDER = ["setpriv", "--reuid=65533", "--regid=65533", "--clear-groups"]
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
+
+
+def intrude(script, inside=()):
+    return subprocess.run([*inside, *AS_INTRUDER, "sh", "-c", script], cwd="/", text=True,
+                          capture_output=True)
+
+
+def finish(ferry, job):
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
+
+
+def test_nothing_of_a_job_is_open_to_others_whatever_the_umask(ferry):
+    for folder in (ferry.root, ferry.home, ferry.temporary):
+        folder.chmod(0o1777)
+    job = ferry.start("-n", 4, "--local", 3, "--spares", 1, "sh", "-c",
+                      f"touch $TMPDIR/mine; exec {ENDS} never", umask=0).wait_running()
+    job.drain("local0")
+    assert len([*ferry.temporary.glob("*/*/mine")]) >= 4
+    found = intrude(f"find {ferry.home} {ferry.temporary} -mindepth 1 "
+                    r"\( -readable -o -writable -o -executable \)")
+    assert found.stdout == ""
+    assert "no job" in intrude(f"FERRY_HOME={ferry.home} {FERRY} status").stderr
+    for pid in ferry.processes():
+        for probe in ("cat {}/environ", "cat {}/mem", "ls {}/root/", "ls {}/fd", "ls {}/map_files"):
+            assert "Permission denied" in intrude(probe.format(f"/proc/{pid}")).stderr
+        shared = [line for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if " rw-s " in line]
+        assert [line for line in shared if "/memfd:" not in line] == []
+    finish(ferry, job)
+
+
+def test_a_contact_file_that_another_user_plants_is_ignored(ferry):
+    job = ferry.start("--local", 1, ENDS, "never").wait_running()
+    [contact] = ferry.home.glob("jobs/*.json")
+    os.chown(contact, 65533, 65533)
+    contact.chmod(0o644)
+    assert "no job" in ferry.command("status").stderr
+    finish(ferry, job)
+
+
+class Apart:
+    """A rank on host0 that holds a file in a folder of its own, under one that is like /tmp."""
+
+    def __init__(self, ferry, cluster):
+        self.nodes = cluster(2)
+        self.public = ferry.folder / "public"
+        self.public.mkdir()
+        for folder in (ferry.root, ferry.folder):
+            folder.chmod(0o755)
+        for name in self.nodes.names:
+            self.nodes.network.make_private(name, self.public)
+        self.file = self.public / "mine/file"
+        script = (f"mkdir -m 700 {self.file.parent}; echo data > {self.file}; "
+                  f"exec 7< {self.file} {ENDS} never")
+        self.job = self.nodes.start("-n", 1, "--spares", 1, "sh", "-c", script, umask=0o022)
+        self.job.wait_running()
+
+    def intrude(self, script):
+        return intrude(script, self.nodes.network.inside("host1"))
+
+
+def test_a_file_that_travels_from_a_private_folder_stays_private(ferry, cluster):
+    apart = Apart(ferry, cluster)
+    apart.job.drain("host0")
+    assert apart.nodes.network.hosts["host1"].shell(f"stat -c %a {apart.file}") == "644\n"
+    assert "Permission denied" in apart.intrude(f"cat {apart.file}").stderr
+    finish(ferry, apart.job)
+
+
+@pytest.mark.parametrize("bait", ["mkdir -m 777 {folder}", "mkdir {folder}; echo data > {file}"],
+                         ids=["folder", "equal_file"])
+def test_a_rank_is_not_moved_onto_what_another_user_has_laid_out(ferry, cluster, bait):
+    apart = Apart(ferry, cluster)
+    apart.intrude(bait.format(folder=apart.file.parent, file=apart.file)).check_returncode()
+    refused = apart.job.ferry("drain", "host0")
+    assert refused.status == 1 and "belongs to user 65533" in refused.stderr
+    finish(ferry, apart.job)
+
+
+def test_nobody_can_take_the_name_of_a_ranks_temporary_folder_on_the_next_host(ferry, cluster):
+    nodes = cluster(2)
+    job = nodes.start("-n", 1, "--spares", 1, "sh", "-c", f"echo $TMPDIR; exec {ENDS} never")
+    job.wait_for_output("ready")
+    path = job.stdout.splitlines()[0]
+    squatter = intrude(f"test -w {shlex.quote(os.path.dirname(path))} -o -e {shlex.quote(path)}",
+                       nodes.network.inside("host1"))
+    assert squatter.returncode == 1
+    job.wait_running().drain("host0")
+    finish(ferry, job)
