@@ -6,6 +6,7 @@ import pytest
 
 from faults.scene import Scene
 from harness import Cluster, Ferry
+from harness.standing import StandingAgents
 
 FAILED = pytest.StashKey[bool]()
 
@@ -39,6 +40,11 @@ def ferry(request):
     if FAILED in request.node.stash:
         print(instance.transcript())
     instance.close(check=FAILED not in request.node.stash)
+
+
+@pytest.fixture
+def standing(ferry):
+    return lambda count, **options: ferry.own(StandingAgents(ferry, count, **options))
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from harness import FERRY, is_alive, program, wait_until
+from harness import is_alive, program, wait_until
 
 ENDS = program("launch/ends")
 
@@ -55,9 +55,12 @@ def test_a_program_that_cannot_start(ferry, arguments, status, words):
     ferry.check_nothing_left()
 
 
-def test_a_script_that_takes_mpi_off_ferry(ferry):
-    finished = ferry.run("--local", 2, "env", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", ENDS, "return")
-    check_error(finished, 125, "did not load ferry")
+@pytest.mark.parametrize("settings, words", [
+    (["OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp"], "did not load ferry"),
+    (["--unset=FLUX_JOB_ID", "--unset=OMPI_MCA_pmix"], "cannot find ferry"),
+])
+def test_a_script_that_takes_mpi_off_ferry(ferry, settings, words):
+    check_error(ferry.run("--local", 2, "env", *settings, ENDS, "return"), 125, words)
     ferry.check_nothing_left()
 
 
@@ -71,56 +74,6 @@ def test_a_home_that_cannot_be_written(ferry):
     check_error(finished, 125, "/proc/ferry")
     ferry.check_nothing_left()
     assert not (ferry.folder / "ran").exists()
-
-
-class StandingAgents:
-    """On loopback, as nodes n0, n1, ..."""
-
-    def __init__(self, ferry, count):
-        self.ferry = ferry
-        self.key = self.make_key("key")
-        self.agents, self.ports = [None] * count, [0] * count
-        for index in range(count):
-            self.start(index)
-
-    def make_key(self, name):
-        path = self.ferry.folder / name
-        path.write_text(os.urandom(32).hex())
-        self.ferry.give(path).chmod(0o600)
-        return path
-
-    def start(self, index, key=None):
-        agent = self.ferry.spawn(FERRY, "agent", "--listen", f"127.0.0.1:{self.ports[index]}",
-                                 "--key", key or self.key)
-        agent.wait_for(lambda: agent.stderr.endswith("\n"), "the agent to listen")
-        self.agents[index], self.ports[index] = agent, int(agent.stderr.rpartition(":")[2])
-
-    def stop(self, index, number=signal.SIGKILL):
-        self.agents[index].process.send_signal(number)
-        return self.agents[index].wait()
-
-    def options(self):
-        hosts = self.ferry.folder / "hosts"
-        hosts.write_text("".join(f"127.0.0.1 port={port} name=n{index}\n"
-                                 for index, port in enumerate(self.ports)))
-        return "--launcher", "none", "--key", self.key, "--hostfile", hosts
-
-    def check_idle(self):
-        """The last launch started no rank, and every agent takes the next."""
-        assert not (self.ferry.folder / "ran").exists()
-        assert len(self.ferry.run(*self.options(), "echo").ok().lines()) == len(self.ports)
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        for index in range(len(self.agents)):
-            self.stop(index)
-
-
-@pytest.fixture
-def standing(ferry):
-    return lambda count: ferry.own(StandingAgents(ferry, count))
 
 
 # With 18 nodes the launcher talks to the even ones, and each of those to the next.

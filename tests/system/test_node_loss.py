@@ -85,6 +85,24 @@ def test_a_host_that_is_back_within_the_timeout_costs_only_time(ferry, cluster, 
     expect_all_chatter(finish_chatter(ferry, job).stdout, 3)
 
 
+@pytest.mark.parametrize("fault, victim", [("isolate", 0), ("isolate", 1), ("mute", 2), ("pause", 0)])
+def test_a_fault_during_mpi_init_that_heals_in_time_costs_only_time(ferry, cluster, fault, victim):
+    """Rank 2 comes late to MPI_Init, so the others are in it before the fault and all during it."""
+    nodes = cluster(3)
+    script = f"[ $FERRY_RANK != 2 ] || until [ -e go ]; do sleep 0.05; done; exec {CHATTER}"
+    job = nodes.start("-n", 3, "--node-timeout", 20, "sh", "-c", script)
+    job.wait_for(lambda: nodes.network.hosts["host1"].shell("ss -Htnp | grep chatter || true"),
+                 "rank 1 to wait for the others")
+    FAULTS[fault](nodes, f"host{victim}")
+    (ferry.folder / "go").touch()
+    job.wait_for(lambda: job.node(f"host{victim}")["state"] == "lost", "the others to close ranks")
+    time.sleep(2 * NODE_TIMEOUT)
+    assert job.stdout == ""
+    mend(nodes, f"host{victim}")
+    wait_for_chatter(job, range(3))
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 3)
+
+
 def test_a_broken_link_to_the_root_is_gone_round(ferry, cluster):
     nodes, job = start(cluster)
     nodes.network.cut(["host1"], ["host0"])

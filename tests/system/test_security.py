@@ -1,0 +1,160 @@
+"""Nobody without the job's key can start, move, read or talk to a rank, or disturb the job."""
+
+import contextlib
+import json
+import os
+import re
+import secrets
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import SOURCE, Trial, program
+from harness.wiretap import Wiretap
+
+ENDS = program("launch/ends")
+REFUSAL_BYTES = 45
+
+
+def contact_of(ferry, name="traffic"):
+    contacts = (json.loads(path.read_text()) for path in ferry.home.glob("jobs/*.json"))
+    return next(contact for contact in contacts if contact["job"] == name)
+
+
+def epochs(job):
+    return [rank["epoch"] for rank in job.status()["ranks"]]
+
+
+def listening_sockets(pids):
+    """Of every family, as (protocol, address)."""
+    lines = subprocess.check_output(["ss", "-Hlnp"], text=True).splitlines()
+    return sorted((line.split()[0], line.split()[4]) for line in lines
+                  if {*map(int, re.findall(r"pid=(\d+)", line))} & {*pids})
+
+
+def start_on(ferry, nodes, *arguments):
+    return lambda *layout, **options: ferry.start(*nodes.options(), *arguments, *layout, **options)
+
+
+def test_commands_need_the_key_of_the_very_job(ferry, standing):
+    nodes = standing(3)
+    others = standing(1, key=nodes.key)
+    trial = Trial(ferry, "-n 2 --spares 1", start=start_on(ferry, nodes))
+    contact = contact_of(ferry)
+    neighbour = ferry.start(*others.options(), "--job", "neighbour", ENDS, "never")
+    neighbour.wait_for_output("ready")
+    theirs = contact_of(ferry, "neighbour")
+
+    home = ferry.make_folder(ferry.root / "stranger")
+    forged = ferry.make_folder(home / "jobs") / "forged.json"
+
+    def attempt(claims, *words):
+        forged.write_text(json.dumps({**contact, **claims}))
+        return ferry.command(*words, env={"FERRY_HOME": str(ferry.give(forged).parent.parent)})
+
+    attempt({}, "status").ok()
+    for claims in ({"key": secrets.token_hex(32)}, {"key": "0" * 64}, {"key": theirs["key"]},
+                   {"key": theirs["key"], "id": theirs["id"]}):
+        for words in (["status"], ["attach"], ["drain", "n0"], ["move", 0, "--to", "n2"]):
+            refused = attempt(claims, *words)
+            assert refused.status != 0 and refused.stdout == "", (claims, words)
+    assert trial.job.ferry("status", "--json", "--job", "traffic").json()["ranks"][0]["epoch"] == 0
+    trial.finish()
+    neighbour.wait().ok()
+
+
+def replay(tap, call):
+    """Returns the answer, once the agent has hung up."""
+    answer = b""
+    with socket.create_connection(tap.target, timeout=60) as link:
+        with contextlib.suppress(ConnectionError):
+            link.sendall(call)
+        with contextlib.suppress(ConnectionError):
+            while more := link.recv(1 << 16):
+                answer += more
+    return answer
+
+
+def test_a_wiretap_learns_no_secret_and_its_replays_do_nothing(ferry, standing):
+    nodes = standing(3)
+    taps = [ferry.own(Wiretap(port)) for port in nodes.ports]
+    nodes.ports = [tap.port for tap in taps]
+    secret = secrets.token_hex(16)
+    trial = Trial(ferry, "-n 2 --spares 1", start=start_on(ferry, nodes, "-x", f"SECRET={secret}"))
+    key = contact_of(ferry)["key"]
+
+    def replay_everything():
+        answers = [(call, replay(tap, call)) for tap in taps for call in tap.calls()]
+        return {len(answer) for call, answer in answers if call.startswith(b"F")}
+
+    assert replay_everything() == {REFUSAL_BYTES}
+    trial.job.move([0], "n2")
+    trial.job.move([0], "n0")
+    assert replay_everything() == {REFUSAL_BYTES}
+    assert epochs(trial.job) == [2, 0]
+    trial.finish()
+
+    (ferry.folder / "record").rename(ferry.folder / "old record")
+    nodes.check_idle()
+    assert replay_everything() == {0}
+    nodes.check_idle()
+    assert not (ferry.folder / "record").exists()
+    heard = b"".join(call for tap in taps for call in tap.calls())
+    assert not any(text in heard for text in (secret.encode(), key.encode(), bytes.fromhex(key)))
+
+
+@pytest.mark.parametrize("manner", ["idle", "half_open", "garbage"])
+def test_a_job_runs_and_is_drained_while_every_port_is_besieged(ferry, manner):
+    trial = Trial(ferry, "-n 4 --local 4 --spares 2", settings=["--late-pairs", 2])
+    ports = [node["port"] for node in contact_of(ferry)["nodes"]]
+    assert listening_sockets(ferry.processes()) == sorted(("tcp", f"127.0.0.1:{port}") for port in ports)
+    flood = ferry.spawn(sys.executable, "-I", SOURCE / "tests/system/harness/flood.py", manner, *ports)
+    flood.wait_for_output("besieged")
+    for name in ("local0", "local1"):
+        assert [move["outcome"] for move in trial.job.drain(name)["moves"]] == ["committed"] * 2
+        trial.wait_for_progress()
+    assert flood.is_running()
+    flood.process.kill()
+    trial.finish()
+
+
+def memory_of(pid):
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for start, end in re.findall(r"^(\w+)-(\w+) rw", Path(f"/proc/{pid}/maps").read_text(), re.M):
+            with contextlib.suppress(OSError):
+                yield os.pread(memory.fileno(), int(end, 16) - int(start, 16), int(start, 16))
+
+
+def test_keys_are_in_no_command_line_environment_log_or_rank(ferry, standing):
+    ferry.environment["FERRY_DEBUG"] = "1"
+    nodes = standing(3)
+    trial = Trial(ferry, "-n 2 --spares 1", start=start_on(ferry, nodes))
+    trial.job.move([0], "n2")
+    keys = [contact_of(ferry)["key"], nodes.key.read_text()]
+    spellings = [form for key in keys for form in (key.encode(), bytes.fromhex(key))]
+
+    def has_key(texts):
+        return any(spelling in text for text in texts for spelling in spellings)
+
+    holders = {trial.job.pid, *(agent.pid for agent in nodes.agents)}
+    assert all(has_key(memory_of(pid)) for pid in holders), "the search is blind"
+    for pid in ferry.processes():
+        assert not has_key(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
+    for rank in trial.job.status()["ranks"]:
+        keeper = Path(f"/proc/{rank['pid']}/stat").read_text().rpartition(") ")[2].split()[1]
+        assert not has_key([*memory_of(rank["pid"]), *memory_of(keeper)])
+    trial.finish()
+    assert not has_key(path.read_bytes() for path in (ferry.root / "logs").iterdir())
+
+
+def test_a_key_that_the_launcher_makes_is_in_no_command_line_or_environment(ferry):
+    job = ferry.start("--local", 2, ENDS, "never").wait_running()
+    own = "".join(ferry.environment.values()).encode()
+    for pid in ferry.processes():
+        text = b"".join(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
+        assert [digits for digits in re.findall(rb"[0-9a-f]{64}", text) if digits not in own] == []
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
