@@ -1,6 +1,7 @@
 # A thin front for CMake. README.md and CONTRIBUTING.md say what each target is for.
 BUILD ?= build
 PREFIX ?= $(HOME)/.local
+FUZZ_SECONDS ?= 600
 PYTHON ?= /usr/bin/python3
 MAKEFLAGS += --no-print-directory
 
@@ -8,7 +9,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
-.PHONY: verify verify-long plant-bugs matrix soak audit audit-short
+.PHONY: verify verify-long plant-bugs matrix soak audit audit-short asan fuzz
 
 all:
 	@scripts/install-packages build
@@ -78,10 +79,15 @@ audit: everything
 audit-short: everything
 	FERRY_BUILD=$(BUILD) tests/audit/run --each 1 --seconds 4
 
-sanitize:
-	@scripts/install-packages build examples test
-	@scripts/run-sanitized $(BUILD)-asan address,undefined
-	@scripts/run-sanitized $(BUILD)-tsan thread
+asan: everything
+	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link
+
+sanitize: asan
+	@scripts/fuzz $(BUILD)-asan
+	@scripts/run-sanitized $(BUILD) tsan thread
+
+fuzz: asan
+	@scripts/fuzz $(BUILD)-asan $(FUZZ_SECONDS)
 
 lint: everything
 	@scripts/lint $(BUILD)

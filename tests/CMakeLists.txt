@@ -1,5 +1,8 @@
 add_subdirectory(unit)
 add_subdirectory(simulator)
+if(FERRY_SANITIZE MATCHES fuzzer)
+  add_subdirectory(fuzz)
+endif()
 if(NOT FERRY_SANITIZE)
   add_subdirectory(programs)
   add_subdirectory(audit)

@@ -61,7 +61,7 @@ class Exchange {
     receive(peer, std::as_writable_bytes(std::span(&size, 1)));
     Bytes bytes(size);
     receive(peer, bytes);
-    Result<Table> table = decode<Table>(bytes);
+    Result<Table> table = decode_table(bytes);
     FERRY_CHECK(table);
     return std::move(*table);
   }

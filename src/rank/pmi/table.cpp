@@ -5,7 +5,7 @@
 #include <map>
 #include <utility>
 
-#include "base/check.h"
+#include "base/codec.h"
 
 namespace ferry::rank::pmi {
 namespace {
@@ -50,18 +50,23 @@ class BlockReader {
     while (apply_run(at)) {
     }
     text_.resize(at);
-    return true;
+    sound_ &= text_.find('\0') != std::string::npos;
+    return sound_;
   }
+
+  bool sound() const { return sound_; }
 
   std::string_view key() const { return text_.c_str(); }
   std::string value() const { return text_.substr(key().size() + 1); }
 
  private:
   bool apply_run(std::size_t& at) {
-    FERRY_CHECK(rest_.size() >= 2);
+    sound_ &= rest_.size() >= 2;
+    if (!sound_) return false;
     const std::size_t kept = static_cast<std::uint8_t>(rest_[0]);
     const std::size_t added = static_cast<std::uint8_t>(rest_[1]);
-    FERRY_CHECK(rest_.size() >= 2 + added && at + kept <= text_.size());
+    sound_ &= rest_.size() >= 2 + added && at + kept <= text_.size();
+    if (!sound_) return false;
     text_.replace(at + kept, added, rest_.substr(2, added));
     at += kept + added;
     rest_.remove_prefix(2 + added);
@@ -70,6 +75,7 @@ class BlockReader {
 
   std::string_view rest_;
   std::string text_;
+  bool sound_ = true;
 };
 
 }  // namespace
@@ -88,6 +94,17 @@ Table make_table(const std::vector<Entry>& entries) {
     std::string text = std::string(key) + '\0' + std::string(value);
     append_patch(before, text, table.blocks.back());
     before = std::move(text);
+  }
+  return table;
+}
+
+Result<Table> decode_table(ByteView bytes) {
+  Table table = FERRY_TRY(decode<Table>(bytes));
+  for (const std::string& block : table.blocks) {
+    BlockReader reader(block);
+    while (reader.next()) {
+    }
+    if (!reader.sound()) return fail("a table of PMI keys is malformed");
   }
   return table;
 }

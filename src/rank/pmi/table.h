@@ -6,6 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
+#include "base/result.h"
+
 namespace ferry::rank::pmi {
 
 struct Entry {
@@ -21,6 +24,8 @@ struct Table {
 
 // Of entries with one key, the last is kept. Keys and values hold no null character.
 Table make_table(const std::vector<Entry>& entries);
+Result<Table> decode_table(ByteView bytes);
+
 std::vector<Entry> entries_of(const Table& table);
 std::optional<std::string> find(const Table& table, std::string_view key);
 

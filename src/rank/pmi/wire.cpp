@@ -11,20 +11,12 @@
 #include "base/fd.h"
 #include "rank/endpoint.h"
 #include "rank/mpi/start_up.h"
+#include "rank/pmi/line.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/store.h"
 
 namespace ferry::rank::pmi {
 namespace {
-
-// A line is NAME=VALUE pairs with spaces between them.
-std::string field(const std::string& line, std::string_view name) {
-  const std::string padded = ' ' + line;
-  const std::size_t label = padded.find(fmt::format(" {}=", name));
-  if (label == std::string::npos) return "";
-  const std::size_t start = label + name.size() + 2;
-  return padded.substr(start, padded.find(' ', start) - start);
-}
 
 std::string answer_get(const std::string& key) {
   const std::optional<std::string> value = Store::instance().get(key);

@@ -5,14 +5,9 @@
 #include <vector>
 
 #include "rank/mpi/open_mpi_4/internals.h"
+#include "rank/mpi/open_mpi_4/run.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
-
-// A stretch of memory, counted from a datatype's origin.
-struct Run {
-  std::int64_t offset = 0;
-  std::uint64_t bytes = 0;
-};
 
 struct Data {
   const void* address = nullptr;  // null for MPI_BOTTOM

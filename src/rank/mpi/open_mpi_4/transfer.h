@@ -54,4 +54,10 @@ class Receive final : public Transfer {
 // A blocking receive of contiguous data, where no other thread can be in MPI, needs no request.
 int receive_in_place(const Envelope& from, MutableByteView buffer, ompi_status_public_t* status);
 
+// Sends, and keeps `owner` until the data is no longer needed.
+inline void send_keeping(const Envelope& to, const Data& data, std::shared_ptr<const void> owner) {
+  (new Send(to, data, MCA_PML_BASE_SEND_STANDARD))
+      ->start_detached([owner = std::move(owner)](const auto&) {});
+}
+
 }  // namespace ferry::rank::mpi::open_mpi_4

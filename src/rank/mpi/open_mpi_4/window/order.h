@@ -3,7 +3,10 @@
 // order.
 #pragma once
 
-#include "rank/mpi/open_mpi_4/transfer.h"
+#include <optional>
+
+#include "base/bytes.h"
+#include "rank/mpi/open_mpi_4/run.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
 
@@ -42,10 +45,22 @@ struct Order {
   bool fits_one_message() const { return whole_bytes() <= order_message_bytes_max; }
 };
 
-// Sends, and keeps `owner` until the data is no longer needed.
-inline void send_keeping(const Envelope& to, const Data& data, std::shared_ptr<const void> owner) {
-  (new Send(to, data, MCA_PML_BASE_SEND_STANDARD))
-      ->start_detached([owner = std::move(owner)](const auto&) {});
-}
+// A message that holds an order, and its attachments too if they fit.
+struct OrderMessage {
+  Order order;
+  ByteView runs;
+  ByteView operand;
+};
+std::optional<OrderMessage> read_order(ByteView message);
+
+struct WindowMemory {
+  std::byte* base = nullptr;
+  std::size_t bytes = 0;
+  int displacement_unit = 1;
+  bool dynamic = false;  // displacements are addresses
+
+  // Nothing if the run leaves the window.
+  std::optional<MutableByteView> place_of(std::int64_t displacement, const Run& run) const;
+};
 
 }  // namespace ferry::rank::mpi::open_mpi_4

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "rank/mpi/open_mpi_4/transfer.h"
 #include "rank/mpi/open_mpi_4/window/order.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {

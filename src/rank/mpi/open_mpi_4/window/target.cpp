@@ -1,7 +1,8 @@
 #include "rank/mpi/open_mpi_4/window/target.h"
 
 #include <algorithm>
-#include <cstring>
+
+#include "base/check.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
@@ -44,20 +45,21 @@ bool Target::take_ended_accesses(int count) {
 void Target::await_order() {
   (new Receive({communicator_, MPI_ANY_SOURCE, order_tag}, Data::of(inbox_)))
       ->start_detached([this](const ompi_status_public_t& status) {
-        if (status._ucount > 0) return take_order(status.MPI_SOURCE);
+        if (status._ucount > 0) return take_order(status.MPI_SOURCE, status._ucount);
         closed_ = true;
       });
 }
 
-void Target::take_order(int origin) {
+void Target::take_order(int origin, std::size_t bytes) {
+  const std::optional<OrderMessage> message = read_order(std::span(inbox_).first(bytes));
+  FERRY_CHECK(message);
   origin_ = origin;
-  std::memcpy(&order_, inbox_.data(), sizeof order_);
+  order_ = message->order;
   runs_.resize(order_.run_count);
   const MutableByteView runs = std::as_writable_bytes(std::span(runs_));
   if (!order_.fits_one_message()) return await_attachment(runs, &Target::await_operand);
-  const ByteView attachments = std::span(inbox_).first(order_.whole_bytes()).subspan(sizeof order_);
-  std::ranges::copy(attachments.first(runs.size()), runs.begin());
-  operand_.assign(attachments.end() - std::ptrdiff_t(order_.operand_bytes), attachments.end());
+  std::ranges::copy(message->runs, runs.begin());
+  operand_.assign(message->operand.begin(), message->operand.end());
   carry_out();
 }
 
@@ -138,14 +140,14 @@ void Target::reply(Bytes bytes) const {
 }
 
 MutableByteView Target::place_of(const Run& run) const {
-  const std::uint64_t offset = order_.displacement * memory_.displacement_unit + run.offset;
-  if (!memory_.dynamic && (offset > memory_.bytes || run.bytes > memory_.bytes - offset)) {
+  const std::optional<MutableByteView> place = memory_.place_of(order_.displacement, run);
+  if (!place) {
     messenger->refuse(fmt::format(
-        "a one-sided call of rank {} reaches {} bytes at offset {} of a window of {} bytes",
-        origin_, run.bytes, static_cast<std::int64_t>(offset), memory_.bytes));
+        "a one-sided call of rank {} reaches {} bytes at offset {} from displacement {}, outside a "
+        "window of {} bytes",
+        origin_, run.bytes, run.offset, order_.displacement, memory_.bytes));
   }
-  const auto address = reinterpret_cast<std::uintptr_t>(memory_.base) + offset;
-  return {reinterpret_cast<std::byte*>(address), run.bytes};
+  return *place;
 }
 
 Bytes Target::gather() const {

@@ -4,16 +4,10 @@
 #include <array>
 #include <deque>
 
+#include "rank/mpi/open_mpi_4/transfer.h"
 #include "rank/mpi/open_mpi_4/window/order.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
-
-struct WindowMemory {
-  std::byte* base = nullptr;
-  std::size_t bytes = 0;
-  int displacement_unit = 1;
-  bool dynamic = false;  // displacements are addresses
-};
 
 // One receive is posted at a time and its end posts the next, so only one thread is ever in here.
 class Target {
@@ -33,7 +27,7 @@ class Target {
   };
 
   void await_order();
-  void take_order(int origin);
+  void take_order(int origin, std::size_t bytes);
   void await_attachment(MutableByteView buffer, void (Target::*next)());
   void await_operand();
   void carry_out();

@@ -1,0 +1,14 @@
+# Each .cpp here is one libFuzzer target. scripts/fuzz runs them.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(fuzz_${name} ${source})
+  target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(fuzz_${name} PRIVATE ferry_cli)
+  target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+endforeach()
+
+# The rest of src/rank would take over operator new and MPI's symbols.
+set(rank ${PROJECT_SOURCE_DIR}/src/rank)
+target_sources(fuzz_pmi PRIVATE ${rank}/pmi/table.cpp)
+target_sources(fuzz_one_sided PRIVATE ${rank}/mpi/open_mpi_4/window/order.cpp)

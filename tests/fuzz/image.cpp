@@ -1,0 +1,65 @@
+// What a destination reads: the manifest, the image, the agent's luggage, and the blocks of a file.
+// Nothing here acts on a decoded image, for that is to run its code.
+#include "image/image.h"
+
+#include <sys/mman.h>
+
+#include "agent/moves/luggage.h"
+#include "fuzz/input.h"
+#include "image/files/contents.h"
+#include "image/wire.h"
+
+namespace ferry::fuzz {
+namespace {
+
+class Tape final : public Stream {
+ public:
+  Result<> write(ByteView more) override {
+    bytes.insert(bytes.end(), more.begin(), more.end());
+    return {};
+  }
+  Result<> read(MutableByteView wanted) override {
+    if (wanted.size() > bytes.size()) return fail("the tape has run out");
+    std::copy_n(bytes.begin(), wanted.size(), wanted.begin());
+    bytes.erase(bytes.begin(), bytes.begin() + std::ssize(wanted));
+    return {};
+  }
+  void cancel() override {}
+
+  Bytes bytes;
+};
+
+void damaged_block_is_refused(Input& input) {
+  const Bytes block = input.bytes(input.below(64));
+  Tape tape;
+  FERRY_CHECK(image::send_block(tape, block));
+  input.damage(tape.bytes);
+  Bytes buffer;
+  const Result<ByteView> received = image::receive_block(tape, buffer);
+  FERRY_CHECK(!received || std::ranges::equal(*received, block));
+}
+
+void receive_file(Input& input) {
+  const auto stamp = input.draw<image::Stamp>();
+  Tape tape;
+  while (!input.empty()) {
+    FERRY_CHECK(image::send_block(tape, input.draw<bool>()
+                                            ? encode(input.draw<std::optional<off_t>>())
+                                            : input.draw<Bytes>()));
+  }
+  const Fd file(memfd_create("fuzz", MFD_CLOEXEC));
+  (void)image::receive_contents(tape, file.get(), stamp, "a file");
+}
+
+}  // namespace
+
+void run(Input& input) {
+  input.choose(
+      [&] {
+        try_to_decode_one_of<image::Requirements, image::Image, agent::Luggage, agent::Remains>(
+            input);
+      },
+      [&] { damaged_block_is_refused(input); }, [&] { receive_file(input); });
+}
+
+}  // namespace ferry::fuzz
