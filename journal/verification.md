@@ -54,6 +54,11 @@ answer, it named one witness twice, and it expected a verdict sooner than nodes 
 give one. Each was put right to match the agent. The first storm hung the simulator itself, which is
 why it now counts events.
 
+A later review found two of those corrections too kind. A drained node was switched off later than
+the agent allows, and every stopped job got four node timeouts. One with running ranks now gets two.
+One is too few: in seed 1063 a draining root waits a whole timeout for a dead destination and then
+retires, and its heir counts anew.
+
 ### Planted bugs
 
 `tests/simulator/plant_bugs.py` plants 11 in the code and 5 in the models, and all are caught. The

@@ -145,7 +145,10 @@ void Cluster::run_to_the_end() {
   stage.trace("the network is healed");
   network.heal();
   for (Duration time = scenario.heal_at; !is_over(); run_until(time += 250ms)) {
-    const Duration allowance = time_to_finish + (may_stop() ? 4 * scenario.spec.node_timeout : 0s);
+    // A root may wait out one timeout in a move and then retire, and its heir counts anew. Nodes
+    // without ranks wait three before they give up on the rest.
+    const int timeouts = !may_stop() ? 0 : any_rank_runs() ? 2 : 4;
+    const Duration allowance = time_to_finish + timeouts * scenario.spec.node_timeout;
     require(time < scenario.heal_at + allowance, "the job hangs, {:g} s after the last fault",
             to_seconds(allowance));
   }

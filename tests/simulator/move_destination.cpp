@@ -69,6 +69,7 @@ void Moves::run(Incoming& move) {
   cluster_.process(rank).set_moving(false);
   cluster_.open_moves.erase(move.machine.plan().id);
   move.booked = false;
+  move.adopted = true;
   agent_.residents[rank].report = {rank, epoch, 0, RankStage::initialized};
   agent_.on_rank_change(rank);
   agent_.resume(rank);

@@ -101,11 +101,12 @@ void Moves::reinstate(Outgoing& move) {
 void Moves::relinquish(Outgoing& move) {
   const Source::Plan& plan = move.machine.plan();
   stage_.trace("node {} gives up rank {}", agent_.self, plan.rank);
+  const Location location{plan.destination, plan.from.epoch + 1};
   move.has_rank = false;
+  agent_.tree.handed_over(plan.rank, location, stage_.now());
   agent_.residents.erase(plan.rank);
   agent_.on_rank_change(plan.rank);
-  agent_.switchboard.exchange.departed({plan.rank, {plan.destination, plan.from.epoch + 1}},
-                                       stage_.now());
+  agent_.switchboard.exchange.departed({plan.rank, location}, stage_.now());
 }
 
 void Moves::locate(Outgoing& move) {

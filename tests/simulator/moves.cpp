@@ -91,7 +91,7 @@ void Moves::advance_drain() {
 bool Moves::has_no_part_in_a_move() const {
   return outgoing_.empty() && witness_.idle() &&
          std::ranges::all_of(incoming_, [](const auto& entry) {
-           return entry.second.machine.phase() < MovePhase::commit;
+           return entry.second.adopted || entry.second.machine.phase() < MovePhase::commit;
          });
 }
 
@@ -200,6 +200,7 @@ bool Moves::has_frozen(Rank rank) const {
 void Moves::describe(NodeReport& report) const {
   report.cordon = cordon_;
   for (const auto& [id, move] : outgoing_) {
+    if (!move.has_rank) continue;
     const Source::Plan& plan = move.machine.plan();
     report.moves.push_back({plan.rank, agent_.self, plan.destination, move.machine.phase()});
   }

@@ -48,6 +48,7 @@ class Moves {
     Pulse luggage;
     bool booked = false;
     bool receiving = false;
+    bool adopted = false;
   };
 
   // moves.cpp
