@@ -86,8 +86,10 @@ Result<Contact> parse_contact(std::string_view text) try {
   contact.credentials.job = parse_number<JobId>(json.at("id").get<std::string>(), 16).value_or(0);
   contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("key").get<std::string>()));
   for (const Json& node : json.at("nodes")) {
-    contact.nodes.push_back(
-        {node.at("name"), {node.at("host"), node.at("port")}, node.at("slots")});
+    const auto port = parse_number<std::uint16_t>(node.at("port").dump());
+    const auto slots = parse_number<std::uint32_t>(node.at("slots").dump());
+    if (!port || !slots) return fail("a node's port or slots are out of range");
+    contact.nodes.push_back({node.at("name"), {node.at("host"), *port}, *slots});
   }
   return contact;
 } catch (const Json::exception& error) {

@@ -144,3 +144,13 @@ def test_calls_parked_at_a_source_that_dies_silently(ferry, cluster):
     holds.wait("source.resume")
     nodes.power_off("host5")
     finish(ferry, job, [5])
+
+
+def test_a_rank_is_frozen_and_moved_while_it_waits_in_mpi_init(ferry):
+    script = f"[ $FERRY_RANK != 0 ] || until [ -e late ]; do sleep 0.05; done; exec {FIRST_CONTACT} 5"
+    job = ferry.start("-n", 6, "--local", 7, "--spares", 1, "sh", "-c", script)
+    job.wait_for(lambda: job.ferry("drain", "local5").status == 0, "the drain")
+    job.kill_node("local5")
+    assert job.stdout == ""
+    (ferry.folder / "late").touch()
+    finish(ferry, job, [5])

@@ -79,6 +79,7 @@ def test_a_program_without_mpi_is_left_alone(ferry):
 def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     library = BUILD / "lib/ferry/libferry.so"
     names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
-    assert [name for name in names if not re.match("P?MPI_|PMIx?_|[a-z_]+$", name)] == []
+    others = {name for name in names if not re.match("P?MPI_|PMIx?_", name)}
+    assert others == {"fi_prov_ini", "clock", "clock_gettime", "getrusage", "times"}
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []

@@ -112,6 +112,16 @@ def test_a_broken_link_to_the_root_is_gone_round(ferry, cluster):
     expect_all_chatter(finish_chatter(ferry, job).stdout, 4)
 
 
+def test_a_job_whose_ranks_do_not_need_a_broken_link_ends_while_it_is_broken(ferry, cluster):
+    nodes = cluster(4)
+    script = "echo; until [ -e stop ]; do sleep 0.05; done; echo $FERRY_RANK"
+    job = nodes.start("-n", 4, "--node-timeout", NODE_TIMEOUT, "sh", "-c", script)
+    job.wait_for_output("\n", 4)
+    nodes.network.cut(["host1"], ["host0"])
+    time.sleep(2 * NODE_TIMEOUT)
+    assert "".join(finish_chatter(ferry, job).lines()) == "0123"
+
+
 def test_the_launcher_says_so_when_every_node_has_lost_power(ferry, cluster):
     nodes, job = start(cluster)
     for name in nodes.names:
