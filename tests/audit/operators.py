@@ -77,6 +77,13 @@ def signal_ranks(session, dice):
     time.sleep(dice.uniform(0, 0.1))
 
 
+def suspend_job(session, dice):
+    session.note_fault("suspend job", "")
+    for number in (signal.SIGTSTP, signal.SIGCONT):
+        session.launcher.process.send_signal(number)
+        time.sleep(dice.uniform(0, 0.5))
+
+
 def type_input(session, dice):
     text = dice.randbytes(dice.randint(1, 40))
     session.record.input_sent += text

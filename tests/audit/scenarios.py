@@ -7,8 +7,8 @@ import time
 import nemesis
 from harness import Cluster
 from harness.processes import send_signal
-from operators import (change_mind, drain_and_undrain, move, signal_ranks, type_input,
-                       wait_for_input, watch, work_in_order)
+from operators import (change_mind, drain_and_undrain, move, signal_ranks, suspend_job,
+                       type_input, wait_for_input, watch, work_in_order)
 from session import DIARIST
 
 
@@ -126,8 +126,24 @@ def launchers(session, seconds):
     session.stop()
 
 
-def _start_on_cluster(session, *options):
-    session.cluster = cluster = session.ferry.own(Cluster(session.ferry, 5))
+def interrupts(session, seconds):
+    """The whole job is suspended and continued under moves, and at last ended by its user."""
+    session.record.fate = "stop"
+    session.start_local(4, spares=1)
+    session.wait_under_way()
+    session.keep(move, move, drain_and_undrain, suspend_job)
+    time.sleep(session.dice.uniform(0, seconds))
+    session.dismiss_actors()
+    session.launcher.wait_for_output(" step ", session.launcher.stdout.count(" step ") + 100)
+    session.keep(move, move, drain_and_undrain)
+    time.sleep(session.dice.uniform(0, 1))
+    number = session.dice.choice((signal.SIGINT, signal.SIGTERM))
+    session.note_fault("interrupt", int(number))
+    session.launcher.process.send_signal(number)
+
+
+def _start_on_cluster(session, *options, count=5):
+    session.cluster = cluster = session.ferry.own(Cluster(session.ferry, count))
     session.nodes = cluster.names
     session.record.shares_a_file = session.dice.random() < 0.5
     if not session.record.shares_a_file:
@@ -138,7 +154,7 @@ def _start_on_cluster(session, *options):
 
 def weather(session, seconds):
     """Hosts in namespaces, often with no shared files: cuts, resets, pauses and reboots."""
-    _start_on_cluster(session)
+    _start_on_cluster(session, count=session.dice.choice((2, 3, 5, 5)))
     faults = nemesis.Weather(session.cluster)
     _endure(session, 2 * seconds, move, drain_and_undrain, watch, faults.break_network,
             faults.pause_node, faults.reset_connections, faults.reboot_drained_node)
@@ -154,6 +170,19 @@ def blackout(session, _):
     time.sleep(session.dice.uniform(0, 1))
     session.note_fault("kill node", victim)
     session.cluster.power_off(victim)
+
+
+def exile(session, _):
+    """A node is cut off for good while ranks move. It must tidy up unasked."""
+    session.record.fate = "either"
+    _start_on_cluster(session, "--node-timeout", 5)
+    session.wait_under_way()
+    session.keep(move, move, drain_and_undrain)
+    time.sleep(session.dice.uniform(0.3, 2))
+    victim = session.dice.choice(session.nodes)
+    session.note_fault("lose touch", victim)
+    session.cluster.network.isolate(victim, hearing=session.dice.random() < 0.3)
+    session.stop()
 
 
 def usage(session, _):
@@ -177,6 +206,6 @@ def usage(session, _):
 
 
 # How many jobs of each make one round.
-ROUND = {weather: 2, blackout: 1, pauses: 2, races: 1, shuttle: 2, orderly: 1, reclaim: 1, launchers: 1,
+ROUND = {weather: 2, blackout: 1, exile: 1, interrupts: 1, pauses: 2, races: 1, shuttle: 2, orderly: 1, reclaim: 1, launchers: 1,
          lost_destinations: 1, crash: 4, edges: 6, usage: 1}
-NEED_ROOT = (weather, blackout)
+NEED_ROOT = (weather, blackout, exile)

@@ -118,6 +118,7 @@ class Session:
         self.closing.set()
         for actor in self._actors:
             actor.join()
+        self.closing.clear()
 
     def stop(self):
         self.dismiss_actors()

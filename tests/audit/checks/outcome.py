@@ -56,13 +56,14 @@ def _words_of_ferry(launcher):
             if not re.match(r"\d+ (aside|signal) ", line)]
 
 
-def _is_explained(record):
-    """The last words name what was killed, with the status that goes with it."""
-    last = record.launchers[-1]
-    said = "\n".join(line for line in _words_of_ferry(last) if "aborted in its" not in line)
-    return any((last["status"] in ((STOPPED, KILLED) if "rank" in fault["kind"] else (STOPPED,))
-                and fault["target"] in said and "rank" in said)
-               for fault in record.faults if fault["kind"].startswith("kill"))
+def _explains(fault, launcher):
+    """The last words name what was lost, with the status that goes with it."""
+    if fault["kind"] == "interrupt":
+        return launcher["status"] == 128 + int(fault["target"])
+    if fault["kind"] == "kill rank" and launcher["status"] == KILLED:
+        return f"rank {fault['target']}" in launcher["stderr"]
+    return (fault["kind"].startswith(("kill", "lose")) and launcher["status"] == STOPPED
+            and any(fault["target"] in line and "rank" in line for line in _words_of_ferry(launcher)))
 
 
 def _ending(record, tally):
@@ -74,7 +75,7 @@ def _ending(record, tally):
             yield "clear-error", "the job finished although it had lost ranks"
     elif record.fate == "finish":
         yield "survives", ending
-    elif not _is_explained(record):
+    elif not any(_explains(fault, last) for fault in record.faults):
         yield "clear-error", ending
 
 
