@@ -39,6 +39,7 @@ class Ferry(CMakePackage):
     depends_on("pmix")
     depends_on("tl-expected")
     depends_on("xxhash")
+    depends_on("zstd")
 
     def cmake_args(self):
         # ccache cannot see the flags that Spack's compiler wrappers add.

@@ -1,5 +1,6 @@
 // ferry agent: the daemon of one node.
 #include <fcntl.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -55,6 +56,8 @@ Result<int> serve(const Options& options) {
   }
   if (options.background && daemon(1, 0) != 0) return fail_errno("cannot go into the background");
   raise_descriptor_limit();
+  // Left to itself malloc raises this, and every thread's arena then keeps a move's buffers.
+  mallopt(M_MMAP_THRESHOLD, 256 * kibibyte);
 
   using Tenure = agent::Daemon::Tenure;
   net::Loop loop;

@@ -1,7 +1,9 @@
 // All of a frozen process but the contents of its memory and its files.
 //
-// On the first stream go the image and the scratch folder; back comes the list of files that must
-// travel; their contents follow; and then pages go on all streams.
+// A pre-copy, if there is one, begins with an early layout on the first stream. Each of its rounds
+// has pages on all streams, and is acknowledged. Then the first stream carries the image and the
+// scratch folder; back comes the list of files that must travel; their contents follow; pages go on
+// all streams; and last comes the list of pages that went ahead and have since been given up.
 #pragma once
 
 #include "image/descriptors/descriptor.h"
@@ -34,6 +36,10 @@ struct Image {
   CpuTimes cpu_times;
   ClockReadings frozen_at;
 };
+
+// What the first stream says is next.
+struct PrecopyRound {};
+using Stage = std::variant<Layout, PrecopyRound, Image>;
 
 // Manifest::requirements.
 struct Requirements {

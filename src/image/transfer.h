@@ -4,7 +4,10 @@
 // cancelling the streams. Errors are fit to show a user as the reason for a refusal or an abort.
 #pragma once
 
+#include <atomic>
+
 #include "base/stream.h"
+#include "base/time.h"
 #include "image/process.h"
 
 namespace ferry::image {
@@ -25,6 +28,12 @@ class Departure {
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
+
+  // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
+  // and the whole move can still end by `due`. Without tracking, which older kernels lack anyway,
+  // the freeze has to read all those pages once more.
+  enum class Tracking : bool { off, if_possible };
+  Result<> send_ahead(Streams streams, const std::atomic<Instant>& due, Tracking tracking);
 
   // Stops every thread, and gives up if one is stuck for seconds or starved for a minute. After an
   // error the process runs.

@@ -21,6 +21,11 @@ std::uint64_t digest_of(ByteView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
+std::array<std::uint64_t, 2> wide_digest_of(ByteView bytes, std::uint64_t seed) {
+  const XXH128_hash_t digest = XXH3_128bits_withSeed(bytes.data(), bytes.size(), seed);
+  return {digest.low64, digest.high64};
+}
+
 Result<> send_block(Stream& stream, ByteView bytes) {
   if (bytes.size() > message_bytes_max) {
     return fail("its description takes {} bytes, of {} at most", bytes.size(), message_bytes_max);

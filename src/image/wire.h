@@ -11,6 +11,7 @@ namespace ferry::image {
 constexpr std::size_t block_bytes_max = 512 * kibibyte;
 
 std::uint64_t digest_of(ByteView bytes, std::uint64_t seed = 0);
+std::array<std::uint64_t, 2> wide_digest_of(ByteView bytes, std::uint64_t seed);
 
 Result<> send_block(Stream& stream, ByteView bytes);
 

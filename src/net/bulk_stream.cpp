@@ -1,5 +1,7 @@
 #include "net/bulk_stream.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -13,15 +15,27 @@ namespace {
 // Only a last resort: a move notices a silent partner much sooner, and cancels.
 constexpr Duration silence_max = 60s;
 
+// Enough to keep the link busy. With more, a writer would learn late how fast the link is.
+constexpr int unsent_bytes_max = 512 * kibibyte;
+
 class TlsStream final : public Stream {
  public:
   explicit TlsStream(TlsSocket socket) : socket_(std::move(socket)) {
     fail_when_silent(socket_.fd(), silence_max);
+    (void)setsockopt(socket_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes_max,
+                     sizeof unsent_bytes_max);
   }
 
   Result<> write(ByteView bytes) override { return transfer(bytes, &TlsSocket::write, POLLOUT); }
   Result<> read(MutableByteView bytes) override {
     return transfer(bytes, &TlsSocket::read, POLLIN);
+  }
+
+  Duration queueing_delay() const override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    (void)getsockopt(socket_.fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt));
   }
 
   void cancel() override {

@@ -22,6 +22,9 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                    move.pulse->streams_open = true;
                    beat(id, false);
                  },
+                 [&](Source::Precopy) {
+                   work(move, [this](Outgoing& it) { it.machine.on_precopied(stage_.now()); });
+                 },
                  [&](Source::Flush) { flush(move); },
                  [&](Source::Freeze) {
                    move.image = cluster_.process(move.machine.plan().rank).freeze();

@@ -86,19 +86,24 @@ def test_a_party_returns_long_after_the_job_has_gone_on_without_it(stage, point,
     finish_without(scene)
 
 
-def in_mid_copy(stage):
-    """A copy that takes seconds, of which the destination has a part."""
-    scene = stage(*LAYOUT, PATIENT, [*LIGHT_TRAFFIC, "--state", "40M", "--rewrite", 0.001])
-    drain, _ = scene.hold_at("source.flush", *DRAIN, "--bandwidth", "10MB/s")
-    scene.holds.release("source.flush")
+either_copy = pytest.mark.parametrize("phase", ["pre-copy", "copy"])
+
+
+def in_mid_copy(stage, phase):
+    """A copy that takes seconds, of which the destination has a part. Steady pages go ahead."""
+    rewritten, point = (0.001, "source.pre-copy") if phase == "pre-copy" else (1, "source.flush")
+    scene = stage(*LAYOUT, PATIENT, [*LIGHT_TRAFFIC, "--state", "40M", "--rewrite", rewritten])
+    drain, _ = scene.hold_at(point, *DRAIN, "--bandwidth", "10MB/s")
+    scene.holds.release(point)
     received = "cat /proc/net/dev | awk '/eth0/ {print $2}'"
     wait_until(lambda: int(scene.network.hosts["host3"].shell(received)) > 4e6, "the copy to begin")
     return scene, drain
 
 
-def test_the_destination_runs_out_of_memory_in_mid_copy(stage):
+@either_copy
+def test_the_destination_runs_out_of_memory_in_mid_copy(stage, phase):
     """As the kernel does then, it kills the newcomer."""
-    scene, drain = in_mid_copy(stage)
+    scene, drain = in_mid_copy(stage, phase)
     agent = scene.nodes.agents["host3"].pid
     newcomer = max(set(scene.network.processes("host3")) - {agent},
                    key=lambda pid: int(open(f"/proc/{pid}/statm").read().split()[0]))
@@ -115,8 +120,9 @@ def test_the_destinations_agent_can_get_no_more_memory(stage):
     finish_without(scene, "host1")
 
 
-def test_a_bit_of_the_image_flips_on_its_way(stage):
-    scene, drain = in_mid_copy(stage)
+@either_copy
+def test_a_bit_of_the_image_flips_on_its_way(stage, phase):
+    scene, drain = in_mid_copy(stage, phase)
     scene.network.flip_bits("host1", "host3")
     check_second_choice(scene, drain, "")
 

@@ -16,7 +16,7 @@ class Traveller:
 
     def __init__(self, ferry, name, cluster=None, **options):
         self.request = ferry.root / "move-request"
-        options["env"] = {"MOVE_REQUEST": str(self.request)}
+        options["env"] = {"MOVE_REQUEST": str(self.request), **options.get("env", {})}
         arguments = ["-n", 1, "--spares", 2, program(f"state/{name}")]
         if cluster:
             self.job = cluster.start(*arguments, **options)
@@ -47,6 +47,10 @@ class Traveller:
 @pytest.mark.parametrize("name", [name for name in PROGRAMS if name not in CHECKED_FROM_OUTSIDE])
 def test_state_survives(ferry, name):
     Traveller(ferry, name).finish()
+
+
+def test_memory_survives_where_writes_cannot_be_tracked(ferry):
+    Traveller(ferry, "memory_churn", env={"FERRY_NO_WRITE_TRACKING": "1"}).finish()
 
 
 def test_output_loses_repeats_and_reorders_nothing(ferry):

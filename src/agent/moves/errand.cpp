@@ -70,6 +70,8 @@ void Errand::amend(const move::Terms& terms) {
   if (!terms.only.empty()) terms_.only = terms.only;
   if (terms.bytes_per_second > 0) terms_.bytes_per_second = terms.bytes_per_second;
   if (!terms.timeout) return;
+  due_ = Clock::now() + *terms.timeout;
+  for (Outgoing& outgoing : moves_) outgoing.finish_by(due_);
   deadline_.after(*terms.timeout, [this, seconds = to_seconds(*terms.timeout)] {
     call_off(fmt::format("timed out after {:g} s", seconds));
   });
@@ -218,6 +220,7 @@ void Errand::start_move(Rank rank, NodeId destination, std::span<const protocol:
                          [&](NodeId node) { return !records_[rank].shunned.contains(node); });
   moves_.emplace_back(site_, move::Source::Plan{site_.issue_seat(), rank, here, destination,
                                                 std::move(witnesses), terms_.dry_run});
+  moves_.back().finish_by(due_);
 }
 
 // A node that the user named is asked even if the survey speaks against it, and gives its reason.

@@ -10,6 +10,11 @@ constexpr std::size_t turn_bytes_max = mebibyte;
 constexpr std::uint64_t turns_per_second = 200;
 constexpr Duration oversleep_allowance = 2ms;
 
+// A message of the job's may find one burst ahead of it.
+constexpr std::uint64_t bursts_per_second = 5000;
+constexpr std::size_t burst_bytes_min = 16 * kibibyte;
+constexpr std::size_t burst_bytes_max = 128 * kibibyte;
+
 class MeteredStream : public Stream {
  public:
   MeteredStream(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
@@ -19,9 +24,12 @@ class MeteredStream : public Stream {
   Result<> write(ByteView bytes) override {
     while (!bytes.empty()) {
       const Instant now = Clock::now();
-      const Throttle::Turn turn = throttle_->take(bytes.size(), now);
+      const bool yielding = meter_->yielding;
+      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now)
+                                           : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
       FERRY_TRY(stream_->write(bytes.first(turn.bytes)));
+      if (yielding) throttle_->note_yielding(turn.bytes, stream_->queueing_delay(), Clock::now());
       meter_->bytes += turn.bytes;
       if (turn.begins <= now) meter_->unthrottled_bytes += turn.bytes;
       bytes = bytes.subspan(turn.bytes);
@@ -46,11 +54,28 @@ class MeteredStream : public Stream {
 }  // namespace
 
 Throttle::Turn Throttle::take(std::size_t wanted, Instant now) {
-  const std::uint64_t rate = bytes_per_second_;
-  if (rate == 0) return {std::min(wanted, turn_bytes_max), now};
-  const std::size_t bytes =
-      std::min(wanted, std::clamp<std::size_t>(rate / turns_per_second, 1, turn_bytes_max));
   const std::lock_guard lock(mutex_);
+  return take_at(bytes_per_second_, std::min(wanted, turn_bytes_max), now);
+}
+
+Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t cap = bytes_per_second_;
+  const std::uint64_t courteous = courtesy_.bytes_per_second(now);
+  const std::uint64_t rate =
+      cap == 0 || courteous == 0 ? cap + courteous : std::min(cap, courteous);
+  const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
+  return take_at(rate, std::min(wanted, burst), now);
+}
+
+void Throttle::note_yielding(std::size_t bytes, Duration queueing_delay, Instant now) {
+  const std::lock_guard lock(mutex_);
+  courtesy_.note(bytes, queueing_delay, now);
+}
+
+Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant now) {
+  if (rate == 0) return {bytes, now};
+  bytes = std::min(bytes, std::max<std::size_t>(rate / turns_per_second, 1));
   const Instant begins = std::max(free_at_, now - oversleep_allowance);
   free_at_ = begins + from_seconds(static_cast<double>(bytes) / static_cast<double>(rate));
   return {bytes, begins};

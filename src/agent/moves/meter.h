@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "agent/moves/courtesy.h"
 #include "base/stream.h"
 #include "base/time.h"
 
@@ -22,13 +23,21 @@ class Throttle {
   };
   Turn take(std::size_t wanted, Instant now);
 
+  // The same for a pre-copy, which also leaves room for the job's own traffic.
+  Turn take_yielding(std::size_t wanted, Instant now);
+  void note_yielding(std::size_t bytes, Duration queueing_delay, Instant now);
+
  private:
+  Turn take_at(std::uint64_t rate, std::size_t bytes, Instant now);
+
   std::atomic<std::uint64_t> bytes_per_second_ = 0;  // 0: no cap
   std::mutex mutex_;
   Instant free_at_;
+  Courtesy courtesy_;
 };
 
 struct Meter {
+  std::atomic<bool> yielding = false;
   std::atomic<std::uint64_t> bytes = 0;
 
   // Bytes written as fast as the link took them. Only these show that the other end still reads:

@@ -112,6 +112,23 @@ void Outgoing::close_streams() {
   }
 }
 
+void Outgoing::act(Source::Precopy) {
+  using Tracking = image::Departure::Tracking;
+  static const Tracking tracking =
+      std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr ? Tracking::off : Tracking::if_possible;
+  meter_->yielding = true;
+  take_progress_for_pulse();
+  worker_.run(
+      [cargo = cargo_] {
+        return cargo->departure->send_ahead(cargo->streams, cargo->due, tracking);
+      },
+      [this](const Result<>& sent) {
+        meter_->yielding = false;
+        if (!sent) return await_explanation(sent.error());
+        feed([](Source& source, Instant now) { source.on_precopied(now); });
+      });
+}
+
 void Outgoing::act(Source::Flush) {
   flush_sent_ = true;
   site_.switchboard.hold(rank());
@@ -243,6 +260,7 @@ move::RankProgress Outgoing::progress() const {
 std::string_view Outgoing::hold_point_before(const Action& action) const {
   return std::visit(Overloaded{
                         [](Source::Inspect) { return "source.prepare"; },
+                        [](Source::Precopy) { return "source.pre-copy"; },
                         [](Source::Flush) { return "source.flush"; },
                         [](Source::Freeze) { return "source.freeze"; },
                         [](Source::Copy) { return "source.copy"; },

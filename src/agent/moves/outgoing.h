@@ -17,6 +17,7 @@ class Outgoing final : public Driver<move::Source> {
   ~Outgoing() override;
 
   void proceed();
+  void finish_by(Instant due) { cargo_->due = due; }  // cuts the pre-copy short if need be
   void abort(std::string reason, move::Remedy remedy);
 
   // The move is over, and a copy that was given up is gone.
@@ -31,11 +32,12 @@ class Outgoing final : public Driver<move::Source> {
   using Source = move::Source;
 
   // What the worker's thread uses. The loop touches it only between the worker's tasks, except to
-  // cancel the streams.
+  // cancel the streams and to set the time.
   struct Cargo {
     std::shared_ptr<image::Process> process;
     std::optional<image::Departure> departure;
     image::Manifest manifest;
+    std::atomic<Instant> due = move::never;
     std::array<std::unique_ptr<Stream>, state_streams> streams;
   };
 
@@ -48,6 +50,7 @@ class Outgoing final : public Driver<move::Source> {
   void act(Source::Inspect);
   void act(Source::OpenPulse open);
   void act(Source::OpenStreams);
+  void act(Source::Precopy);
   void act(Source::Flush);
   void act(Source::Freeze);
   void act(Source::Copy);

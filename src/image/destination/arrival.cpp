@@ -4,7 +4,7 @@
 #include "image/destination/blank.h"
 #include "image/destination/fit.h"
 #include "image/files/scratch.h"
-#include "image/memory/pages.h"
+#include "image/memory/page_stream.h"
 #include "image/proc.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
@@ -44,6 +44,21 @@ struct Arrival::State {
     blank.emplace(*process, FERRY_TRY(RemoteMemory::open(process->kept->pid())), std::move(ours));
     return tracer.run([this] { return blank->empty(); });
   }
+
+  // Takes in whatever comes ahead of the image.
+  Result<Image> await_image(Streams streams) {
+    Stream& stream = *streams.front();
+    for (;;) {
+      Stage stage = FERRY_TRY(receive_message<Stage>(stream));
+      if (auto* found = std::get_if<Image>(&stage)) return std::move(*found);
+      if (auto* early = std::get_if<Layout>(&stage)) {
+        FERRY_TRY(tracer.run([&] { return blank->make_early_room(std::move(*early), *files); }));
+      } else {
+        FERRY_TRY(receive_pages(blank->memory(), streams));
+        FERRY_TRY(send_message(stream, true));
+      }
+    }
+  }
 };
 
 Arrival::Arrival(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -70,12 +85,15 @@ Result<> Arrival::receive(Streams streams) {
   FERRY_CHECK(!streams.empty());
   State& state = *state_;
   Stream& stream = *streams.front();
-  Image image = FERRY_TRY(receive_message<Image>(stream));
+  Image image = FERRY_TRY(state.await_image(streams));
   FERRY_TRY(receive_folder(
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
   FERRY_TRY(state.files->receive(stream, image.belongings.files));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
   FERRY_TRY(receive_pages(state.blank->memory(), streams));
+  const auto given_up = FERRY_TRY(receive_message<Ranges>(stream));
+  if (!given_up.empty())
+    FERRY_TRY(state.tracer.run([&] { return state.blank->drop_pages(given_up); }));
   FERRY_TRY(
       state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
   state.files->restrict_access();

@@ -1,7 +1,10 @@
 #include "image/destination/blank.h"
 
+#include <sys/mman.h>
+
 #include "base/folders.h"
 #include "image/descriptors/locks.h"
+#include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/threads/interrupted_call.h"
 
@@ -14,9 +17,27 @@ Result<> Blank::empty() {
   return {};
 }
 
+Result<> Blank::make_early_room(Layout early, const Landing& files) {
+  early_ = std::move(early);
+  return lay_out(tracee_, early_, {}, files, lender_);
+}
+
 Result<> Blank::make_room(const Image& image, const Landing& files) {
   FERRY_TRY(restore_attributes(tracee_, image.attributes));
-  return lay_out(tracee_, image.belongings.layout, files, lender_);
+  const Ranges kept = still_mapped(early_, image.belongings.layout);
+  Calls calls(tracee_);
+  for (const auto [start, size] : difference(ranges_of(early_), kept))
+    calls.add("unmap memory", SYS_munmap, start, size);
+  FERRY_TRY(calls.run());
+  return lay_out(tracee_, image.belongings.layout, kept, files, lender_);
+}
+
+Result<> Blank::drop_pages(const Ranges& pages) {
+  Calls calls(tracee_);
+  for (const auto [start, size] : pages)
+    calls.add("drop pages", SYS_madvise, start, size, MADV_DONTNEED);
+  FERRY_TRY(calls.run());
+  return {};
 }
 
 Result<> Blank::finish(const Image& image, const Landing& files,

@@ -16,11 +16,13 @@ class Blank {
         lender_(std::move(lending_socket)) {}
 
   Result<> empty();
+  Result<> make_early_room(Layout early, const Landing& files);
   Result<> make_room(const Image& image, const Landing& files);
 
   // The pages come here.
   const RemoteMemory& memory() const { return tracee_.memory(); }
 
+  Result<> drop_pages(const Ranges& pages);
   Result<> finish(const Image& image, const Landing& files, const std::vector<Tether>& tethers);
 
   // After the commit.
@@ -34,6 +36,7 @@ class Blank {
   Tracee tracee_;
   Lender lender_;
   std::vector<Range> parked_vdso_;
+  Layout early_;
   std::vector<int> host_ids_;
 };
 

@@ -67,12 +67,26 @@ Result<std::vector<Range>> clear_address_space(Tracee& blank) {
   return parked;
 }
 
-Result<> lay_out(Tracee& blank, const Layout& layout, const Landing& files, Lender& lender) {
+Result<> lay_out(Tracee& blank, const Layout& layout, const Ranges& kept, const Landing& files,
+                 Lender& lender) {
   Calls calls(blank);
+  const auto has_kept_part = [&](const Mapping& mapping) {
+    return !intersection({mapping.range}, kept).empty();
+  };
+  // These first, so that the new parts join the kept ones and not some other neighbour.
+  for (const Mapping& mapping : layout.mappings) {
+    if (!has_kept_part(mapping)) continue;
+    Mapping part = mapping;
+    for (const Range& range : difference({mapping.range}, kept)) {
+      part.range = range;
+      map(calls, part, -1);
+    }
+  }
   // A library's mappings follow one another, and share a descriptor.
   std::pair<FileIndex, int> lent;
   int descriptor = -1;
   for (const Mapping& mapping : layout.mappings) {
+    if (has_kept_part(mapping)) continue;
     const int mode = mapping.file_writable || opened_for_filling(mapping) ? O_RDWR : O_RDONLY;
     if (mapping.file && (descriptor < 0 || lent != std::pair(*mapping.file, mode))) {
       if (descriptor >= 0) lender.close(calls, descriptor);

@@ -3,6 +3,7 @@
 
 #include "image/files/landing.h"
 #include "image/memory/mappings.h"
+#include "image/memory/ranges.h"
 #include "image/memory/vdso.h"
 #include "image/trace/lender.h"
 
@@ -20,8 +21,9 @@ Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files);
 // Unmaps all but the stub, and parks the vDSO beside that. Returns where its parts now are.
 Result<std::vector<Range>> clear_address_space(Tracee& blank);
 
-// Before the pages come.
-Result<> lay_out(Tracee& blank, const Layout& layout, const Landing& files, Lender& lender);
+// Before the pages come. What is `kept` is already mapped.
+Result<> lay_out(Tracee& blank, const Layout& layout, const Ranges& kept, const Landing& files,
+                 Lender& lender);
 
 // After they have.
 Result<> place_vdso(Tracee& blank, const Layout& layout, const FirstVdso& first,

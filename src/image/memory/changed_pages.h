@@ -1,19 +1,17 @@
 // Finds the pages of a private mapping that are the process's own: neither untouched nor a file's.
 #pragma once
 
-#include "image/trace/remote_memory.h"
+#include "image/memory/ranges.h"
 
 namespace ferry::image {
 
-// Each looks at the front of `rest`, in /proc/PID/pagemap, and shortens it by as much.
+// From /proc/PID/pagemap, by whichever of the two ways below the kernel has.
+Result<Ranges> changed_pages(int pagemap, const Ranges& within);
 
-// Since Linux 6.7. Skips empty address space at no cost.
-Result<std::vector<Range>> scan_changed_pages(int pagemap, Range& rest);
+// Since Linux 6.7.
+Result<Ranges> scan_changed_pages(int pagemap, Range range);
 
 // On any kernel, at 8 bytes for each page of address space.
-Result<std::vector<Range>> read_changed_pages(int pagemap, Range& rest);
-
-// Extends the last run if it can.
-void append_page(std::vector<Range>& runs, Address page);
+Result<Ranges> read_changed_pages(int pagemap, Range range);
 
 }  // namespace ferry::image

@@ -136,6 +136,15 @@ Result<Layout> survey_mappings(int pid, FileTable& files, bool frozen) {
   return layout;
 }
 
+Result<std::vector<Range>> anonymous_mappings(int pid) {
+  const std::string text = FERRY_TRY(read_proc(pid, "maps"));
+  std::vector<Range> ranges;
+  for (const Entry& entry : parse_entries(text)) {
+    if (entry.inode == 0 && entry.permissions == "rw-p") ranges.push_back(entry.range);
+  }
+  return ranges;
+}
+
 Result<std::vector<Range>> kernel_mappings(int pid) {
   const std::string text = FERRY_TRY(read_proc(pid, "maps"));
   std::vector<Range> ranges;

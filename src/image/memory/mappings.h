@@ -30,6 +30,10 @@ struct Layout {
 // An error names a mapping that cannot move. Transient ones are overlooked unless `frozen`.
 Result<Layout> survey_mappings(int pid, FileTable& files, bool frozen);
 
+// Those that are private, writable and no file's. Unlike a survey, this does not look at every
+// page.
+Result<std::vector<Range>> anonymous_mappings(int pid);
+
 // The vDSO, and the kernel's data that lie at a fixed distance from it. The vDSO comes first.
 Result<std::vector<Range>> kernel_mappings(int pid);
 

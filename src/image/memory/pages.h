@@ -1,14 +1,16 @@
-// The contents of memory, from one process straight into another. Pages that a file or a fresh
-// mapping supplies anyway are not sent.
+// The contents of a frozen process's memory. Pages that a file or a fresh mapping supplies anyway
+// are not sent, nor those that went ahead and have not changed.
 #pragma once
 
 #include "image/memory/mappings.h"
+#include "image/precopy/ledger.h"
 #include "image/transfer.h"
 
 namespace ferry::image {
 
-// Both use all the streams at once, with a thread for each.
-Result<> send_pages(int pid, const RemoteMemory& memory, const Layout& layout, Streams streams);
-Result<> receive_pages(const RemoteMemory& memory, Streams streams);
+// `settled` pages are not even read. Returns the pages of the ledger that the process no longer
+// has.
+Result<Ranges> send_pages(int pid, const RemoteMemory& memory, const Layout& layout, Ledger& ledger,
+                          const Ranges& settled, Streams streams);
 
 }  // namespace ferry::image

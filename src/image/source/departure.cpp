@@ -1,9 +1,14 @@
+#include <fcntl.h>
+
 #include <thread>
 
 #include "base/check.h"
 #include "image/descriptors/locks.h"
 #include "image/files/scratch.h"
+#include "image/memory/changed_pages.h"
 #include "image/memory/pages.h"
+#include "image/precopy/early_layout.h"
+#include "image/precopy/precopy.h"
 #include "image/proc.h"
 #include "image/source/frozen.h"
 #include "image/source/survey.h"
@@ -20,6 +25,9 @@ constexpr Duration between_looks = 10ms;
 // Even a lock that seems to last gets a few chances to go. One that outlives the patience lasts.
 constexpr int stops_for_lasting_locks = 4;
 constexpr Duration lock_patience = 1s;
+
+// A smaller process is not worth the wait.
+constexpr std::uint64_t precopy_bytes_min = 16 * mebibyte;
 
 std::vector<std::string> needed_paths(const Belongings& belongings,
                                       const std::string& scratch_path) {
@@ -40,6 +48,8 @@ struct Departure::State {
   const Process::State& process;
   SleepWatch sleepers;
   LockWatch locks;
+  Layout early;
+  std::optional<Precopy> precopy;
   std::optional<Frozen> frozen;
   std::optional<FileTable> files;
   std::optional<Image> image;
@@ -70,6 +80,43 @@ struct Departure::State {
     }
   }
 
+  void thaw() {
+    if (frozen) tracer->run([this] { frozen->thaw(); });
+    tracer.reset();  // which also lets go of a thread that never stopped
+    frozen.reset();
+  }
+
+  // Stops the process for a moment.
+  std::optional<WriteTracker> track_writes(const Ranges& pages) {
+    auto tracker = tracer.emplace().run([&]() -> Result<WriteTracker> {
+      FERRY_TRY(stop());
+      return WriteTracker::start(frozen->tracee(), process.kept->pidfd(), pages);
+    });
+    thaw();
+    if (!tracker) return std::nullopt;
+    return std::move(*tracker);
+  }
+
+  Result<> begin_precopy(Tracking tracking) {
+    const int pid = process.kept->pid();
+    const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
+    Ranges pages = FERRY_TRY(changed_pages(pagemap.get(), ranges_of(early)));
+    if (size_of(pages) < precopy_bytes_min) return {};
+    auto tracker = tracking == Tracking::off ? std::nullopt : track_writes(pages);
+    precopy.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker));
+    return {};
+  }
+
+  // Returns the pages that went ahead, and that the process has since given up.
+  Result<Ranges> send_memory(Streams streams) {
+    const Layout& layout = image->belongings.layout;
+    Ledger blank;
+    Ledger& ledger = precopy ? precopy->ledger() : blank;
+    ledger.keep_only(still_mapped(early, layout));
+    const Ranges settled = precopy ? precopy->settled() : Ranges();
+    return send_pages(process.kept->pid(), frozen->memory(), layout, ledger, settled, streams);
+  }
+
   Result<> freeze() {
     FERRY_TRY(stop_between_locks());
     Survey found = FERRY_TRY(survey(process, true));
@@ -93,6 +140,7 @@ Result<Manifest> Departure::inspect() {
     found = survey(process, false);
   }
   const Belongings belongings = FERRY_TRY(std::move(found)).belongings;
+  state_->early = early_part_of(belongings.layout);
   state_->locks.observe(process.kept->pid());
   state_->sleepers.observe(process.kept->pid());
   const Requirements requirements{.identity = identity,
@@ -102,6 +150,23 @@ Result<Manifest> Departure::inspect() {
                                   .working_directory = belongings.working_directory,
                                   .paths = needed_paths(belongings, identity.scratch_path)};
   return Manifest{belongings.layout.private_bytes, encode(requirements)};
+}
+
+Result<> Departure::send_ahead(Streams streams, const std::atomic<Instant>& due,
+                               Tracking tracking) {
+  FERRY_CHECK(!state_->precopy && !state_->tracer && !streams.empty());
+  FERRY_TRY(state_->begin_precopy(tracking));
+  if (!state_->precopy) return {};
+  Stream& stream = *streams.front();
+  FERRY_TRY(send_message(stream, Stage(state_->early)));
+  while (state_->precopy->another_round_pays()) {
+    FERRY_TRY(send_message(stream, Stage(PrecopyRound{})));
+    FERRY_TRY(state_->precopy->send_round(streams, due));
+    FERRY_TRY(receive_message<bool>(stream));
+  }
+  state_->locks.observe(state_->process.kept->pid());
+  state_->sleepers.observe(state_->process.kept->pid());
+  return {};
 }
 
 Result<> Departure::freeze() {
@@ -117,17 +182,16 @@ Result<> Departure::send(Streams streams) {
   const int pid = state_->process.kept->pid();
   Stream& stream = *streams.front();
   FERRY_TRY(state_->files->sync());
-  FERRY_TRY(send_message(stream, *state_->image));
+  FERRY_TRY(send_message(stream, Stage(*state_->image)));
   FERRY_TRY(send_folder(stream, seen_by(pid, state_->process.identity->scratch_path)));
   const auto wanted = FERRY_TRY(receive_message<std::vector<FileIndex>>(stream));
   FERRY_TRY(state_->files->send(stream, wanted));
-  return send_pages(pid, state_->frozen->memory(), state_->image->belongings.layout, streams);
+  return send_message(stream, FERRY_TRY(state_->send_memory(streams)));
 }
 
 void Departure::thaw() {
-  if (state_->frozen) state_->tracer->run([this] { state_->frozen->thaw(); });
-  state_->tracer.reset();  // which also lets go of a thread that never stopped
-  state_->frozen.reset();
+  state_->thaw();
+  state_->precopy.reset();
   state_->image.reset();
 }
 

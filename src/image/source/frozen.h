@@ -19,6 +19,7 @@ class Frozen {
   // All but the belongings, from which `files` comes.
   Result<Image> capture(const FileTable& files);
 
+  Tracee& tracee() { return tracee_; }
   const RemoteMemory& memory() const { return tracee_.memory(); }
 
  private:

@@ -34,15 +34,23 @@ void Source::on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instan
 void Source::on_streams_open(Instant now) {
   if (step_ != Step::opening) return;
   enter(Step::seating, now);
-  gather_if_seated(now);
+  precopy_if_seated(now);
 }
 
-void Source::gather_if_seated(Instant now) {
+void Source::precopy_if_seated(Instant now) {
   if (step_ != Step::seating || invited_) return;
-  enter(Step::gathering, now);
-  if (!plan_.dry_run) return;
-  reinstate(now);
-  outcome_.ending = Ending::planned;
+  if (plan_.dry_run) {
+    reinstate(now);
+    outcome_.ending = Ending::planned;
+    return;
+  }
+  enter(Step::precopying, now);
+  enter(MovePhase::precopy, now);
+  actions_.emplace_back(Precopy{});
+}
+
+void Source::on_precopied(Instant now) {
+  if (step_ == Step::precopying) enter(Step::gathering, now);
 }
 
 void Source::proceed(Instant now) {
@@ -123,7 +131,7 @@ void Source::invite_next_witness(Instant now) {
   if (invited_) tell_witness(*invited_, Close{});
   invited_.reset();
   invitation_ends_ = never;
-  if (witnesses_tried_ == plan_.witnesses.size()) return gather_if_seated(now);
+  if (witnesses_tried_ == plan_.witnesses.size()) return precopy_if_seated(now);
   invited_ = plan_.witnesses[witnesses_tried_++];
   invitation_ends_ = now + timing_.invitation;
   tell_witness(*invited_, Invite{plan_.rank, plan_.from.epoch + 1});

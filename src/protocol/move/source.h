@@ -29,6 +29,7 @@ class Source {
     Seat destination;
   };
   struct OpenStreams {};  // on_streams_open()
+  struct Precopy {};      // on_precopied()
   struct Flush {};        // on_flushed()
   struct Freeze {};       // on_frozen()
   struct Copy {};         // on_copied()
@@ -36,14 +37,15 @@ class Source {
   struct Relinquish {};   // kill the copy here
   struct Locate {};       // on_located(), if the root of the tree can be reached
   struct StopJob {};      // the rank may or may not have run at a destination that is lost
-  using Action = std::variant<Send, Inspect, OpenPulse, OpenStreams, Flush, Freeze, Copy, Reinstate,
-                              Relinquish, Locate, StopJob>;
+  using Action = std::variant<Send, Inspect, OpenPulse, OpenStreams, Precopy, Flush, Freeze, Copy,
+                              Reinstate, Relinquish, Locate, StopJob>;
 
   Source(Plan plan, Timing timing, Instant now);
 
   void on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now);
   void on_pulse(Instant now) { heard_at_ = now; }
   void on_streams_open(Instant now);
+  void on_precopied(Instant now);
   void on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now);
   void on_frozen(Instant now);
   void on_copied(Instant now);
@@ -75,6 +77,7 @@ class Source {
     preparing,
     opening,
     seating,
+    precopying,
     gathering,
     flushing,
     freezing,
@@ -89,7 +92,7 @@ class Source {
   void hear_destination(const FromDestination& message, Instant now);
   void hear_witness(NodeId from, const FromWitness& message, Instant now);
   void invite_next_witness(Instant now);
-  void gather_if_seated(Instant now);
+  void precopy_if_seated(Instant now);
   void consent_if_ready(Instant now);
   void grant();
   void withdraw(Instant now);

@@ -45,7 +45,7 @@ void Source::hear_witness(NodeId from, const FromWitness& message, Instant now) 
       witness_ = SeatedWitness{from, message.seat};
       invited_.reset();
       invitation_ends_ = never;
-      gather_if_seated(now);
+      precopy_if_seated(now);
     }
   } else if (seated && step_ == Step::withdrawing) {
     if (message.standing == Standing::committed) relinquish(now);
@@ -65,7 +65,7 @@ void Source::on_located(Epoch epoch, Instant now) {
 
 void Source::reinstate(Instant now) {
   if (step_ > Step::withdrawing) return;
-  outcome_.ending = flush_began_ ? Ending::aborted : Ending::refused;
+  outcome_.ending = phase_ == MovePhase::prepare ? Ending::refused : Ending::aborted;
   outcome_.last_phase = phase_;
   enter(Step::reinstating, now);
   if (flush_began_) enter(MovePhase::resume, now);

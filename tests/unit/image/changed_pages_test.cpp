@@ -29,12 +29,10 @@ TEST_P(ChangedPages, AreThoseWrittenAndNotThoseRead) {
   }
   const Fd pagemap = must(open_file("/proc/self/pagemap", O_RDONLY));
   std::vector<Address> found;
-  for (Range rest{start, pages * page_bytes}; rest.size > 0;) {
-    const auto runs = GetParam()(pagemap.get(), rest);
-    if (!runs && runs.error().error_number == ENOTTY) GTEST_SKIP() << "this kernel cannot scan";
-    for (const Range& run : must(runs)) {
-      for (Address page = run.start; page < run.end(); page += page_bytes) found.push_back(page);
-    }
+  const auto runs = GetParam()(pagemap.get(), {start, pages * page_bytes});
+  if (!runs && runs.error().error_number == ENOTTY) GTEST_SKIP() << "this kernel cannot scan";
+  for (const Range& run : must(runs)) {
+    for (Address page = run.start; page < run.end(); page += page_bytes) found.push_back(page);
   }
   EXPECT_EQ(found, written);
   munmap(reinterpret_cast<void*>(start), pages * page_bytes);

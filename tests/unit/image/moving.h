@@ -1,6 +1,8 @@
 // Moves between two hosts that are both this test program.
 #pragma once
 
+#include <future>
+
 #include "image/local_route.h"
 #include "unit/image/hosted.h"
 
@@ -49,6 +51,26 @@ struct Move {
     FERRY_TRY(prepare());
     FERRY_TRY(departure.freeze());
     return route.copy(departure, *arrival);
+  }
+
+  // `meanwhile` is called between the pre-copy and the freeze. Returns the bytes sent after it.
+  std::uint64_t copy_ahead(const Route& route, Departure::Tracking tracking,
+                           const std::function<void()>& meanwhile, Instant due = Instant::max()) {
+    must(prepare());
+    auto received = std::async(std::launch::async, [&] {
+      Result<> outcome = arrival->receive(route.receiving);
+      if (!outcome) route.first().cancel();
+      return outcome;
+    });
+    Result<> sent = departure.send_ahead(route.sending, due, tracking);
+    const std::uint64_t ahead = route.first().written;
+    if (sent) meanwhile();
+    sent = sent.and_then([&] { return departure.freeze(); }).and_then([&] {
+      return departure.send(route.sending);
+    });
+    if (!sent) route.first().cancel();
+    must(sent.and_then([&] { return received.get(); }));
+    return route.first().written - ahead;
   }
 
   Result<> commit() {

@@ -145,6 +145,7 @@ class Parties : public testing::Test {
                      source->on_streams_open(now);
                      destination->on_streams_open(now);
                    },
+                   [&](Source::Precopy) { source->on_precopied(now); },
                    [&](Source::Flush) {
                      if (flushes) source->on_flushed(2, 4, now);
                    },

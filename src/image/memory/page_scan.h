@@ -1,0 +1,23 @@
+// The kernel's PAGEMAP_SCAN, since Linux 6.7: finds pages by their kind, and skips empty address
+// space at no cost.
+#pragma once
+
+#include "image/memory/ranges.h"
+
+namespace ferry::image {
+
+namespace page_is {
+constexpr std::uint64_t tracked = 1 << 0, written = 1 << 1, file = 1 << 2, present = 1 << 3,
+                        swapped = 1 << 4, zero_page = 1 << 5, guard = 1 << 8;
+}
+
+struct PageQuery {
+  std::uint64_t all_of = 0;
+  std::uint64_t none_of = 0;
+  std::uint64_t any_of = 0;
+  bool protect = false;  // in the same instant, those found stop counting as written
+};
+
+Result<Ranges> scan_pages(int pagemap, Range range, PageQuery query);
+
+}  // namespace ferry::image

@@ -1,0 +1,183 @@
+#include "image/memory/page_stream.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "image/threads/clocks.h"
+
+namespace ferry::image {
+namespace {
+
+// A block with their contents follows.
+struct Pages {
+  Ranges runs;
+  std::optional<std::uint64_t> unpacked_digest;  // if that block is packed
+};
+struct Prefault {
+  Ranges runs;
+};
+struct End {};
+using Message = std::variant<Pages, Prefault, End>;
+
+constexpr Duration idle_credit_max = 20ms;
+constexpr std::uint32_t packing_backoff_max = 32;
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return to_duration(time);
+}
+
+Result<> check_batch(const Ranges& runs) {
+  const auto fits = [](Range run) {
+    return run.size % page_bytes == 0 && run.size <= block_bytes_max;
+  };
+  if (runs.size() <= batch_pages_max && std::ranges::all_of(runs, fits) &&
+      size_of(runs) <= block_bytes_max) {
+    return {};
+  }
+  return fail("the image has an impossible list of pages");
+}
+
+class PageReceiver {
+ public:
+  PageReceiver(const RemoteMemory& memory, Stream& stream) : memory_(memory), stream_(stream) {}
+
+  Result<> run() {
+    for (;;) {
+      const auto message = FERRY_TRY(receive_message<Message>(stream_));
+      if (std::holds_alternative<End>(message)) return {};
+      const auto* pages = std::get_if<Pages>(&message);
+      FERRY_TRY(pages != nullptr ? store(*pages) : prefault(std::get<Prefault>(message).runs));
+    }
+  }
+
+ private:
+  Result<> store(const Pages& pages) {
+    FERRY_TRY(check_batch(pages.runs));
+    const std::size_t size = size_of(pages.runs);
+    ByteView contents = FERRY_TRY(receive_block(stream_, buffer_));
+    if (pages.unpacked_digest) {
+      if (!unpacker_) unpacker_.emplace();
+      contents = FERRY_TRY(unpacker_->unpack(contents, size));
+      if (digest_of(contents) != *pages.unpacked_digest)
+        return fail("the image was damaged on its way: unpacked pages do not match their digest");
+    }
+    if (contents.size() != size) return fail("the image's pages do not match their list");
+    return memory_.scatter(pages.runs, contents);
+  }
+
+  Result<> prefault(const Ranges& runs) const {
+    FERRY_TRY(check_batch(runs));
+    static constexpr std::array<std::byte, batch_pages_max> zeros{};
+    Ranges first_bytes;
+    for (const Range& run : runs) {
+      for (Address page = run.start; page < run.end(); page += page_bytes)
+        first_bytes.push_back({page, 1});
+    }
+    return memory_.scatter(first_bytes, std::span(zeros).first(first_bytes.size()));
+  }
+
+  const RemoteMemory& memory_;
+  Stream& stream_;
+  Bytes buffer_;
+  std::optional<Unpacker> unpacker_;
+};
+
+// The first error is the one reported. It cancels the other streams, whose threads may be waiting.
+Result<> on_each(Streams streams, const std::function<Result<>(Stream&)>& work) {
+  Result<> outcome;
+  std::atomic_flag failed;
+  const auto attempt = [&](Stream* stream) {
+    Result<> result = work(*stream);
+    if (result || failed.test_and_set()) return;
+    outcome = std::move(result);
+    for (const auto& other : streams) {
+      if (other.get() != stream) other->cancel();
+    }
+  };
+  std::vector<std::jthread> helpers;
+  for (const auto& stream : streams.subspan(1)) helpers.emplace_back(attempt, stream.get());
+  attempt(streams.front().get());
+  helpers.clear();
+  return outcome;
+}
+
+}  // namespace
+
+Result<> PageSender::read(const RemoteMemory& memory, const Ranges& pages) {
+  if (buffer_.size() < size_of(pages)) buffer_.resize(size_of(pages));
+  return memory.gather(pages, std::span(buffer_).first(size_of(pages)));
+}
+
+// Closes up the buffer over the pages that stay behind.
+Result<> PageSender::send(const Ranges& pages, const Needed& needed) {
+  Ranges chosen;
+  std::byte* end = buffer_.data();
+  const std::byte* next = end;
+  for (const Range& run : pages) {
+    for (Address page = run.start; page < run.end(); page += page_bytes, next += page_bytes) {
+      if (!needed(page, {next, page_bytes})) continue;
+      if (end != next) std::memcpy(end, next, page_bytes);
+      append_page(chosen, page);
+      end += page_bytes;
+    }
+  }
+  return chosen.empty() ? Result<>() : send_batch(chosen, {buffer_.data(), end});
+}
+
+Result<> PageSender::send_batch(const Ranges& pages, ByteView contents) {
+  const ByteView block = FERRY_TRY(pack_if_it_pays(contents));
+  Pages message{pages};
+  if (block.data() != contents.data()) message.unpacked_digest = digest_of(contents);
+  const Instant began = Clock::now();
+  const Duration cpu_time_before = thread_cpu_time();
+  FERRY_TRY(send_message(stream_, Message(std::move(message))));
+  FERRY_TRY(send_block(stream_, block));
+  const Duration waited = Clock::now() - began - (thread_cpu_time() - cpu_time_before);
+  idle_ = std::min(idle_ + waited, idle_credit_max);
+  return {};
+}
+
+// Packing pays while the thread still has to wait for the link, and the pages shrink. Waiting
+// counts fourfold, since packing that pays leaves little of it.
+Result<ByteView> PageSender::pack_if_it_pays(ByteView contents) {
+  if (packing_ == Packing::never || idle_ < 1ms) return contents;
+  if (batches_to_skip_ > 0) {
+    --batches_to_skip_;
+    return contents;
+  }
+  if (!packer_) packer_.emplace();
+  const Instant began = Clock::now();
+  const ByteView packed = FERRY_TRY(packer_->pack(contents));
+  idle_ -= (Clock::now() - began) / 4;
+  const bool shrunk = packed.size() < contents.size() - contents.size() / 16;
+  backoff_ = shrunk ? 0 : std::min(2 * backoff_ + 1, packing_backoff_max);
+  batches_to_skip_ = backoff_ / 2;
+  return shrunk ? packed : contents;
+}
+
+Result<> PageSender::prefault(const Ranges& pages) {
+  return pages.empty() ? Result<>() : send_message(stream_, Message(Prefault{pages}));
+}
+
+Result<> PageSender::end() {
+  return send_message(stream_, Message(End{}));
+}
+
+Result<> send_batches(Streams streams, PageSender::Packing packing, std::size_t count,
+                      const SendBatch& send) {
+  std::atomic<std::size_t> next = 0;
+  return on_each(streams, [&](Stream& stream) -> Result<> {
+    PageSender sender(stream, packing);
+    for (std::size_t batch = 0; (batch = next++) < count;) FERRY_TRY(send(sender, batch));
+    return sender.end();
+  });
+}
+
+Result<> receive_pages(const RemoteMemory& memory, Streams streams) {
+  return on_each(streams, [&](Stream& stream) { return PageReceiver(memory, stream).run(); });
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,55 @@
+// Pages on their way: batches of them on each of several streams, in any order, up to an end mark.
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "image/memory/packing.h"
+#include "image/memory/ranges.h"
+#include "image/transfer.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+
+constexpr std::size_t batch_pages_max = block_bytes_max / page_bytes;
+
+// One stream's end at the source. No call takes more than a batch.
+class PageSender {
+ public:
+  // Packing is for a frozen process, whose cores are idle.
+  enum class Packing : bool { never, while_it_pays };
+  PageSender(Stream& stream, Packing packing) : stream_(stream), packing_(packing) {}
+
+  Result<> read(const RemoteMemory& memory, const Ranges& pages);
+
+  // Those of the pages last read that the destination needs.
+  using Needed = std::function<bool(Address page, ByteView contents)>;
+  Result<> send(const Ranges& pages, const Needed& needed);
+
+  // Has the destination allocate pages that it holds nothing for yet.
+  Result<> prefault(const Ranges& pages);
+
+  Result<> end();
+
+ private:
+  Result<> send_batch(const Ranges& pages, ByteView contents);
+  Result<ByteView> pack_if_it_pays(ByteView contents);
+
+  Stream& stream_;
+  Packing packing_;
+  Bytes buffer_;
+  std::optional<Packer> packer_;
+  Duration idle_{};  // spent waiting for the link, and not yet used for packing
+  std::uint32_t batches_to_skip_ = 0;
+  std::uint32_t backoff_ = 0;
+};
+
+// Shares out the batches from 0 up to `count` among the streams, with a thread for each.
+using SendBatch = std::function<Result<>(PageSender& sender, std::size_t batch)>;
+Result<> send_batches(Streams streams, PageSender::Packing packing, std::size_t count,
+                      const SendBatch& send);
+
+// All that one send_batches() sends.
+Result<> receive_pages(const RemoteMemory& memory, Streams streams);
+
+}  // namespace ferry::image

@@ -1,0 +1,54 @@
+#include "image/memory/ranges.h"
+
+#include <algorithm>
+
+namespace ferry::image {
+namespace {
+
+std::span<const Range> overlapping(const Ranges& ranges, Range range) {
+  const auto first = std::ranges::upper_bound(ranges, range.start, {}, &Range::end);
+  return {first, std::ranges::lower_bound(first, ranges.end(), range.end(), {}, &Range::start)};
+}
+
+void append_between(Ranges& ranges, Address start, Address end) {
+  if (start < end) append(ranges, {start, end - start});
+}
+
+}  // namespace
+
+void append(Ranges& ranges, Range range) {
+  if (ranges.empty() || ranges.back().end() != range.start) ranges.push_back({range.start, 0});
+  ranges.back().size += range.size;
+}
+
+Ranges intersection(const Ranges& first, const Ranges& second) {
+  Ranges common;
+  for (const Range& range : first) {
+    for (const Range& other : overlapping(second, range)) {
+      append_between(common, std::max(range.start, other.start),
+                     std::min(range.end(), other.end()));
+    }
+  }
+  return common;
+}
+
+Ranges difference(const Ranges& all, const Ranges& removed) {
+  Ranges rest;
+  for (const Range& range : all) {
+    Address next = range.start;
+    for (const Range& gap : overlapping(removed, range)) {
+      append_between(rest, next, gap.start);
+      next = gap.end();
+    }
+    append_between(rest, next, range.end());
+  }
+  return rest;
+}
+
+std::uint64_t size_of(const Ranges& ranges) {
+  std::uint64_t size = 0;
+  for (const Range& range : ranges) size += range.size;
+  return size;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,20 @@
+// Sets of addresses, as ranges in ascending order that do not overlap.
+#pragma once
+
+#include "image/trace/remote_memory.h"
+
+namespace ferry::image {
+
+using Ranges = std::vector<Range>;
+
+// Extends the last range if it can.
+void append(Ranges& ranges, Range range);
+inline void append_page(Ranges& ranges, Address page) {
+  append(ranges, {page, page_bytes});
+}
+
+Ranges intersection(const Ranges& first, const Ranges& second);
+Ranges difference(const Ranges& all, const Ranges& removed);
+std::uint64_t size_of(const Ranges& ranges);
+
+}  // namespace ferry::image

@@ -1,0 +1,53 @@
+#include "image/precopy/early_layout.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace ferry::image {
+namespace {
+
+bool is_plain(const Mapping& mapping) {
+  return !mapping.file && mapping.contents == Contents::changed_pages &&
+         (mapping.flags & ~MAP_NORESERVE) == MAP_PRIVATE &&
+         mapping.protection == (PROT_READ | PROT_WRITE);
+}
+
+// Of one early mapping only: the kernel cannot join two that both have pages, and the process may
+// go on to mremap the whole.
+Range largest_part_in(const Layout& early, const Mapping& mapping) {
+  Range largest;
+  const auto end_of = [](const Mapping& it) { return it.range.end(); };
+  for (auto old = std::ranges::upper_bound(early.mappings, mapping.range.start, {}, end_of);
+       old != early.mappings.end() && old->range.start < mapping.range.end(); ++old) {
+    if (old->flags != mapping.flags || old->advice != mapping.advice) continue;
+    const Range part = intersection({old->range}, {mapping.range}).front();
+    if (part.size > largest.size) largest = part;
+  }
+  return largest;
+}
+
+}  // namespace
+
+Layout early_part_of(const Layout& layout) {
+  Layout early;
+  std::ranges::copy_if(layout.mappings, std::back_inserter(early.mappings), is_plain);
+  return early;
+}
+
+Ranges still_mapped(const Layout& early, const Layout& layout) {
+  Ranges kept;
+  for (const Mapping& mapping : layout.mappings) {
+    const Range part = is_plain(mapping) ? largest_part_in(early, mapping) : Range();
+    if (part.size > 0) append(kept, part);
+  }
+  return kept;
+}
+
+Ranges ranges_of(const Layout& layout) {
+  Ranges ranges;
+  for (const Mapping& mapping : layout.mappings) append(ranges, mapping.range);
+  return ranges;
+}
+
+}  // namespace ferry::image

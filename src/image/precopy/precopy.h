@@ -1,0 +1,53 @@
+// Sending pages ahead, in rounds, while the process runs.
+//
+// A round glimpses a few bytes of each page, waits, and sends the pages whose glimpse is still the
+// same. The others would only have to go again, so they are neither read nor protected, and the
+// destination merely allocates them. A wrong guess costs time only: the Ledger has the last word.
+#pragma once
+
+#include <atomic>
+
+#include "image/memory/page_stream.h"
+#include "image/precopy/ledger.h"
+#include "image/precopy/write_tracker.h"
+
+namespace ferry::image {
+
+class Precopy {
+ public:
+  Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> tracker);
+
+  // Sends one round, but no more of it than leaves time to send the rest by `due`.
+  Result<> send_round(Streams streams, const std::atomic<Instant>& due);
+  bool another_round_pays() const { return another_round_pays_; }
+
+  // Of the frozen process: the pages that the destination is known to have as they are.
+  Ranges settled() const;
+
+  Ledger& ledger() { return ledger_; }
+
+ private:
+  using Entries = std::vector<Ledger::Entry*>;
+
+  Entries unsettled_in(std::size_t batch, const Ranges& unsettled);
+  Entries take_glimpses(const Entries& entries) const;
+  Result<> send_steady(PageSender& sender, const Entries& entries);
+  void watch(const Entries& entries);
+  bool has_time(Instant due) const;
+  Ranges find_unsettled() const;
+
+  RemoteMemory memory_;
+  Ledger ledger_;
+  std::optional<WriteTracker> tracker_;
+  Ranges watched_;
+  std::uint32_t rounds_ = 0;
+  bool another_round_pays_ = true;
+
+  // Of the present round.
+  Instant began_;
+  Instant sending_began_;
+  std::uint64_t unsettled_bytes_ = 0;
+  std::atomic<std::uint64_t> sent_bytes_ = 0;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,101 @@
+// Pages that go ahead, and all that can happen to them before the freeze.
+#include "unit/image/moving.h"
+
+namespace ferry::image {
+namespace {
+
+using Tracking = Departure::Tracking;
+
+// Runs each line of its input, and prints a digest of its memory after it.
+const std::string script = R"(
+import zlib
+M = 1 << 20
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.mremap.restype = ctypes.c_long
+def call(name, *words): return getattr(libc, name)(*map(ctypes.c_long, words))
+def map_at(address, size): return call('mmap', address, size, 3, 0x32, -1, 0)
+def scribble(address, size): ctypes.memmove(address, os.urandom(size), size)
+base, size = 0x3000_0000_0000, 48 * M
+scribble(map_at(base, size), size)
+def view(): return (ctypes.c_char * size).from_address(base)
+ready()
+for line in sys.stdin:
+    exec(line)
+    print(zlib.crc32(view()))
+)";
+
+std::string run(const Hosted& hosted, const std::string& line) {
+  must(write_all(hosted.input.get(), as_bytes(line + "\n")));
+  return hosted.read_line();
+}
+
+// By signal, since a process that reads is no longer trusted to the write tracker.
+std::string with_handler(const std::string& change) {
+  return fmt::format(
+      "signal.signal(signal.SIGUSR1, lambda *_: (exec('''{}''', globals()), "
+      "print(zlib.crc32(view()))))",
+      change);
+}
+
+class Precopy : public testing::TestWithParam<Tracking> {
+ protected:
+  // Returns the bytes sent in the freeze.
+  std::uint64_t move_with(const std::string& change, bool commit = true) {
+    run(hosted, with_handler(change));
+    Move attempt(hosted);
+    std::string digest;
+    const std::uint64_t bytes = attempt.copy_ahead(Route(), GetParam(), [&] {
+      kill(hosted.process->pid(), SIGUSR1);
+      digest = hosted.read_line();
+    });
+    commit ? must(attempt.commit()) : attempt.departure.thaw();
+    EXPECT_THAT(digest, testing::MatchesRegex("[0-9]+")) << change;
+    EXPECT_EQ(run(hosted, "pass"), digest) << change;
+    return bytes;
+  }
+
+  Hosted hosted = python(script);
+};
+
+INSTANTIATE_TEST_SUITE_P(NewAndOldKernels, Precopy,
+                         testing::Values(Tracking::if_possible, Tracking::off));
+
+TEST_P(Precopy, FreezeSendsLittleMoreThanWhatChanged) {
+  const std::uint64_t bytes = move_with("scribble(base + M, 4 * M)");
+  EXPECT_GT(bytes, 4 * mebibyte);
+  EXPECT_LT(bytes, 12 * mebibyte);
+}
+
+TEST_P(Precopy, NoChangeIsMissed) {
+  for (const char* change : {
+           "for i in range(0, size, 3 * 4096 + 8): scribble(base + i, 1)",
+           "ctypes.memset(base + M, 0, M); call('madvise', base + 3 * M, M, mmap.MADV_DONTNEED)",
+           "scribble(map_at(base + 8 * M, 2 * M), M)",
+           "call('mremap', base + 20 * M, M, M, 3, base + 30 * M); map_at(base + 20 * M, M)",
+           "scribble(base + 12 * M, 9); call('mprotect', base + 12 * M, M, mmap.PROT_READ)",
+           "call('munmap', base, M); base += M; scribble(map_at(base + size - M, M), M)",
+           "scribble(map_at(base - M, M), M); base -= M",
+           "os.preadv(os.open(sys.executable, 0), [memoryview(view())[5 * M:6 * M]], 0)",
+       }) {
+    move_with(change);
+  }
+}
+
+TEST_P(Precopy, AbortLeavesNothingThatMisleadsTheNextMove) {
+  move_with("scribble(base, 9)", false);
+  move_with("scribble(base + M, 9)");
+}
+
+TEST_P(Precopy, MappingThatGrewIsOneMappingAfterwards) {
+  move_with("scribble(map_at(base - M, M), M); scribble(map_at(base + size, M), M)");
+  await_in(fmt::format("/proc/{}/maps", hosted.process->pid()), "2ffffff00000-300003100000 ");
+}
+
+TEST_P(Precopy, GivesWayToADeadline) {
+  Move attempt(hosted);
+  EXPECT_GT(attempt.copy_ahead(Route(), GetParam(), [] {}, Clock::now()), 48 * mebibyte);
+  attempt.departure.thaw();
+}
+
+}  // namespace
+}  // namespace ferry::image
