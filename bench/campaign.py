@@ -25,7 +25,7 @@ def measure_row(row, link, settings):
     print(f"bench: {row} at {link} Gbit/s", file=sys.stderr)
     part = drains if row in drains.ROWS else standing
     try:
-        with Testbed(float(link)) as testbed:
+        with Testbed(float(link), settings.mpi) as testbed:
             results = part.measure(row, testbed, settings)
     except AssertionError as error:
         print(f"bench: {row} FAILED: {error}", file=sys.stderr)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
-from harness import BUILD, example
+from harness import example
 from testbed import CONTESTANTS, HALOS, Layout, reported
 
 MEMORY_LAYOUT = Layout(ranks=27, nodes=2)
@@ -17,30 +17,30 @@ class Workload:
     title: str
     must: str
     unit: str
-    command: Callable  # of the steps and a seed
+    command: Callable  # of the testbed, the steps and a seed
     trial_steps: int
     scale: float  # a figure is this times the step time in seconds, or this over it if it is a rate
     is_rate: bool = False
     is_for_a_pair: bool = False
 
 
-def ocean(steps, seed):
+def ocean(_, steps, seed):
     return [example("ocean"), "--grid", 512 + seed % 8, "--tracers", 8, "--steps", steps]
 
 
-def generator(steps, seed):
+def generator(testbed, steps, seed):
     """26 messages in a step of 0.65 ms are 40,000 a second. Half of that time is for computing."""
-    return [example("traffic"), *HALOS, "--compute", 0.000325, "--state", "100K",
+    return [testbed.traffic, *HALOS, "--compute", 0.000325, "--state", "100K",
             "--steps", steps, "--seed", seed]
 
 
-def lammps(steps, seed):
+def lammps(_, steps, seed):
     return ["lmp", "-in", Path(__file__).resolve().with_name("melt.lammps"), "-log", "none",
             "-var", "cells", 20, "-var", "steps", steps, "-var", "seed", seed]
 
 
 def micro(pattern):
-    return lambda steps, seed: [BUILD / "bench/micro", pattern, steps, seed]
+    return lambda testbed, steps, seed: [testbed.micro, pattern, steps, seed]
 
 
 WORKLOADS = {
@@ -80,18 +80,18 @@ def tune_mpirun(workload, layout, testbed, steps):
     """Which way of sharing memory is Open MPI's best depends on the kernel and on the messages."""
     def seconds_with(mechanism):
         testbed.single_copy_mechanism = mechanism
-        return step_seconds(testbed.run("mpirun", layout, *workload.command(steps, 1)))
-    if layout.ranks > layout.nodes:
+        return step_seconds(testbed.run("mpirun", layout, *workload.command(testbed, steps, 1)))
+    if layout.ranks > layout.nodes and not testbed.mpi:
         testbed.single_copy_mechanism = min(["cma", "none"], key=seconds_with)
 
 
 def measure_workload(workload, layout, testbed, settings):
-    trial = testbed.run("mpirun", layout, *workload.command(workload.trial_steps, 1))
+    trial = testbed.run("mpirun", layout, *workload.command(testbed, workload.trial_steps, 1))
     steps = max(workload.trial_steps, round(settings.seconds / step_seconds(trial)))
     tune_mpirun(workload, layout, testbed, steps // 2)
 
     def measure_one(contestant, seed):
-        run = testbed.run(contestant, layout, *workload.command(steps, seed))
+        run = testbed.run(contestant, layout, *workload.command(testbed, steps, seed))
         seconds = step_seconds(run)
         figure = workload.scale / seconds if workload.is_rate else workload.scale * seconds
         return figure, reported(run, "digest")
@@ -113,7 +113,7 @@ def measure_memory(testbed, settings):
     steps = max(10, round(5 * settings.seconds * testbed.link_gbit))
 
     def measure_one(contestant, seed):
-        job = testbed.start(contestant, MEMORY_LAYOUT, example("traffic"), *HALOS, "--seed", seed,
+        job = testbed.start(contestant, MEMORY_LAYOUT, testbed.traffic, *HALOS, "--seed", seed,
                             "--progress", steps, "--until", f"stop-{contestant}-{seed}")
         job.wait_for_output(f"step {steps} ")
         peak = max(peak_megabytes_of_ranks(testbed))

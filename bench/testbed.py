@@ -6,13 +6,18 @@ import os
 import re
 from dataclasses import dataclass
 
-from harness import Cluster, Ferry
+from harness import BUILD, SOURCE, Cluster, Ferry, example
+from harness.other_mpis import OtherMpi
 
 NODES = ["host0", "host1", "host2"]
 CONTESTANTS = ["ferry", "native", "mpirun"]
 # Small messages prevail, as in ocean models. An even mix at 40,000 a second would fill 10 Gbit/s.
 HALOS = ["--neighbours", 26, "--min-size", "1K", "--max-size", "130K", "--mostly-small",
          "--busy-ranks", 1, "--busy-factor", 2]
+# Left to themselves, some find that the nodes are one machine and share memory between them.
+OVER_THE_LINK = {"mpich": {"MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp"},
+                 "intel": {"FI_PROVIDER": "tcp", "I_MPI_PIN": "0"},
+                 "openmpi5": {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}}
 MOST_CORES_PER_NODE = 8
 LONGEST_RUN_SECONDS = 3600
 
@@ -21,6 +26,14 @@ LONGEST_RUN_SECONDS = 3600
 class Layout:
     ranks: int
     nodes: int
+
+    @property
+    def slots(self):
+        return -(-self.ranks // self.nodes)
+
+    @property
+    def hosts(self):
+        return ",".join(f"{name}:{self.slots}" for name in NODES[:self.nodes])
 
 
 def share_out_cores():
@@ -37,13 +50,15 @@ def reported(run, name):
 
 
 class Testbed(contextlib.ExitStack):
-    def __init__(self, link_gbit):
+    def __init__(self, link_gbit, mpi_name=None):
         super().__init__()
         self.link_gbit = link_gbit
         self.single_copy_mechanism = "cma"
         self.cores = share_out_cores()
         # mpirun's stand-in for ssh must be allowed to enter the nodes.
         self.ferry = self.enter_context(Ferry(privileged=True))
+        self.mpi = mpi_name and OtherMpi(self.ferry, mpi_name)
+        self.traffic, self.micro = self._programs()
         pinning = {name: ["taskset", "--cpu-list", ",".join(map(str, cores))]
                    for name, cores in self.cores.items()}
         self.cluster = self.ferry.own(Cluster(self.ferry, len(NODES), slots=32,
@@ -51,11 +66,17 @@ class Testbed(contextlib.ExitStack):
         self.network = self.cluster.network
         self._remote_shell = self._write_remote_shell()
 
+    def _programs(self):
+        if not self.mpi:
+            return example("traffic"), BUILD / "bench/micro"
+        return self.mpi.example("traffic"), self.mpi.compile("micro", [SOURCE / "bench/micro.c"])
+
     def _write_remote_shell(self):
         script = self.ferry.root / "enter"
         cases = "".join(f'{name}) exec {" ".join(self.network.inside(name))} sh -c "$*";;\n'
                         for name in NODES)
-        script.write_text(f"#!/bin/sh\nhost=$1; shift\ncase $host in\n{cases}esac\n")
+        script.write_text("#!/bin/sh\nwhile [ ${1#-} != $1 ]; do shift; done\n"
+                          f"host=$1; shift\ncase $host in\n{cases}esac\n")
         script.chmod(0o700)
         return script
 
@@ -66,17 +87,32 @@ class Testbed(contextlib.ExitStack):
     def start(self, contestant, layout, *command):
         """No contestant binds ranks, since mpirun would pick another node's cores."""
         common = ["-n", layout.ranks, "--bind-to", "none"]
+        if contestant == "mpirun" and self.mpi:
+            return self._start_other_mpiexec(layout, *command)
         if contestant == "mpirun":
             return self._start_mpirun(layout, *common, *command)
         native = ["--native"] if contestant == "native" else []
-        return self.cluster.start(*native, "--spares", len(NODES) - layout.nodes, *common, *command)
+        return self.cluster.start(*native, "--spares", len(NODES) - layout.nodes, *common, *command,
+                                  env=OVER_THE_LINK[self.mpi.name] if native and self.mpi else {})
+
+    def _start_other_mpiexec(self, layout, *command):
+        shell, names = self._remote_shell, ",".join(NODES[:layout.nodes])
+        options = {"mpich": ["-launcher", "rsh", "-launcher-exec", shell, "-hosts", layout.hosts],
+                   "intel": ["-bootstrap", "ssh", "-bootstrap-exec", shell, "-ppn", layout.slots,
+                             "-hosts", names],
+                   "openmpi5": ["--allow-run-as-root", "--bind-to", "none", "--prtemca",
+                                "plm_ssh_agent", shell, "--prefix", self.mpi.prefix, "--host",
+                                layout.hosts]}
+        return self.ferry.spawn(
+            "mpiexec", *options[self.mpi.name], "-n", layout.ranks, *command,
+            env={"PATH": f"{self.mpi.prefix}/bin:/usr/bin:/bin", **OVER_THE_LINK[self.mpi.name]},
+            inside=self.network.inside("head"))
 
     def _start_mpirun(self, layout, *arguments):
-        slots = -(-layout.ranks // layout.nodes)
         cores = set().union(*(self.cores[name] for name in NODES[:layout.nodes]))
         return self.ferry.spawn(
             "mpirun.openmpi", "--allow-run-as-root",
-            "--host", ",".join(f"{name}:{slots}" for name in NODES[:layout.nodes]),
+            "--host", layout.hosts,
             "--mca", "plm_rsh_agent", self._remote_shell, "--mca", "plm_rsh_no_tree_spawn", 1,
             "--mca", "pml", "ob1", "--mca", "btl", "self,vader,tcp",
             "--mca", "btl_vader_single_copy_mechanism", self.single_copy_mechanism,

@@ -44,7 +44,7 @@ class OtherMpi:
             pytest.skip(f"cannot install {stamp.name}: {pip.stderr[-300:]}")
         stamp.touch()
 
-    def _compile(self, name, sources):
+    def compile(self, name, sources):
         binary = self.prefix / "programs" / name
         binary.parent.mkdir(exist_ok=True)
         newest = max(path.stat().st_mtime for path in sources[0].parent.iterdir())
@@ -57,11 +57,11 @@ class OtherMpi:
         return binary
 
     def example(self, name):
-        return self._compile(name, sorted((SOURCE / "examples" / name).glob("*.c")))
+        return self.compile(name, sorted((SOURCE / "examples" / name).glob("*.c")))
 
     def program(self, group_and_name):
         source = SOURCE / f"tests/programs/{group_and_name}.c"
-        return self._compile(source.stem, [source])
+        return self.compile(source.stem, [source])
 
     def mpirun(self, *arguments, **options):
         """This MPI's own launcher."""
