@@ -11,6 +11,10 @@ from harness.other_mpis import PACKAGES, OtherMpi
 from harness.processes import family_of, send_signal
 from test_mpi_corners import CORNERS
 
+# Corners of ferry's own components for Open MPI 4. MPICH fails the first two on its own transports
+# too; docs/mpi.md has the third among the limits of the other MPIs.
+OPEN_MPI_4_ONLY = ("stale_messages", "own_window", "tight_bsend")
+
 
 @pytest.fixture(params=PACKAGES)
 def mpi(request, ferry):
@@ -18,7 +22,7 @@ def mpi(request, ferry):
 
 
 def test_the_corners_of_mpi_work(ferry, mpi):
-    for name in CORNERS:
+    for name in sorted(set(CORNERS) - set(OPEN_MPI_4_ONLY)):
         if (mpi.name, name) == ("mpich", "loose_ends"):
             continue  # it fails under MPICH's own mpiexec too
         run = ferry.run("--local", 2, "-n", 4, mpi.program(f"defects/{name}"))

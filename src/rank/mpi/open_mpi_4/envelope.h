@@ -35,6 +35,9 @@ struct Envelope {
     return {source, tag_bits(tag), receipt_number_bits};
   }
 
+  // Whatever was sent on the communicator, with Open MPI's own tags too.
+  Pattern any_message() const { return {any_rank, tag_bits(0), receipt_bit - 1}; }
+
  private:
   Rank world_rank() const {
     ompi_group_t* const group = communicator->c_remote_group;

@@ -1,4 +1,6 @@
 // Open MPI's point-to-point interface. Matching, order and flow control are the endpoint's.
+#include <ompi/runtime/mpiruntime.h>
+
 #include <limits>
 #include <utility>
 
@@ -116,13 +118,24 @@ int probe(int peer, int tag, Communicator communicator, ompi_message_t** handle,
   return MPI_SUCCESS;
 }
 
+// The next communicator will get this one's number, and must not get its leftovers. At the very end
+// there is no next one, and their senders may have gone.
+int discard_unreceived(Communicator communicator) {
+  if (ompi_mpi_state >= OMPI_MPI_STATE_FINALIZE_STARTED) return MPI_SUCCESS;
+  const Pattern pattern = Envelope{communicator}.any_message();
+  while (const std::optional<Sighting> leftover = messenger->peek(pattern, true)) {
+    messenger->receive_claimed(leftover->claim, {}, nullptr);
+  }
+  return MPI_SUCCESS;
+}
+
 mca_pml_base_module_t module{
     .pml_add_procs = succeed,
     .pml_del_procs = succeed,
     .pml_enable = succeed,
     .pml_progress = progress,
     .pml_add_comm = succeed,
-    .pml_del_comm = succeed,
+    .pml_del_comm = discard_unreceived,
     .pml_irecv_init = prepare_receive,
     .pml_irecv = start_receive,
     .pml_recv = receive,

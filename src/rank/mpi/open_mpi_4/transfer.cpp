@@ -1,6 +1,6 @@
 #include "rank/mpi/open_mpi_4/transfer.h"
 
-#include <ompi/mca/pml/base/pml_base_bsend.h>
+#include "rank/mpi/open_mpi_4/attached_buffer.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
@@ -73,7 +73,7 @@ void Send::begin() {
 // once.
 void Send::begin_buffered() {
   if (messenger->try_inject(envelope.label(), staging.outgoing(data))) return finish();
-  void* room = mca_pml_base_bsend_request_alloc_buf(std::max<std::size_t>(data.bytes(), 1));
+  void* room = take_attached_room(data.bytes());
   if (room == nullptr) {
     req_status.MPI_ERROR = MPI_ERR_BUFFER;
     return finish();
@@ -81,7 +81,7 @@ void Send::begin_buffered() {
   const MutableByteView copy(static_cast<std::byte*>(room), data.bytes());
   data.pack_into(copy);
   (new Send(envelope, Data::of(copy), MCA_PML_BASE_SEND_STANDARD))
-      ->start_detached([room](const auto&) { mca_pml_base_bsend_request_free(room); });
+      ->start_detached([room](const auto&) { give_back_attached_room(room); });
   finish();
 }
 

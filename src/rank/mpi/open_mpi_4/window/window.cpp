@@ -31,6 +31,8 @@ int Window::access(int target, const Access& access) {
   if (epoch_ == Epoch::none && lock_on(target) == Lock::none) return MPI_ERR_RMA_SYNC;
   if (locking_on_access_) take_share_of_lock_all(target);
   origin_.give(target, access);
+  // No credit holds back what a rank sends to itself, so those orders would pile up without bound.
+  if (target == communicator_->c_my_rank) origin_.flush(target, true);
   return MPI_SUCCESS;
 }
 
