@@ -1,28 +1,10 @@
 #include "agent/output/input_pipe.h"
 
-#include <fcntl.h>
-#include <sys/ioctl.h>
 #include <unistd.h>
 
+#include "base/pipe.h"
+
 namespace ferry::agent {
-namespace {
-
-// Leaves the pipe as it is: once its write end is closed, nothing could be put back.
-Result<Bytes> peek_into(int pipe) {
-  int count = 0;
-  if (ioctl(pipe, FIONREAD, &count) != 0) return fail_errno("cannot look into standard input");
-  Bytes bytes(count);
-  if (count == 0) return bytes;
-  const Pipe copy = FERRY_TRY(make_pipe());
-  (void)fcntl(copy.write_end.get(), F_SETPIPE_SZ, fcntl(pipe, F_GETPIPE_SZ));
-  if (tee(pipe, copy.write_end.get(), count, SPLICE_F_NONBLOCK) != count) {
-    return fail("cannot copy the {} bytes that wait in standard input", count);
-  }
-  FERRY_TRY(read_exactly(copy.read_end.get(), bytes));
-  return bytes;
-}
-
-}  // namespace
 
 InputPipe::InputPipe(net::Loop& loop, protocol::output::Inlet inlet, Fd write_end, Fd read_end,
                      net::Task on_room)
@@ -58,7 +40,7 @@ void InputPipe::write_on() {
 }
 
 Result<protocol::output::Inlet> InputPipe::freeze() {
-  const Bytes in_pipe = FERRY_TRY(peek_into(read_end_.get()));
+  const Bytes in_pipe = FERRY_TRY(peek_into_pipe(read_end_.get()));
   frozen_ = true;
   protocol::output::Inlet inlet = inlet_;
   inlet.unread.insert(inlet.unread.begin(), in_pipe.begin(), in_pipe.end());

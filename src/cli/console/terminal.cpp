@@ -4,9 +4,10 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <mutex>
 #include <thread>
+
+#include "base/deaf_thread.h"
 
 namespace ferry::cli {
 
@@ -21,7 +22,8 @@ struct Errands::Shared {
 
 Errands::Errands(net::Loop& loop) : shared_(std::make_shared<Shared>()) {
   shared_->loop = &loop;
-  std::thread(Shared::serve, shared_).detach();
+  // A closed pipe, or a terminal that belongs to another job, then gives an error and no signal.
+  start_deaf_thread(Shared::serve, shared_).detach();
 }
 
 Errands::~Errands() {
@@ -37,11 +39,6 @@ void Errands::run(std::function<net::Task()> errand) {
 }
 
 void Errands::Shared::serve(const std::shared_ptr<Shared>& shared) {
-  // A closed pipe, or a terminal that belongs to another job, then gives an error and no signal.
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, nullptr);
-
   std::unique_lock lock(shared->mutex);
   for (;;) {
     shared->wake.wait(lock, [&] { return shared->errand || shared->loop == nullptr; });

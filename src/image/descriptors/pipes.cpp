@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/pipe.h"
 #include "image/descriptors/borrow.h"
 
 namespace ferry::image {
@@ -22,26 +23,6 @@ bool other_end_is_closed(int end) {
   return poll(&state, 1, 0) == 1;
 }
 
-Result<Pipe> make_pipe_of(int capacity) {
-  Pipe pipe = FERRY_TRY(make_pipe());
-  if (fcntl(pipe.write_end.get(), F_SETPIPE_SZ, capacity) < 0) {
-    return fail_errno("cannot make a pipe of {} bytes", capacity);
-  }
-  return pipe;
-}
-
-// Without taking it out, as the process may yet go on here.
-Result<Bytes> unread_bytes(int read_end, int capacity) {
-  int size = 0;
-  if (ioctl(read_end, FIONREAD, &size) != 0 || size == 0) return Bytes();
-  const Pipe copy = FERRY_TRY(make_pipe_of(capacity));
-  if (tee(read_end, copy.write_end.get(), size, SPLICE_F_NONBLOCK) != size)
-    return fail_errno("cannot copy a pipe");
-  Bytes bytes(size);
-  FERRY_TRY(read_exactly(copy.read_end.get(), bytes));
-  return bytes;
-}
-
 }  // namespace
 
 Result<Target> capture_pipe(const Sighting& seen, const std::vector<Sighting>& all, bool frozen) {
@@ -53,7 +34,7 @@ Result<Target> capture_pipe(const Sighting& seen, const std::vector<Sighting>& a
   }
   PipeEnd pipe{seen.status.st_ino, fcntl(end.get(), F_GETPIPE_SZ)};
   if (frozen && (seen.flags & O_ACCMODE) != O_WRONLY)
-    pipe.unread = FERRY_TRY(unread_bytes(end.get(), pipe.capacity));
+    pipe.unread = FERRY_TRY(peek_into_pipe(end.get()));
   return pipe;
 }
 

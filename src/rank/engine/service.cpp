@@ -2,8 +2,7 @@
 // program is away computing: otherwise every message would wake it, on the program's own core.
 #include <pthread.h>
 
-#include <csignal>
-
+#include "base/deaf_thread.h"
 #include "base/overloaded.h"
 #include "rank/engine/engine.h"
 
@@ -17,14 +16,8 @@ constexpr Duration long_pause = 40ms;
 
 }  // namespace
 
-// The thread inherits a full mask, so that the program's signals stay with the program's threads.
 void Engine::start_service() {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  service_ = std::thread([this] { serve(); });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  service_ = start_deaf_thread([this] { serve(); });
   pthread_setname_np(service_.native_handle(), "ferry");
 }
 

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "protocol/report.h"
 #include "rank/endpoint.h"
 #include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
@@ -12,8 +13,6 @@
 
 namespace ferry::rank::mpi {
 namespace {
-
-constexpr int stopped_by_ferry = 125;
 
 std::atomic<bool> launcher_found = false;
 std::atomic<bool> channels_found = false;
@@ -78,7 +77,7 @@ void keep_library_going() {
 }
 
 void refuse(std::string_view reason) {
-  Endpoint::instance().abort_job(stopped_by_ferry, reason);
+  Endpoint::instance().abort_job(protocol::exit_stopped_by_ferry, reason);
 }
 
 void refuse_library(std::string_view what_it_does) {

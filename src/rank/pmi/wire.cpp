@@ -4,10 +4,9 @@
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 #include <cstdlib>
-#include <thread>
 
+#include "base/deaf_thread.h"
 #include "base/fd.h"
 #include "rank/endpoint.h"
 #include "rank/mpi/start_up.h"
@@ -70,16 +69,6 @@ void serve(Fd socket) {
   }
 }
 
-// The program's signals are for its own threads.
-void start_deaf_thread(Fd socket) {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread(serve, std::move(socket)).detach();
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-}
-
 }  // namespace
 
 void serve_on_descriptor() {
@@ -88,7 +77,7 @@ void serve_on_descriptor() {
   setenv("PMI_FD", std::to_string(ends->first.release()).c_str(), 1);
   setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
   setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
-  start_deaf_thread(std::move(ends->second));
+  start_deaf_thread(serve, std::move(ends->second)).detach();
 }
 
 }  // namespace ferry::rank::pmi

@@ -1,0 +1,31 @@
+#include "base/pipe.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+
+namespace ferry {
+
+Result<Pipe> make_pipe_of(int capacity_bytes) {
+  Pipe pipe = FERRY_TRY(make_pipe());
+  if (fcntl(pipe.write_end.get(), F_SETPIPE_SZ, capacity_bytes) < 0) {
+    return fail_errno("cannot make a pipe of {} bytes", capacity_bytes);
+  }
+  return pipe;
+}
+
+Result<Bytes> peek_into_pipe(int read_end) {
+  int count = 0;
+  if (ioctl(read_end, FIONREAD, &count) != 0) return fail_errno("cannot look into a pipe");
+  Bytes bytes(count);
+  if (count == 0) return bytes;
+  // A user with many pipes open is refused large ones, and a small one may still hold it all.
+  auto roomy = make_pipe_of(fcntl(read_end, F_GETPIPE_SZ));
+  const Pipe copy = FERRY_TRY(roomy ? std::move(roomy) : make_pipe());
+  if (tee(read_end, copy.write_end.get(), count, SPLICE_F_NONBLOCK) != count) {
+    return fail("cannot copy the {} bytes that wait in a pipe", count);
+  }
+  FERRY_TRY(read_exactly(copy.read_end.get(), bytes));
+  return bytes;
+}
+
+}  // namespace ferry
