@@ -50,7 +50,8 @@ def test_a_message_of_the_vote_is_lost_for_good(stage, point, senders, receivers
 
 
 @pytest.mark.parametrize("fault", ["pause", "isolate"])
-@pytest.mark.parametrize("point, victim", [("source.copy", "host1"), ("destination.resume", "host3")])
+@pytest.mark.parametrize("point, victim",
+                         [("source.copy", "host1"), ("destination.resume", "host3")])
 def test_a_node_returns_to_a_move_after_the_job_was_stopped(stage, point, victim, fault):
     scene = stage(*LAYOUT, IMPATIENT)
     scene.hold_at(point, *DRAIN)
@@ -64,7 +65,8 @@ def test_a_node_returns_to_a_move_after_the_job_was_stopped(stage, point, victim
 
 @pytest.mark.parametrize("fault, timeouts, attended", [
     ("pause", 5, True), ("isolate", 1.6, True), ("isolate", 5, True), ("isolate", 2.3, False)])
-@pytest.mark.parametrize("point, victim", [("destination.request", "host1"), ("source.copy", "host3")])
+@pytest.mark.parametrize("point, victim",
+                         [("destination.request", "host1"), ("source.copy", "host3")])
 def test_a_party_returns_long_after_the_job_has_gone_on_without_it(stage, point, victim, fault,
                                                                    timeouts, attended):
     """Alone, it may have concluded that the job is lost. That must not become true on its return."""
@@ -241,7 +243,8 @@ def test_a_cut_off_destination_is_not_declared_drained(stage):
     finish_without(scene, "host1")
 
 
-@pytest.mark.parametrize("point, victim", [("source.copy", "host0"), ("destination.resume", "host1")])
+@pytest.mark.parametrize("point, victim",
+                         [("source.copy", "host0"), ("destination.resume", "host1")])
 def test_a_job_stops_cleanly_when_no_rank_is_left_in_sight(stage, point, victim):
     scene = stage(3, "-n 1 --spares 2", IMPATIENT, [*LIGHT_TRAFFIC, "--neighbours", 0],
                   timing=["--compute", 0.001])

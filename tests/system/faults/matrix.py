@@ -51,7 +51,8 @@ class Case:
         if self.victim == "peer" or (self.victim == "source" and not self.moment.consented):
             return {Ending.STOPPED}
         if self.victim == "destination" and self.moment.may_be_granted:
-            return {Ending.STOPPED} if self.moment.committed else {Ending.STOPPED, Ending.UNDISTURBED}
+            certain = self.moment.committed
+            return {Ending.STOPPED} if certain else {Ending.STOPPED, Ending.UNDISTURBED}
         if self.victim == "rank":
             # A frozen copy that is killed after its image was taken need not be missed.
             spare_copy = self.moment.copied and self.moment.point != "destination.running"

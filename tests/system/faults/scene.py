@@ -7,8 +7,8 @@ from harness import FERRY, SOURCE, Cluster, HoldPoints, Trial, wait_until
 
 from .moments import PHASES
 
-LIGHT_TRAFFIC = ["--all-print", "--wildcard", "--state", "200K", "--rewrite", 0.05, "--busy-ranks", 1,
-                 "--busy-factor", 3, "--progress", 10]
+LIGHT_TRAFFIC = ["--all-print", "--wildcard", "--state", "200K", "--rewrite", 0.05,
+                 "--busy-ranks", 1, "--busy-factor", 3, "--progress", 10]
 
 
 class Scene:

@@ -1,0 +1,72 @@
+# Testing real processes under faults
+
+**Problem.** The simulator runs the protocols, but not the agents that drive them, the commands, the
+files or TCP. The first system tests struck at a few moments that their authors had chosen.
+
+## The matrix
+
+`tests/system/faults/moments.py` reads the phases and the hold points from the source: 13 moments.
+Each is crossed with 53 pairs of victim and fault, which makes 689 cases. In each, one drain runs on 7
+nodes in network namespaces, laid out so that root, source, witness, destination, peer and directory
+holder are six different nodes. The endings in `faults/matrix.py` were written from the design before
+the first run, and none has been changed since.
+
+Three choices did the finding:
+
+- A victim that holds no rank stays down until the job has outlived the node timeout by half. A test
+  that heals after a few seconds never sees what a node concludes when it is alone.
+- A drain that says "done" is taken at its word: the source loses power at once.
+- The victim comes back afterwards and must take the rank.
+
+**Two incarnations.** The message record cannot show a second copy that is turned away before its
+first message, and sampling `/proc` would miss a short one. So `traffic --ticks` counts into a file from
+a thread that needs no message. With a bug planted (a source in doubt resumes without asking), 2 of the
+3 cases tried failed, and in one of them only the ticks showed it.
+
+The first matrix reported a rank that had run twice, and it was the instrument: `exit()` writes out the
+buffer of a `dprintf` in another thread again. A program of five lines did that in 37 of 100 runs with
+no ferry at all. The ticks use `write` now.
+
+## What was found
+
+Six bugs, all in docs/bugs.md, none in the vote or the channels. Each was a node or a command that took
+its own partial view for the truth.
+
+The worst first looked harmless. Seven cases failed because a cut-off destination had removed the
+contact file. That it had ended so early meant that it had passed a binding verdict. The guess was that
+it would stop the job on its return, but twelve cases written to show that all passed: a node that loses
+the launcher together with the hosts leaves at once, before it can tell anyone. With no launcher it
+stays, and two more cases lost the job.
+
+Only reasoned about: having a complete tree turn such a verdict away. That needs a guard in both
+directions of every merge. Making the verdict non-binding where it is passed uses rules that exist.
+
+## Runs
+
+All on one machine of 32 cores, with a load between 20 and 3,400 from other work.
+
+| Run | Result | Time |
+|---|---|---|
+| The first matrix, with no `exile` yet | 641 of 650: 7 lost contact files, 1 stale booking, 1 false tick | 9 min 23 s |
+| The matrix after the fixes | 689 of 689 | 7 min 20 s, 48 at a time on 14 cores shared with the soak |
+| Pauses and partitions of 11 s, with a node timeout of 12 s, from the copy on | 162 of 162 | Once, by hand |
+| Named scenarios | 37 of 37 | 100 s, 14 at a time |
+| The first soak | No verdict: the first four reference runs timed out, and it was stopped | |
+| The second soak, 20 jobs of 50 drains | 19 jobs right. In seed 4, `ferry attach` denied a healthy job | 18 min, on 14 cores for most of it |
+| Seed 4 after that fix | Right | 7 min |
+| The simulator after the change to the tree | 300,000 seeds | |
+
+The last two soaks together: 1,000 drains under 2,362 faults, 1,346 moves committed, 190 aborted and 3
+refused, and 399,670,115 messages, each delivered once and in order. 3 drains exited 1 under their
+faults, and succeeded when given again. The other 19 seeds were not run again after the last fix.
+
+In the first soak 20 reference runs under mpirun started at once: 100 spinning ranks, of which one job
+did 50,000 of about 110,000 steps in 180 s. They take turns now, and have no time limit of their own.
+
+## Not covered
+
+- The mover has no channel that opens late in the matrix, so a directory holder there is only published
+  to. The soak's late pairs do look ranks up.
+- The matrix moves one rank. Drains of two ranks, and several faults at once, are the soak's.
+- The kernel's out-of-memory killer is imitated by SIGKILL to the half-filled process.
+- A seed of the soak fixes the dice but not the timing, so a failure need not come again.
