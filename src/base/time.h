@@ -11,6 +11,10 @@ using Clock = std::chrono::steady_clock;
 using Instant = Clock::time_point;
 using Duration = std::chrono::nanoseconds;
 
+inline Duration unix_time() {
+  return std::chrono::system_clock::now().time_since_epoch();
+}
+
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -1,4 +1,6 @@
 // ferry attach: becomes the launcher of a job that is running, or that has ended with none.
+#include "cli/attach.h"
+
 #include <numeric>
 
 #include "agent/daemon/request.h"
@@ -11,9 +13,8 @@ namespace {
 
 constexpr Duration answer_timeout = 30s;
 
-struct Options {
+struct Options : AttachOptions {
   std::string job;
-  bool tag_output = false;
 };
 
 // Runs the loop until what `start` begins has called back.
@@ -48,27 +49,31 @@ Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
   return fail("job {} is not running any more", contact.name);
 }
 
-Result<int> attach(const Options& options) {
-  const Contact contact = FERRY_TRY(find_job(options.job));
+}  // namespace
+
+Result<int> attach(const Contact& contact, const AttachOptions& options) {
+  EventLog log = FERRY_TRY(EventLog::open(options.event_log));
   protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   const Incarnation predecessor = FERRY_TRY(inquire(contact)).facts.launcher;
   spec.tag_output |= options.tag_output;
 
   net::Loop loop;
-  Foreground foreground(loop, spec, contact.credentials, predecessor);
+  Foreground foreground(loop, spec, contact.credentials, std::move(log), predecessor);
   const net::Signals signals =
       Foreground::catch_signals(loop, [&](int number) { foreground.take_signal(number); });
   return foreground.follow();
 }
 
-}  // namespace
-
 Action declare_attach(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.job_option(options->job);
   syntax.flag("-l,--tag-output", options->tag_output, "Begin each line with its rank");
+  syntax.option("--event-log", "FILE", options->event_log,
+                "Append the job's events to this file, from the first that it remembers");
   return [options]() -> Result<int> {
-    const Result<int> outcome = attach(*options);
+    const Result<int> outcome = find_job(options->job).and_then([&](const Contact& contact) {
+      return attach(contact, *options);
+    });
     return outcome ? *outcome : give_up(protocol::exit_stopped_by_ferry, outcome.error());
   };
 }

@@ -3,6 +3,7 @@
 
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
+#include "cli/moves/this_host.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -13,6 +14,7 @@ constexpr Duration cordon_patience = 2s;
 
 struct DrainOptions : MoveOptions {
   bool no_wait = false;
+  bool here = false;
 };
 
 // A node that is out of touch may have been given a rank since it last reported.
@@ -57,10 +59,28 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
   }
 }
 
+Result<> check_usage(const DrainOptions& options) {
+  if (!options.here && options.operands.empty())
+    return fail("name a NODE to drain, or give --here");
+  const bool is_for_one_job =
+      !options.operands.empty() || !options.job.empty() || !options.to.empty();
+  if (options.here && (is_for_one_job || options.dry_run)) {
+    return fail(
+        "--here drains every job on this host, so it takes no NODE, --job, --to or --dry-run");
+  }
+  return {};
+}
+
 Result<int> run(const DrainOptions& options) {
   Summary summary(options.json);
-  auto terms = options.terms("ferry drain");
+  if (const Result<> usage = check_usage(options); !usage)
+    return give_up(exit_bad_usage, usage.error());
+  auto terms = options.terms(options.here ? "ferry drain --here" : "ferry drain");
   if (!terms) return give_up(exit_bad_usage, terms.error());
+  if (options.here) {
+    drain_this_host({*terms, !options.no_wait}, options.limit(), summary);
+    return summary.print();
+  }
   const auto contact = find_job(options.job);
   if (!contact) return summary.print_failure(contact.error());
   const auto nodes = find_nodes(*contact, options.operands);
@@ -78,8 +98,10 @@ Result<int> run(const DrainOptions& options) {
 
 Action declare_drain(Syntax& syntax) {
   const auto options = std::make_shared<DrainOptions>();
-  syntax.operands("NODE", options->operands, Syntax::Need::required,
+  syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The nodes to empty, by name or as in node[01-04]");
+  syntax.flag("--here", options->here,
+              "Drain this host in every job that runs on it; for root, in those of all users");
   syntax.option("--to", "NODE,...", options->to, "Move the ranks to these nodes and no others");
   options->declare_terms(syntax);
   syntax.flag("--no-wait", options->no_wait,

@@ -21,9 +21,10 @@ protocol::Verdict verdict_of_signal(int number) {
 }
 
 Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
-                       const net::Credentials& credentials, Incarnation predecessor)
+                       const net::Credentials& credentials, EventLog log, Incarnation predecessor)
     : loop_(loop),
       job_(spec.id),
+      log_(std::move(log)),
       mesh_(loop, credentials, launcher_node, spec.addresses()),
       console_(loop, mesh_, spec, predecessor,
                [this](const protocol::Verdict& verdict, Console::Parting parting) {
@@ -34,6 +35,8 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                }),
       witness_(loop, mesh_, random_number()),
       suspension_(loop) {
+  log_.begin(spec);
+  console_.on_event([this](const protocol::history::Event& event) { log_.add(event); });
   mesh_.subscribe<protocol::move::Message>(
       net::Topic::move,
       [this](NodeId from, const auto& message) { witness_.receive(from, message); });
@@ -41,6 +44,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
 
 int Foreground::follow() {
   while (!verdict_) loop_.run();
+  if (parting_ == Console::Parting::job_over) log_.end(*verdict_);
   if (!verdict_->reason.empty()) say("{}", verdict_->reason);
   if (parting_ == Console::Parting::lost_touch) {
     say("if it is this host that is cut off, the job goes on and `ferry attach` takes it up");

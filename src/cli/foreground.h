@@ -3,13 +3,14 @@
 
 #include "agent/moves/witness_post.h"
 #include "cli/console/console.h"
+#include "cli/history/event_log.h"
 
 namespace ferry::cli {
 
 class Foreground {
  public:
   Foreground(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
-             Incarnation predecessor = 0);
+             EventLog log, Incarnation predecessor = 0);
 
   // Runs the loop until the job has ended, says why it has, and yields its exit status.
   int follow();
@@ -26,6 +27,7 @@ class Foreground {
 
   net::Loop& loop_;
   JobId job_;
+  EventLog log_;
   net::Mesh mesh_;
   Console console_;
   agent::WitnessPost witness_;

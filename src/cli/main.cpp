@@ -7,8 +7,13 @@ int main(int count, char** arguments) {
       {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
       {"undrain", "Let drained nodes take ranks again", declare_undrain},
       {"move", "Move ranks to a node", declare_move},
+      {"cancel", "Call off drains and moves; the ranks run on", declare_cancel},
+      {"stop", "End a job", declare_stop},
       {"attach", "Take over the output and the signals of a job", declare_attach},
       {"status", "Show a job's nodes and ranks", declare_status},
+      {"history", "List a job's moves, drains and slow nodes", declare_history},
+      {"trace", "Print a job's history as a timeline for Perfetto", declare_trace},
+      {"metrics", "Print a job's metrics for Prometheus", declare_metrics},
       {"check", "Try whether this host can run and move ranks", declare_check},
       {"agent", "Serve jobs on this node", declare_agent},
   };

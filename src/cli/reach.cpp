@@ -82,18 +82,6 @@ class Search {
   std::string complaint_;  // about the first that failed
 };
 
-// A job whose nodes are out of reach may well run on, so it counts as running.
-bool is_over(const Contact& contact) {
-  net::Loop loop;
-  bool over = false;
-  const net::Pending search = reach_any_agent(loop, contact, [&](Result<Reached> reached) {
-    over = !reached && reached.error().error_number == ESRCH;
-    loop.stop();
-  });
-  loop.run();
-  return over;
-}
-
 std::string list(const std::vector<Contact>& contacts) {
   std::string text;
   for (const Contact& contact : contacts) {
@@ -113,6 +101,17 @@ std::vector<Contact> contacts_named(const std::string& name) {
 }
 
 }  // namespace
+
+bool is_over(const Contact& contact) {
+  net::Loop loop;
+  bool over = false;
+  const net::Pending search = reach_any_agent(loop, contact, [&](Result<Reached> reached) {
+    over = !reached && reached.error().error_number == ESRCH;
+    loop.stop();
+  });
+  loop.run();
+  return over;
+}
 
 Result<Contact> find_job(const std::string& name) {
   std::vector<Contact> contacts = contacts_named(name);

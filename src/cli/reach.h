@@ -12,6 +12,9 @@ using agent::Contact;
 // contact files fit, so the job that it yields may yet turn out to be over.
 Result<Contact> find_job(const std::string& name);
 
+// A job whose nodes are out of reach may well run on, so it counts as running.
+bool is_over(const Contact& contact);
+
 // Those that are not known to be over. Stale contact files are cleared.
 std::vector<Contact> running_jobs(const std::string& name = "");
 

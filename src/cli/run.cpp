@@ -25,6 +25,9 @@ struct Options {
   std::optional<double> timeout_seconds;
   std::optional<double> keep_seconds;
   bool hand_back = false;
+  protocol::Care care;
+  std::optional<double> health_seconds;
+  std::string event_log;
 };
 
 void declare_nodes(Syntax& syntax, RunOptions& job) {
@@ -57,6 +60,31 @@ void declare_ranks(Syntax& syntax, RunOptions& job) {
   syntax.flag("--common-cpu", job.common_cpu,
               "Use only the CPU features that all nodes share, so ranks can move to any");
   syntax.flag("--native", job.native, "Use MPI's own transports, with no migration");
+}
+
+void declare_care(Syntax& syntax, Options& options) {
+  syntax.flag("--auto-drain", options.care.auto_drain,
+              "Drain a node that holds the job back, onto a spare that is clearly faster");
+  syntax.option("--health-command", "COMMAND", options.care.health_command,
+                "Run this shell command on each node, and drain one where it fails");
+  syntax.option("--health-period", "SECONDS", options.health_seconds,
+                "The pause between two runs of the health command (default 5)");
+  syntax.option("--event-log", "FILE", options.event_log,
+                "Append each move, drain and suspicion to this file, as a line of JSON");
+}
+
+Result<protocol::Care> plan_care(const Options& options) {
+  protocol::Care care = options.care;
+  if (options.job.native && (care.auto_drain || !care.health_command.empty())) {
+    return fail("ranks cannot move with --native; drop it, or --auto-drain and --health-command");
+  }
+  if (options.detach && !options.event_log.empty()) {
+    return fail("--event-log is kept by the launcher; with --detach, give it to `ferry attach`");
+  }
+  if (options.health_seconds) {
+    care.health_period = FERRY_TRY(checked_seconds("--health-period", *options.health_seconds));
+  }
+  return care;
 }
 
 // A file goes with the job. Any other input has to wait for a launcher.
@@ -97,6 +125,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   Plan plan = FERRY_TRY(make_plan(options.job));
   FERRY_TRY(plan_streams(options, plan.spec));
+  plan.spec.care = FERRY_TRY(plan_care(options));
   return plan;
 }
 
@@ -121,7 +150,7 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
   return exit_status;
 }
 
-int launch_and_follow(const Options& options, Plan plan) {
+int launch_and_follow(const Options& options, Plan plan, EventLog log) {
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -142,7 +171,7 @@ int launch_and_follow(const Options& options, Plan plan) {
         launch.spec().name);
     return 0;
   }
-  foreground.emplace(loop, launch.spec(), launch.credentials());
+  foreground.emplace(loop, launch.spec(), launch.credentials(), std::move(log));
   return follow(loop, options, launch, *foreground);
 }
 
@@ -152,7 +181,9 @@ int run(Options& options) {
   auto environment = mpi::rank_environment(plan->spec);
   if (!environment) return give_up(protocol::exit_stopped_by_ferry, environment.error());
   plan->spec.program.environment = std::move(*environment);
-  return launch_and_follow(options, std::move(*plan));
+  auto log = EventLog::open(options.event_log);
+  if (!log) return give_up(exit_bad_usage, log.error());
+  return launch_and_follow(options, std::move(*plan), std::move(*log));
 }
 
 }  // namespace
@@ -161,6 +192,7 @@ Action declare_run(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   declare_ranks(syntax, options->job);
   declare_nodes(syntax, options->job);
+  declare_care(syntax, *options);
   syntax.option("--job", "NAME", options->job.job_name,
                 "The job's name for the other commands (default the program's)");
   syntax.flag("-l,--tag-output", options->tag_output, "Begin each line with its rank");

@@ -1,6 +1,8 @@
 // ferry status: where the job's ranks run, and how its nodes are.
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/fd.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/portrait.h"
@@ -9,15 +11,39 @@
 namespace ferry::cli {
 namespace {
 
+constexpr Duration watch_period = 1s;
+constexpr std::string_view clear_screen = "\033[H\033[J";
+
 struct Options {
   std::string job;
   bool json = false;
+  bool watch = false;
 };
+
+Result<std::string> portray(const Contact& contact, const Options& options) {
+  return (options.json ? status_json : status_table)(contact, FERRY_TRY(inquire(contact)));
+}
+
+// A job that is out of reach may come back, so only one that is over ends the watch.
+Result<int> watch(const Contact& contact, const Options& options, std::string text) {
+  const bool redraws = !options.json && isatty(STDOUT_FILENO) == 1;
+  for (std::string shown;;) {
+    if (std::exchange(shown, text) != text) {
+      const std::string frame = fmt::format("{}{}", redraws ? clear_screen : "", text);
+      FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(frame)));
+    }
+    std::this_thread::sleep_for(watch_period);
+    const Result<std::string> next = portray(contact, options);
+    if (!next && is_over(contact)) return 0;
+    if (!next) say("{}", next.error().message);
+    text = next.value_or(text);
+  }
+}
 
 Result<int> show_status(const Options& options) {
   const Contact contact = FERRY_TRY(find_job(options.job));
-  const auto overview = FERRY_TRY(inquire(contact));
-  const std::string text = (options.json ? status_json : status_table)(contact, overview);
+  const std::string text = FERRY_TRY(portray(contact, options));
+  if (options.watch) return watch(contact, options, text);
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(text)));
   return 0;
 }
@@ -28,6 +54,7 @@ Action declare_status(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.job_option(options->job);
   syntax.flag("--json", options->json, "Print every node and rank, for scripts");
+  syntax.flag("--watch", options->watch, "Show each change, until the job ends");
   return [options] { return show_status(*options); };
 }
 

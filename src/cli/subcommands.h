@@ -9,8 +9,13 @@ Action declare_run(Syntax& syntax);
 Action declare_drain(Syntax& syntax);
 Action declare_undrain(Syntax& syntax);
 Action declare_move(Syntax& syntax);
+Action declare_cancel(Syntax& syntax);
+Action declare_stop(Syntax& syntax);
 Action declare_attach(Syntax& syntax);
 Action declare_status(Syntax& syntax);
+Action declare_history(Syntax& syntax);
+Action declare_trace(Syntax& syntax);
+Action declare_metrics(Syntax& syntax);
 Action declare_check(Syntax& syntax);
 Action declare_agent(Syntax& syntax);
 

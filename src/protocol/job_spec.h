@@ -33,6 +33,13 @@ struct Binding {
   std::uint32_t cores_per_rank = 1;
 };
 
+// How nodes come to be drained without a command.
+struct Care {
+  bool auto_drain = false;
+  std::string health_command;
+  Duration health_period = 5s;
+};
+
 struct JobSpec {
   JobId id = 0;
   std::string name;
@@ -45,6 +52,7 @@ struct JobSpec {
   std::optional<std::string> input;  // all of rank 0's, unless it is to come from the launchers
   Duration node_timeout = 60s;
   Duration unattended_timeout = 24h;  // how long an ended job keeps output that nobody has taken
+  Care care;
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }

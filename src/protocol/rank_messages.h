@@ -8,6 +8,7 @@
 #include <string>
 #include <variant>
 
+#include "base/time.h"
 #include "protocol/ids.h"
 
 namespace ferry::protocol {
@@ -59,7 +60,19 @@ struct Resumed {
   std::uint32_t channels_greeted = 0;
 };
 
-using FromRank = std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed>;
+// How long the program has waited for messages. The agent reads it out of the rank's memory.
+struct WaitingClock {
+  std::uint64_t mark = 0x6665'7272'7920'7761;  // tells it from the memory of a wrapper script
+  Duration waited{};
+};
+
+// To each agent that the rank meets.
+struct WaitingClockAt {
+  std::uint64_t address = 0;
+};
+
+using FromRank =
+    std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed, WaitingClockAt>;
 
 // ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
 // the same node, an empty memfd after it. The called rank sizes that before it writes its Welcome.

@@ -46,6 +46,8 @@ struct NodeReport {
   std::uint64_t free_memory_bytes = 0;
   std::vector<RankReport> ranks;
   std::vector<MoveReport> moves;
+  std::string suspicion;  // why it seems to hold the job back, if it does
+  bool quitting = false;  // its agent has had SIGTERM
   bool operator==(const NodeReport&) const = default;
 };
 

@@ -1,4 +1,4 @@
-// Topic::status: a command asks any agent how the job is.
+// Topic::status, history and stop: what a command asks of any agent about the whole job.
 #pragma once
 
 #include "protocol/tree/messages.h"
@@ -10,6 +10,19 @@ struct StatusRequest {};
 struct StatusReply {
   tree::Overview overview;
   bool from_root = false;  // otherwise it is the last that the agent had heard
+};
+
+struct HistoryRequest {};
+
+struct HistoryReply {
+  std::vector<history::Event> events;
+  std::uint64_t forgotten = 0;
+  history::Totals totals;
+};
+
+// Answered by an empty message.
+struct StopRequest {
+  Verdict verdict;
 };
 
 }  // namespace ferry::protocol

@@ -16,6 +16,9 @@ enum class Topic : std::uint8_t {
   move,       // source, destination and witness
   status,     // a command asks how the job is
   drain,      // a command asks for moves
+  health,     // whether a node is slower than the others
+  history,    // a command asks what has happened
+  stop,       // a command ends the job
 };
 
 }  // namespace ferry::protocol

@@ -140,7 +140,7 @@ def test_the_death_of_a_spare_is_no_error(ferry):
 
 
 @pytest.mark.parametrize("node", ["local0", "local1"])
-@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGINT])
 def test_the_death_of_a_host_stops_the_job_before_the_node_timeout(ferry, node, number):
     job = start_mpi_job(ferry, "--local", 2, "--node-timeout", 100_000)
     os.kill(job.node(node)["pid"], number)

@@ -16,7 +16,7 @@ class Daemon {
 
   Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure);
 
-  // Stops the loop, but first the job, if that has ranks here.
+  // Stops the loop, once the job has been seen to as Job::quit() says.
   void shut_down(int signal_number);
 
  private:

@@ -3,10 +3,15 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "agent/commands.h"
 #include "agent/contact.h"
 #include "agent/daemon/request.h"
+#include "agent/health/doorbell.h"
+#include "agent/health/farewell.h"
+#include "agent/health/health_command.h"
+#include "agent/health/slow_node.h"
 #include "agent/hosting/ranks.h"
 #include "agent/moves/moves.h"
 #include "agent/switchboard/switchboard.h"
@@ -36,9 +41,19 @@ struct Job::Parts {
         ranks(context, output, rank_handlers()),
         switchboard(context, ranks, tree),
         moves(context, ranks, output, tree, switchboard, commands),
+        slow_node_watch(context, ranks, tree, moves),
+        health_command(context, tree, moves),
+        doorbell(context, moves),
         contact_check(loop),
         quit_deadline(loop) {
     output.on_settled([this] { leave_if_finished(); });
+    serve_commands();
+    publish_contact();
+    // Somebody may have cleaned up too eagerly.
+    contact_check.every(contact_check_period, [this] { publish_contact(); });
+  }
+
+  void serve_commands() {
     commands.subscribe<protocol::LaunchRequest>(
         net::Topic::launch, [this](Caller caller, const protocol::LaunchRequest& request) {
           if (const auto connection = caller.lock()) reply(*connection, answer(request));
@@ -46,9 +61,16 @@ struct Job::Parts {
     commands.subscribe<protocol::StatusRequest>(
         net::Topic::status,
         [this](Caller caller, protocol::StatusRequest) { tell_status(caller); });
-    publish_contact();
-    // Somebody may have cleaned up too eagerly.
-    contact_check.every(contact_check_period, [this] { publish_contact(); });
+    commands.subscribe<protocol::HistoryRequest>(net::Topic::history, [this](Caller caller, auto) {
+      if (const auto connection = caller.lock())
+        connection->send(net::Topic::history, tree.history());
+    });
+    commands.subscribe<protocol::StopRequest>(net::Topic::stop,
+                                              [this](Caller caller, auto request) {
+                                                tree.stop_job(std::move(request.verdict));
+                                                if (const auto connection = caller.lock())
+                                                  connection->send_bytes(net::Topic::stop, {});
+                                              });
   }
 
   Tree::Handlers tree_handlers() {
@@ -68,13 +90,16 @@ struct Job::Parts {
     protocol::NodeReport report{
         .node = context.self, .incarnation = context.incarnation, .pid = getpid()};
     report.ranks = ranks.reports();
+    report.quitting = farewell.has_value();
     moves.describe(report);
+    slow_node_watch.describe(report);
     return report;
   }
 
   void route(Rank rank, const protocol::FromRank& message) {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) switchboard.dial(rank, *dial);
     moves.on_rank_message(rank, message);
+    slow_node_watch.on_rank_message(rank, message);
   }
 
   void note_change(Rank rank) {
@@ -113,6 +138,7 @@ struct Job::Parts {
   void end() {
     ending = true;
     invitations.clear();
+    if (farewell) finish_soon();
     moves.end();
     ranks.end_all();
     leave_if_finished();
@@ -122,6 +148,28 @@ struct Job::Parts {
     if (!ending || leaving || ranks.any_alive() || !output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
+  }
+
+  void quit(int signal_number) {
+    if (ending) return finish_soon();
+    if (signal_number == SIGTERM && !spec.native) return bid_farewell();
+    if (ranks.reports().empty()) return on_over();
+    finish_soon();
+    tree.stop_job({protocol::exit_stopped_by_ferry,
+                   fmt::format("the agent of node {} got SIG{} while it hosted ranks",
+                               spec.nodes[context.self].name, sigabbrev_np(signal_number))});
+  }
+
+  void bid_farewell() {
+    if (farewell) return;
+    farewell.emplace(context, ranks, tree, moves, [this] {
+      if (!ending) on_over();
+    });
+  }
+
+  // Output that no launcher takes would otherwise keep the agent for a day.
+  void finish_soon() {
+    quit_deadline.after(quit_timeout, [this] { finish(); });
   }
 
   void finish() {
@@ -143,6 +191,10 @@ struct Job::Parts {
   Ranks ranks;
   Switchboard switchboard;
   Moves moves;
+  SlowNodeWatch slow_node_watch;
+  HealthCommand health_command;
+  Doorbell doorbell;
+  std::optional<Farewell> farewell;
   std::map<NodeId, net::Pending> invitations;
   net::Timer contact_check;
   net::Timer quit_deadline;
@@ -168,14 +220,7 @@ void Job::start_first_ranks() {
 }
 
 void Job::quit(int signal_number) {
-  if (!parts_->ending && parts_->ranks.reports().empty()) return parts_->on_over();
-  // Output that no launcher takes would otherwise keep the agent for a day.
-  parts_->quit_deadline.after(quit_timeout, [this] { parts_->finish(); });
-  if (parts_->ending) return;
-  parts_->tree.stop_job(
-      {protocol::exit_stopped_by_ferry,
-       fmt::format("the agent of node {} got SIG{} while it hosted ranks; drain a node first",
-                   spec().nodes[parts_->context.self].name, sigabbrev_np(signal_number))});
+  parts_->quit(signal_number);
 }
 
 void Job::adopt_node(NodeId caller, std::shared_ptr<net::Connection> connection) {

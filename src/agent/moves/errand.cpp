@@ -121,6 +121,7 @@ void Errand::note(move::Outcome outcome) {
   if (postponed && outcome.ending == Ending::refused) return;
   outcome.cause = terms_.cause;
   outcome.control_messages = std::exchange(uncharged_messages_, 0);
+  if (!terms_.dry_run) site_.tree.record(outcome);
   outcomes_.push_back(std::move(outcome));
 }
 
@@ -267,7 +268,7 @@ std::string Errand::find_obstacle() {
   for (const Rank rank : wanted()) {
     if (may_be_exiting(rank)) return fmt::format("rank {} to exit", rank);
   }
-  return find_failure().empty() ? handover_->advance() : "";
+  return find_failure().empty() ? handover_->advance(!listeners_.empty()) : "";
 }
 
 // Its move has failed, but that is no failure of the drain if the rank was on its way out.
@@ -313,13 +314,23 @@ void Errand::complete() {
     });
     if (!left && !site_.hosts(rank)) completion.elsewhere.push_back(rank);
   }
-  if (!completion.failure.empty() && std::ranges::all_of(callers_, &Caller::expired)) {
-    for (const auto& [rank, record] : records_) {
-      if (!record.last_reason.empty()) say("rank {} did not move: {}", rank, record.last_reason);
-    }
-    say("{} failed: {}", terms_.cause, completion.failure);
-  }
   for (const Caller& caller : callers_) answer(caller, completion);
+  if (is_drain()) tell_listeners(completion.failure);
+}
+
+// They do not get the outcomes, so one rank's reason stands for all.
+void Errand::tell_listeners(std::string failure) {
+  for (const auto& [rank, record] : records_) {
+    if (failure.empty() || called_off() || record.last_reason.empty() || !site_.hosts(rank))
+      continue;
+    failure += fmt::format("; rank {} did not move: {}", rank, record.last_reason);
+    break;
+  }
+  if (!failure.empty()) {
+    const bool unheard = std::ranges::all_of(callers_, &Caller::expired);
+    site_.tree.record(Note{Note::Kind::drain_failed, failure, unheard});
+  }
+  for (const OnEnd& on_end : listeners_) on_end(failure);
 }
 
 }  // namespace ferry::agent

@@ -17,10 +17,13 @@ void answer(const Caller& caller, const move::Answer& answer);
 
 class Errand {
  public:
+  using OnEnd = std::function<void(const std::string& failure)>;
+
   // With no `ranks` it takes all that are here; with a `handover` it then sees that through too.
   Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* handover, move::Terms terms);
 
   void add_caller(Caller caller);
+  void add_listener(OnEnd on_end) { listeners_.push_back(std::move(on_end)); }
   void amend(const move::Terms& terms);  // what they leave open stays as it was
   void call_off(const std::string& reason);
 
@@ -64,12 +67,14 @@ class Errand {
   std::string find_failure() const;
   void report_progress();
   void complete();
+  void tell_listeners(std::string failure);
 
   Site& site_;
   std::optional<std::vector<Rank>> ranks_;
   Handover* handover_;
   move::Terms terms_;
   std::vector<Caller> callers_;
+  std::vector<OnEnd> listeners_;
   std::map<Rank, Record> records_;
   std::list<Outgoing> moves_;
   std::vector<move::Outcome> outcomes_;

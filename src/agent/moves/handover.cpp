@@ -4,7 +4,7 @@ namespace ferry::agent {
 
 constexpr Duration poll_interval = 5ms;
 
-std::string Handover::advance() {
+std::string Handover::advance(bool unasked) {
   if (std::string duty = left_tree_ ? "" : find_duty(); !duty.empty()) {
     poll_.after(poll_interval, site_.on_change);
     return duty;
@@ -13,6 +13,7 @@ std::string Handover::advance() {
     left_tree_ = std::make_shared<bool>(false);
     bequest_.reset();
     site_.cordon = protocol::Cordon::drained;
+    site_.tree.record(Note{Note::Kind::drained, "", unasked});
     site_.switchboard.retire();
     site_.tree.retire([this, asked = std::weak_ptr(left_tree_)] {
       if (asked.expired()) return;

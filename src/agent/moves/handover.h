@@ -13,7 +13,7 @@ class Handover {
       : site_(site), witness_(witness), incoming_(incoming), poll_(site.context.loop) {}
 
   // Goes as far as it can. What it waits for, or nothing once the node may lose power.
-  std::string advance();
+  std::string advance(bool unasked);
 
   void undo();
 

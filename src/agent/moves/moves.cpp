@@ -21,12 +21,21 @@ void Moves::advance() {
   std::erase_if(incoming_, [](const auto& entry) { return entry.second.finished(); });
   inheritances_.remove_if([](const Inheritance& inheritance) { return inheritance.finished(); });
   errands_.remove_if([](Errand& errand) { return errand.advance(); });
+  if (std::ranges::none_of(errands_, &Errand::called_off)) {
+    for (const Caller& caller : std::exchange(cancellers_, {})) answer_when_root_knows(caller);
+  }
   std::uint64_t lowest_cap = 0;
   for (const Errand& errand : errands_) {
     const std::uint64_t cap = errand.bytes_per_second();
     if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
   }
   site_.throttle->set_rate(lowest_cap);
+}
+
+bool Moves::is_busy() const {
+  return !site_.leaving.empty() || std::ranges::any_of(incoming_, [](const auto& entry) {
+    return !entry.second.adopted() && !entry.second.finished();
+  });
 }
 
 void Moves::end() {

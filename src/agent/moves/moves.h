@@ -10,8 +10,14 @@ class Moves {
   Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, Switchboard& switchboard,
         Commands& commands);
 
-  // Starts a drain, or joins the one under way. `caller` may be empty.
-  void drain(const move::Terms& terms, Caller caller);
+  // Starts a drain that no command waits for, or joins the one under way. `on_end` must not call
+  // back into this class.
+  void drain_unasked(const move::Terms& terms, Errand::OnEnd on_end);
+
+  void cordon();
+  bool is_open() const { return site_.cordon == protocol::Cordon::open; }
+  bool is_drained() const { return site_.cordon == protocol::Cordon::drained; }
+  bool is_busy() const;  // with a rank on its way in or out
 
   // After the job's verdict: moves give up, and no rank comes or goes.
   void end();
@@ -34,8 +40,11 @@ class Moves {
   void obey(Caller caller, const move::UndrainOrder&);
   void obey(Caller caller, const move::DrainOrder& order);
   void obey(Caller caller, const move::MoveOrder& order);
+  void obey(Caller caller, const move::CancelOrder&);
   std::string find_objection(const move::Order& order) const;
-  void cordon();
+  void reopen(const std::string& cause);
+  Errand& drain(const move::Terms& terms, bool unasked);
+  void answer_when_root_knows(Caller caller);
   void answer_when_root_knows(Caller caller, Instant limit);
   void advance();
 
@@ -46,6 +55,7 @@ class Moves {
   std::list<Inheritance> inheritances_;
   Handover handover_;
   std::list<Errand> errands_;
+  std::vector<Caller> cancellers_;
   bool ended_ = false;
   net::Timer advance_;
 };

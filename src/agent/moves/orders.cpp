@@ -1,4 +1,4 @@
-// What an agent does for `ferry drain`, `undrain` and `move`.
+// What an agent does for `ferry drain`, `undrain`, `move` and `cancel`.
 #include "agent/moves/moves.h"
 
 namespace ferry::agent {
@@ -42,7 +42,7 @@ void Moves::obey(Caller caller, const move::SurveyOrder&) {
 
 void Moves::obey(Caller caller, const move::CordonOrder&) {
   cordon();
-  answer_when_root_knows(caller, Clock::now() + root_patience);
+  answer_when_root_knows(caller);
 }
 
 void Moves::cordon() {
@@ -57,11 +57,28 @@ void Moves::obey(Caller caller, const move::UndrainOrder&) {
   for (Errand& errand : errands_) {
     if (errand.is_drain()) errand.call_off("called off by `ferry undrain`");
   }
+  reopen("ferry undrain");
+  answer_when_root_knows(caller);
+}
+
+void Moves::obey(Caller caller, const move::CancelOrder&) {
+  for (Errand& errand : errands_) {
+    if (!errand.is_drain() || !is_drained()) errand.call_off("called off by `ferry cancel`");
+  }
+  if (!is_drained()) reopen("ferry cancel");
+  cancellers_.push_back(std::move(caller));
+}
+
+void Moves::reopen(const std::string& cause) {
+  if (!is_open()) site_.tree.record(Note{Note::Kind::reopened, cause});
   site_.cordon = Cordon::open;
   witness_.rejoin();
   handover_.undo();
   site_.tree.report_now();
-  answer_when_root_knows(caller, Clock::now() + root_patience);
+}
+
+void Moves::answer_when_root_knows(Caller caller) {
+  answer_when_root_knows(std::move(caller), Clock::now() + root_patience);
 }
 
 // So that the user's next command finds the cordon as this one left it.
@@ -78,20 +95,26 @@ void Moves::obey(Caller caller, const move::DrainOrder& order) {
   if (order.terms.dry_run) {
     return errands_.emplace_back(site_, std::nullopt, nullptr, order.terms).add_caller(caller);
   }
-  drain(order.terms, order.wait ? caller : Caller());
-  if (!order.wait) answer_when_root_knows(caller, Clock::now() + root_patience);
+  drain(order.terms, false).add_caller(order.wait ? caller : Caller());
+  if (!order.wait) answer_when_root_knows(caller);
 }
 
-void Moves::drain(const move::Terms& terms, Caller caller) {
+void Moves::drain_unasked(const move::Terms& terms, Errand::OnEnd on_end) {
+  const std::string objection = find_objection(move::DrainOrder{terms});
+  objection.empty() ? drain(terms, true).add_listener(std::move(on_end)) : on_end(objection);
+}
+
+Errand& Moves::drain(const move::Terms& terms, bool unasked) {
   cordon();
   auto errand = std::ranges::find_if(
       errands_, [](const Errand& known) { return known.is_drain() && !known.called_off(); });
   if (errand == errands_.end()) {
+    if (!is_drained()) site_.tree.record(Note{Note::Kind::draining, terms.cause, unasked});
     errand = errands_.emplace(errand, site_, std::nullopt, &handover_, terms);
   }
   errand->amend(terms);
-  errand->add_caller(std::move(caller));
   site_.on_change();
+  return *errand;
 }
 
 void Moves::obey(Caller caller, const move::MoveOrder& order) {

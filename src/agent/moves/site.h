@@ -13,6 +13,7 @@
 namespace ferry::agent {
 
 namespace move = protocol::move;
+using protocol::history::Note;
 
 // A move has this many streams for the rank's state, and after them one for its pulse.
 constexpr std::uint64_t state_streams = 2;

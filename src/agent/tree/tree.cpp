@@ -69,6 +69,17 @@ void Tree::take_stock(std::function<void(const protocol::StatusReply&)> done) {
   });
 }
 
+void Tree::record(protocol::history::Event::Content content) {
+  membership_.apply(
+      [&](Member& member, Instant) { member.record(unix_time(), std::move(content)); });
+}
+
+protocol::HistoryReply Tree::history() const {
+  const protocol::history::Annals& annals = membership_->annals();
+  return {
+      {annals.events().begin(), annals.events().end()}, annals.count_forgotten(), annals.totals()};
+}
+
 std::uint64_t Tree::ask(const tree::Question::Subject& subject, OnAnswer on_answer) {
   std::uint64_t id = 0;
   membership_.apply([&](Member& member, Instant now) { id = member.ask(subject, now); });

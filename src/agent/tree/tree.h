@@ -68,6 +68,10 @@ class Tree {
   // node's own knowledge has to do.
   void take_stock(std::function<void(const protocol::StatusReply&)> done);
 
+  // Enters it in the job's history, which reaches the other nodes with the next heartbeats.
+  void record(protocol::history::Event::Content content);
+  protocol::HistoryReply history() const;
+
   // For Output.
   struct OutputHooks {
     std::function<bool(Rank)> owes;  // whether the launcher still lacks output of that rank

@@ -17,8 +17,7 @@ namespace {
 
 // The time breaks the tie between two launchers that have the same predecessor.
 Incarnation next_incarnation(Incarnation predecessor) {
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
-  return std::max<Incarnation>(predecessor + 1, now.count());
+  return std::max<Incarnation>(predecessor + 1, unix_time().count());
 }
 
 }  // namespace
@@ -41,6 +40,7 @@ struct Console::State {
   const protocol::JobSpec spec;
   const Incarnation incarnation;
   OnEnd on_end;
+  std::function<void(const protocol::history::Event&)> on_event;
   output::Printer printer;
   output::Feeder feeder;
   Errands writer;
@@ -77,6 +77,8 @@ void Console::State::handle(const tree::Action& action) {
   } else if (std::holds_alternative<tree::Released>(action)) {
     released = true;
     print();
+  } else if (const auto* learned = std::get_if<tree::Learned>(&action)) {
+    on_event(learned->event);
   }
 }
 
@@ -168,6 +170,10 @@ void Console::signal(int number) {
 void Console::stop_job(Verdict verdict) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.stop_job(verdict, now); });
+}
+
+void Console::on_event(std::function<void(const protocol::history::Event&)> handle) {
+  state_->on_event = std::move(handle);
 }
 
 void Console::agent_died(NodeId node) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "net/mesh.h"
+#include "protocol/history/event.h"
 #include "protocol/job_spec.h"
 #include "protocol/report.h"
 
@@ -27,6 +28,9 @@ class Console {
 
   // For Ctrl-C or a failed launch. The first verdict wins, and comes back through `on_end`.
   void stop_job(protocol::Verdict verdict);
+
+  // Gets each event of the job once, the earlier ones too. Set it before the loop runs.
+  void on_event(std::function<void(const protocol::history::Event&)> handle);
 
   // The caller saw that agent's process end, which spares the job the wait for the node timeout.
   void agent_died(NodeId node);

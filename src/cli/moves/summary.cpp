@@ -2,26 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/command_line.h"
-#include "cli/moves/units.h"
 
 namespace ferry::cli {
-namespace {
-
-using Json = nlohmann::ordered_json;
 using move::Ending;
-
-Json phase_times(const move::Outcome& outcome) {
-  Json times;
-  for (std::size_t phase = 0; phase < protocol::move_phase_names.size(); ++phase) {
-    times[std::string(protocol::move_phase_names[phase])] = to_seconds(outcome.phase_times[phase]);
-  }
-  return times;
-}
-
-}  // namespace
 
 bool Summary::add(const Contact& contact, NodeId node, const Result<move::Completion>& completion) {
   const std::string& name = contact.nodes.at(node).name;
@@ -30,23 +14,27 @@ bool Summary::add(const Contact& contact, NodeId node, const Result<move::Comple
   if (!completion) return false;
   for (const move::Outcome& outcome : completion->outcomes) {
     for (Attempt& earlier : attempts_) {
-      earlier.superseded |=
-          earlier.outcome.rank == outcome.rank && earlier.outcome.ending == Ending::refused;
+      earlier.superseded |= earlier.move["rank"] == outcome.rank &&
+                            earlier.move["outcome"] == name_of(Ending::refused);
     }
-    const bool placed = outcome.destination != node;
-    attempts_.push_back({outcome, name, placed ? contact.nodes.at(outcome.destination).name : ""});
+    attempts_.push_back({move_as_json(contact.nodes, outcome)});
   }
   return failure.empty();
 }
 
 int Summary::print() const {
-  if (json_) fmt::print("{}\n", to_json());
-  for (const Attempt& attempt : attempts_) {
-    if (!attempt.outcome.reason.empty()) {
-      if (!json_ || !failures_.empty()) say("{}", describe(attempt));
+  if (json_) fmt::print("{}", to_json());
+  std::map<Rank, const Json*> last_attempts;
+  for (const auto& [move, superseded] : attempts_) {
+    last_attempts[move.at("rank")] = &move;
+    if (has_failed(move)) {
+      if (!json_ || !failures_.empty()) say("{}", describe_move(move));
     } else if (!json_) {
-      fmt::print("{}\n", describe(attempt));
+      fmt::print("{}\n", describe_move(move));
     }
+  }
+  for (const auto& [rank, move] : last_attempts) {
+    if (has_failed(*move) && !failures_.empty()) say("{}", describe_aftermath(*move));
   }
   if (!json_) {
     for (const std::string& remark : remarks_) fmt::print("{}\n", remark);
@@ -61,44 +49,16 @@ int Summary::print_failure(const Error& error) {
   return print();
 }
 
-std::string Summary::describe(const Attempt& attempt) {
-  const move::Outcome& outcome = attempt.outcome;
-  const std::string way =
-      fmt::format("from {}{}{}", attempt.from, attempt.to.empty() ? "" : " to ", attempt.to);
-  if (outcome.ending == Ending::planned) {
-    return fmt::format("rank {} would move {}", outcome.rank, way);
-  }
-  if (outcome.arrived()) {
-    return fmt::format("rank {} moved {}: {}, frozen for {:.3f} s", outcome.rank, way,
-                       format_bytes(outcome.bytes), to_seconds(outcome.frozen));
-  }
-  return fmt::format("the move of rank {} {} was {} in its {} phase: {}", outcome.rank, way,
-                     name_of(outcome.ending), name_of(outcome.last_phase), outcome.reason);
-}
-
 std::string Summary::to_json() const {
   Json json = {{"ok", failures_.empty()},
                {"seconds", to_seconds(Clock::now() - began_)},
                {"error", fmt::format("{}", fmt::join(failures_, "; "))},
                {"moves", Json::array()},
                {"turned_down", Json::array()}};
-  for (const auto& [outcome, from, to, superseded] : attempts_) {
-    json[superseded ? "turned_down" : "moves"].push_back(
-        {{"rank", outcome.rank},
-         {"from", from},
-         {"to", to},
-         {"epoch", outcome.epoch},
-         {"outcome", name_of(outcome.ending)},
-         {"reason", outcome.reason},
-         {"freeze_seconds", to_seconds(outcome.frozen)},
-         {"bytes", outcome.bytes},
-         {"channels", outcome.channels},
-         {"control_messages", outcome.control_messages},
-         {"phase", name_of(outcome.last_phase)},
-         {"phase_seconds", phase_times(outcome)},
-         {"cause", outcome.cause}});
+  for (const auto& [move, superseded] : attempts_) {
+    json[superseded ? "turned_down" : "moves"].push_back(move);
   }
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return to_line(json);
 }
 
 }  // namespace ferry::cli

@@ -2,6 +2,7 @@
 // user.
 #pragma once
 
+#include "cli/history/entry.h"
 #include "cli/moves/dispatch.h"
 
 namespace ferry::cli {
@@ -21,13 +22,10 @@ class Summary {
 
  private:
   struct Attempt {
-    move::Outcome outcome;
-    std::string from;
-    std::string to;           // empty if none was found
+    Json move;
     bool superseded = false;  // refused, and then tried again
   };
 
-  static std::string describe(const Attempt& attempt);
   std::string to_json() const;
 
   bool json_;

@@ -2,9 +2,9 @@
 
 #include <numeric>
 
+#include "agent/spawn.h"
 #include "base/hostlist.h"
 #include "base/text.h"
-#include "cli/launch/spawn.h"
 
 namespace ferry::cli::slurm {
 namespace {
@@ -21,10 +21,11 @@ std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t nod
 std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names) {
   net::Loop loop;
   std::string output;
-  const net::Pending sinfo = run_program(loop, sinfo_arguments(names, "%o"), [&](auto outcome) {
-    output = outcome.value_or("");
-    loop.stop();
-  });
+  const net::Pending sinfo =
+      agent::run_program(loop, sinfo_arguments(names, "%o"), [&](auto outcome) {
+        output = outcome.value_or("");
+        loop.stop();
+      });
   net::Timer deadline(loop);
   deadline.after(sinfo_timeout, [&] { loop.stop(); });
   loop.run();

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "agent/contact.h"
+#include "agent/spawn.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/text.h"
-#include "cli/launch/spawn.h"
 #include "cli/slurm/allocation.h"
 
 namespace ferry::cli::slurm {
@@ -119,7 +119,7 @@ void NodeWatch::shrink_to(const Names& kept, const Names& given) {
 void NodeWatch::run(Names arguments, std::function<void(Result<std::string>)> done) {
   const std::uint64_t number = programs_run_++;
   programs_[number] =
-      run_program(loop_, std::move(arguments), [=, this](Result<std::string> output) {
+      agent::run_program(loop_, std::move(arguments), [=, this](Result<std::string> output) {
         programs_.erase(number);
         done(std::move(output));
       });

@@ -111,4 +111,31 @@ Result<protocol::tree::Overview> inquire(const Contact& contact) {
   return Inquiry(contact).run();
 }
 
+Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overview& overview,
+                           net::Topic topic, ByteView request) {
+  std::vector<NodeId> nodes(contact.nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+    return std::pair(node != overview.root, !overview.nodes[node].in_touch);
+  });
+  net::Loop loop;
+  Result<Bytes> reply = fail("job {} gave no answer", contact.name);
+  std::shared_ptr<net::Connection> connection;
+  const auto end = [&](Result<Bytes> outcome) {
+    if (!reply) reply = std::move(outcome);
+    loop.stop();
+  };
+  const net::Pending search = reach_agent(loop, contact, nodes, [&](Result<Reached> reached) {
+    if (!reached) return end(tl::unexpected(reached.error()));
+    connection = reached->connection;
+    connection->start([&](net::Topic, ByteView bytes) { end(Bytes(bytes.begin(), bytes.end())); },
+                      [&](const Error& error) { end(tl::unexpected(error)); });
+    connection->send_bytes(topic, request);
+  });
+  net::Timer deadline(loop);
+  deadline.after(give_up_after, [&] { loop.stop(); });
+  loop.run();
+  return reply;
+}
+
 }  // namespace ferry::cli

@@ -8,4 +8,8 @@ namespace ferry::cli {
 
 Result<protocol::tree::Overview> inquire(const Contact& contact);
 
+// One request and its reply, with the overview's root or else with another node that is in touch.
+Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overview& overview,
+                           net::Topic topic, ByteView request);
+
 }  // namespace ferry::cli

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <map>
-#include <nlohmann/json.hpp>
 
 #include "base/hostlist.h"
+#include "cli/history/entry.h"
 
 namespace ferry::cli {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using protocol::Cordon;
 using protocol::RankStage;
 using protocol::tree::Overview;
@@ -125,6 +124,25 @@ std::string move_lines(const agent::Contact& job, const Overview& overview) {
   return text;
 }
 
+Json suspects_as_json(const agent::Contact& job, const Overview& overview) {
+  Json list = Json::array();
+  for (NodeId node = 0; node < overview.nodes.size(); ++node) {
+    const auto& [report, in_touch] = overview.nodes[node];
+    if (!in_touch || report.suspicion.empty() || report.ranks.empty()) continue;
+    list.push_back({{"node", job.nodes[node].name}, {"reason", report.suspicion}});
+  }
+  return list;
+}
+
+std::string suspect_lines(const agent::Contact& job, const Overview& overview) {
+  std::string text;
+  for (const Json& suspect : suspects_as_json(job, overview)) {
+    text += fmt::format("suspect: {} is slow: {}\n", suspect.value("node", ""),
+                        suspect.value("reason", ""));
+  }
+  return text;
+}
+
 Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
   Json list = Json::array();
   for (const Node& node : describe_nodes(job, overview)) {
@@ -167,7 +185,7 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
-         move_lines(job, overview);
+         move_lines(job, overview) + suspect_lines(job, overview);
 }
 
 std::string status_json(const agent::Contact& job, const Overview& overview) {
@@ -182,7 +200,8 @@ std::string status_json(const agent::Contact& job, const Overview& overview) {
   status["nodes"] = nodes_as_json(job, overview);
   status["ranks"] = ranks_as_json(job, overview);
   status["moves"] = moves_as_json(job, overview);
-  return status.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  status["suspects"] = suspects_as_json(job, overview);
+  return to_line(status);
 }
 
 }  // namespace ferry::cli

@@ -1,4 +1,5 @@
-// What `ferry drain`, `undrain` and `move` ask of an agent on Topic::drain, and what it answers.
+// What `ferry drain`, `undrain`, `move` and `cancel` ask of an agent on Topic::drain, and what it
+// answers.
 #pragma once
 
 #include <variant>
@@ -26,6 +27,7 @@ struct Survey {
 struct SurveyOrder {};
 struct CordonOrder {};
 struct UndrainOrder {};
+struct CancelOrder {};  // answered once the ranks run again
 
 struct DrainOrder {
   Terms terms;
@@ -38,7 +40,8 @@ struct MoveOrder {
   Survey survey;  // by which the command found the ranks; it spares a second one
 };
 
-using Order = std::variant<SurveyOrder, CordonOrder, UndrainOrder, DrainOrder, MoveOrder>;
+using Order =
+    std::variant<SurveyOrder, CordonOrder, UndrainOrder, DrainOrder, MoveOrder, CancelOrder>;
 
 struct RankProgress {
   Rank rank = 0;

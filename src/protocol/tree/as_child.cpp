@@ -46,7 +46,8 @@ void Member::beat() {
                                 .history_received = parent_->history_received,
                                 .roll_call = parent_->roll_call_answered,
                                 .facts = facts_,
-                                .dead = dead_});
+                                .dead = dead_,
+                                .gossip = annals_.tell(parent_->annals)});
 }
 
 // With one heartbeat under way at a time, a burst of news travels in few messages.
@@ -58,7 +59,10 @@ void Member::beat_if_needed() {
   }
   const bool owes_answer =
       parent_->roll_call_answered != bulletin_.roll_call && roll_call_answered();
-  if ((news_for_parent_ || owes_answer) && !parent_->reply_due && !dismissed_at_) beat();
+  // A node that is about to go must not take the only copy of an event with it.
+  const bool must_confide = retirement_ != Retirement::none && owes_events();
+  if ((news_for_parent_ || owes_answer || must_confide) && !parent_->reply_due && !dismissed_at_)
+    beat();
 }
 
 bool Member::accepts_path(const std::vector<NodeId>& path) const {
@@ -102,6 +106,7 @@ void Member::take_reply(const Reply& reply) {
     table_.take_history(reply.history, now_);
     parent.history_received = std::max(parent.history_received, reply.history.through);
   }
+  merge(reply.gossip, parent.annals);
   merge(reply.facts);
   if (reply.facts.ending) {
     end(*reply.facts.ending);

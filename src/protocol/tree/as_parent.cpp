@@ -20,7 +20,9 @@ void Member::handle(NodeId from, const Heartbeat& heartbeat) {
            .received = child.received,
            .history_sent = std::min(heartbeat.history_received, table_.sequence()),
            .roll_call = heartbeat.roll_call,
-           .retired = heartbeat.retired || from == launcher_node};
+           .retired = heartbeat.retired || from == launcher_node,
+           .annals = std::move(child.annals)};
+  merge(heartbeat.gossip, child.annals);
 
   const Changes& changes = heartbeat.changes;
   if (changes.after <= child.received && changes.through > child.received) {
@@ -57,6 +59,7 @@ void Member::handle(NodeId from, const Goodbye&) {
 
 void Member::reply(NodeId node, Child& child) {
   Reply reply{child.incarnation, self_.incarnation, child.received, bulletin_, facts_};
+  reply.gossip = annals_.tell(child.annals);
   if (is_heir(node)) {
     reply.history = table_.changes_after(child.history_sent);
     child.history_sent = reply.history.through;

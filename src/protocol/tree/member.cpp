@@ -103,6 +103,10 @@ void Member::handed_over(Rank rank, Location to, Instant now) {
   handovers_[rank] = {to, now_};
 }
 
+void Member::record(Duration unix_time, history::Event::Content content) {
+  annals_.record({self_.incarnation, 0, self_.node, unix_time, std::move(content)});
+}
+
 void Member::finish(Instant now) {
   finished_ = true;
   report_now(now);
@@ -229,6 +233,12 @@ void Member::merge(const SignalLog& log) {
   for (const int number : log.since(facts_.signals.count)) actions_.emplace_back(Signalled{number});
   facts_.signals = log;
   news_for_children_ = true;
+}
+
+void Member::merge(const history::Gossip& gossip, history::Acquaintance& neighbour) {
+  for (history::Event& event : annals_.hear(gossip, neighbour)) {
+    if (is_launcher()) actions_.emplace_back(Learned{std::move(event)});
+  }
 }
 
 void Member::end(const Ending& ending) {

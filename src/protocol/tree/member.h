@@ -41,9 +41,12 @@ struct Answered {
 };
 struct Retired {};
 struct Rerouted {};  // the way to the launcher has changed, and what was on it may be lost
+struct Learned {     // for the launcher: once for each event
+  history::Event event;
+};
 
 using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
-                            Answered, Retired, Rerouted>;
+                            Answered, Retired, Rerouted, Learned>;
 
 class Member {
  public:
@@ -69,6 +72,7 @@ class Member {
   void lose_vote(const Verdict& verdict, Instant now);  // its result cannot be learned
   void report_now(Instant now);
   void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
+  void record(Duration unix_time, history::Event::Content content);
   void finish(Instant now);
   void retire(Instant now);
   void rejoin(Instant now);
@@ -90,6 +94,7 @@ class Member {
   std::size_t hops_to_root() const { return bulletin_.path.size() - 1; }
   std::size_t child_count() const { return children_.size(); }
   const Facts& facts() const { return facts_; }
+  const history::Annals& annals() const { return annals_; }
 
  private:
   struct Parent {
@@ -101,6 +106,7 @@ class Member {
     std::uint64_t roll_call_answered = 0;
     bool reply_due = false;
     bool troubled = false;
+    history::Acquaintance annals;
   };
   struct Child {
     Incarnation incarnation = 0;
@@ -113,6 +119,7 @@ class Member {
     bool retired = false;
     bool leaving = false;  // redirected; its word stands until it has a new parent
     bool troubled = false;
+    history::Acquaintance annals;
   };
   struct Search {
     Instant since;
@@ -144,6 +151,8 @@ class Member {
   void sample();
   void merge(const Facts& facts);
   void merge(const SignalLog& log);
+  void merge(const history::Gossip& gossip, history::Acquaintance& neighbour);
+  bool owes_events() const { return parent_ && annals_.is_ahead_of(parent_->annals); }
   void end(const Ending& ending);
   void adopt(Bulletin bulletin);
   void release_if_done();
@@ -220,6 +229,7 @@ class Member {
   Record own_;
   std::map<Rank, std::pair<Location, Instant>> handovers_;
   Facts facts_;
+  history::Annals annals_;
   Bulletin bulletin_;
   std::optional<Parent> parent_;
   std::set<NodeId> former_parents_;  // to be told goodbye, once the new one has replied

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "protocol/history/annals.h"
 #include "protocol/report.h"
 #include "protocol/tree/signal_log.h"
 
@@ -78,6 +79,7 @@ struct Heartbeat {
   std::uint64_t roll_call = 0;  // the last that the whole subtree has answered
   Facts facts;
   std::vector<Identity> dead;  // from the launcher; incarnation 0 if it never heard of one
+  history::Gossip gossip;
 };
 
 // Answers each heartbeat, and comes unasked when there is news.
@@ -88,6 +90,7 @@ struct Reply {
   Bulletin bulletin;
   Facts facts;
   Changes history;  // the root's own table, for those most likely to succeed it
+  protocol::history::Gossip gossip;
 };
 
 struct Redirect {

@@ -111,7 +111,7 @@ Overview Member::overview(const Ledger& ledger) const {
 }
 
 void Member::confirm_retirement() {
-  if (retirement_ != Retirement::confirmed || !children_.empty()) return;
+  if (retirement_ != Retirement::confirmed || !children_.empty() || owes_events()) return;
   retirement_ = Retirement::none;
   actions_.emplace_back(Retired{});
 }

@@ -74,6 +74,7 @@ class Engine final : protocol::channel::Host {
   void start_service();
   void serve();
   bool answer_agent();
+  void show_waiting_clock();
   void relieve_senders();
   Instant next_chore() const {
     return std::min(channels_.next_tick(), links_.batching().release_by());
@@ -90,6 +91,7 @@ class Engine final : protocol::channel::Host {
   Links links_;
   AgentLine agent_;
 
+  protocol::WaitingClock waiting_clock_;
   Bell program_bell_;
   unsigned calls_since_progress_ = 0;
   bool core_is_shared_ = false;

@@ -27,8 +27,10 @@ constexpr Duration sleep_max = 100ms;
 
 Patience::Advice Patience::advise(Instant now) {
   const bool first_round = vain_polls_ <= polls_in_round;
-  const bool worked = now - std::exchange(round_began_, now) > idle_round_max;
+  const Duration round = now - std::exchange(round_began_, now);
+  const bool worked = round > idle_round_max;
   if (first_round || worked) wait_began_ = now;
+  if (!first_round && !worked) idle_time_ += round;
   if (first_round)
     waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;
   if (worked && !first_round) return Advice::spin;
@@ -52,7 +54,10 @@ Duration Patience::spin_limit() const {
 // may be chance, so the verdict lasts as the evidence is strong, and longer if it is borne out.
 void Patience::yielded(Instant now) {
   const Instant began = std::exchange(round_began_, now);
-  if (now - began < lone_yield_max) return;
+  if (now - began < lone_yield_max) {
+    idle_time_ += now - began;
+    return;
+  }
   const bool borne_out = began - core_shared_until_ < core_shared_for_ + 1ms;
   const Duration before = borne_out ? core_shared_for_ : Duration::zero();
   core_shared_for_ = std::min(4 * before + 8 * (now - began), core_shared_max);

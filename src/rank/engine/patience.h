@@ -2,6 +2,8 @@
 // time, and looks at it only once in a round of polls.
 #pragma once
 
+#include <utility>
+
 #include "base/time.h"
 
 namespace ferry::rank {
@@ -24,7 +26,10 @@ class Patience {
   // At the end of each round.
   Advice advise(Instant now);
   void yielded(Instant now);
-  void slept(Instant now) { round_began_ = now; }
+  void slept(Instant now) { idle_time_ += now - std::exchange(round_began_, now); }
+
+  // Spent spinning or asleep since the last call. Time that other threads took is not among it.
+  Duration take_idle_time() { return std::exchange(idle_time_, {}); }
 
   bool shares_core() const { return round_began_ < core_shared_until_; }
 
@@ -41,6 +46,7 @@ class Patience {
   Instant round_began_;
   Instant core_shared_until_;
   Duration core_shared_for_{};
+  Duration idle_time_{};
 };
 
 }  // namespace ferry::rank

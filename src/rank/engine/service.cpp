@@ -23,6 +23,7 @@ void Engine::start_service() {
 
 void Engine::serve() {
   Lock lock(mutex_);
+  show_waiting_clock();
   while (!stopping_) {
     channels_.tick(Clock::now());
     const bool program_is_here = std::exchange(program_called_, false);
@@ -52,10 +53,15 @@ bool Engine::answer_agent() {
                    [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
                    [&](Flush) { channels_.on_flush(); }, [&](Resume) { channels_.on_resume(); }},
         call->message);
+    if (std::holds_alternative<Resume>(call->message)) show_waiting_clock();
     links_.release_closed();
     any = true;
   }
   return any;
+}
+
+void Engine::show_waiting_clock() {
+  tell_agent(protocol::WaitingClockAt{reinterpret_cast<std::uintptr_t>(&waiting_clock_)});
 }
 
 // A program that keeps calling MPI and takes none of its waiting messages needs a later one, even

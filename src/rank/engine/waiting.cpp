@@ -82,6 +82,7 @@ void Engine::wait_a_little(Lock& lock) {
 void Engine::rest(Lock& lock) {
   const Patience::Advice advice = patience.advise(Clock::now());
   core_is_shared_ = patience.shares_core();
+  waiting_clock_.waited += patience.take_idle_time();
   if (advice == Patience::Advice::spin) return;
   if (advice == Patience::Advice::yield || must_stay_awake()) {
     lock.unlock();

@@ -8,7 +8,7 @@
 
 #include "net/socket.h"
 
-namespace ferry::cli {
+namespace ferry::agent {
 
 struct StandardDescriptors {
   int input = 0;
@@ -21,8 +21,9 @@ struct StandardDescriptors {
 Result<pid_t> spawn(std::vector<std::string> arguments, StandardDescriptors descriptors);
 
 // Runs a program to its end and yields all that it printed, which is also the error if it fails.
+// The error has a number only if the program, or a shell's command, could not be run at all.
 // Dropping the work kills the program.
 [[nodiscard]] net::Pending run_program(net::Loop& loop, std::vector<std::string> arguments,
                                        std::function<void(Result<std::string>)> done);
 
-}  // namespace ferry::cli
+}  // namespace ferry::agent

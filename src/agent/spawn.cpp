@@ -1,4 +1,4 @@
-#include "cli/launch/spawn.h"
+#include "agent/spawn.h"
 
 #include <fcntl.h>
 #include <spawn.h>
@@ -7,7 +7,7 @@
 
 #include <optional>
 
-namespace ferry::cli {
+namespace ferry::agent {
 namespace {
 
 class RunningProgram {
@@ -20,7 +20,7 @@ class RunningProgram {
   }
 
   ~RunningProgram() {
-    if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
+    if (pid_ != 0 && kill(-pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
   }
 
  private:
@@ -43,7 +43,9 @@ class RunningProgram {
     int status = 0;
     TEMP_FAILURE_RETRY(waitpid(std::exchange(pid_, 0), &status, 0));
     text_.erase(text_.find_last_not_of('\n') + 1);
-    finish(status == 0 ? Result<std::string>(text_) : fail("{}", text_));
+    if (status == 0) return finish(text_);
+    const bool not_run = WEXITSTATUS(status) == 126 || WEXITSTATUS(status) == 127;
+    finish(tl::unexpected(Error{text_, not_run ? ENOENT : 0}));
   }
 
   void finish(Result<std::string> outcome) { std::exchange(done_, nullptr)(std::move(outcome)); }
@@ -89,4 +91,4 @@ Result<pid_t> spawn(std::vector<std::string> arguments, StandardDescriptors desc
   return fail_errno("cannot run {}", arguments[0]);
 }
 
-}  // namespace ferry::cli
+}  // namespace ferry::agent

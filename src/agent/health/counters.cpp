@@ -1,0 +1,132 @@
+#include "agent/health/counters.h"
+
+#include <sched.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/fd.h"
+#include "base/text.h"
+#include "protocol/rank_messages.h"
+
+namespace ferry::agent {
+namespace {
+
+using protocol::health::Vitals;
+
+constexpr double busy_share_min = 0.1;
+
+double number_in(std::span<const std::string_view> words, std::size_t index) {
+  if (index >= words.size()) return 0;
+  return static_cast<double>(parse_number<std::uint64_t>(words[index]).value_or(0));
+}
+
+// The first that follows the label.
+double number_after(std::string_view label, std::string_view text) {
+  const std::size_t place = text.find(label);
+  return place == text.npos ? 0 : number_in(split(text.substr(place + label.size()), " \n"), 0);
+}
+
+void read_cpus(Counters& counters) {
+  const std::string text = read_file("/proc/stat").value_or("");
+  const auto ticks_per_second = static_cast<double>(sysconf(_SC_CLK_TCK));
+  for (const std::string_view line : split(text, "\n")) {
+    if (!line.starts_with("cpu")) break;
+    const auto words = split(line, " ");
+    const auto cpu = parse_number<int>(words[0].substr(3));
+    if (!cpu) continue;
+    const double user_nice_system = number_in(words, 1) + number_in(words, 2) + number_in(words, 3);
+    counters.cpus[*cpu] = {user_nice_system / ticks_per_second,
+                           number_in(words, 8) / ticks_per_second};
+  }
+}
+
+void read_thread(const std::filesystem::path& folder, Counters& counters) {
+  const auto id = parse_number<int>(folder.filename().native());
+  const auto text = read_file(folder / "schedstat");
+  cpu_set_t allowed;
+  if (!id || !text || sched_getaffinity(*id, sizeof allowed, &allowed) != 0) return;
+  const auto words = split(*text, " ");
+  counters.threads[*id] = {number_in(words, 0) / 1e9, number_in(words, 1) / 1e9};
+  for (const auto& [cpu, times] : counters.cpus) {
+    if (CPU_ISSET(cpu, &allowed)) counters.allowed_cpus.insert(cpu);
+  }
+}
+
+double read_waiting_clock(const Patient& patient) {
+  protocol::WaitingClock clock{.mark = 0};
+  const iovec here{&clock, sizeof clock};
+  const iovec there{reinterpret_cast<void*>(patient.waiting_clock), sizeof clock};
+  process_vm_readv(patient.pid, &here, 1, &there, 1, 0);
+  return clock.mark == protocol::WaitingClock().mark ? to_seconds(clock.waited) : 0;
+}
+
+void read_rank(const Patient& patient, Counters& counters) {
+  const std::string folder = fmt::format("/proc/{}/", patient.pid);
+  std::error_code gone;
+  std::filesystem::directory_iterator thread(folder + "task", gone);
+  for (; !gone && thread != end(thread); thread.increment(gone)) read_thread(*thread, counters);
+  const std::string io = read_file(folder + "io").value_or("");
+  counters.io_bytes += number_after("read_bytes:", io) + number_after("write_bytes:", io);
+  counters.waited[patient.pid] = read_waiting_clock(patient);
+}
+
+// Yields the CPUs' worth that the threads used.
+double compare_threads(const Counters& before, const Counters& after, double seconds,
+                       Vitals& vitals) {
+  double used = 0;
+  for (const auto& [id, now] : after.threads) {
+    const auto then = before.threads.find(id);
+    if (then == before.threads.end()) continue;
+    const double running = (now.ran - then->second.ran) / seconds;
+    const double queued = (now.queued - then->second.queued) / seconds;
+    used += running;
+    vitals.busy_threads += running + queued >= busy_share_min && running >= queued / 20 ? 1 : 0;
+    vitals.busiest = std::max(vitals.busiest, running + queued);
+    if (queued > vitals.queued)
+      std::tie(vitals.running, vitals.queued) = std::pair(running, queued);
+  }
+  return used;
+}
+
+// An idle CPU has nothing stolen from it, so the theft is set against the time that was wanted.
+void compare_cpus(const Counters& before, const Counters& after, double seconds, double used,
+                  Vitals& vitals) {
+  double busy = 0;
+  double stolen = 0;
+  for (const int cpu : after.allowed_cpus) {
+    if (!before.cpus.contains(cpu)) continue;
+    busy += (after.cpus.at(cpu).busy - before.cpus.at(cpu).busy) / seconds;
+    stolen += (after.cpus.at(cpu).stolen - before.cpus.at(cpu).stolen) / seconds;
+    ++vitals.cpus;
+  }
+  vitals.strangers = std::max(busy - used, 0.0) / std::max(vitals.cpus, 1U);
+  vitals.stolen = stolen / std::max(busy + stolen, 1.0);
+}
+
+}  // namespace
+
+Counters read_counters(std::span<const Patient> patients) {
+  Counters counters{.read_at = Clock::now()};
+  read_cpus(counters);
+  for (const Patient& patient : patients) read_rank(patient, counters);
+  counters.io_stalled = number_after("total=", read_file("/proc/pressure/io").value_or("")) / 1e6;
+  return counters;
+}
+
+Vitals vitals_between(const Counters& before, const Counters& after) {
+  const double seconds = to_seconds(after.read_at - before.read_at);
+  Vitals vitals{.waiting = 1,
+                .io_pressure = (after.io_stalled - before.io_stalled) / seconds,
+                .io_bytes_per_second = (after.io_bytes - before.io_bytes) / seconds};
+  for (const auto& [pid, waited] : after.waited) {
+    if (!before.waited.contains(pid)) continue;
+    vitals.waiting = std::clamp((waited - before.waited.at(pid)) / seconds, 0.0, vitals.waiting);
+  }
+  compare_cpus(before, after, seconds, compare_threads(before, after, seconds, vitals), vitals);
+  return vitals;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,54 @@
+#include "agent/health/farewell.h"
+
+#include <csignal>
+
+namespace ferry::agent {
+namespace {
+
+constexpr Duration grace = 300ms;
+constexpr Duration retry_delay_max = 5min;
+
+// The job can lose a node without ranks, so it does not wait long to leave in good order.
+constexpr Duration empty_patience = 3s;
+
+// A node out of touch may only be cut off, so it counts unless it is known to have no ranks.
+bool wants_to_go_on(const protocol::NodeView& node) {
+  if (node.report.quitting) return false;
+  return node.in_touch || node.report.incarnation == 0 || !node.report.ranks.empty();
+}
+
+}  // namespace
+
+Farewell::Farewell(Context& context, Ranks& ranks, Tree& tree, Moves& moves, net::Task on_free)
+    : ranks_(ranks),
+      tree_(tree),
+      moves_(moves),
+      on_free_(std::move(on_free)),
+      next_drain_(context.loop),
+      next_check_(context.loop) {
+  moves.cordon();
+  tree.report_now();
+  next_drain_.after(grace, [this] { drain(); });
+  next_check_.every(grace, [this] { check(); });
+}
+
+// If the ranks cannot leave, they run on. Whoever sent the signal can insist.
+void Farewell::drain() {
+  moves_.drain_unasked({.cause = "SIGTERM to its agent"}, [this](const std::string& failure) {
+    if (failure.empty()) return on_free_();
+    next_drain_.after(retry_delay_, [this] { drain(); });
+    retry_delay_ = std::min(2 * retry_delay_, retry_delay_max);
+  });
+}
+
+// If every agent is quitting then so is the root, and it can see that without a message.
+void Farewell::check() {
+  if (!has_duties() && Clock::now() > began_ + empty_patience) return on_free_();
+  if (tree_.hops_to_root() > 0 || ranks_.reports().empty()) return;
+  tree_.survey([&tree = tree_](const std::vector<protocol::NodeView>& nodes) {
+    if (std::ranges::any_of(nodes, wants_to_go_on)) return;
+    tree.stop_job({128 + SIGTERM, "the job was stopped by SIGTERM to all its agents"});
+  });
+}
+
+}  // namespace ferry::agent

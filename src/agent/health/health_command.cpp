@@ -1,0 +1,54 @@
+#include "agent/health/health_command.h"
+
+#include "agent/spawn.h"
+#include "base/text.h"
+
+namespace ferry::agent {
+namespace {
+
+// A command that touches a dying disk does not fail, it hangs.
+constexpr Duration hung_after = 60s;
+constexpr Duration retry_delay = 30s;
+
+}  // namespace
+
+HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
+    : context_(context), tree_(tree), moves_(moves), timer_(context.loop) {
+  if (!context.spec.care.health_command.empty()) timer_.after(0s, [this] { run(); });
+}
+
+void HealthCommand::run() {
+  const protocol::JobSpec& spec = context_.spec;
+  // The outer shell keeps the pipe open to the very end, whatever the command does with its own.
+  program_ =
+      run_program(context_.loop,
+                  {"env", "FERRY_JOB=" + spec.name, "FERRY_NODE=" + spec.nodes[context_.self].name,
+                   "sh", "-c", R"(cd "$1"; sh -c "$2"; exit $?)", "sh",
+                   spec.program.working_directory, spec.care.health_command},
+                  [this](const Result<std::string>& output) { judge(output); });
+  // It is not killed, since that would wait for the same disk.
+  timer_.after(hung_after, [this] {
+    drain(fmt::format("it has not ended in {:g} s", to_seconds(hung_after)));
+  });
+}
+
+void HealthCommand::judge(const Result<std::string>& output) {
+  timer_.after(context_.spec.care.health_period, [this] { run(); });
+  if (output) return;
+  const auto lines = split(output.error().message, "\n");
+  const std::string_view complaint = lines.empty() ? "it gave no reason" : lines.back();
+  if (output.error().error_number == 0) return drain(complaint);
+  // A slip of the pen must not close every node.
+  if (std::exchange(told_missing_, true)) return;
+  tree_.record(Note{Note::Kind::stayed,
+                    fmt::format("its health command cannot be run: {}", complaint), true});
+}
+
+void HealthCommand::drain(std::string_view complaint) {
+  if (moves_.is_drained() || Clock::now() < next_drain_) return;
+  next_drain_ = Instant::max();
+  moves_.drain_unasked({.cause = fmt::format("health command: {}", complaint)},
+                       [this](const std::string&) { next_drain_ = Clock::now() + retry_delay; });
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,26 @@
+// Runs the site's health command now and then, and drains this node when it fails.
+#pragma once
+
+#include "agent/moves/moves.h"
+
+namespace ferry::agent {
+
+class HealthCommand {
+ public:
+  HealthCommand(Context& context, Tree& tree, Moves& moves);
+
+ private:
+  void run();
+  void judge(const Result<std::string>& output);
+  void drain(std::string_view complaint);
+
+  Context& context_;
+  Tree& tree_;
+  Moves& moves_;
+  net::Pending program_;
+  net::Timer timer_;
+  Instant next_drain_;
+  bool told_missing_ = false;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cli/reach.h"
+
+namespace ferry::cli {
+
+struct AttachOptions {
+  bool tag_output = false;
+  std::string event_log;
+};
+
+// Follows the job to its end, and yields its exit status.
+Result<int> attach(const Contact& contact, const AttachOptions& options);
+
+}  // namespace ferry::cli

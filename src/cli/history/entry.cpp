@@ -1,0 +1,125 @@
+#include "cli/history/entry.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "cli/moves/units.h"
+
+namespace ferry::cli {
+namespace {
+
+namespace move = protocol::move;
+using protocol::history::Note;
+
+std::string node_name(Nodes nodes, NodeId node) {
+  return node < nodes.size() ? nodes[node].name : "unknown";
+}
+
+std::string text_of(const Json& json, const char* key) {
+  return json.at(key).get<std::string>();
+}
+
+Json phase_times(const move::Outcome& outcome) {
+  Json times;
+  for (std::size_t phase = 0; phase < protocol::move_phase_names.size(); ++phase) {
+    times[std::string(protocol::move_phase_names[phase])] = to_seconds(outcome.phase_times[phase]);
+  }
+  return times;
+}
+
+std::string advise(const move::Outcome& outcome, const std::string& destination) {
+  if (outcome.reason.empty()) return "";
+  if (outcome.ending == move::Ending::committed) return "see `ferry status`";
+  if (outcome.remedy == move::Remedy::try_later) return "try again when that has passed";
+  if (outcome.remedy == move::Remedy::none) return "see to that, and give the order again";
+  return fmt::format("try another node, or run `ferry check` on {}", destination);
+}
+
+// {0} is the node, and {1} the text.
+const std::map<std::string, std::string_view> wordings = {
+    {"draining", "{0} is being drained ({1})"},
+    {"drained", "{0} is drained, and may lose power"},
+    {"drain_failed", "the drain of {0} failed: {1}"},
+    {"reopened", "{0} may take ranks again ({1})"},
+    {"suspected", "{0} holds the job back: {1}"},
+    {"cleared", "{0} no longer holds the job back"},
+    {"stayed", "{0} is not drained: {1}"},
+    {"attached", "a launcher began to follow the job"},
+    {"ended", "the job ended with {1}"},
+};
+
+}  // namespace
+
+std::string to_line(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Json make_entry(std::string_view job, Duration unix_time, std::string_view event) {
+  return {{"time", to_seconds(unix_time)}, {"job", job}, {"event", event}};
+}
+
+Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Event& event) {
+  const auto* note = std::get_if<Note>(&event.content);
+  Json entry = make_entry(job, event.unix_time, note != nullptr ? name_of(note->kind) : "move");
+  entry["id"] = fmt::format("{:016x}-{}", event.origin, event.serial);
+  entry["node"] = node_name(nodes, event.node);
+  entry.update(note != nullptr ? Json{{"text", note->text}}
+                               : move_as_json(nodes, std::get<move::Outcome>(event.content)));
+  return entry;
+}
+
+Json move_as_json(Nodes nodes, const move::Outcome& outcome) {
+  const std::string from = node_name(nodes, outcome.source);
+  const std::string to =
+      outcome.destination == outcome.source ? "" : node_name(nodes, outcome.destination);
+  return {{"rank", outcome.rank},
+          {"from", from},
+          {"to", to},
+          {"epoch", outcome.epoch},
+          {"outcome", name_of(outcome.ending)},
+          {"reason", outcome.reason},
+          {"freeze_seconds", to_seconds(outcome.frozen)},
+          {"bytes", outcome.bytes},
+          {"channels", outcome.channels},
+          {"control_messages", outcome.control_messages},
+          {"phase", name_of(outcome.last_phase)},
+          {"phase_seconds", phase_times(outcome)},
+          {"cause", outcome.cause},
+          {"runs_on", outcome.ending == move::Ending::committed ? to : from},
+          {"advice", advise(outcome, to)}};
+}
+
+bool has_failed(const Json& move) {
+  return !text_of(move, "reason").empty();
+}
+
+std::string describe_entry(const Json& entry) {
+  const std::string event = text_of(entry, "event");
+  if (event == "move") return describe_move(entry);
+  if (!wordings.contains(event)) return event;
+  return fmt::format(fmt::runtime(wordings.at(event)), entry.value("node", ""),
+                     entry.value("text", ""));
+}
+
+std::string describe_move(const Json& move) {
+  const Rank rank = move.at("rank");
+  const std::string to = text_of(move, "to");
+  const std::string way =
+      fmt::format("from {}{}{}", text_of(move, "from"), to.empty() ? "" : " to ", to);
+  if (move.at("outcome") == "planned") return fmt::format("rank {} would move {}", rank, way);
+  if (!has_failed(move)) {
+    return fmt::format("rank {} moved {}: {}, frozen for {:.3f} s", rank, way,
+                       format_bytes(move.at("bytes")), move.at("freeze_seconds").get<double>());
+  }
+  return fmt::format("the move of rank {} {} was {} in its {} phase: {}", rank, way,
+                     text_of(move, "outcome"), text_of(move, "phase"), text_of(move, "reason"));
+}
+
+std::string describe_aftermath(const Json& failed_move) {
+  return fmt::format("rank {} {} {}; {}", failed_move.at("rank").get<Rank>(),
+                     failed_move.at("outcome") == "committed" ? "now belongs to" : "stays on",
+                     text_of(failed_move, "runs_on"), text_of(failed_move, "advice"));
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,28 @@
+// An event as the user gets it: a line of the event log. The history's text and the trace are made
+// from these, so they are the same for a running job and for the log of one that is over.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "protocol/history/event.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::cli {
+
+using Json = nlohmann::ordered_json;
+using Nodes = std::span<const protocol::NodeSpec>;
+
+// On one line, whatever bytes its strings hold.
+std::string to_line(const Json& json);
+
+Json make_entry(std::string_view job, Duration unix_time, std::string_view event);
+Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Event& event);
+Json move_as_json(Nodes nodes, const protocol::move::Outcome& outcome);
+
+// These throw a Json::exception if a field is missing.
+bool has_failed(const Json& move);
+std::string describe_entry(const Json& entry);
+std::string describe_move(const Json& move);
+std::string describe_aftermath(const Json& failed_move);  // where the rank runs, and what to do
+
+}  // namespace ferry::cli

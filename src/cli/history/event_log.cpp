@@ -1,0 +1,45 @@
+#include "cli/history/event_log.h"
+
+#include <fcntl.h>
+
+#include "base/log.h"
+#include "cli/history/entry.h"
+
+namespace ferry::cli {
+
+Result<EventLog> EventLog::open(const std::string& path) {
+  EventLog log;
+  if (!path.empty()) log.file_ = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_APPEND, 0666));
+  return log;
+}
+
+void EventLog::begin(const protocol::JobSpec& spec) {
+  job_ = spec.name;
+  nodes_ = spec.nodes;
+  write(to_line(make_entry(job_, unix_time(), "attached")));
+}
+
+void EventLog::add(const protocol::history::Event& event) {
+  const Json entry = make_entry(job_, nodes_, event);
+  write(to_line(entry));
+  const auto* note = std::get_if<protocol::history::Note>(&event.content);
+  if (note != nullptr && note->unasked) say("{}", describe_entry(entry));
+}
+
+void EventLog::end(const protocol::Verdict& verdict) {
+  Json entry = make_entry(job_, unix_time(), "ended");
+  entry["exit_status"] = verdict.exit_status;
+  entry["text"] = fmt::format("status {}{}{}", verdict.exit_status,
+                              verdict.reason.empty() ? "" : ": ", verdict.reason);
+  write(to_line(entry));
+}
+
+void EventLog::write(std::string_view line) {
+  if (!file_) return;
+  const Result<> written = write_all(file_.get(), as_bytes(line));
+  if (written) return;
+  say("the event log ends here, and the job goes on: {}", written.error().message);
+  file_.reset();
+}
+
+}  // namespace ferry::cli

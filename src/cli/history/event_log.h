@@ -1,0 +1,29 @@
+// What the launcher does with the job's events: it says those that nobody asked for, and writes
+// all of them to the file of --event-log.
+#pragma once
+
+#include "base/fd.h"
+#include "protocol/history/event.h"
+#include "protocol/job_spec.h"
+#include "protocol/report.h"
+
+namespace ferry::cli {
+
+class EventLog {
+ public:
+  // With an empty path it only speaks.
+  static Result<EventLog> open(const std::string& path);
+
+  void begin(const protocol::JobSpec& spec);
+  void add(const protocol::history::Event& event);
+  void end(const protocol::Verdict& verdict);
+
+ private:
+  void write(std::string_view line);
+
+  Fd file_;
+  std::string job_;
+  std::vector<protocol::NodeSpec> nodes_;
+};
+
+}  // namespace ferry::cli

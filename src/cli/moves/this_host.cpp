@@ -1,0 +1,45 @@
+#include "cli/moves/this_host.h"
+
+#include <poll.h>
+
+#include "agent/health/doorbell.h"
+#include "base/packet.h"
+
+namespace ferry::cli {
+namespace {
+
+Result<agent::DoorbellAnswer> await_answer(const Fd& socket, Instant limit) {
+  pollfd entry{socket.get(), POLLIN};
+  while (poll(&entry, 1, 200) <= 0) {
+    if (Clock::now() > limit) return fail("timed out waiting for an agent");
+  }
+  const auto packet = receive_packet(socket.get()).value_or(std::nullopt);
+  if (!packet) return fail("an agent ended before it had answered");
+  return decode<agent::DoorbellAnswer>(packet->bytes);
+}
+
+void add(const Result<agent::DoorbellAnswer>& answer, bool waited, Summary& summary) {
+  if (!answer) return summary.add_failure(answer.error().message);
+  const auto& [job, node, failure] = *answer;
+  const std::string who = job.empty() ? "another user's job" : fmt::format("job {}: {}", job, node);
+  if (!failure.empty()) return summary.add_failure(fmt::format("{}: {}", who, failure));
+  summary.add_remark(fmt::format("{} is {}drained", who, waited ? "" : "being "));
+}
+
+}  // namespace
+
+void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summary) {
+  std::vector<Fd> sockets;
+  for (const std::string& name : agent::find_doorbells()) {
+    Result<Fd> socket = agent::ring_doorbell(name, order);
+    if (socket) {
+      sockets.push_back(std::move(*socket));
+    } else if (socket.error().error_number != ECONNREFUSED) {  // that job has just ended
+      summary.add_failure(socket.error().message);
+    }
+  }
+  if (sockets.empty()) summary.add_remark("no job runs on this host");
+  for (const Fd& socket : sockets) add(await_answer(socket, limit), order.wait, summary);
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,45 @@
+// ferry stop: ends a job, as SIGTERM to its launcher would.
+#include <csignal>
+#include <thread>
+
+#include "cli/attach.h"
+#include "cli/status/inquiry.h"
+#include "cli/subcommands.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr Duration end_timeout = 60s;
+constexpr Duration poll_period = 200ms;
+
+Result<int> await_end(const Contact& contact) {
+  const Instant limit = Clock::now() + end_timeout;
+  while (!is_over(contact)) {
+    if (Clock::now() > limit) {
+      return fail("job {} is stopping, but not all its agents have gone; see `ferry status`",
+                  contact.name);
+    }
+    std::this_thread::sleep_for(poll_period);
+  }
+  return 0;
+}
+
+Result<int> stop(const std::string& job) {
+  const Contact contact = FERRY_TRY(find_job(job));
+  const auto overview = FERRY_TRY(inquire(contact));
+  const protocol::StopRequest request{{128 + SIGTERM, "the job was stopped by `ferry stop`"}};
+  FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
+  // The agents stay until somebody has taken the output.
+  if (!overview.attended) FERRY_TRY(attach(contact, {}));
+  return await_end(contact);
+}
+
+}  // namespace
+
+Action declare_stop(Syntax& syntax) {
+  const auto job = std::make_shared<std::string>();
+  syntax.job_option(*job);
+  return [job] { return stop(*job); };
+}
+
+}  // namespace ferry::cli

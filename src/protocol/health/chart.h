@@ -1,0 +1,56 @@
+// One node's vitals over the last minutes, with the same ranks, and what they say by themselves.
+#pragma once
+
+#include <deque>
+
+#include "protocol/health/messages.h"
+#include "protocol/health/vitals.h"
+
+namespace ferry::protocol::health {
+
+constexpr Duration sample_period = 2s;
+
+enum class Sign : std::uint8_t { run_queue, steal, slow_cpu, storage };
+
+struct Ailment {
+  Sign sign = Sign::run_queue;
+  double loss = 0;  // the share of its speed that the node loses
+  Duration duration{};
+};
+
+class Chart {
+ public:
+  void add(const Vitals& vitals);  // every sample_period
+
+  bool is_long_enough() const;
+  Vitals recent() const;  // the last sample, with waiting and probe smoothed
+
+  // A loss that has lasted. It may be that of every node, or cost the job nothing.
+  std::optional<Ailment> ailment() const;
+
+  bool was_ever_well() const { return was_ever_well_; }
+
+  Condition condition(Duration trouble_for) const;
+
+ private:
+  struct Entry {
+    Vitals vitals;
+    Sign sign = Sign::run_queue;  // the worst
+    double loss = 0;
+    bool ails = false;
+  };
+
+  Entry assess(const Vitals& vitals) const;
+  std::size_t count_ailing(std::size_t samples) const;
+
+  // Over so many samples, after skipping the newest.
+  template <class Measure>
+  double mean(std::size_t skipped, std::size_t samples, Measure measure) const;
+
+  std::deque<Entry> entries_;  // the newest first
+  std::size_t ailing_samples_ = 0;
+  double usual_probe_rate_ = 0;
+  bool was_ever_well_ = false;
+};
+
+}  // namespace ferry::protocol::health

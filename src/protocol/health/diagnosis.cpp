@@ -1,0 +1,100 @@
+#include "protocol/health/diagnosis.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+namespace ferry::protocol::health {
+namespace {
+
+constexpr double speed_ratio_max = 0.8;
+constexpr double hardly_waits = 0.1;
+constexpr double rise_min = 0.05;
+
+// The upper one of two, so that half the nodes may be slow.
+template <class Measure>
+double median(std::span<const Condition> peers, Measure measure) {
+  std::vector<double> values;
+  for (const Condition& peer : peers) values.push_back(std::invoke(measure, peer));
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+double rise_of(const Condition& node) {
+  return node.waiting - node.waiting_before.value_or(node.waiting);
+}
+
+// Each is measured against its own past, as ranks with little work have always waited much.
+bool made_others_wait(const Condition& own, std::span<const Condition> well) {
+  const double least_rise = rise_of(std::ranges::min(well, {}, rise_of));
+  const double usual_rise = median(well, rise_of);
+  return own.waiting_before && least_rise > 0 && usual_rise >= rise_min &&
+         rise_of(own) < usual_rise - rise_min;
+}
+
+bool sets_the_pace(const Condition& own, std::span<const Condition> well) {
+  const double least = std::ranges::min(well, {}, &Condition::waiting).waiting;
+  return own.waiting < std::max(hardly_waits, least / 2);
+}
+
+std::string percent(double share) {
+  return fmt::format("{:.0f}%", 100 * share);
+}
+
+std::string describe(const Ailment& ailment) {
+  const std::string loss = percent(ailment.loss);
+  switch (ailment.sign) {
+    case Sign::run_queue:
+      return fmt::format("its ranks lose {} of their CPU time to other processes", loss);
+    case Sign::steal:
+      return fmt::format("its hypervisor takes {} of its CPU time", loss);
+    case Sign::slow_cpu:
+      return fmt::format("its CPU runs {} slower than it did", loss);
+    case Sign::storage:
+      break;
+  }
+  return fmt::format("its storage stalls it {} of the time", loss);
+}
+
+std::string describe_waiting(const Condition& own, std::span<const Condition> well) {
+  const double now = median(well, &Condition::waiting);
+  const auto before = [](const Condition& peer) { return peer.waiting - rise_of(peer); };
+  const std::string past = own.waiting_before ? percent(median(well, before)) + " before, " : "";
+  return fmt::format("ranks elsewhere wait {} of the time ({}{} here)", percent(now), past,
+                     percent(own.waiting));
+}
+
+}  // namespace
+
+std::optional<std::string> diagnose(const Chart& chart, std::span<const Condition> peers) {
+  const std::optional<Ailment> ailment = chart.ailment();
+  if (!ailment || peers.empty()) return std::nullopt;
+  const Condition own = chart.condition(ailment->duration);
+  const auto is_faster = [&](double speed) { return own.speed <= speed_ratio_max * speed; };
+  if (!is_faster(median(peers, &Condition::speed))) return std::nullopt;
+
+  std::vector<Condition> well;
+  std::ranges::copy_if(peers, std::back_inserter(well), is_faster, &Condition::speed);
+  // The probe and the pressure on storage may tell of troubles that the ranks do not feel.
+  const bool is_felt = ailment->sign == Sign::run_queue || ailment->sign == Sign::steal;
+  if (!made_others_wait(own, well) && !(is_felt && sets_the_pace(own, well))) return std::nullopt;
+  return fmt::format("{}, and {}", describe(*ailment), describe_waiting(own, well));
+}
+
+Audition audition_for(const Chart& chart) {
+  const Vitals vitals = chart.recent();
+  return {std::max(1U, std::min(vitals.busy_threads, vitals.cpus))};
+}
+
+double expected_gain(const Chart& chart, const Performance& spare) {
+  const std::optional<Ailment> ailment = chart.ailment();
+  if (!ailment || !spare.available) return 0;
+  const double probe_rate = chart.recent().probe_rate;
+  if (ailment->sign == Sign::slow_cpu) return spare.probe_rate / probe_rate;
+  const double spare_loss = ailment->sign == Sign::storage ? spare.io_pressure : 0;
+  return spare.probe_rate * (1 - spare_loss) / (probe_rate * std::max(1 - ailment->loss, 0.01));
+}
+
+}  // namespace ferry::protocol::health

@@ -1,0 +1,25 @@
+// Whether a node that ails holds the job back, and whether a spare would do better.
+//
+// Three things must all be so. The node has a sign of its own, which ranks with more work and a
+// change of phase do not give it. Its peers are faster, which rules out a job that is slow
+// everywhere. And the job waits for this node.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "protocol/health/chart.h"
+
+namespace ferry::protocol::health {
+
+// What was seen, in the user's words, if the node holds the job back.
+std::optional<std::string> diagnose(const Chart& chart, std::span<const Condition> peers);
+
+// The audition that stands for this node's ranks.
+Audition audition_for(const Chart& chart);
+
+// The spare's speed over this node's. A move pays from `gain_min` on.
+double expected_gain(const Chart& chart, const Performance& spare);
+constexpr double gain_min = 1.2;
+
+}  // namespace ferry::protocol::health

@@ -1,0 +1,35 @@
+// Topic::health: a node that feels slow asks a few others how they are, and tries out spares.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/time.h"
+
+namespace ferry::protocol::health {
+
+struct Consult {
+  Duration ailing_for{};
+};
+
+// From a node with ranks.
+struct Condition {
+  double speed = 1;  // as a share of its own best
+  double waiting = 0;
+  std::optional<double> waiting_before;  // the asker's trouble began
+};
+
+// An empty node runs the probe on this many threads, and is then kept for the asker for a while.
+struct Audition {
+  std::uint32_t threads = 0;
+};
+
+struct Performance {
+  bool available = false;
+  double probe_rate = 0;  // of the slowest thread, in a second of real time
+  double io_pressure = 0;
+};
+
+using Message = std::variant<Consult, Condition, Audition, Performance>;
+
+}  // namespace ferry::protocol::health

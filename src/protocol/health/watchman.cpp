@@ -1,0 +1,159 @@
+#include "protocol/health/watchman.h"
+
+#include <algorithm>
+
+namespace ferry::protocol::health {
+namespace {
+
+constexpr int findings_to_suspect = 2;
+constexpr int findings_to_clear = 5;
+constexpr Duration audition_timeout = 5s;
+constexpr Duration promise_time = 15s;
+constexpr Duration probation_time = 30min;
+constexpr Duration first_pause = 20s;
+constexpr Duration pause_max = 10min;
+
+// A prime beyond any job's size: stepping by it visits every node, and not one rack after another.
+constexpr std::uint64_t stride = 1'000'003;
+
+bool is_spare(const NodeView& node, std::uint32_t slots) {
+  return node.in_touch && node.report.cordon == Cordon::open && node.report.moves.empty() &&
+         node.report.free_slots >= slots &&
+         std::ranges::all_of(node.report.ranks, &RankReport::exited);
+}
+
+}  // namespace
+
+Watchman::Watchman(NodeId self, NodeId node_count, bool may_drain)
+    : self_(self),
+      node_count_(node_count),
+      may_drain_(may_drain),
+      peer_cursor_(self),
+      pause_(first_pause),
+      spare_cursor_(self) {}
+
+void Watchman::on_ranks_changed(std::uint32_t count, Instant now) {
+  if (count > rank_count_ && now < promise_ends_ + pause_max)
+    probation_ends_ = now + probation_time;
+  rank_count_ = count;
+  chart_ = {};
+  peers_.clear();
+  spares_.clear();
+  if (count == 0 && !std::exchange(suspicion_, {}).empty()) actions_.emplace_back(Suspect{});
+}
+
+void Watchman::on_vitals(const Vitals& vitals, Instant now) {
+  chart_.add(vitals);
+  if (!chart_.is_long_enough()) return;
+  std::vector<Condition> conditions;
+  for (const auto& [node, condition] : peers_) {
+    if (condition) conditions.push_back(*condition);
+  }
+  const std::optional<std::string> finding = diagnose(chart_, conditions);
+  conclude(finding);
+  consult();
+  if (!spares_.empty() && now >= audition_ends_) handle(spares_.back(), Performance{}, now);
+  if (finding && !suspicion_.empty() && may_drain_ && is_open_) seek_relief(now);
+}
+
+// Those that did not answer have no ranks, or are gone. Others take their place.
+void Watchman::consult() {
+  const std::optional<Ailment> ailment = chart_.ailment();
+  if (!ailment) return peers_.clear();
+  std::erase_if(peers_, [](const auto& peer) { return !peer.second; });
+  while (peers_.size() < std::min<std::size_t>(peers_max, node_count_ - 1)) {
+    peer_cursor_ = (peer_cursor_ + stride) % node_count_;
+    if (peer_cursor_ != self_) peers_.try_emplace(peer_cursor_);
+  }
+  for (auto& [node, condition] : peers_) {
+    condition.reset();
+    actions_.emplace_back(Send{node, Consult{ailment->duration}});
+  }
+}
+
+void Watchman::conclude(const std::optional<std::string>& finding) {
+  doubts_ = finding.has_value() == suspicion_.empty() ? doubts_ + 1 : 0;
+  if (doubts_ < (finding ? findings_to_suspect : findings_to_clear)) return;
+  doubts_ = 0;
+  suspicion_ = finding.value_or("");
+  reason_to_stay_.clear();
+  actions_.emplace_back(Suspect{});
+}
+
+void Watchman::seek_relief(Instant now) {
+  if (now < next_attempt_ || !spares_.empty()) return;
+  if (now < probation_ends_ && !chart_.was_ever_well()) {
+    return stay("its ranks were slow on their last node too, so the cause may go with them", now);
+  }
+  next_attempt_ = now + first_pause;
+  actions_.emplace_back(Survey{});
+}
+
+void Watchman::on_survey(std::span<const NodeView> nodes, Instant now) {
+  if (suspicion_.empty() || !spares_.empty() || !chart_.ailment()) return;
+  std::vector<NodeId> all;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (node != self_ && is_spare(nodes[node], rank_count_)) all.push_back(node);
+  }
+  if (all.empty()) return stay("no spare is free; undrain one, or start with more --spares", now);
+  while (spares_.size() < std::min(auditions_max, all.size())) {
+    spares_.push_back(all[spare_cursor_++ % all.size()]);
+  }
+  try_next_spare(now);
+}
+
+void Watchman::try_next_spare(Instant now) {
+  if (spares_.empty()) return stay("no spare that is free would be clearly faster", now);
+  audition_ends_ = now + audition_timeout;
+  actions_.emplace_back(Send{spares_.back(), audition_for(chart_)});
+}
+
+void Watchman::stay(std::string reason, Instant now) {
+  back_off(now);
+  if (std::exchange(reason_to_stay_, reason) != reason) actions_.emplace_back(Stay{reason});
+}
+
+void Watchman::back_off(Instant now) {
+  next_attempt_ = now + pause_;
+  pause_ = std::min(2 * pause_, pause_max);
+}
+
+void Watchman::receive(NodeId from, const Message& message, Instant now) {
+  std::visit([&](const auto& kind) { handle(from, kind, now); }, message);
+}
+
+void Watchman::handle(NodeId from, const Consult& consult, Instant) {
+  if (!chart_.is_long_enough()) return;
+  actions_.emplace_back(Send{from, chart_.condition(consult.ailing_for)});
+}
+
+void Watchman::handle(NodeId from, const Condition& condition, Instant) {
+  if (peers_.contains(from)) peers_[from] = condition;
+}
+
+// Two slow nodes that chose the same spare would make it the slowest of all.
+void Watchman::handle(NodeId from, const Audition& audition, Instant now) {
+  if (rank_count_ > 0 || !is_open_ || now < promise_ends_) {
+    actions_.emplace_back(Send{from, Performance{}});
+    return;
+  }
+  promised_to_ = from;
+  promise_ends_ = now + promise_time;
+  actions_.emplace_back(Perform{audition});
+}
+
+void Watchman::on_performed(const Performance& performance) {
+  actions_.emplace_back(Send{promised_to_, performance});
+}
+
+void Watchman::handle(NodeId from, const Performance& performance, Instant now) {
+  if (spares_.empty() || spares_.back() != from) return;
+  spares_.pop_back();
+  if (!is_open_ || !chart_.ailment()) return spares_.clear();
+  const double gain = expected_gain(chart_, performance);
+  if (gain < gain_min) return try_next_spare(now);
+  spares_.clear();
+  actions_.emplace_back(Drain{from, gain});
+}
+
+}  // namespace ferry::protocol::health

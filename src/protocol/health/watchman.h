@@ -1,0 +1,87 @@
+// Each node watches itself, so no node hears from all. A node that is well sends nothing. One that
+// ails consults a few others; if it holds the job back it says so, tries out spares, and asks to
+// be drained onto one that is clearly better. Events and the time go in, actions come out.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "protocol/health/diagnosis.h"
+#include "protocol/report.h"
+
+namespace ferry::protocol::health {
+
+class Watchman {
+ public:
+  struct Send {
+    NodeId to = 0;
+    Message message;
+  };
+  struct Suspect {};  // suspicion() has changed
+  struct Survey {};   // on_survey(), if the root answers
+  struct Perform {    // on_performed()
+    Audition audition;
+  };
+  struct Drain {  // on_drain_failed(), if it does
+    NodeId to = 0;
+    double gain = 0;
+  };
+  struct Stay {
+    std::string reason;
+  };
+  using Action = std::variant<Send, Suspect, Survey, Perform, Drain, Stay>;
+
+  static constexpr std::size_t peers_max = 6;
+  static constexpr std::size_t auditions_max = 4;
+
+  Watchman(NodeId self, NodeId node_count, bool may_drain);
+
+  void on_vitals(const Vitals& vitals, Instant now);  // every sample_period, while it has ranks
+  void on_ranks_changed(std::uint32_t count, Instant now);  // and whenever one moves
+  void on_cordon(bool is_open) { is_open_ = is_open; }
+  void receive(NodeId from, const Message& message, Instant now);
+  void on_survey(std::span<const NodeView> nodes, Instant now);
+  void on_performed(const Performance& performance);
+  void on_drain_failed(Instant now) { back_off(now); }
+
+  std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  const std::string& suspicion() const { return suspicion_; }  // empty if none
+
+ private:
+  void consult();
+  void conclude(const std::optional<std::string>& finding);
+  void seek_relief(Instant now);
+  void try_next_spare(Instant now);
+  void stay(std::string reason, Instant now);
+  void back_off(Instant now);
+  void handle(NodeId from, const Consult& consult, Instant now);
+  void handle(NodeId from, const Condition& condition, Instant now);
+  void handle(NodeId from, const Audition& audition, Instant now);
+  void handle(NodeId from, const Performance& performance, Instant now);
+
+  const NodeId self_;
+  const NodeId node_count_;
+  const bool may_drain_;
+  std::vector<Action> actions_;
+  std::uint32_t rank_count_ = 0;
+  bool is_open_ = true;
+  Chart chart_;
+
+  std::map<NodeId, std::optional<Condition>> peers_;
+  NodeId peer_cursor_ = 0;
+  int doubts_ = 0;  // findings in a row that speak against what is believed
+  std::string suspicion_;
+
+  Instant next_attempt_;
+  Duration pause_;
+  std::string reason_to_stay_;
+  std::vector<NodeId> spares_;  // the last is being tried out
+  Instant audition_ends_;
+  std::size_t spare_cursor_ = 0;
+
+  NodeId promised_to_ = 0;
+  Instant promise_ends_;
+  Instant probation_ends_;  // of ranks that came here from a slow node
+};
+
+}  // namespace ferry::protocol::health
