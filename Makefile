@@ -9,7 +9,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
-.PHONY: verify verify-long plant-bugs matrix soak audit audit-short asan fuzz
+.PHONY: verify verify-long plant-bugs slow-nodes matrix soak audit audit-short asan fuzz
 
 all:
 	@scripts/install-packages build
@@ -34,6 +34,11 @@ demo: examples
 bench: examples
 	@scripts/install-packages bench
 	@$(PYTHON) bench/run --build $(BUILD) $(BENCH)
+
+# Over an hour, on 17 idle cores.
+slow-nodes: everything
+	FERRY_BUILD=$(BUILD) bench/slow-nodes hog
+	FERRY_BUILD=$(BUILD) bench/slow-nodes healthy
 
 everything:
 	@scripts/install-packages build examples test
@@ -61,6 +66,7 @@ plant-bugs: everything
 	$(PYTHON) tests/simulator/plant_bugs.py $(BUILD)
 
 system: everything
+	@scripts/fetch-promtool $(BUILD)/tools
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(( ($$(nproc) + 3) / 4 ))
 
 # The cases wait far more than they compute.

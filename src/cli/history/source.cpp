@@ -10,7 +10,8 @@ namespace {
 
 Result<History> ask_job(const std::string& job) {
   const Contact contact = FERRY_TRY(find_job(job));
-  const auto reply = FERRY_TRY(fetch_history(contact, FERRY_TRY(inquire(contact))));
+  const auto overview = FERRY_TRY(inquire(contact));
+  const auto reply = FERRY_TRY(fetch_history(contact, overview));
   History history{.forgotten = reply.forgotten};
   for (const auto& event : reply.events) {
     history.entries.push_back(make_entry(contact.name, contact.nodes, event));

@@ -80,7 +80,7 @@ class Watchman {
   std::size_t spare_cursor_ = 0;
 
   NodeId promised_to_ = 0;
-  Instant promise_ends_;
+  Instant promise_ends_ = Instant::min();
   Instant probation_ends_;  // of ranks that came here from a slow node
 };
 

@@ -1,0 +1,95 @@
+"""Drains that no `ferry drain NODE` asks for: SIGTERM, a health command, and the node's owner."""
+
+import os
+import signal
+
+import pytest
+
+from harness import FERRY, Trial, is_alive, program
+
+NEVER_ENDS = [program("launch/ends"), "never"]
+
+
+def wait_to_hear(job, text):
+    job.wait_for(lambda: text in job.stderr, repr(text))
+
+
+@pytest.mark.parametrize("node", ["local0", "local1"])
+def test_sigterm_drains_the_node_and_then_its_agent_exits(ferry, node):
+    trial = Trial(ferry, "-n 4 --local 3 --spares 1")
+    agent = trial.job.node(node)["pid"]
+    os.kill(agent, signal.SIGTERM)
+    trial.job.wait_for(lambda: not is_alive(agent), "the agent to exit")
+    assert trial.job.node(node)["state"] == "drained" and node not in trial.placement()
+    wait_to_hear(trial.job, f"{node} is being drained (SIGTERM to its agent)")
+    trial.finish()
+
+
+def test_sigterm_to_every_agent_ends_the_job_and_moves_nothing(ferry):
+    job = ferry.start("--local", 4, "--spares", 2, "-n", 4, "--event-log", "log", *NEVER_ENDS)
+    for agent in [node["pid"] for node in reversed(job.wait_running().status()["nodes"])]:
+        os.kill(agent, signal.SIGTERM)
+    assert job.wait().status == 128 + signal.SIGTERM
+    assert "committed" not in (ferry.folder / "log").read_text()
+    ferry.check_nothing_left()
+
+
+def test_after_sigterm_ranks_with_nowhere_to_go_run_on_until_there_is_room(ferry):
+    trial = Trial(ferry, "-n 4 --local 3 --spares 1 --slots 2")
+    trial.job.drain("local2")
+    agent = trial.job.node("local1")["pid"]
+    os.kill(agent, signal.SIGTERM)
+    wait_to_hear(trial.job, "the drain of local1 failed: ranks 2-3 still run on local1")
+    trial.wait_for_progress()
+    trial.job.ferry("undrain", "local2").ok()
+    trial.job.wait_for(lambda: not is_alive(agent), "the agent to exit")
+    trial.finish()
+
+
+def test_a_failing_health_command_drains_its_node_and_is_quoted(ferry):
+    script = ferry.folder / "health"
+    script.write_text('#!/bin/sh\n! cat "notice-$FERRY_NODE" 2>/dev/null\n')
+    script.chmod(0o755)
+    trial = Trial(ferry, "-n 4 --local 3 --spares 1 --health-command ./health --health-period 0.1")
+    (ferry.folder / "draft").write_text("disk sda is failing\n")
+    (ferry.folder / "draft").rename(ferry.folder / "notice-local1")
+    wait_to_hear(trial.job, "local1 is drained")
+    assert "local1 is being drained (health command: disk sda is failing)" in trial.job.stderr
+    assert trial.placement() == ["local0", "local0", "local2", "local2"]
+    trial.finish()
+
+
+def test_a_health_command_that_does_not_exist_drains_nothing(ferry):
+    job = ferry.start("--local", 2, "-n", 2, "--health-command", "./helth", *NEVER_ENDS)
+    wait_to_hear(job, "local1 is not drained: its health command cannot be run")
+    assert [node["state"] for node in job.status()["nodes"]] == ["active", "active"]
+    job.ferry("stop").ok()
+
+
+def test_root_drains_every_job_on_its_host_and_a_stranger_cannot(ferry, cluster):
+    nodes = cluster(3)
+    host = nodes.network.hosts["host1"]
+    trial = Trial(ferry, "-n 4 --spares 1", start=nodes.start)
+    if ferry.unprivileged:
+        stranger = host.shell(f"setpriv --reuid=1 {FERRY} drain --here 2>&1 || echo refused")
+        assert "only root and user" in stranger and "refused" in stranger
+        assert "host1" in trial.placement()
+    assert "host1 is drained" in host.shell(f"FERRY_HOME=/nowhere {FERRY} drain --here")
+    nodes.power_off("host1")
+    assert trial.placement() == ["host0", "host0", "host2", "host2"]
+    assert "no job runs" in nodes.command("drain", "--here").ok().stdout
+    trial.finish()
+
+
+def test_here_reaches_several_jobs_and_fails_if_one_cannot_leave(ferry, cluster):
+    nodes = cluster(2)
+    inside = nodes.network.inside("host0")
+    jobs = [nodes.start("--job", "wide", "-n", 2, *NEVER_ENDS).wait_running()]
+    jobs.append(ferry.start("--job", "lone", "--local", 1, *NEVER_ENDS, inside=inside))
+    jobs[1].wait_for_output("ready")
+    answer = nodes.command("drain", "--here", on="host0")
+    assert answer.status == 1
+    assert "job wide: host0 is drained" in answer.stdout and "job lone: local0: " in answer.stderr
+    (ferry.folder / "stop").touch()
+    for job in jobs:
+        job.wait().ok()
