@@ -43,7 +43,8 @@ void Farewell::drain() {
 
 // If every agent is quitting then so is the root, and it can see that without a message.
 void Farewell::check() {
-  if (!has_duties() && Clock::now() > began_ + empty_patience) return on_free_();
+  if (has_duties()) last_duty_ = Clock::now();
+  if (Clock::now() > last_duty_ + empty_patience) return on_free_();
   if (tree_.hops_to_root() > 0 || ranks_.reports().empty()) return;
   tree_.survey([&tree = tree_](const std::vector<protocol::NodeView>& nodes) {
     if (std::ranges::any_of(nodes, wants_to_go_on)) return;

@@ -21,7 +21,7 @@ class Farewell {
   Tree& tree_;
   Moves& moves_;
   net::Task on_free_;
-  Instant began_ = Clock::now();
+  Instant last_duty_ = Clock::now();
   Duration retry_delay_ = 5s;
   net::Timer next_drain_;
   net::Timer next_check_;

@@ -9,7 +9,7 @@
 namespace ferry::protocol::health {
 namespace {
 
-constexpr double speed_ratio_max = 0.8;
+constexpr double speed_ratio_max = 0.85;
 constexpr double hardly_waits = 0.1;
 constexpr double rise_min = 0.05;
 

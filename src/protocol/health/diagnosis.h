@@ -20,6 +20,6 @@ Audition audition_for(const Chart& chart);
 
 // The spare's speed over this node's. A move pays from `gain_min` on.
 double expected_gain(const Chart& chart, const Performance& spare);
-constexpr double gain_min = 1.2;
+constexpr double gain_min = 1.15;
 
 }  // namespace ferry::protocol::health

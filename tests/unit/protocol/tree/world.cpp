@@ -75,6 +75,7 @@ void World::carry_out(NodeId node, const Action& action) {
                  },
                  [&](const Dismissed&) { end_ranks(node); },
                  [&](const Superseded&) { self.superseded = true; },
+                 [](const Learned&) {},
                  [&](const Released&) {
                    self.parting = self.member->facts().ending;
                    kill(node);
