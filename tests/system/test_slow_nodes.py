@@ -4,6 +4,7 @@ The hogs are many, so that they stand out on a machine that is busy anyway. How 
 at its pace is for bench/slow-nodes to say.
 """
 
+import fcntl
 import os
 
 import pytest
@@ -15,14 +16,19 @@ HOGS = 10
 LONG_SECONDS = 240
 
 
-def start(ferry, nodes, spares, *options):
+def start(ferry, first_core, nodes, spares, *options):
+    """Tests that run side by side take different cores, or else wait for each other's."""
     if len(CORES) < nodes:
         pytest.skip(f"{nodes} nodes need a core each")
-    return PinnedJob(ferry, CORES[:nodes], spares, *options)
+    cores = sorted(CORES[-1 - (first_core + node) % len(CORES)] for node in range(nodes))
+    claims = ferry.own(open(os.devnull, "w"))
+    for core in cores:
+        fcntl.lockf(claims, fcntl.LOCK_EX, 1, core)
+    return PinnedJob(ferry, cores, spares, *options)
 
 
 def test_status_names_the_suspect_and_nothing_moves_without_the_flag(ferry):
-    pinned = start(ferry, 3, 1)
+    pinned = start(ferry, 0, 3, 1)
     job = pinned.job
     with pinned.hogs("local1", HOGS):
         suspects = job.wait_for(lambda: job.status()["suspects"], "a suspect", LONG_SECONDS)
@@ -33,7 +39,7 @@ def test_status_names_the_suspect_and_nothing_moves_without_the_flag(ferry):
 
 
 def test_the_slow_node_is_drained_onto_the_spare_that_is_well(ferry):
-    pinned = start(ferry, 4, 2, "--auto-drain")
+    pinned = start(ferry, 3, 4, 2, "--auto-drain")
     job = pinned.job
     with pinned.hogs("local1", HOGS), pinned.hogs("local2", 2 * HOGS):
         job.wait_for(lambda: "local1 is drained" in job.stderr, "the drain", LONG_SECONDS)
@@ -42,7 +48,7 @@ def test_the_slow_node_is_drained_onto_the_spare_that_is_well(ferry):
 
 
 def test_the_ranks_stay_if_the_only_spare_is_worse(ferry):
-    pinned = start(ferry, 3, 1, "--auto-drain")
+    pinned = start(ferry, 7, 3, 1, "--auto-drain")
     job = pinned.job
     with pinned.hogs("local0", HOGS), pinned.hogs("local2", 2 * HOGS):
         job.wait_for(lambda: "local0 is not drained: no spare that is free would be" in job.stderr,
