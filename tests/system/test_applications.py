@@ -52,7 +52,10 @@ def test_results_are_native_with_every_rank_moved_many_times(ferry, name):
 
 
 def hpcc_results(ferry):
-    """What the summary says of accuracy, but for RandomAccess: its errors vary under mpirun too."""
+    """What the summary says of accuracy, but for RandomAccess: its errors vary under mpirun too.
+
+    "Success" still holds them under the 1% that hpcc allows.
+    """
     report = ferry.folder / "hpccoutf.txt"
     text = report.read_text()
     report.unlink()

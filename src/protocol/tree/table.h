@@ -36,8 +36,8 @@ class Table {
   const Row* latest_life(NodeId node) const;
   bool in_touch(NodeId node) const;
 
-  // Whether any node in touch runs a rank, or is about to.
-  bool hosts_ranks() const;  // for certain: not those that are on their way or in a vote
+  // Whether any node in touch runs a rank for certain, and not one that is on its way or in a vote.
+  bool hosts_ranks() const;
 
  private:
   Row& learn(const Record& record, Instant now);
