@@ -30,6 +30,8 @@ ferry_module(ferry export.h ../image/guest/cpu_time.cpp ${channel_sources})
 foreach(target libferry ferry_rank ferry_link)
   target_compile_options(${target} PRIVATE $<$<CONFIG:RelWithDebInfo>:-O3> -fno-plt)
 endforeach()
+# At link time GCC 12 sees an overflow in fmt that is not there.
+target_link_options(libferry PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD

@@ -12,10 +12,9 @@ class Batching {
  public:
   static constexpr Duration hold_max = 1ms;
 
-  // Whether a write is part of a burst, given those on its link since the last poll. The few that a
-  // halo exchange makes before it computes are not: holding them would cost it its overlap.
+  // Whether a write is part of a burst, given those on its link since the last poll.
   static bool is_burst(unsigned earlier_writes, std::size_t bytes) {
-    return earlier_writes >= 8 && bytes <= 8 * kibibyte;
+    return earlier_writes >= 3 && bytes <= 8 * kibibyte;
   }
 
   bool try_hold(Instant now) {
