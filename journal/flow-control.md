@@ -40,7 +40,8 @@ and Nagle's rule still cost a call for each message, and may hold the last for 4
 
 The first ring took 0.96 µs for 8 bytes against Open MPI's 0.49. The writer cleared the next record's
 length along with each record, so the reader missed in its cache twice. Clearing 32 lines ahead,
-together with no longer zeroing a 1 KB array in each poll, gave 0.73.
+together with no longer zeroing a 1 KB array in each poll, gave 0.73. The ring has since stopped
+clearing at all: see [standing cost](standing-cost.md).
 
 ## Each with each
 

@@ -15,7 +15,7 @@ trusted for 32 rounds.
 
 ## Own core or shared
 
-A thread yields once it has waited 20 µs, and a yield that takes over 25 µs shows that the core is
+A thread yields once it has waited 20 µs, and a yield that takes over 200 µs (at first 25) shows that the core is
 shared. On its own core it spins for 10 ms. Counting ranks and cores was not tried: it knows nothing of
 other jobs, and goes stale with each move.
 

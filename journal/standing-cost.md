@@ -1,0 +1,89 @@
+# Standing cost
+
+**Problem.** While nothing moves, a job should run as fast as under `mpirun`. Within a node, small
+messages took up to twice as long as on Open MPI's own rings.
+
+All figures are from an otherwise idle virtual machine with 32 cores (AMD EPYC), three alternating
+runs each, and are given run by run. Its host has other tenants: under `mpirun` alone, the same ocean
+step took from 3.3 to 6.2 ms. Times within a node also fall into two groups, 0.16 to 0.2 µs and 0.42
+to 0.45 µs for 8 bytes on Open MPI. We take them for cores that share a cache (*near*) and cores that do
+not (*far*); the guest can neither see nor choose which.
+
+## What was changed
+
+The steps were measured together, so their shares are known only from profiles on a loaded machine.
+
+| Found | Done |
+|---|---|
+| The ring's writer cleared lines ahead, so each line changed cores twice in a lap | A record's first word names its position, and old ones no longer match. The writer clears a word only if old payload would pass for it |
+| The reader had a fence after every read, for a writer that might sleep | A writer sleeps only on a full ring, so one fence in a quarter of a lap is enough |
+| Each atomic count in a request weighed as much as a whole function of the protocol | Atomic only under MPI_THREAD_MULTIPLE |
+| `std::mutex` has two atomic operations | A lock with one |
+| Every MPI_Isend and MPI_Recv made a request on the program's heap | None for a small send or a blocking receive; the others are used again |
+| The top line of a profile was a hash table of Open MPI's, searched for the peer of each message | The rank is read from the group's entry |
+| A message passes through a dozen files | Link-time optimisation and `-O3` for libferry.so |
+| A yield of 25 µs counted as a shared core, which an interrupt can cause (reasoned, not seen) | 200 µs |
+
+## Two ranks within a node
+
+`tests/programs/channels/speed.c`, µs, ferry/mpirun. Before is 9d1826e and after is c641995.
+
+| Test | Before, near | After, near | Before, far | After, far |
+|---|---|---|---|---|
+| One way, 8 bytes | 0.33/0.20 | 0.26/0.16 | 0.68/0.43, 0.64/0.42 | 0.47/0.45, 0.52/0.42 |
+| Allreduce, 8 bytes | 0.53/0.24 | 0.43/0.23 | 0.83/0.63, 1.39/0.58 | 0.62/0.58, 0.63/0.59 |
+| Exchange, 1 KiB | 0.66/0.56 | 0.48/0.46 | 1.25/1.08, 1.73/1.51 | 0.96/1.07, 0.97/1.12 |
+| Exchange, 16 KiB | 2.7/5.4 | 2.4/5.4 | 6.1/10.3, 8.6/12.9 | 5.5/13.0, 5.8/10.3 |
+| Stream, 8 bytes | 0.23/0.08 | 0.19/0.08 | 0.33/0.15, 0.50/0.18 | 0.28/0.12, 0.30/0.13 |
+| Stream, 1 MiB | 56/96 | 80/100 | 159/128, 223/99 | 147/126, 174/122 |
+| Allreduce, 64 KiB | 23/16 | 23/16 | 37/38, 57/31 | 37/41, 35/38 |
+| Strided exchange, 16 KiB | 15/13 | 14/13 | 29/36, 28/25 | 19/22, 28/37 |
+| Exchange by MPI_Test | 0.47/0.19 | 0.36/0.19 | 1.28/0.55, 1.00/0.45 | 0.57/0.43, 0.80/0.52 |
+| Vain MPI_Iprobe | 0.15/0.05 | 0.09/0.05 | 0.15/0.05, 0.15/0.05 | 0.11/0.09, 0.09/0.05 |
+| Added to a wait of 2 ms | 15/3 | 3/1 | 21/3, 29/3 | 3/2, 4/3 |
+| Added to a wait of 25 ms | 101/14 | 109/15 | 116/11, 139/17 | 126/13, 119/15 |
+
+## The benchmark's rows
+
+`bench/run --links 10 --repeats 1 --seconds 0.3`, ferry's time over `mpirun`'s. Runs this short cannot
+tell 1.03 from 1.00, and within a node one contestant may be near and the other far.
+
+| Row | Before | After |
+|---|---|---|
+| Latency within a node | 0.82, 1.97, 3.28 | 1.20, 2.76, 3.28 |
+| Latency across nodes | 1.05, 0.96, 0.78 | 0.93, 0.68, 0.69 |
+| Allreduce, 4 ranks within a node | 1.56, 2.16, 2.76 | 1.32, 1.59, 2.02 |
+| Allreduce, 8 ranks across nodes | 1.02, 1.00, 0.90 | 0.90, 0.98, 1.07 |
+| Generator within a node | 0.92, 1.16, 0.98 | 0.98, 0.91, 0.77 |
+| Generator across nodes | 1.00, 0.97, 1.06 | 1.10, 1.11, 1.05 (see below) |
+| Ocean within a node | 1.39, 0.94, 1.02 | 0.60, 1.05, 0.78 |
+| Ocean across nodes | 0.80, 1.02, 0.96 | 0.90, 1.03, 1.06 |
+
+These were measured only before the changes, in runs of 0.4 s:
+
+| Row | ferry over `mpirun` |
+|---|---|
+| LAMMPS step, within a node; across nodes | 0.91, 0.94, 0.92; 1.07, 0.95, 1.02 |
+| Bandwidth at 1 MiB, within a node; across nodes | 1.05, 0.56, 0.68; 0.82, 1.00, 1.00 |
+| Rate of 8-byte messages, within a node; across nodes | 0.65, 0.56, 0.53; 9.4, 8.1, 8.3 |
+| Peak memory with 26 neighbours (one short run, loaded machine) | 32.1 MB against 33.0 |
+
+## A wrong guess: holding fewer writes
+
+Small TCP writes are held from the fourth on, and a program that then computes loses their overlap. So
+c641995 held them only from the ninth. Six sends of 2 KiB followed by 100 µs of computing then took
+1.04, 1.08 and 1.01 times `mpirun`'s time, where they had taken 0.94, 0.97 and 0.86, and the generator
+across nodes got slower too. A send costs about 6 µs here, which is more than the overlap gains. It is
+the fourth again; the rows above were not measured once more. On a real wire, with cheaper calls and a
+longer flight, the balance may tip the other way.
+
+## What is still missed
+
+- **8 bytes within a node.** About 0.1 µs more than Open MPI each way, spread thinly over the numbering,
+  the copy for a resend, the lock and the fence. A lock biased to one thread and `membarrier` in place of
+  the fence were only reasoned about: they interrupt the program's cores whenever the service thread looks.
+- **1 MiB between far cores.** Open MPI copies once, with `process_vm_readv`. Ranks are in separate pid
+  namespaces and cannot name each other, so ferry copies twice. Stores that bypass the cache were not tried.
+- **A machine with far more work than cores.** At a load of 100 on 32 cores, one run before the changes
+  had steps across nodes take 1.7 to 4 times as long as under `mpirun`, which neither yields nor sleeps.
+  That was not looked into.
