@@ -130,7 +130,7 @@ def test_calls_parked_at_a_source_that_dies_silently(ferry, cluster):
     nodes = cluster(7, slots=1, agent_env=holds.environment)
     job = start(nodes.start, 6, "--spares 1", [5])
     holds.arm("source.copy")
-    holds.arm("source.resume")
+    holds.arm("destination.resume")
     ferry.spawn(FERRY, "move", 5, "--to", "host6", inside=job.inside)
     holds.wait("source.copy")
 
@@ -141,8 +141,11 @@ def test_calls_parked_at_a_source_that_dies_silently(ferry, cluster):
     (ferry.folder / "go").touch()
     wait_until(lambda: parked_calls() >= 3, "calls to be parked")
     holds.release("source.copy")
-    holds.wait("source.resume")
+    # Any later, and the source would hear of the new host and send the callers there.
+    holds.wait("destination.resume")
+    assert parked_calls() >= 3
     nodes.power_off("host5")
+    holds.release("destination.resume")
     finish(ferry, job, [5])
 
 
