@@ -27,7 +27,7 @@ add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-maybe-uninitialized>)
 # Clang warns of what libstdc++ 12 itself uses in its stable sorts.
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-deprecated-declarations>)
 if(FERRY_SANITIZE)
-  set(FERRY_SANITIZE_FLAGS -fsanitize=${FERRY_SANITIZE} -fno-sanitize-recover=all)
+  set(FERRY_SANITIZE_FLAGS -O1 -fsanitize=${FERRY_SANITIZE} -fno-sanitize-recover=all)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()
 
