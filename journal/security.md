@@ -37,3 +37,7 @@ without a line being written.
 
 Images are decoded but not restored, and orders for drains are decoded but not obeyed. Both come only
 from holders of the key, who can run code anyway.
+
+The first campaign, some 7 million inputs over eleven targets, found one fault: a number too large in
+a contact file. The agents and the launcher ran real drains under ASan and TSan without a report.
+A rank's library is not sanitized in those jobs; its engine runs under TSan in the unit tests.
