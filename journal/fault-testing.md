@@ -5,8 +5,8 @@ files or TCP. The first system tests struck at a few moments that their authors 
 
 ## The matrix
 
-`tests/system/faults/moments.py` reads the phases and the hold points from the source: 13 moments.
-Each is crossed with 53 pairs of victim and fault, which makes 689 cases. In each, one drain runs on 7
+`tests/system/faults/moments.py` reads the phases and the hold points from the source: 14 moments.
+Each is crossed with 53 pairs of victim and fault, which makes 742 cases. In each, one drain runs on 7
 nodes in network namespaces, laid out so that root, source, witness, destination, peer and directory
 holder are six different nodes. The endings in `faults/matrix.py` were written from the design before
 the first run, and none has been changed since.
@@ -48,15 +48,17 @@ All on one machine of 32 cores, with a load between 20 and 3,400 from other work
 | Run | Result | Time |
 |---|---|---|
 | The first matrix, with no `exile` yet | 641 of 650: 7 lost contact files, 1 stale booking, 1 false tick | 9 min 23 s |
-| The matrix after the fixes | 689 of 689 | 7 min 20 s, 48 at a time on 14 cores shared with the soak |
+| The matrix after the fixes, before there was a pre-copy | 689 of 689 | 7 min 20 s, 48 at a time on 14 cores shared with the soak |
 | Pauses and partitions of 11 s, with a node timeout of 12 s, from the copy on | 162 of 162 | Once, by hand |
 | Named scenarios | 37 of 37 | 100 s, 14 at a time |
 | The first soak | No verdict: the first four reference runs timed out, and it was stopped | |
 | The second soak, 20 jobs of 50 drains | 19 jobs right. In seed 4, `ferry attach` denied a healthy job | 18 min, on 14 cores for most of it |
 | Seed 4 after that fix | Right | 7 min |
 | The simulator after the change to the tree | 300,000 seeds | |
+| Pre-copy's cases, which appeared with no change to the tests | 53 of 53, and 50 more drains of the soak | 109 s |
+| Cases in and just after pre-copy, with ranks of 24 MB | 25 of 25 | Once, by hand |
 
-The last two soaks together: 1,000 drains under 2,362 faults, 1,346 moves committed, 190 aborted and 3
+The second soak and seed 4 together: 1,000 drains under 2,362 faults, 1,346 moves committed, 190 aborted and 3
 refused, and 399,670,115 messages, each delivered once and in order. 3 drains exited 1 under their
 faults, and succeeded when given again. The other 19 seeds were not run again after the last fix.
 
@@ -67,6 +69,7 @@ did 50,000 of about 110,000 steps in 180 s. They take turns now, and have no tim
 
 - The mover has no channel that opens late in the matrix, so a directory holder there is only published
   to. The soak's late pairs do look ranks up.
+- The ranks of the matrix and the soak are too small for pages to go ahead in pre-copy.
 - The matrix moves one rank. Drains of two ranks, and several faults at once, are the soak's.
 - The kernel's out-of-memory killer is imitated by SIGKILL to the half-filled process.
 - A seed of the soak fixes the dice but not the timing, so a failure need not come again.
