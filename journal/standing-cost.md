@@ -87,3 +87,7 @@ longer flight, the balance may tip the other way.
 - **A machine with far more work than cores.** At a load of 100 on 32 cores, one run before the changes
   had steps across nodes take 1.7 to 4 times as long as under `mpirun`, which neither yields nor sleeps.
   That was not looked into.
+- **Two ranks to a core.** With 8 ranks on 4 cores of that loaded machine, an 8-byte allreduce took 433,
+  504 and 396 µs (444, 512 and 464 before), against 72, 166 and 130 with `mpi_yield_when_idle`. The ocean
+  model's step took 3.6, 6.4 and 2.0 ms against 5.9, 7.2 and 1.0. Ranks that share a core sleep where
+  Open MPI yields; yielding a few times first is the next thing to try, on a quiet machine.
