@@ -140,11 +140,19 @@ def _options_obeyed(answer):
                 yield "options", f"{answer} sent {sent} bytes from {source}"
 
 
-def _in_order(answers):
+def _had_no_excuse(record, before, answer):
+    """With no fault, no hurry and a node to spare, a command must succeed."""
+    return not record.faults and "--timeout" not in answer.words and (
+        answer.verb != "drain" or len(answer.words[1].split(",")) < len(before.json["nodes"]))
+
+
+def _in_order(record, answers):
     for before, answer, after in zip(answers, answers[1:], answers[2:]):
         if answer.verb != "status" and "ranks" in before.json and "ranks" in after.json:
             yield from _effect(before, answer, after)
             yield from _options_obeyed(answer)
+            if answer.status != 0 and _had_no_excuse(record, before, answer):
+                yield "survives", f"{answer} failed: {answer.stderr}"
 
 
 def check(record, tally):
@@ -165,4 +173,4 @@ def check(record, tally):
     if not record.faults:
         yield from _never_stale(answers)
     if record.orderly:
-        yield from _in_order(answers)
+        yield from _in_order(record, answers)
