@@ -6,6 +6,7 @@
 #include "net/handshake.h"
 #include "protocol/directory/messages.h"
 #include "protocol/health/messages.h"
+#include "protocol/health/messages.h"
 #include "protocol/launch_messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/output/messages.h"
@@ -14,7 +15,7 @@
 void ferry::fuzz::run(Input& input) {
   using namespace protocol;
   try_to_decode_one_of<net::Introduction, LaunchRequest, LaunchReply, tree::Message,
-                       output::Message, directory::Message, move::Message, StatusReply,
+                       output::Message, directory::Message, move::Message, health::Message, StatusReply, HistoryReply, StopRequest,
                        HistoryReply, StopRequest, health::Message, move::Order, move::Answer,
                        FromRank, ToRank, image::keeper::Orders, image::keeper::Request,
                        image::keeper::Report>(input);
