@@ -110,8 +110,13 @@ def test_a_wiretap_learns_no_secret_and_its_replays_do_nothing(ferry, standing):
 def test_a_job_runs_and_is_drained_while_every_port_is_besieged(ferry, manner):
     trial = Trial(ferry, "-n 4 --local 4 --spares 2", settings=["--late-pairs", 2])
     ports = [node["port"] for node in contact_of(ferry)["nodes"]]
-    assert listening_sockets(ferry.processes()) == sorted(("tcp", f"127.0.0.1:{port}") for port in ports)
-    flood = ferry.spawn(sys.executable, "-I", SOURCE / "tests/system/harness/flood.py", manner, *ports)
+    sockets = listening_sockets(ferry.processes())
+    doorbells = [name for _, name in sockets if name.startswith("@ferry-agent-")]
+    assert len(doorbells) == len(ports)
+    assert sockets == sorted([*(("tcp", f"127.0.0.1:{port}") for port in ports),
+                              *(("u_seq", name) for name in doorbells)])
+    flood = ferry.spawn(sys.executable, "-I", SOURCE / "tests/system/harness/flood.py", manner,
+                        *ports, *doorbells)
     flood.wait_for_output("besieged")
     for name in ("local0", "local1"):
         assert [move["outcome"] for move in trial.job.drain(name)["moves"]] == ["committed"] * 2

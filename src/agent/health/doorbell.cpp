@@ -4,6 +4,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/packet.h"
 #include "base/random.h"
@@ -55,7 +57,7 @@ Result<Fd> ring_doorbell(const std::string& name, const move::DrainOrder& order)
 
 Doorbell::Doorbell(Context& context, Moves& moves) : context_(context), moves_(moves) {
   auto socket = open_socket(fmt::format("{}{:016x}", name_prefix, random_number()), bind);
-  if (!socket || listen(socket->get(), visitors_max) != 0) {
+  if (!socket || listen(socket->get(), SOMAXCONN) != 0) {
     say("`ferry drain --here` will not find this agent: {}", std::strerror(errno));
     return;
   }
@@ -68,10 +70,17 @@ void Doorbell::let_in() {
   watch_->when_readable([this] { let_in(); });
   Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket) return;
-  if (visitors_.size() == visitors_max) visitors_.pop_front();
+  if (visitors_.size() == visitors_max) make_room();
   const auto& visitor =
       visitors_.emplace_back(std::make_shared<Visitor>(context_.loop, std::move(socket)));
   visitor->watch.when_readable([this, weak = std::weak_ptr(visitor)] { hear(weak.lock()); });
+}
+
+// Another user's connections must not push out the node's owner.
+void Doorbell::make_room() {
+  const auto stranger = std::ranges::find_if(
+      visitors_, [](const auto& visitor) { return !is_trusted(visitor->socket.get()); });
+  visitors_.erase(stranger != visitors_.end() ? stranger : visitors_.begin());
 }
 
 void Doorbell::hear(const std::shared_ptr<Visitor>& visitor) {

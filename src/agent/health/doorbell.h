@@ -31,6 +31,7 @@ class Doorbell {
   };
 
   void let_in();
+  void make_room();
   void hear(const std::shared_ptr<Visitor>& visitor);
   void answer(int socket, const std::string& failure) const;
 

@@ -1,5 +1,6 @@
-"""flood.py MANNER PORT...: besieges ports on loopback until it is killed, and prints a line once
-it has made CONNECTIONS_A_PORT connections to each. It keeps that many open as far as it may."""
+"""flood.py MANNER PORT...: besieges ports on loopback, or abstract sockets (@NAME), until it is
+killed. It prints a line once it has made CONNECTIONS_A_PORT connections to each, and keeps that many
+open as far as it may."""
 
 import collections
 import contextlib
@@ -21,6 +22,17 @@ def client_hello():
     return outgoing.read()
 
 
+def connect(port):
+    if port.startswith("@"):
+        link = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        link.connect("\0" + port[1:])
+        return link
+    link = socket.create_connection(("127.0.0.1", int(port)))
+    # Reset when closed, or the ports that wait out their time would run short.
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, b"\1" + bytes(7))
+    return link
+
+
 def main(manner, *ports):
     chance, hello = random.Random(1), client_hello()
     openings = {
@@ -35,10 +47,7 @@ def main(manner, *ports):
     for turn in range(sys.maxsize):
         for port in ports:
             with contextlib.suppress(OSError):
-                held.append(link := socket.socket())
-                # Reset when closed, or the ports that wait out their time would run short.
-                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, b"\1" + bytes(7))
-                link.connect(("127.0.0.1", int(port)))
+                held.append(link := connect(port))
                 link.sendall(openings[manner]())
             if len(held) > min(CONNECTIONS_A_PORT * len(ports), limit - 20):
                 held.popleft().close()
