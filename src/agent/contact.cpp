@@ -7,17 +7,16 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/fd.h"
 #include "base/folders.h"
+#include "base/json.h"
 #include "base/random.h"
 #include "base/text.h"
 
 namespace ferry::agent {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 std::string jobs_folder() {
   return ferry_home() + "/jobs";
@@ -37,7 +36,7 @@ std::string to_text(const Contact& contact) {
                      {"id", format_job_id(contact.credentials.job)},
                      {"key", contact.credentials.key.to_hex()},
                      {"nodes", nodes}};
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  return to_line(json);
 }
 
 // A file that someone else has planted would send this user's commands to their agents.
@@ -51,6 +50,12 @@ Result<Contact> read_contact(const std::string& path) {
 }
 
 }  // namespace
+
+std::vector<NodeId> Contact::all_nodes() const {
+  std::vector<NodeId> numbers(nodes.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
 
 std::optional<NodeId> Contact::find_node(std::string_view node_name) const {
   const auto node = std::ranges::find(nodes, node_name, &protocol::NodeSpec::name);

@@ -16,6 +16,7 @@ struct Contact {
   net::Credentials credentials;
   std::vector<protocol::NodeSpec> nodes;
 
+  std::vector<NodeId> all_nodes() const;
   std::optional<NodeId> find_node(std::string_view node_name) const;
 };
 

@@ -1,3 +1,4 @@
+// Raw bytes, views of them, and their units.
 #pragma once
 
 #include <cstddef>

@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <chrono>
 #include <cstdlib>
 
 #include "base/fd.h"
+#include "base/time.h"
 
 namespace ferry {
 
@@ -20,8 +20,7 @@ bool debug_enabled() {
 }
 
 void write_debug_line(std::string_view line) {
-  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
-  write_log_line(fmt::format("{:.4f} [{}] {}", now.count(), getpid(), line));
+  write_log_line(fmt::format("{:.4f} [{}] {}", to_seconds(unix_time()), getpid(), line));
 }
 
 }  // namespace ferry

@@ -1,3 +1,4 @@
+// Random bytes and numbers.
 #pragma once
 
 #include "base/bytes.h"

@@ -1,3 +1,4 @@
+// Points and lengths of time.
 #pragma once
 
 #include <chrono>
@@ -10,6 +11,8 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Instant = Clock::time_point;
 using Duration = std::chrono::nanoseconds;
+
+constexpr Instant never = Instant::max();
 
 inline Duration unix_time() {
   return std::chrono::system_clock::now().time_since_epoch();

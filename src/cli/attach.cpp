@@ -1,8 +1,6 @@
 // ferry attach: becomes the launcher of a job that is running, or that has ended with none.
 #include "cli/attach.h"
 
-#include <numeric>
-
 #include "agent/daemon/request.h"
 #include "cli/foreground.h"
 #include "cli/status/inquiry.h"
@@ -31,8 +29,7 @@ Result<T> await(net::Loop& loop, Start start) {
 
 // A node may die between answering the knock and the question, so the rest are tried then.
 Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
-  std::vector<NodeId> unasked(contact.nodes.size());
-  std::iota(unasked.begin(), unasked.end(), 0);
+  std::vector<NodeId> unasked = contact.all_nodes();
   net::Loop loop;
   while (!unasked.empty()) {
     const Reached reached = FERRY_TRY(

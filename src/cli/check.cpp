@@ -2,9 +2,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "base/installation.h"
+#include "base/json.h"
 #include "cli/subcommands.h"
 #include "image/self_check.h"
 
@@ -29,11 +29,11 @@ Finding check_installation() {
 }
 
 void print_json(bool ok, const std::vector<Finding>& findings) {
-  nlohmann::ordered_json report{{"ok", ok}};
+  Json report{{"ok", ok}};
   for (const auto& [subject, passed, detail] : findings) {
     report["checks"].push_back({{"name", subject}, {"ok", passed}, {"detail", detail}});
   }
-  fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print("{}", to_line(report));
 }
 
 void print_table(bool ok, const std::vector<Finding>& findings) {

@@ -1,7 +1,6 @@
 #include "cli/reach.h"
 
 #include <map>
-#include <numeric>
 
 #include "agent/daemon/request.h"
 
@@ -134,9 +133,7 @@ net::Pending reach_agent(net::Loop& loop, const Contact& contact, std::vector<No
 }
 
 net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done) {
-  std::vector<NodeId> nodes(contact.nodes.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  return reach_agent(loop, contact, std::move(nodes), std::move(done));
+  return reach_agent(loop, contact, contact.all_nodes(), std::move(done));
 }
 
 }  // namespace ferry::cli

@@ -8,6 +8,7 @@
 #include "cli/launch/launch.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
+#include "cli/seconds.h"
 #include "cli/slurm/node_watch.h"
 #include "cli/subcommands.h"
 

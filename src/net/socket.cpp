@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <asio/ip/tcp.hpp>
-#include <charconv>
 #include <optional>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "net/loop_state.h"
 
 namespace ferry::net {
@@ -106,14 +106,12 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
 Result<Address> parse_address(std::string_view host_and_port) {
   const std::size_t colon = host_and_port.rfind(':');
   std::string_view host = host_and_port.substr(0, colon);
-  const std::string_view digits = host_and_port.substr(colon + 1);
-  std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
-  if (colon == std::string_view::npos || error != std::errc() || end != digits.end()) {
+  const auto port = parse_number<std::uint16_t>(host_and_port.substr(colon + 1));
+  if (colon == std::string_view::npos || !port) {
     return fail("expected HOST:PORT with a port below 65536, found '{}'", host_and_port);
   }
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return Address{host.empty() ? "0.0.0.0" : std::string(host), port};
+  return Address{host.empty() ? "0.0.0.0" : std::string(host), *port};
 }
 
 std::string to_string(const Address& address) {

@@ -1,3 +1,4 @@
+// The phases of a move, in order.
 #pragma once
 
 #include <array>

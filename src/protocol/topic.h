@@ -1,3 +1,4 @@
+// Which part of an agent a message is for.
 #pragma once
 
 #include <cstdint>

@@ -57,7 +57,7 @@ void Actor::ring_by(Instant deadline, Task task) {
   const Instant now = scheduler_.now();
   after(std::max(deadline, now) - now, [this, deadline, task = std::move(task)] {
     if (rings_at_ != deadline) return;
-    rings_at_ = Instant::max();
+    rings_at_ = never;
     task();
   });
 }

@@ -60,7 +60,7 @@ class Actor : public std::enable_shared_from_this<Actor> {
   std::deque<Task> backlog_;
   int pauses_ = 0;
   bool ended_ = false;
-  Instant rings_at_ = Instant::max();
+  Instant rings_at_ = never;
 };
 
 }  // namespace ferry::simulator

@@ -46,7 +46,7 @@ void HealthCommand::judge(const Result<std::string>& output) {
 
 void HealthCommand::drain(std::string_view complaint) {
   if (moves_.is_drained() || Clock::now() < next_drain_) return;
-  next_drain_ = Instant::max();
+  next_drain_ = never;
   moves_.drain_unasked({.cause = fmt::format("health command: {}", complaint)},
                        [this](const std::string&) { next_drain_ = Clock::now() + retry_delay; });
 }

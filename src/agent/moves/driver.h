@@ -75,7 +75,7 @@ class Driver {
         hold_point_before(actions_.front()), [this] { return describe_parties(); },
         [this, since = Clock::now()] {
           stood_still_ += Clock::now() - since;
-          wake_at_ = protocol::move::never;
+          wake_at_ = never;
           just_released_ = true;
           busy_ = false;
           run();
@@ -92,7 +92,7 @@ class Driver {
   // An agent that was itself paused must not take that time for the other end's silence.
   void skip_pause() {
     const Instant now = Clock::now();
-    if (now - watchfulness > std::exchange(wake_at_, protocol::move::never)) {
+    if (now - watchfulness > std::exchange(wake_at_, never)) {
       stood_still_ += now - rested_at_;
     }
   }
@@ -104,7 +104,7 @@ class Driver {
   bool just_released_ = false;
   Duration stood_still_{};
   Instant rested_at_;
-  Instant wake_at_ = protocol::move::never;
+  Instant wake_at_ = never;
   net::Timer timer_;
   HoldPoint hold_;
 };

@@ -82,7 +82,7 @@ class Errand {
   std::shared_ptr<Errand*> surveying_;
   std::string obstacle_;
   std::string called_off_;
-  Instant due_ = move::never;
+  Instant due_ = never;
   net::Timer deadline_;
   net::Timer tick_;
 };

@@ -37,7 +37,7 @@ class Outgoing final : public Driver<move::Source> {
     std::shared_ptr<image::Process> process;
     std::optional<image::Departure> departure;
     image::Manifest manifest;
-    std::atomic<Instant> due = move::never;
+    std::atomic<Instant> due = never;
     std::array<std::unique_ptr<Stream>, state_streams> streams;
   };
 

@@ -31,7 +31,7 @@ class WitnessPost {
     for (const auto& send : witness_.take_actions()) {
       mesh_.send(send.to, net::Topic::move, send.message);
     }
-    if (witness_.deadline() == protocol::move::never) return timer_.cancel();
+    if (witness_.deadline() == never) return timer_.cancel();
     timer_.at(witness_.deadline(), [this] {
       witness_.tick(Clock::now());
       act();

@@ -104,7 +104,7 @@ void Switchboard::act() {
   }
   acting_ = false;
   const Instant deadline = exchange_.deadline();
-  if (deadline == Instant::max()) return timer_.cancel();
+  if (deadline == never) return timer_.cancel();
   timer_.at(deadline, [this] {
     exchange_.on_time(Clock::now());
     act();

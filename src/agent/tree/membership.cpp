@@ -38,7 +38,7 @@ void Membership::carry_out() {
   if (member_.next_tick() >= tick_due_) return;
   tick_due_ = member_.next_tick();
   tick_.at(tick_due_, [this] {
-    tick_due_ = Instant::max();
+    tick_due_ = never;
     apply([](Member& member, Instant now) { member.tick(now); });
   });
 }

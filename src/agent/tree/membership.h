@@ -36,7 +36,7 @@ class Membership {
   std::deque<Action> undelivered_;
   net::Timer tick_;
   net::Timer dispatch_;
-  Instant tick_due_ = Instant::max();
+  Instant tick_due_ = never;
   bool dispatch_due_ = false;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();  // the mesh keeps its subscribers
 };

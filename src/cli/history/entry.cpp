@@ -51,10 +51,6 @@ const std::map<std::string, std::string_view> wordings = {
 
 }  // namespace
 
-std::string to_line(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
 Json make_entry(std::string_view job, Duration unix_time, std::string_view event) {
   return {{"time", to_seconds(unix_time)}, {"job", job}, {"event", event}};
 }

@@ -2,18 +2,13 @@
 // from these, so they are the same for a running job and for the log of one that is over.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
+#include "base/json.h"
 #include "protocol/history/event.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
 
-using Json = nlohmann::ordered_json;
 using Nodes = std::span<const protocol::NodeSpec>;
-
-// On one line, whatever bytes its strings hold.
-std::string to_line(const Json& json);
 
 Json make_entry(std::string_view job, Duration unix_time, std::string_view event);
 Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Event& event);

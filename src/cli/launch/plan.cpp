@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "cli/mpi/variables.h"
+#include "cli/seconds.h"
 #include "cli/slurm/allocation.h"
 
 namespace ferry::cli {
@@ -126,12 +127,6 @@ Result<protocol::JobSpec> describe_job(const RunOptions& options, std::span<cons
 }
 
 }  // namespace
-
-Result<Duration> checked_seconds(std::string_view option, double seconds) {
-  constexpr double seconds_max = 1e9;
-  if (seconds > 0 && seconds <= seconds_max) return from_seconds(seconds);
-  return fail("{} takes a positive number of seconds, not {}", option, seconds);
-}
 
 Result<Plan> make_plan(const RunOptions& options) {
   const Launcher launcher = FERRY_TRY(choose_launcher(options));

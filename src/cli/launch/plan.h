@@ -37,8 +37,6 @@ struct Plan {
   bool common_cpu = false;
 };
 
-Result<Duration> checked_seconds(std::string_view option, double seconds);
-
 // Every error is the user's: options that do not fit together, a bad host file, too few slots.
 Result<Plan> make_plan(const RunOptions& options);
 

@@ -2,10 +2,9 @@
 
 #include "base/hostlist.h"
 #include "cli/moves/units.h"
+#include "cli/seconds.h"
 
 namespace ferry::cli {
-
-constexpr double timeout_seconds_max = 1e9;
 
 // An agent that has timed out still has to bring its ranks back to life.
 constexpr Duration abort_allowance = 5s;
@@ -26,16 +25,12 @@ void MoveOptions::declare_terms(Syntax& syntax) {
 Result<move::Terms> MoveOptions::terms(std::string cause) const {
   move::Terms terms{.dry_run = dry_run, .cause = std::move(cause)};
   if (bandwidth) terms.bytes_per_second = FERRY_TRY(parse_bandwidth(*bandwidth));
-  if (!timeout_seconds) return terms;
-  if (!(*timeout_seconds > 0 && *timeout_seconds <= timeout_seconds_max)) {
-    return fail("--timeout needs a positive number of seconds, not {}", *timeout_seconds);
-  }
-  terms.timeout = from_seconds(*timeout_seconds);
+  if (timeout_seconds) terms.timeout = FERRY_TRY(checked_seconds("--timeout", *timeout_seconds));
   return terms;
 }
 
 Instant MoveOptions::limit() const {
-  if (!timeout_seconds) return Instant::max();
+  if (!timeout_seconds) return never;
   return Clock::now() + from_seconds(*timeout_seconds) + abort_allowance;
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 #include <tuple>
 
 namespace ferry::cli {
@@ -23,9 +22,7 @@ std::size_t ranks_accounted(const StatusReply& reply) {
 // asked too, and the one that sees most is believed.
 class Inquiry {
  public:
-  explicit Inquiry(const Contact& contact) : contact_(contact), unasked_(contact.nodes.size()) {
-    std::iota(unasked_.begin(), unasked_.end(), 0);
-  }
+  explicit Inquiry(const Contact& contact) : contact_(contact), unasked_(contact.all_nodes()) {}
 
   Result<protocol::tree::Overview> run() {
     ask_another();
@@ -113,8 +110,7 @@ Result<protocol::tree::Overview> inquire(const Contact& contact) {
 
 Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overview& overview,
                            net::Topic topic, ByteView request) {
-  std::vector<NodeId> nodes(contact.nodes.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
+  std::vector<NodeId> nodes = contact.all_nodes();
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
     return std::pair(node != overview.root, !overview.nodes[node].in_touch);
   });

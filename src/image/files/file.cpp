@@ -26,8 +26,7 @@ class DigestCache {
 
   void add(const struct stat& status, std::uint64_t digest) {
     // A file that has only just changed can change again within the same tick of its clock.
-    if (std::chrono::system_clock::now().time_since_epoch() < to_duration(status.st_ctim) + 2s)
-      return;
+    if (unix_time() < to_duration(status.st_ctim) + 2s) return;
     const std::lock_guard lock(mutex_);
     if (digests_.size() == entries_max) digests_.clear();
     digests_[key_of(status)] = digest;

@@ -8,8 +8,6 @@
 
 namespace ferry::protocol::channel {
 
-constexpr Instant never = Instant::max();
-
 // What is true of one link only, and starts afresh with the next.
 struct LinkState {
   Instant opened;

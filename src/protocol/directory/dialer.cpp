@@ -201,7 +201,7 @@ void Dialer::on_time(Instant now) {
 }
 
 Instant Dialer::deadline() const {
-  Instant soonest = Instant::max();
+  Instant soonest = never;
   for (const auto& [key, pursuit] : active_) {
     soonest = std::min({soonest, pursuit.next_attempt_at, pursuit.next_lookup_at});
   }

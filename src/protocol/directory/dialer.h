@@ -42,7 +42,7 @@ class Dialer {
     std::uint32_t failures = 0;
     std::uint32_t lookups = 0;
     Instant next_attempt_at{};
-    Instant next_lookup_at = Instant::max();
+    Instant next_lookup_at = never;
   };
 
   Pursuit* find(Attempt attempt);

@@ -92,7 +92,7 @@ void Directory::on_trouble(NodeId node, Instant now) {
 }
 
 void Directory::on_retired(NodeId node, Instant now) {
-  avoid(node, Instant::max(), now);
+  avoid(node, never, now);
 }
 
 void Directory::avoid(NodeId node, Instant until, Instant now) {

@@ -18,7 +18,7 @@ class Exchange {
   Exchange(const Exchange&) = delete;
 
   Actions take_actions() { return std::exchange(actions_, {}); }
-  Instant deadline() const { return dialer_.deadline(); }  // Instant::max() if there is none
+  Instant deadline() const { return dialer_.deadline(); }  // or `never`
   void on_time(Instant now) { dialer_.on_time(now); }
 
   // ---- This node's ranks.

@@ -7,8 +7,6 @@
 
 namespace ferry::protocol::move {
 
-constexpr Instant never = Instant::max();
-
 struct Timing {
   Duration retry = 500ms;       // before a message is first repeated
   Duration silence = 2500ms;    // of the destination, before the source withdraws

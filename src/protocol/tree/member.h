@@ -85,9 +85,9 @@ class Member {
   void signal(int number, Instant now);
   void agent_died(NodeId node, Instant now);
 
-  // The next hop on the way to the launcher, while there is one.
   bool has_given_up() const { return facts_.ending && !facts_.ending->binding; }
   bool sees_every_rank() const { return bulletin_.ranks_accounted == spec_.rank_count(); }
+  // The next hop on the way to the launcher, while there is one.
   std::optional<NodeId> toward_launcher() const;
   std::optional<NodeId> parent() const;
   bool is_attached_to(NodeId node) const { return parent() == node && parent_->incarnation; }

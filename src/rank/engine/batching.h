@@ -24,7 +24,7 @@ class Batching {
   }
 
   bool holding() const { return holding_; }
-  Instant release_by() const { return holding_ ? held_at_ + hold_max : Instant::max(); }
+  Instant release_by() const { return holding_ ? held_at_ + hold_max : never; }
 
   // Bursts tend to recur, and a service thread that is about to wake anyway need not be roused.
   bool held_lately(Instant now) const { return now < held_at_ + 2 * hold_max; }

@@ -27,7 +27,7 @@ void Bell::sleep(Lock& lock, Instant until, pollfd first, pollfd second) {
 
   ++sleepers_;
   lock.unlock();
-  ppoll(entries.data(), entries.size(), until == Instant::max() ? nullptr : &timeout, nullptr);
+  ppoll(entries.data(), entries.size(), until == never ? nullptr : &timeout, nullptr);
   lock.lock();
 
   // It rings on until the last sleeper is up.

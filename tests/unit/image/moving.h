@@ -55,7 +55,7 @@ struct Move {
 
   // `meanwhile` is called between the pre-copy and the freeze. Returns the bytes sent after it.
   std::uint64_t copy_ahead(const Route& route, Departure::Tracking tracking,
-                           const std::function<void()>& meanwhile, Instant due = Instant::max()) {
+                           const std::function<void()>& meanwhile, Instant due = never) {
     must(prepare());
     auto received = std::async(std::launch::async, [&] {
       Result<> outcome = arrival->receive(route.receiving);

@@ -16,7 +16,7 @@ TEST_F(Dialing, APromptAnswerCostsNoLookup) {
   const Connected connected = the<HandOver>().connected;
   EXPECT_EQ(connected.generation, 7U);
   EXPECT_EQ(connected.received, 42U);
-  EXPECT_EQ(exchange.deadline(), Instant::max());
+  EXPECT_EQ(exchange.deadline(), never);
 }
 
 TEST_F(Dialing, FollowsARedirectWithoutALookup) {
@@ -102,7 +102,7 @@ TEST_F(Dialing, AnExitEndsTheDialWhoeverReportsIt) {
   dial();
   exchange.on_root_answer({remote_rank, {remote_node, 0}}, true, now);
   EXPECT_TRUE(the<ReportFailure>().failure.peer_exited);
-  EXPECT_EQ(exchange.deadline(), Instant::max());
+  EXPECT_EQ(exchange.deadline(), never);
 }
 
 TEST_F(Dialing, ANewerDialReplacesTheOlder) {

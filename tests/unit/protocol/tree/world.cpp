@@ -52,7 +52,7 @@ void World::apply(NodeId node, const std::function<void(Member&, Instant)>& even
   self.tick_due = due;
   at(due, [=, this, &self] {
     if (self.tick_due != due) return;
-    self.tick_due = Instant::max();
+    self.tick_due = never;
     apply(node, &Member::tick);
   });
 }

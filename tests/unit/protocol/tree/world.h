@@ -19,7 +19,7 @@ struct Participant {
   bool paused = false;
   bool refuses_calls = false;                   // while there is no process, but the machine is up
   std::vector<std::function<void()>> deferred;  // until the pause ends
-  Instant tick_due = Instant::max();
+  Instant tick_due = never;
 
   std::vector<int> signals;
   std::optional<Verdict> verdict;  // as it first heard

@@ -1,0 +1,16 @@
+// JSON, for files and for scripts. Fields keep the order in which they were added.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace ferry {
+
+using Json = nlohmann::ordered_json;
+
+// On one line, whatever bytes its strings hold.
+inline std::string to_line(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace ferry
