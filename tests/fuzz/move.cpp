@@ -16,6 +16,7 @@ int serve(Source& source, Instant now) {
   for (const Source::Action& action : source.take_actions()) {
     std::visit(Overloaded{[&](Source::Inspect) { source.on_inspected(1, {}, now); },
                           [&](Source::OpenStreams) { source.on_streams_open(now); },
+                          [&](Source::Precopy) { source.on_precopied(now); },
                           [&](Source::Flush) { source.on_flushed(1, 2, now); },
                           [&](Source::Freeze) { source.on_frozen(now); },
                           [&](Source::Copy) { source.on_copied(now); },
