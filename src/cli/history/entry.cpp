@@ -32,7 +32,7 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
   if (outcome.reason.empty()) return "";
   if (outcome.ending == move::Ending::committed) return "see `ferry status`";
   if (outcome.remedy == move::Remedy::try_later) return "try again when that has passed";
-  if (outcome.remedy == move::Remedy::none) return "see to that, and give the order again";
+  if (outcome.remedy == move::Remedy::none) return "remove that cause, and give the order again";
   return fmt::format("try another node, or run `ferry check` on {}", destination);
 }
 

@@ -41,6 +41,8 @@ double Chart::mean(std::size_t skipped, std::size_t samples, Measure measure) co
 
 void Chart::add(const Vitals& vitals) {
   entries_.push_front(assess(vitals));
+  // A rank that is woken counts its time in the run queue as waiting, though its message has come.
+  entries_.front().vitals.waiting = std::clamp(1 - vitals.queued, 0.0, vitals.waiting);
   if (entries_.size() > samples_max) entries_.pop_back();
   const bool goes_on = entries_.front().ails || (ailing_samples_ > 0 && count_ailing(2) > 0);
   ailing_samples_ = goes_on ? ailing_samples_ + 1 : 0;

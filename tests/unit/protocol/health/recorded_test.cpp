@@ -1,0 +1,46 @@
+// Vitals of real jobs on three nodes with a core each, as FERRY_DEBUG prints them: the node, then
+// the fields of Vitals. Other work came and went on the same cores.
+#include <sstream>
+
+#include "unit/protocol/health/ward.h"
+
+namespace ferry::protocol::health {
+namespace {
+
+constexpr NodeId node_count = 3;
+
+// Even work, and from the 24th second a busy loop on node 1.
+constexpr const char* hog =
+#include "unit/protocol/health/recorded_hog.inc"
+    ;
+
+// Uneven work that shifts every 20 s.
+constexpr const char* phases =
+#include "unit/protocol/health/recorded_phases.inc"
+    ;
+
+std::vector<NodeId> suspects_in(const char* trace) {
+  Ward ward(node_count, 0);
+  std::istringstream text(trace);
+  std::vector<std::optional<Vitals>> samples(node_count);
+  NodeId node = 0;
+  for (Vitals v; text >> node >> v.waiting >> v.running >> v.queued >> v.busy_threads >> v.cpus >>
+                 v.strangers >> v.stolen >> v.busiest >> v.io_pressure >> v.io_bytes_per_second >>
+                 v.probe_rate;) {
+    if (samples.at(node)) ward.feed(std::exchange(samples, decltype(samples)(node_count)));
+    samples[node] = v;
+  }
+  EXPECT_TRUE(text.eof());
+  return ward.suspected;
+}
+
+TEST(RecordedVitals, TheNodeWithTheHogIsSuspected) {
+  EXPECT_THAT(suspects_in(hog), testing::ElementsAre(1));
+}
+
+TEST(RecordedVitals, NoNodeIsSuspectedThroughChangesOfPhase) {
+  EXPECT_THAT(suspects_in(phases), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ferry::protocol::health
