@@ -22,6 +22,10 @@ double median(std::span<const Condition> peers, Measure measure) {
   return values[values.size() / 2];
 }
 
+double least_waiting(std::span<const Condition> peers) {
+  return std::ranges::min(peers, {}, &Condition::waiting).waiting;
+}
+
 double rise_of(const Condition& node) {
   return node.waiting - node.waiting_before.value_or(node.waiting);
 }
@@ -35,8 +39,7 @@ bool made_others_wait(const Condition& own, std::span<const Condition> well) {
 }
 
 bool sets_the_pace(const Condition& own, std::span<const Condition> well) {
-  const double least = std::ranges::min(well, {}, &Condition::waiting).waiting;
-  return own.waiting < std::max(hardly_waits, least / 2);
+  return own.waiting < std::max(hardly_waits, least_waiting(well) / 2);
 }
 
 std::string percent(double share) {
@@ -74,6 +77,9 @@ std::optional<std::string> diagnose(const Chart& chart, std::span<const Conditio
   const Condition own = chart.condition(ailment->duration);
   const auto is_faster = [&](double speed) { return own.speed <= speed_ratio_max * speed; };
   if (!is_faster(median(peers, &Condition::speed))) return std::nullopt;
+
+  // If another node waits less, the others may be waiting for that one, after a change of phase.
+  if (own.waiting > least_waiting(peers) + hardly_waits) return std::nullopt;
 
   std::vector<Condition> well;
   std::ranges::copy_if(peers, std::back_inserter(well), is_faster, &Condition::speed);

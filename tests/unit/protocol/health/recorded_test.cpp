@@ -14,7 +14,8 @@ constexpr const char* hog =
 #include "unit/protocol/health/recorded_hog.inc"
     ;
 
-// Uneven work that shifts every 20 s.
+// Uneven work that shifts every 20 s, and falls most on nodes 0 and 2. From the 30th second to the
+// 60th, compilers take a quarter of node 1's core.
 constexpr const char* phases =
 #include "unit/protocol/health/recorded_phases.inc"
     ;
@@ -38,8 +39,8 @@ TEST(RecordedVitals, TheNodeWithTheHogIsSuspected) {
   EXPECT_THAT(suspects_in(hog), testing::ElementsAre(1));
 }
 
-TEST(RecordedVitals, NoNodeIsSuspectedThroughChangesOfPhase) {
-  EXPECT_THAT(suspects_in(phases), testing::IsEmpty());
+TEST(RecordedVitals, TheNodesWithMostWorkAreNotSuspectedThroughChangesOfPhase) {
+  EXPECT_THAT(suspects_in(phases), testing::Each(1));
 }
 
 }  // namespace

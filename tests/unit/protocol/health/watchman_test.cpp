@@ -42,6 +42,14 @@ TEST_F(WatchmanTest, AHogThatCostsTheJobNothingIsLeftAlone) {
   EXPECT_THAT(ward.suspected, IsEmpty());
 }
 
+TEST_F(WatchmanTest, AHarmlessHogIsNotBlamedForAChangeOfPhaseThatComesWithIt) {
+  nodes[0].share = 0.5;
+  nodes[0].work = 0.4;
+  nodes[3].work = 2;
+  ward.run_for(10min);
+  EXPECT_THAT(ward.suspected, IsEmpty());
+}
+
 TEST_F(WatchmanTest, ShortBurstsAreBorne) {
   for (int burst = 0; burst < 20; ++burst) {
     nodes[3].share = 0.2;
