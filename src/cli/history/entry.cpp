@@ -91,7 +91,7 @@ bool has_failed(const Json& move) {
 }
 
 std::string describe_entry(const Json& entry) {
-  const std::string event = text_of(entry, "event");
+  std::string event = text_of(entry, "event");
   if (event == "move") return describe_move(entry);
   if (!wordings.contains(event)) return event;
   return fmt::format(fmt::runtime(wordings.at(event)), entry.value("node", ""),

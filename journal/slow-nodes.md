@@ -1,0 +1,50 @@
+# Finding a slow node
+
+One slow node sets the pace of all. But so does a rank with more work, and moving that gains nothing,
+uses up a spare, and would happen again on the next node.
+
+## What to measure
+
+| Signal | Source | Alone it would be fooled by |
+|---|---|---|
+| Waiting share | A counter that a rank adds to only while it polls in vain. The agent reads it from outside every 2 s | A land mask, a change of phase |
+| Run-queue delay | `schedstat` of the worst thread | A job that is slow everywhere; ranks that outnumber their cores |
+| Steal | `/proc/stat`, on the ranks' CPUs | A busy hypervisor under all nodes |
+| I/O pressure | `/proc/pressure/io` | The rank that writes the output |
+| Clock speed | 30,000 dependent multiplications | Turbo and heat, hence 30% |
+
+CPU time cannot stand in for the waiting share, because a waiting rank spins: in a recorded trace, a
+rank that waited 66% of the time ran for 99% of it. Having the rank send its count was rejected unbuilt:
+128 ranks would wake the agent all the time, and a flushed rank must be silent.
+
+## Who judges
+
+The obvious judge is the root. But its table passes on whatever changes, so it would hear from 1,000
+nodes every two seconds. Instead each node judges itself, and needs a sign of its own first. A healthy
+job therefore sends nothing at all, and an ailing node asks six others. It tells them how long it has
+ailed, and they answer with their waiting share now and just before that. So "its own past" is always
+the half minute that matters, and no baseline has to follow the program's phases.
+
+## Never to a worse node
+
+A tiny probe on a spare was expected to miss a hog, since the scheduler favours a thread that has just
+woken, and a long one cannot run all day. So a spare is probed only when somebody wants it: for a
+second, on as many threads as will come. That also reserves it, so two slow nodes do not pick the same
+one. Against one hog the probe predicted 1.9 times the speed, and steps went from 20.1 to 10.8 ms.
+
+## Wrong guesses
+
+- **That waiting and queueing exclude each other.** With two ranks and a hog on one core, the ranks
+  showed 55% waiting, 55% queued and 32% running, and the hog was missed. A rank that sleeps counts as
+  waiting until it runs again. Waiting is now capped at what queueing leaves.
+- **That a shared machine can record a healthy trace.** The unit test on the recorded changes of phase
+  expected no suspect, and got one. Compilers had really taken a quarter of that node's core for half a
+  minute. The test now demands only that the nodes with most work are not named. Reading the trace also
+  showed how a change of phase could convict a harmless hog, so a node is no longer blamed while
+  another waits clearly less.
+
+## Not shown
+
+Steal, a slower clock and stalled storage have been tried only on made-up traces. Ranks that outnumber
+their cores are judged by what strangers take of those cores, and a stranger that only fills idle time
+makes a healthy peer look slow, which can hide a real hog. A slow link or memory bus gives no sign.
