@@ -77,12 +77,11 @@ were erroneous programs that expect `MPI_ERR_RMA_SYNC`, so windows now track the
 those still goes unreported: a lock taken in the middle of a fence epoch.
 
 A review of the components then found three defects that neither those programs nor ours had met.
-Each came from something that ob1 does on the side. It drops a freed communicator's unreceived
-messages, where ours matched them in the next communicator with that number. It frees the room of an
-`MPI_Bsend` once the bytes have left, where ours waits for an acknowledgement that a ring of ranks can
-outrun. And Open MPI applies a call on the rank's own window at once, where ours queued it with no
-credit to hold it back. `stale_messages`, `tight_bsend` and `own_window` hold them. The second remains
-under the other MPIs: only copying every send at once would cure it there, and only up to 256 KiB.
+A freed communicator's unreceived messages matched in the next communicator with that number. An
+`MPI_Bsend` kept its room until an acknowledgement that a ring of ranks can outrun. Calls on a rank's
+own window queued with no credit to hold them back. `stale_messages`, `tight_bsend` and `own_window`
+passed under `mpirun` and failed on ferry. The second still fails under MPICH and Open MPI 5, which
+keep the buffer themselves. Copying every send at once should cure it up to 256 KiB; that was not tried.
 
 Two suspicions came to nothing. 1,980 accumulates, over 58 datatypes with every operation that each
 allows, gave what `MPI_Reduce_local` gives. Shared locks pass a waiting writer, but among 11 ranks that
