@@ -94,6 +94,6 @@ io_uring, seccomp filters, a main thread that has ended. Lost without a word: NU
 `recvmsg` can still come back short. A robust mutex that is held in a shared file mapping is marked
 as abandoned when either copy of the process is dropped.
 
-Different CPUs and kernels were only simulated: features hidden by `GLIBC_TUNABLES`, and an edited
-vDSO signature. `--common-cpu` binds the C library, OpenBLAS, MKL and NumPy by their own settings,
+Moves between different kernels are in scale.md. Different CPUs were only simulated, with features
+hidden by `GLIBC_TUNABLES`. `--common-cpu` binds the C library, OpenBLAS, MKL and NumPy by their own settings,
 of which only the first was tried; code that asks the CPU itself is not bound.

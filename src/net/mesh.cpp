@@ -9,6 +9,12 @@ namespace {
 constexpr Duration dial_timeout = 8s;
 constexpr Duration idle_max = 20s;
 constexpr Duration sweep_period = 5s;
+
+// A root that misses ranks asks every node in turn, and must not stay connected to them all.
+constexpr std::size_t peers_until_crowded = 48;
+constexpr Duration idle_max_when_crowded = 2s;  // heartbeats come sooner
+constexpr Duration thinning_delay = 500ms;
+
 constexpr std::size_t backlog_bytes_max = 2 * message_bytes_max;
 
 }  // namespace
@@ -29,7 +35,8 @@ Mesh::Mesh(Loop& loop, Credentials credentials, NodeId self, std::vector<Address
       credentials_(credentials),
       self_(self),
       addresses_(std::move(addresses)),
-      sweep_(loop) {
+      sweep_(loop),
+      thinning_(loop) {
   sweep_.every(sweep_period, [this] { close_idle_connections(); });
 }
 
@@ -58,7 +65,10 @@ void Mesh::send_bytes(NodeId to, Topic topic, Bytes message) {
 
 Mesh::Peer& Mesh::use(NodeId node) {
   auto& peer = peers_[node];
-  if (!peer) peer = std::make_unique<Peer>();
+  if (!peer) {
+    peer = std::make_unique<Peer>();
+    thin_out_soon();
+  }
   peer->last_used = Clock::now();
   return *peer;
 }
@@ -123,6 +133,19 @@ void Mesh::report_trouble(NodeId node, const Error& error) {
 void Mesh::close_idle_connections() {
   std::erase_if(peers_, [now = Clock::now()](const auto& entry) {
     return now - entry.second->last_used > idle_max;
+  });
+}
+
+void Mesh::thin_out_soon() {
+  if (peers_.size() <= peers_until_crowded || std::exchange(thinning_due_, true)) return;
+  thinning_.after(thinning_delay, [this] {
+    thinning_due_ = false;
+    std::erase_if(peers_, [this, now = Clock::now()](const auto& entry) {
+      const auto& [node, peer] = entry;
+      return now - peer->last_used > idle_max_when_crowded && queued_bytes(node) == 0 &&
+             node != launcher_node;
+    });
+    thin_out_soon();
   });
 }
 

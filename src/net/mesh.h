@@ -1,7 +1,7 @@
 // Messages to any node of the job, by its number.
 //
-// Connections open on demand and close after 20 idle seconds, so a process holds only those it
-// uses. Delivery is best effort: when a connection breaks, messages may be lost or overtake each
+// Connections open on demand and close after 20 idle seconds, or 2 if there are many, so a process
+// holds only those it uses. Delivery is best effort: when a connection breaks, messages may be lost or overtake each
 // other, and it is for the protocols to repeat themselves.
 #pragma once
 
@@ -54,6 +54,7 @@ class Mesh {
   void drop(NodeId node, const Connection* connection, const Error& error);
   void report_trouble(NodeId node, const Error& error);
   void close_idle_connections();
+  void thin_out_soon();
 
   Loop& loop_;
   Credentials credentials_;
@@ -64,6 +65,8 @@ class Mesh {
   std::vector<std::function<void(NodeId, const Error&)>> trouble_handlers_;
   Instant heard_at_ = Clock::now();
   Timer sweep_;
+  Timer thinning_;
+  bool thinning_due_ = false;
   std::shared_ptr<Mesh*> alive_ = std::make_shared<Mesh*>(this);
 };
 

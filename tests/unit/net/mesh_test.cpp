@@ -1,3 +1,5 @@
+#include <list>
+
 #include "unit/net/test_node.h"
 
 namespace ferry::net {
@@ -42,6 +44,24 @@ TEST_F(MeshTest, ReportsALostNodeAndFindsItAgain) {
   second->join(loop, key, 1, addresses);
   first.mesh->send(1, Topic::tree, std::string("after"));
   run_until(loop, [&] { return second->heard == std::vector<std::string>{"after"}; });
+}
+
+TEST_F(MeshTest, LetsGoOfACrowdButNotOfAFewFriends) {
+  std::list<TestNode> crowd;
+  TestNode asker(loop, key);
+  std::vector<Address> everyone{asker.address};
+  while (crowd.size() < 60) everyone.push_back(crowd.emplace_back(loop, key).address);
+  asker.join(loop, key, 0, everyone);
+  first.mesh->send(1, Topic::tree, std::string("friend"));
+  run_until(loop, [&] { return !second->heard.empty(); });
+  NodeId number = 0;
+  for (TestNode& node : crowd) {
+    node.join(loop, key, ++number, everyone);
+    asker.mesh->send(number, Topic::tree, std::string("anyone?"));
+  }
+  run_until(loop, [&] { return !crowd.front().heard.empty(); });
+  run_until(loop, [&] { return !asker.mesh->connected_to(1); });
+  EXPECT_TRUE(first.mesh->connected_to(1));
 }
 
 TEST_F(MeshTest, ReachesTheLauncherOnceItHasCalled) {
