@@ -9,7 +9,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
-.PHONY: verify verify-long plant-bugs slow-nodes matrix soak audit audit-short asan fuzz
+.PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale audit audit-short asan fuzz
 
 all:
 	@scripts/install-packages build
@@ -39,6 +39,11 @@ bench: examples
 slow-nodes: everything
 	FERRY_BUILD=$(BUILD) bench/slow-nodes hog
 	FERRY_BUILD=$(BUILD) bench/slow-nodes healthy
+
+# SCALE takes trials and options: make scale SCALE="sizes --ranks 512"
+scale: examples
+	@scripts/install-packages bench
+	@$(PYTHON) bench/scale/run --build $(BUILD) $(SCALE)
 
 everything:
 	@scripts/install-packages build examples test

@@ -1,8 +1,8 @@
 // Messages to any node of the job, by its number.
 //
 // Connections open on demand and close after 20 idle seconds, or 2 if there are many, so a process
-// holds only those it uses. Delivery is best effort: when a connection breaks, messages may be lost or overtake each
-// other, and it is for the protocols to repeat themselves.
+// holds only those it uses. Delivery is best effort: when a connection breaks, messages may be lost
+// or overtake each other, and it is for the protocols to repeat themselves.
 #pragma once
 
 #include <map>
