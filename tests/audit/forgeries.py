@@ -91,6 +91,8 @@ FORGERIES = [
     ("listed twice", "lists [(0, 'a'), (0, 'a')]", _add_commands(_status("a", 0, copies=2))),
     ("two homes", "rank 0, epoch 0", _add_commands(_status("a", 0), _status("b", 0))),
     ("stale status", "misses rank 0", _add_commands(_result("move 0", 0, True), _status("a", 0))),
+    ("move forgotten", "history",
+     _add_commands(_result("move 0", 0, True), ("history", 0, {"forgotten": 0, "moves": []}))),
     ("abort moved it", "abort-resumes", _moved("move 0 --to b", outcome="aborted")),
     ("drained with a rank", "drained", _add_commands(_status("a", 0, "drained"))),
     ("drain not done", "drained", _moved("drain a")),

@@ -50,6 +50,8 @@ def change_mind(session, dice):
     move(session, dice, kill_after=delay)
     nodes = _drain(session, dice, kill_after=delay) if delay < 0.15 else _drain(session, dice, "--no-wait")
     time.sleep(dice.uniform(0, 0.3))
+    if dice.random() < 0.3:
+        session.ask("cancel")
     _undrain(session, nodes)
 
 

@@ -5,7 +5,7 @@ import threading
 import time
 
 import nemesis
-from harness import Cluster
+from harness import Cluster, is_alive
 from harness.processes import send_signal
 from operators import (change_mind, drain_and_undrain, move, signal_ranks, suspend_job,
                        type_input, wait_for_input, watch, work_in_order)
@@ -74,6 +74,31 @@ def reclaim(session, seconds):
         send_signal([pids[name]], signal.SIGKILL)
         session.note_fault("power off when drained", name)
         session.nodes = [node for node in session.nodes if node != name]
+    session.stop()
+
+
+def _is_drained(session, name):
+    status = session.ask("status") or {"nodes": []}
+    return any((node["name"], node["state"]) == (name, "drained") for node in status["nodes"])
+
+
+def notices(session, seconds):
+    """Nodes drain themselves, for SIGTERM or a failed health check, often two at a time."""
+    session.start_local(6, "--auto-drain", "--health-command", 'test ! -e "sick.$FERRY_NODE"', spares=2)
+    session.wait_under_way()
+    pids = nemesis.agent_pids(session)
+    session.keep(move, move, watch, signal_ranks)
+    sick, *reclaimed = session.dice.sample(session.nodes, 4)
+    (session.ferry.folder / f"sick.{sick}").touch()
+    for name in reclaimed:
+        time.sleep(session.dice.choice((0, seconds / 3)) * session.dice.random())
+        session.note_fault("SIGTERM to an agent", name)
+        send_signal([pids[name]], signal.SIGTERM)
+    session.launcher.wait_for(lambda: _is_drained(session, sick), f"{sick} to be drained")
+    session.note_fault("power off when drained", sick)
+    send_signal([pids[sick]], signal.SIGKILL)
+    session.launcher.wait_for(lambda: not any(is_alive(pids[name]) for name in reclaimed),
+                              f"{reclaimed} to exit")
     session.stop()
 
 
@@ -217,6 +242,6 @@ def usage(session, _):
 
 
 # How many jobs of each make one round.
-ROUND = {weather: 2, blackout: 1, exile: 1, interrupts: 1, pauses: 2, races: 1, shuttle: 2, orderly: 1, reclaim: 1, launchers: 1,
+ROUND = {weather: 2, blackout: 1, exile: 1, interrupts: 1, pauses: 2, races: 1, shuttle: 2, orderly: 1, reclaim: 1, notices: 1, launchers: 1,
          lost_destinations: 1, crash: 4, edges: 6, usage: 1}
 NEED_ROOT = (weather, blackout, exile)

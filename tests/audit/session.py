@@ -44,7 +44,9 @@ class Session:
         self.ferry = ferry
         self.dice = random.Random(seed)
         self.record = Record(seed, ranks=self.dice.choice((3, 5, 6)), shares_a_file=True,
-                             megabytes=self.dice.choice((4, 16, 64)))
+                             megabytes=self.dice.choice((8, 32, 64)))
+        if self.dice.random() < 0.3:
+            ferry.environment["FERRY_NO_WRITE_TRACKING"] = "1"
         self.nodes = []
         # Whoever means to switch a node off holds its lock, so that nobody undrains it meanwhile.
         self.locks = defaultdict(threading.Lock)
@@ -90,7 +92,7 @@ class Session:
         killed = kill_after is not None and done.status == -signal.SIGKILL
         self.record.commands.append({**entry, "ended": self.now(), "stdout": done.stdout,
                                      "stderr": done.stderr, "status": None if killed else done.status})
-        return json.loads(done.stdout) if done.status == 0 and verb != "run" else None
+        return json.loads(done.stdout) if done.status == 0 and verb not in ("run", "history") else None
 
     def note_fault(self, kind, target):
         self.record.faults.append({"kind": kind, "target": str(target), "began": self.now()})
@@ -122,6 +124,7 @@ class Session:
 
     def stop(self):
         self.dismiss_actors()
+        self.ask("history")
         self.launcher.process.send_signal(signal.SIGUSR1)
 
     def close(self):

@@ -108,6 +108,20 @@ def _never_stale(answers):
                 yield "status", f"{answer} misses rank {move['rank']}'s epoch {move['epoch']}"
 
 
+def _history(answers, tally):
+    """It has each move that a command reported, once, whatever became of the nodes."""
+    for history in answers:
+        if history.verb != "history" or history.status != 0 or history.json["forgotten"]:
+            continue
+        listed = [(move["rank"], move["epoch"], move["to"]) for move in history.json["moves"]
+                  if move["outcome"] == "committed"]
+        tally["moves found in the history"] += len(listed)
+        for answer in answers:
+            for move in answer.moves("committed"):
+                if (count := listed.count((move["rank"], move["epoch"], move["to"]))) != 1:
+                    yield "history", f"rank {move['rank']}'s move by {answer} is in it {count} times"
+
+
 def _places_in(status):
     return {rank["rank"]: (rank["node"], rank["epoch"]) for rank in status.json["ranks"]}
 
@@ -170,6 +184,8 @@ def check(record, tally):
         if answer.json.get("state") == "running":
             yield from _table(record, answer)
     yield from _one_history(answers)
+    if record.finished:
+        yield from _history(answers, tally)
     if not record.faults:
         yield from _never_stale(answers)
     if record.orderly:

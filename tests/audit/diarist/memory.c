@@ -6,7 +6,7 @@
 
 #include "diarist.h"
 
-enum { page_bytes = 4096, plot_count = 32, most_plot_pages = 48 };
+enum { page_bytes = 4096, strip_bytes = 4 * page_bytes, plot_count = 32, most_plot_pages = 48 };
 
 struct plot {
   char* bytes;
@@ -31,7 +31,12 @@ static struct plot claim(size_t length, uint64_t key) {
 
 void claim_memory(size_t bytes) {
   need(pipe(loop) == 0, "pipe");
-  estate = claim(bytes, mix(seed, rank));
+  estate = (struct plot){map(NULL, bytes), bytes};
+  if (seed % 4 < 2) madvise(estate.bytes, bytes, MADV_HUGEPAGE);
+  fill(estate.bytes, bytes / 2, mix(seed, rank));
+  // The other half is like a model's fields, and worth packing.
+  double* field = (double*)(estate.bytes + bytes / 2);
+  for (size_t index = 0; index < bytes / 16; index++) field[index] = rank + index / 1024.0;
   for (int index = 0; index < plot_count; index++) plots[index] = claim(page_bytes, index);
 }
 
@@ -96,6 +101,30 @@ static uint64_t touch_page(uint64_t die) {
   return learned;
 }
 
+static void shift(char* from, char* to) {
+  need(mremap(from, strip_bytes, strip_bytes, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP,
+              to) == to,
+       "mremap");
+}
+
+// Contents change although nothing is written: two strips swap places, or one is mapped anew.
+static uint64_t rezone(uint64_t die) {
+  size_t strips = estate.length / strip_bytes;
+  char* one = estate.bytes + (die >> 8) % strips * strip_bytes;
+  char* other = estate.bytes + (die >> 32) % strips * strip_bytes;
+  if (one == other || die % 8 == 0) {
+    uint64_t learned = hash(one, strip_bytes);
+    map(one, strip_bytes);
+    return learned;
+  }
+  char* aside = map(NULL, strip_bytes);
+  shift(one, aside);
+  shift(other, one);
+  shift(aside, other);
+  need(munmap(aside, strip_bytes) == 0, "munmap");
+  return die;
+}
+
 // For a moment every page is shared, and what the child writes must not show here.
 static void fork_briefly(void) {
   pid_t child = fork();
@@ -109,6 +138,7 @@ static void fork_briefly(void) {
 uint64_t churn_memory(long step, uint64_t digest) {
   if (digest % 300 == 0) fork_briefly();
   uint64_t learned = step % 4 ? digest : rework(&plots[digest % plot_count], mix(digest, step));
+  if (step % 8 == 1) learned = rezone(learned);
   for (int count = 0; count < 16; count++) learned = mix(learned, touch_page(learned));
   return learned;
 }
