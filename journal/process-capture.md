@@ -78,13 +78,8 @@ A keeper has 150 KB of memory to itself.
 The first version found pages by reading `pagemap`, which every kernel has. That is 2 GB of reading
 for a terabyte of address space, so `PAGEMAP_SCAN` now comes first and `pagemap` is the fallback.
 
-Left for the work on speed:
-
-- The 55 ms to capture 1.5 GB grows with memory, and nothing in that step but `smaps` walks the
-  pages. Only its flags and sizes are needed, and the flags from the inspection would do.
-- Pages are sent by address and may come in any order on any stream, but the layout comes once,
-  before them. Pre-copy needs `lay_out` to take the difference between two layouts, and zero pages
-  to be sent where an earlier round has written.
+The 55 ms to capture 1.5 GB grows with memory, and nothing in that step but `smaps` walks the pages.
+[Copying a rank's state](state-copy.md) goes on from here.
 
 ## What does not move
 

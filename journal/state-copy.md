@@ -1,0 +1,77 @@
+# Copying a rank's state
+
+Stop-and-copy stalls the job for T, the time that all the state needs on the wire. Only sending fewer
+bytes in the freeze can beat that, and whatever is done before the freeze must not slow the job.
+
+## Digests decide, and tracking only saves reading
+
+The source keeps a 128-bit digest of each page that went ahead (`precopy/ledger.h`, 32 bytes a page).
+In the freeze a page goes again unless its digest is the same. That holds whatever has happened to
+the mappings, and on any kernel. Write tracking adds one thing: a page that was protected before it
+was read, and still is, need not be read again.
+
+Trusting the tracker alone was only reasoned about. It leaves older kernels with nothing, and makes
+each gap in the tracking a wrong bit. One such gap is a read into pinned pages, as with `O_DIRECT`,
+which writes without a fault; so a rank that has read from files meanwhile is compared in full.
+
+Do page hashes give pre-copy's gain? In bytes they do: with 4 MB of 48 changed, the freeze sends under
+12 MB either way, the interpreter's own pages included. The price is to read all memory in the freeze,
+which is mixed in with the sending. That was not timed at full size.
+
+The destination maps the plain memory early. In the freeze it keeps what is still mapped in the same
+way, unmaps the rest, and drops the pages that the rank has given up.
+
+## What goes ahead
+
+Protecting 1.5 GB would cost a rank that rewrites it 0.2 s in faults (the prototype's 0.6 µs a page).
+So a round looks twice at 64 bytes of each page, 0.25 s or more apart, and protects and sends only the
+pages that look the same. The destination just allocates the others. Another round follows only if this
+one settled two thirds of what was left. Ranks that rewrite all of 6 GB sent at most 10 MB more than
+with stop-and-copy. A rank under 16 MB has no pre-copy.
+
+TCP would fill the link's queue, so the node paces its pre-copies by the queueing delay
+(`agent/moves/courtesy.h`). Pacing was not compared with none.
+
+## Packing
+
+The prototype got 1.00 from plain lz4 on smooth doubles, and 1.56 from byte planes and zstd. We add a
+linear prediction before the planes. A stream packs only while it waits for the link, and backs off
+from pages that do not shrink. An ocean rank with 230 MB of fields was sent in 150 MB.
+
+## Measured
+
+Four ranks of 1.5 GB at 10 Gbit/s, on an otherwise idle virtual machine of 32 cores. One drain for each
+job and quiet spells of 1 s, which is far less than `make bench` takes. Seconds, in the order of the runs.
+
+| | T | Progress lost | Longest step | Command | Step after, against before |
+|---|---|---|---|---|---|
+| All rewritten, 9d1826e | 5.52, 5.02, 5.06 | 6.90, 4.96, 6.88 | 5.39, 5.42, 5.38 | 5.4, 5.3, 5.3 | 1.66, 0.93, 1.64 |
+| All rewritten, 99d23de | 5.24, 5.18, 5.13 | 7.33, 5.80, 3.27 | 5.46, 5.46, 5.56 | 10.8, 13.7, 14.4 | 1.18, 0.92, 0.94 |
+| A tenth rewritten, 99d23de | 5.34 | 1.77 | 0.63 | 6.8 | 1.10 |
+
+The other two runs of the last row were cut off by a time limit.
+
+- **A wrong guess: that the main number was lost in page faults and TLS.** The baseline's longest step,
+  which includes 0.3 s of work, was already T. Its loss beyond that came from slow steps after the drain,
+  whose cause we have not found. Step times drift so much that a loss of 3.27 s can be measured beside a
+  stall of 5.2 s. So the main number has no gain to show, and TLS was left as it was.
+- **Allocating ahead costs the command 5 to 9 s here**, and gains nothing at this link's speed. The likely
+  reason is that this machine must first get its free memory back from its host. A limit of one second on
+  it is the obvious next step.
+- **With a tenth rewritten the stall is 0.12 T, but the loss 0.33 T.** The job made 17 steps in place of 21
+  while pages went ahead at 0.9 GB/s. Whether it lacked link, cores or memory bandwidth is open.
+- **A rank of 1.5 GB that writes almost nothing is frozen for 85 to 143 ms**, at a load of 110. Of that, 67
+  to 97 ms are the capture, which grows with memory, probably in `smaps`. Its flags could be taken from
+  before the freeze, but an `madvise` in between would then be lost, so we left it.
+
+Not measured: 1 Gbit/s, half rewritten, the ocean model's lost progress, and the two times for a failing
+destination.
+
+## Side effects
+
+- Protecting splits the rank's huge pages at the source. After an abort they stay split until the kernel
+  joins them again.
+- Pages that are allocated ahead count twice against a destination's free memory until they arrive, so a
+  second drain to a nearly full node can be refused too soon.
+- The test of a thousand moves failed with the new buffers, and an agent held 18 MB. It passes since the
+  agent has `malloc` map large blocks and give them back.
