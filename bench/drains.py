@@ -61,6 +61,8 @@ def drain_once(watched, slowed=contextlib.nullcontext()):
     watched.job.ferry("undrain", watched.source).ok()
     watched.turn_round()
     return {"seconds": lost, "rate_came_back": back, "command_seconds": returned - commanded,
+            "longest_step_seconds": progress.longest_step(ends, commanded, returned),
+            "undisturbed_step_seconds": undisturbed,
             "step_ratio": progress.mean_step(ends, returned, watched_until) / undisturbed,
             "aborted": sum(move["outcome"] != "committed" for move in moves),
             "bytes": sum(move["bytes"] for move in moves),

@@ -2,9 +2,12 @@
 
 from statistics import median
 
+from matplotlib import rcParams
 from matplotlib.figure import Figure
 
 from tables import costs, of_samples
+
+rcParams["svg.fonttype"] = "none"  # Text as text, not as outlines, keeps the files small.
 
 
 def label(result):

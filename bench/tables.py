@@ -36,6 +36,8 @@ def loss_cells(result):
             "Worst lost": f"{number(max(lost))} s = {max(lost) / copy:.2f} T",
             "Median lost": f"{number(median(lost))} s = {median(lost) / copy:.2f} T",
             "Must": result["must"],
+            "Longest step, s": spread(of_samples(result, "longest_step_seconds")),
+            "Usual step, s": spread(of_samples(result, "undisturbed_step_seconds")),
             "Node empty, s": spread(of_samples(result, "command_seconds")),
             "Step after/before": spread(of_samples(result, "step_ratio")),
             "Rate not back": of_samples(result, "rate_came_back").count(False),
