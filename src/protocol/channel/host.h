@@ -58,9 +58,9 @@ struct Limits {
 
   Duration acknowledge_within = 500ms;
   Duration flush_within = 100ms;
-  Duration active_for = 1s;  // a link used this recently gets a marker
+  Duration active_for = 1s;          // a link used this recently gets a marker
   Duration close_idle_after = 120s;  // outlasts a copy, after which the whole job would dial anew
-  Duration hold_for = 60s;  // then a peer that has not greeted is dialed after all
+  Duration hold_for = 60s;           // then a peer that has not greeted is dialed after all
   Duration backoff_min = 2ms;
   Duration backoff_max = 500ms;
 

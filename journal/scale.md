@@ -1,0 +1,69 @@
+# Scale
+
+**Problem.** The simulator said that a drain costs the same in a job of any size. It knows nothing of
+descriptors, kernels or the time that a connection takes. docs/scale.md has the figures; this is
+what the runs changed.
+
+## Different kernels
+
+The second drain of the first rehearsal was refused: 11 of 47 machines ran Linux 7.3 and the rest
+6.18. We had taken "the same kernel build everywhere" for a mild condition. But a new kernel is one
+of the commonest reasons to drain a node.
+
+| Option | |
+|---|---|
+| Pick spares with the same kernel | Served for the rehearsal, and helps no user |
+| Start ranks without a vDSO | Only reasoned about: every reading of the clock would be a system call |
+| Patch the C library's pointers | Only reasoned about: they are private, and Go and others keep their own |
+| **Overwrite the old functions with jumps to the new vDSO** | Kept. Costs nothing until a rank meets another kernel, and then one jump a call |
+
+The jump is a single instruction, so no thread can be frozen inside it. The page with the jumps is
+ordinary memory afterwards, and is only pointed anew at each move. Ranks that read the clock without
+pause then went 7.3, 6.18, 7.3, 6.18 and 6.18, 7.3, 6.18 with the right digest. No test on one
+machine can do that; the unit test only calls through a gateway.
+
+One hole is known. A thread that is frozen in a signal handler, which itself interrupted the vDSO,
+returns into the old kernel's code. It should then fault, and the job stop. That was not tried.
+
+## A cost that did grow with the job
+
+In the campaign on 2,048 ranks each drain of one node lost about a second more than its copy took.
+At 128 ranks it had lost nothing more, and ferry's own count of control messages was the same as
+ever. A machine far from the drain showed why: it opened 287 connections in the second after the
+resume, and had closed about as many during the copy. While four ranks are frozen the whole job
+waits, so after 10 s every link in it was idle and was closed.
+
+Idle links now stay for 2 minutes. The cap on links, not the clock, is what protects the descriptor
+limit.
+
+## Connections of the root
+
+On a busy machine a launch of 512 nodes took 13 s. A root that misses ranks for 3 s asks every node
+in turn, and so does the launcher. Each connection then stayed for 20 s: 751 descriptors and 36 MB
+in one agent, 532 in the launcher. A mesh with over 48 peers now closes those that have been idle
+for 2 s. Asking less often was the other way, but the search is what heals a split tree in time.
+
+That bounds the lasting count and not the peak. A launcher whose root does not answer searches
+twenty times as fast for 3 s, and on the busy machine still reached 478 for a moment.
+
+## Measuring
+
+- We first capped the message rate, so that ranks would leave the network some CPU. With steps of
+  0.5 s, a freeze of 0.3 s then cost exactly nothing. The cap is now off by default.
+- Lost time is noisy on virtual machines: an undisturbed job stalls for 0.5 to 1 s now and then, and
+  that puts single drains anywhere from -0.2 to 1.1 s. So the tables also give the time that ranks
+  were frozen beyond the copy. But only the lost time showed the redialling.
+- We guessed that huge pages would speed up the copy into a fresh virtual machine, whose receiving
+  side spent 69% of its time in the kernel. They did not: 20 and 33 s, against 21 to 34 s.
+- One drain on the shared machine lost 16 s. The script that watched it stood still for the same 16 s,
+  and 16 more drains of such a job lost 0.24 s at most, so we put it down to the machine.
+
+## The machines
+
+A request for 542 machines was turned down for lack of capacity, and 206 were granted. So 1,000 were
+not asked for, and the small machines ran 3 or 6 agents each.
+
+The first job of 15,968 ranks never took a step. Two machines had lost their links to some others;
+one of them had 64 connections waiting for one peer. Every agent was in the tree, so `ferry status`
+said "running", and the ranks dialled on without a word. That is safe, but a warning that names the
+two nodes would have saved the search. It is not built.
