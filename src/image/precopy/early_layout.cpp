@@ -27,6 +27,16 @@ Range largest_part_in(const Layout& early, const Mapping& mapping) {
   return largest;
 }
 
+struct Survivor {
+  Range whole;
+  Range kept;
+};
+
+// A new part where two survivors touch may join the wrong one, and so split its own mapping.
+bool would_split(const Survivor& lower, const Survivor& upper) {
+  return lower.whole.end() == upper.whole.start && lower.kept.end() != upper.kept.start;
+}
+
 }  // namespace
 
 Layout early_part_of(const Layout& layout) {
@@ -36,11 +46,19 @@ Layout early_part_of(const Layout& layout) {
 }
 
 Ranges still_mapped(const Layout& early, const Layout& layout) {
-  Ranges kept;
+  std::vector<Survivor> survivors;
   for (const Mapping& mapping : layout.mappings) {
-    const Range part = is_plain(mapping) ? largest_part_in(early, mapping) : Range();
-    if (part.size > 0) append(kept, part);
+    const Survivor next{mapping.range,
+                        is_plain(mapping) ? largest_part_in(early, mapping) : Range()};
+    if (next.kept.size == 0) continue;
+    if (survivors.empty() || !would_split(survivors.back(), next)) {
+      survivors.push_back(next);
+    } else if (next.kept.size > survivors.back().kept.size) {
+      survivors.back() = next;
+    }
   }
+  Ranges kept;
+  for (const Survivor& survivor : survivors) append(kept, survivor.kept);
   return kept;
 }
 
