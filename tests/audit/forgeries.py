@@ -34,7 +34,7 @@ def _add_commands(*commands):
     """Each is the words, the exit status and the JSON of a command that never ran."""
     def forge(record):
         record.ranks, record.diaries, record.commands = 1, record.diaries[:1], [
-            {"words": words.split(), "began": 2 * index, "ended": 2 * index + 1, "status": status,
+            {"words": words.split(), "began": 9 * index, "ended": 9 * index + 1, "status": status,
              "stdout": json.dumps(answer), "stderr": "why"}
             for index, (words, status, answer) in enumerate(commands)]
     return forge

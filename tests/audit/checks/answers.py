@@ -11,6 +11,7 @@ MOVE = {"rank": int, "from": str, "to": str, "epoch": int, "outcome": str, "reas
         "freeze_seconds": NUMBER, "bytes": int, "channels": int, "control_messages": int}
 NODE_STATES = {"active", "spare", "draining", "drained", "lost", "starting"}
 BURST_BYTES = 1 << 20
+GOSSIP_SECONDS = 5
 
 
 class Answer:
@@ -108,8 +109,9 @@ def _never_stale(answers):
                 yield "status", f"{answer} misses rank {move['rank']}'s epoch {move['epoch']}"
 
 
-def _history(answers, tally):
-    """It has each move that a command reported, once, whatever became of the nodes."""
+def _history(record, answers, tally):
+    """It has each reported move once, when a few heartbeats have carried the news from the source."""
+    lost = {fault["target"] for fault in record.faults if fault["kind"].startswith(("kill", "lose"))}
     for history in answers:
         if history.verb != "history" or history.status != 0 or history.json["forgotten"]:
             continue
@@ -118,7 +120,9 @@ def _history(answers, tally):
         tally["moves found in the history"] += len(listed)
         for answer in answers:
             for move in answer.moves("committed"):
-                if (count := listed.count((move["rank"], move["epoch"], move["to"]))) != 1:
+                count = listed.count((move["rank"], move["epoch"], move["to"]))
+                is_due = answer.ended + GOSSIP_SECONDS < history.began and move["from"] not in lost
+                if count > 1 or (is_due and count == 0):
                     yield "history", f"rank {move['rank']}'s move by {answer} is in it {count} times"
 
 
@@ -185,7 +189,7 @@ def check(record, tally):
             yield from _table(record, answer)
     yield from _one_history(answers)
     if record.finished:
-        yield from _history(answers, tally)
+        yield from _history(record, answers, tally)
     if not record.faults:
         yield from _never_stale(answers)
     if record.orderly:
