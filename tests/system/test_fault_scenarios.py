@@ -63,6 +63,19 @@ def test_a_node_returns_to_a_move_after_the_job_was_stopped(stage, point, victim
     wait_until(lambda: scene.nodes.start("-n", 5, "true").wait().status == 0, "all to be free")
 
 
+def test_a_source_wakes_after_its_rank_has_moved_on_again(stage):
+    scene = stage(*LAYOUT, IMPATIENT)
+    scene.hold_at("destination.request", *DRAIN)
+    scene.nodes.pause("host1")
+    scene.holds.release("destination.request")
+    scene.outlast_node_timeout(time.monotonic() + 3 * IMPATIENT)  # the others forget the move
+    scene.command("move", 1, "--to", "host4").ok()
+    scene.mend("host1")
+    wait_until(lambda: scene.network.processes("host1") == [scene.nodes.agents["host1"].pid],
+               "the old copy to be discarded")
+    finish_without(scene)
+
+
 @pytest.mark.parametrize("fault, timeouts, attended", [
     ("pause", 5, True), ("isolate", 1.6, True), ("isolate", 5, True), ("isolate", 2.3, False)])
 @pytest.mark.parametrize("point, victim",
