@@ -20,6 +20,10 @@ struct Prefault {
 struct End {};
 using Message = std::variant<Pages, Prefault, End>;
 
+// A virtual machine can take ten seconds to get its memory back from its host. That is better spent
+// behind the wire's own time than added to the drain's.
+constexpr Duration prefault_time_max = 1s;
+
 constexpr Duration idle_credit_max = 20ms;
 constexpr std::uint32_t packing_backoff_max = 32;
 
@@ -68,21 +72,26 @@ class PageReceiver {
     return memory_.scatter(pages.runs, contents);
   }
 
-  Result<> prefault(const Ranges& runs) const {
+  Result<> prefault(const Ranges& runs) {
     FERRY_TRY(check_batch(runs));
+    if (prefault_time_ > prefault_time_max) return {};
+    const Instant began = Clock::now();
     static constexpr std::array<std::byte, batch_pages_max> zeros{};
     Ranges first_bytes;
     for (const Range& run : runs) {
       for (Address page = run.start; page < run.end(); page += page_bytes)
         first_bytes.push_back({page, 1});
     }
-    return memory_.scatter(first_bytes, std::span(zeros).first(first_bytes.size()));
+    FERRY_TRY(memory_.scatter(first_bytes, std::span(zeros).first(first_bytes.size())));
+    prefault_time_ += Clock::now() - began;
+    return {};
   }
 
   const RemoteMemory& memory_;
   Stream& stream_;
   Bytes buffer_;
   std::optional<Unpacker> unpacker_;
+  Duration prefault_time_{};
 };
 
 // The first error is the one reported. It cancels the other streams, whose threads may be waiting.
