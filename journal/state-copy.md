@@ -21,6 +21,11 @@ which is mixed in with the sending. That was not timed at full size.
 The destination maps the plain memory early. In the freeze it keeps what is still mapped in the same
 way, unmaps the rest, and drops the pages that the rank has given up.
 
+We had seen that a mapping must not be pieced together from two early ones, since the kernel cannot
+join them and `mremap` then fails. We missed that a new part between two kept ones joins the lower,
+whichever it belongs to. The audit found it as a crash after a drain. Of two neighbours with a new
+part at their seam, only the larger now keeps its pages.
+
 ## What goes ahead
 
 Protecting 1.5 GB would cost a rank that rewrites it 0.2 s in faults (the prototype's 0.6 µs a page).
@@ -56,8 +61,8 @@ The other two runs of the last row were cut off by a time limit.
   whose cause we have not found. Step times drift so much that a loss of 3.27 s can be measured beside a
   stall of 5.2 s. So the main number has no gain to show, and TLS was left as it was.
 - **Allocating ahead costs the command 5 to 9 s here**, and gains nothing at this link's speed. The likely
-  reason is that this machine must first get its free memory back from its host. A limit of one second on
-  it is the obvious next step.
+  reason is that this machine must first get its free memory back from its host. It now stops after one
+  second; [the benchmarks](../docs/benchmarks.md) have the figures since.
 - **With a tenth rewritten the stall is 0.12 T, but the loss 0.33 T.** The job made 17 steps in place of 21
   while pages went ahead at 0.9 GB/s. Whether it lacked link, cores or memory bandwidth is open.
 - **A rank of 1.5 GB that writes almost nothing is frozen for 85 to 143 ms**, at a load of 110. Of that, 67
