@@ -1,11 +1,14 @@
 #include "agent/health/probe.h"
 
 #include <algorithm>
+#include <ctime>
 #include <thread>
 #include <vector>
 
 namespace ferry::agent {
 namespace {
+
+using protocol::health::Performance;
 
 constexpr int steps_in_round = 10'000;
 constexpr int tries = 3;
@@ -19,35 +22,38 @@ void run_round() {
   }
 }
 
-// At least one round.
-double rate_until(Instant began, Instant end) {
-  for (double rounds = 1;; ++rounds) {
-    run_round();
-    if (const Instant now = Clock::now(); now >= end) return rounds / to_seconds(now - began);
-  }
+Performance perform(Instant began, Duration length) {
+  double best = 0;
+  while (Clock::now() < began + length) best = std::max(best, probe_cpu());
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  const Duration ran = std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+  return {true, to_seconds(ran) / to_seconds(Clock::now() - began), best};
 }
 
 }  // namespace
 
 // The best of a few, since any one may be interrupted.
 double probe_cpu() {
-  double best = 0;
+  Duration best = Duration::max();
   for (int attempt = 0; attempt < tries; ++attempt) {
-    best = std::max(best, rate_until(Clock::now(), {}));
+    const Instant began = Clock::now();
+    run_round();
+    best = std::min(best, Clock::now() - began);
   }
-  return best;
+  return 1 / to_seconds(std::max(best, 1ns));
 }
 
-double probe_node(std::uint32_t threads, Duration length) {
-  std::vector<double> rates(std::clamp(threads, 1U, threads_max));
+Performance probe_node(std::uint32_t threads, Duration length) {
+  std::vector<Performance> results(std::clamp(threads, 1U, threads_max));
   std::vector<std::jthread> runners;
-  runners.reserve(rates.size());
+  runners.reserve(results.size());
   const Instant began = Clock::now();
-  for (double& rate : rates) {
-    runners.emplace_back([=, &rate] { rate = rate_until(began, began + length); });
+  for (Performance& result : results) {
+    runners.emplace_back([=, &result] { result = perform(began, length); });
   }
   runners.clear();
-  return std::ranges::min(rates);
+  return std::ranges::min(results, {}, &Performance::cpu_share);
 }
 
 }  // namespace ferry::agent

@@ -2,14 +2,14 @@
 // hardly notices a busy sibling thread or a full cache.
 #pragma once
 
-#include "base/time.h"
+#include "protocol/health/messages.h"
 
 namespace ferry::agent {
 
 // Rounds in a second, with a core to itself. It takes some tens of microseconds.
 double probe_cpu();
 
-// Rounds in a second of real time, for the slowest of so many threads that run side by side.
-double probe_node(std::uint32_t threads, Duration length);
+// The same, over and over on so many threads. Fills in the CPU share and the rate.
+protocol::health::Performance probe_node(std::uint32_t threads, Duration length);
 
 }  // namespace ferry::agent

@@ -119,8 +119,8 @@ void SlowNodeWatch::act(const Watchman::Perform& perform) {
   worker_.run(
       [performance, threads = perform.audition.threads]() -> Result<> {
         const Counters before = read_counters({});
-        const double rate = probe_node(threads, audition_length);
-        *performance = {true, rate, vitals_between(before, read_counters({})).io_pressure};
+        *performance = probe_node(threads, audition_length);
+        performance->io_pressure = vitals_between(before, read_counters({})).io_pressure;
         return {};
       },
       [this, performance](const Result<>&) {

@@ -97,10 +97,12 @@ Audition audition_for(const Chart& chart) {
 double expected_gain(const Chart& chart, const Performance& spare) {
   const std::optional<Ailment> ailment = chart.ailment();
   if (!ailment || !spare.available) return 0;
-  const double probe_rate = chart.recent().probe_rate;
-  if (ailment->sign == Sign::slow_cpu) return spare.probe_rate / probe_rate;
+  const double clock = spare.probe_rate / chart.recent().probe_rate;
+  if (ailment->sign == Sign::slow_cpu) return clock * spare.cpu_share;
+  // An idle node's clock flatters it, so here that may only count against it.
   const double spare_loss = ailment->sign == Sign::storage ? spare.io_pressure : 0;
-  return spare.probe_rate * (1 - spare_loss) / (probe_rate * std::max(1 - ailment->loss, 0.01));
+  return std::min(clock, 1.0) * spare.cpu_share * (1 - spare_loss) /
+         std::max(1 - ailment->loss, 0.01);
 }
 
 }  // namespace ferry::protocol::health

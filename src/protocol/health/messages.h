@@ -26,7 +26,8 @@ struct Audition {
 
 struct Performance {
   bool available = false;
-  double probe_rate = 0;  // of the slowest thread, in a second of real time
+  double cpu_share = 0;   // that the worst-off thread got
+  double probe_rate = 0;  // as in Vitals
   double io_pressure = 0;
 };
 

@@ -114,7 +114,9 @@ class Ward {
           if (!watchman.suspicion().empty()) suspected.push_back(id);
         },
         [&](Watchman::Survey) { watchman.on_survey(survey(), now_); },
-        [&](Watchman::Perform) { watchman.on_performed({true, probe_rate * node.speed()}); },
+        [&](Watchman::Perform) {
+          watchman.on_performed({true, node.share, probe_rate * node.clock});
+        },
         [&](const Watchman::Stay& stay) { node.reasons_to_stay.push_back(stay.reason); },
         [&](const Watchman::Drain& drain) {
           drains.emplace_back(id, drain.to);
