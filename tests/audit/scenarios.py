@@ -51,7 +51,7 @@ def _move_one(session, dice):
 
 def shuttle(session, seconds):
     """As many moves as will go, of ranks that are small or large."""
-    session.record.ranks, session.record.megabytes = 3, (2, 400)[session.record.seed % 2]
+    session.record.ranks, session.record.megabytes = 3, (2, 32, 400)[session.record.seed % 3]
     session.start_local(4)
     _endure(session, seconds, _move_one, _move_one)
 
@@ -242,6 +242,7 @@ def usage(session, _):
 
 
 # How many jobs of each make one round.
-ROUND = {weather: 2, blackout: 1, exile: 1, interrupts: 1, pauses: 2, races: 1, shuttle: 2, orderly: 1, reclaim: 1, notices: 1, launchers: 1,
-         lost_destinations: 1, crash: 4, edges: 6, usage: 1}
+ROUND = {weather: 2, blackout: 1, exile: 1, interrupts: 1, pauses: 2, races: 1, shuttle: 2,
+         orderly: 1, reclaim: 1, notices: 1, launchers: 1, lost_destinations: 1, crash: 4, edges: 6,
+         usage: 1}
 NEED_ROOT = (weather, blackout, exile)

@@ -61,10 +61,10 @@ class Session:
     def now(self):
         return time.monotonic() - self._began
 
-    def start(self, *options, steps=0, linger=0, program=DIARIST):
+    def start(self, *options, steps=0, linger=0):
         self._inside = self.cluster.network.inside("head") if self.cluster else ()
         self._launchers.append((self.cluster or self.ferry).start(
-            *options, "-n", self.record.ranks, program,
+            *options, "-n", self.record.ranks, DIARIST,
             *_arguments(self.record, steps, PAUSE_MICROSECONDS, linger), stdin=subprocess.PIPE))
         self.launcher = self._launchers[0]
 
