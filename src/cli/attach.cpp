@@ -56,6 +56,7 @@ Result<int> attach(const Contact& contact, const AttachOptions& options) {
 
   net::Loop loop;
   Foreground foreground(loop, spec, contact.credentials, std::move(log), predecessor);
+  if (options.rest_of_input) foreground.console().declare_rest_of_input();
   const net::Signals signals =
       Foreground::catch_signals(loop, [&](int number) { foreground.take_signal(number); });
   return foreground.follow();
@@ -65,6 +66,8 @@ Action declare_attach(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.job_option(options->job);
   syntax.flag("-l,--tag-output", options->tag_output, "Begin each line with its rank");
+  syntax.flag("--rest-of-input", options->rest_of_input,
+              "Feed rank 0 from this standard input, whatever it has read from so far");
   syntax.option("--event-log", "FILE", options->event_log,
                 "Append the job's events to this file, from the first that it remembers");
   return [options]() -> Result<int> {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "cli/console/standard_input.h"
 #include "cli/foreground.h"
 #include "cli/launch/launch.h"
 #include "cli/mpi/environment.h"
@@ -107,10 +108,13 @@ Result<> plan_streams(const Options& options, protocol::JobSpec& spec) {
   if (options.keep_seconds) {
     spec.unattended_timeout = FERRY_TRY(checked_seconds("--keep-output", *options.keep_seconds));
   }
-  if (options.input == "none") {
+  const StandardInput input;
+  if (options.input == "none" || (input.is_null_device() && !options.detach)) {
     spec.input = "";
   } else if (options.detach) {
     spec.input = FERRY_TRY(input_of_detached_job());
+  } else {
+    spec.input_source = input.describe({});
   }
   return {};
 }

@@ -40,6 +40,13 @@ struct Care {
   Duration health_period = 5s;
 };
 
+// What a launcher reads rank 0's input from, told so that the next can recognise it.
+struct InputSource {
+  std::string name;  // a path, or words for the user
+  std::string identity;
+  std::optional<std::int64_t> origin;  // in a file, which can be read again: where byte 0 is
+};
+
 struct JobSpec {
   JobId id = 0;
   std::string name;
@@ -50,6 +57,7 @@ struct JobSpec {
   bool native = false;
   bool tag_output = false;
   std::optional<std::string> input;  // all of rank 0's, unless it is to come from the launchers
+  std::optional<InputSource> input_source;  // the first launcher's
   Duration node_timeout = 60s;
   Duration unattended_timeout = 24h;  // how long an ended job keeps output that nobody has taken
   Care care;

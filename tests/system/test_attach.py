@@ -1,8 +1,14 @@
 """Jobs that have no launcher, and launchers that take over."""
 
+import fcntl
 import os
+import re
 import signal
 import subprocess
+import termios
+from pathlib import Path
+
+import pytest
 
 from harness import FERRY, wait_until
 from harness.chatter import CHATTER, expect_all_chatter, finish_chatter, wait_for_chatter
@@ -65,6 +71,98 @@ def test_nothing_is_lost_when_launchers_die_in_full_flow(ferry):
     output += finish_chatter(ferry, job).stdout
     # What a launcher had written but not yet acknowledged comes again.
     expect_all_chatter("\n".join(dict.fromkeys(output.splitlines())), 3)
+
+
+def test_a_launcher_that_dies_waiting_for_its_reader_repeats_nothing(ferry):
+    os.mkfifo(fifo := ferry.folder / "fifo", 0o666)
+    ferry.give(fifo)
+    first = ferry.spawn("sh", "-c", 'exec "$@" >fifo', "sh", FERRY, "run", "--local", 1, "-n", 1,
+                        "sh", "-c", "trap 'touch heard' USR1; (trap '' USR1; seq 900000) & "
+                                    "until wait; do :; done")
+    with fifo.open("rb", buffering=0) as reader:
+        output = b""
+        while len(output) < 100_000:
+            output += reader.read(100_000 - len(output))
+        wait_until(lambda: any(b"pipe_write" in path.read_bytes() for path in
+                               Path(f"/proc/{first.process.pid}/task").glob("*/wchan"))
+                   and unread_bytes(reader) > 50_000, "the launcher to wait")
+        first.process.send_signal(signal.SIGUSR1)  # it travels behind the last receipt
+        wait_until((ferry.folder / "heard").exists, "the signal")
+        first.process.kill()
+        first.wait()
+        output += reader.readall()
+    output += ferry.command("attach").ok().stdout.encode()
+    assert output.split() == [b"%d" % number for number in range(1, 900001)]
+
+
+def unread_bytes(pipe):
+    return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), "little")
+
+
+def kill_launcher_after_one_line(ferry, stdin):
+    """Rank 0 copies a line of its input, and the rest once the launcher is dead."""
+    script = "read line; echo $line >copy; echo ready; until [ -e go ]; do sleep 0.05; done; cat >>copy"
+    job = ferry.start("--local", 2, "-n", 1, "sh", "-c", script, stdin=stdin)
+    job.wait_for_output("ready")
+    job.process.kill()
+    job.wait()
+    (ferry.folder / "go").touch()
+
+
+@pytest.mark.parametrize("given_again", [False, True])
+def test_attach_reads_on_in_the_file_that_a_dead_launcher_was_reading(ferry, given_again):
+    data = b"first\n" + os.urandom(5_000_000)
+    (path := ferry.folder / "input").write_bytes(b"skipped" + data)
+    with path.open("rb", buffering=0) as stdin:
+        stdin.seek(len("skipped"))
+        kill_launcher_after_one_line(ferry, stdin)
+    with (path if given_again else Path(os.devnull)).open() as stdin:
+        ferry.spawn(FERRY, "attach", stdin=stdin).wait().ok()
+    assert (ferry.folder / "copy").read_bytes() == data
+
+
+def test_a_pipe_goes_on_under_the_next_launcher_that_has_it_and_ends_under_no_other(ferry):
+    read_end, write_end = os.pipe()
+    os.write(write_end, b"first\n")
+    kill_launcher_after_one_line(ferry, read_end)
+    stranger = ferry.spawn(FERRY, "attach", stdin=subprocess.DEVNULL)
+    stranger.wait_for(lambda: "came from a pipe" in stranger.stderr, "a warning")
+    assert "the 6 bytes" in stranger.stderr
+    os.write(write_end, b"second\n")
+    os.close(write_end)
+    ferry.spawn(FERRY, "attach", stdin=read_end).wait().ok()
+    os.close(read_end)
+    assert (ferry.folder / "copy").read_text() == "first\nsecond\n"
+
+
+def test_rank_0_never_reads_beyond_a_hole_when_launchers_die_in_full_flow(ferry):
+    source = subprocess.Popen(["seq", "1", "inf"], stdout=subprocess.PIPE)
+    script = "$1 != NR { exit 9 } NR % 100000 == 0 { print NR; fflush() }"
+    launcher = ferry.start("--local", 2, "-n", 1, "awk", script, stdin=source.stdout)
+    launcher.wait_for_output("100000")
+    for _ in range(8):
+        launcher.process.kill()
+        launcher.wait()
+        launcher = ferry.spawn(FERRY, "attach", stdin=source.stdout)
+        launcher.wait_for(lambda: "may have lost input" in launcher.stderr
+                          or launcher.stdout.count("\n") > 10, "more input, or a warning")
+    ferry.command("stop").ok()
+    assert launcher.wait().status != 9
+    source.kill()
+    source.communicate()
+
+
+def test_the_user_can_give_the_rest_of_a_file_that_has_changed(ferry):
+    data = b"first\n" + os.urandom(5_000_000)
+    (path := ferry.folder / "input").write_bytes(data)
+    with path.open() as stdin:
+        kill_launcher_after_one_line(ferry, stdin)
+    path.write_bytes(bytes(len(data)))
+    helpless = ferry.spawn(FERRY, "attach", stdin=subprocess.DEVNULL)
+    helpless.wait_for(lambda: "--rest-of-input" in helpless.stderr, "a warning")
+    got = int(re.search(r"the (\d+) bytes", helpless.stderr)[1])
+    ferry.command("attach", "--rest-of-input", input=data[got:]).ok()
+    assert (ferry.folder / "copy").read_bytes() == data
 
 
 def test_attach_replaces_a_living_launcher_and_passes_signals_on(ferry):

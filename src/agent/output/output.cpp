@@ -15,7 +15,7 @@ constexpr std::size_t node_window_bytes = mebibyte;
 constexpr std::uint64_t input_request_ticks = 1s / output::tick_period;
 
 output::Inlet first_inlet(const protocol::JobSpec& spec) {
-  if (!spec.input) return {};
+  if (!spec.input) return {.progress = {.source = spec.input_source}};
   const ByteView input = as_bytes(*spec.input);
   return {.unread = Bytes(input.begin(), input.end()), .ended = true};
 }

@@ -3,8 +3,7 @@
 #include <csignal>
 
 #include "agent/tree/membership.h"
-#include "cli/console/terminal.h"
-#include "protocol/output/input.h"
+#include "cli/console/feed.h"
 #include "protocol/output/outlet.h"
 
 namespace ferry::cli {
@@ -31,8 +30,7 @@ struct Console::State {
   template <class Message>
   void send_back(Message message);
   void print();
-  void on_written(const Result<>& outcome);
-  void feed();
+  void on_written(const Result<std::size_t>& outcome);
   void conclude();
   void leave(const std::string& reason);
 
@@ -42,12 +40,10 @@ struct Console::State {
   OnEnd on_end;
   std::function<void(const protocol::history::Event&)> on_event;
   output::Printer printer;
-  output::Feeder feeder;
+  Feed feed;
   Errands writer;
-  Errands reader;
   net::Timer retry;
   agent::Membership membership;
-  bool reading = false;
   bool released = false;
   std::shared_ptr<void> alive = std::make_shared<bool>();  // the mesh keeps its subscribers
 };
@@ -59,9 +55,8 @@ Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobS
       incarnation(next_incarnation(predecessor)),
       on_end(std::move(end_handler)),
       printer(spec.tag_output),
-      feeder(incarnation),
+      feed(loop, incarnation, [this](output::Input input) { send_back(std::move(input)); }),
       writer(loop),
-      reader(loop),
       retry(loop),
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
                  [this](const tree::Action& action) { handle(action); }) {
@@ -92,8 +87,7 @@ void Console::State::receive(NodeId from, output::Message message) {
     print();
   } else if (auto* wanted = std::get_if<output::InputWanted>(&message)) {
     wanted->route.push_back(from);
-    feeder.take(std::move(*wanted));
-    feed();
+    feed.take(std::move(*wanted));
   }
 }
 
@@ -119,7 +113,7 @@ void Console::State::print() {
 
 // A reader that has had enough ends the job, as in any pipeline. A full disk or a lost terminal
 // ends only the launcher, and the output waits for the next.
-void Console::State::on_written(const Result<>& outcome) {
+void Console::State::on_written(const Result<std::size_t>& outcome) {
   if (!outcome && outcome.error().error_number != EPIPE) {
     return leave(
         fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
@@ -130,20 +124,10 @@ void Console::State::on_written(const Result<>& outcome) {
       member.stop_job({128 + SIGPIPE, "the reader of the job's output has gone"}, now);
     });
   }
-  for (auto& receipt : printer.written(Clock::now())) send_back(std::move(receipt));
+  for (auto& receipt : printer.written(Clock::now(), outcome.value_or(output::Printer::all))) {
+    send_back(std::move(receipt));
+  }
   print();
-}
-
-void Console::State::feed() {
-  if (auto input = feeder.next_input()) send_back(std::move(*input));
-  if (!feeder.is_hungry() || std::exchange(reading, true)) return;
-  reader.run([this]() -> net::Task {
-    return [this, bytes = read_from_terminal()] {
-      reading = false;
-      feeder.offer(bytes);
-      feed();
-    };
-  });
 }
 
 void Console::State::conclude() {
@@ -162,6 +146,10 @@ Console::Console(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec
     : state_(std::make_unique<State>(loop, mesh, spec, predecessor, std::move(on_end))) {}
 
 Console::~Console() = default;
+
+void Console::declare_rest_of_input() {
+  state_->feed.declare_rest();
+}
 
 void Console::signal(int number) {
   state_->membership.apply([&](tree::Member& member, Instant now) { member.signal(number, now); });

@@ -23,6 +23,9 @@ class Console {
           OnEnd on_end);
   ~Console();
 
+  // The user says that this standard input goes on where rank 0's has stopped.
+  void declare_rest_of_input();
+
   // Reaches every rank once.
   void signal(int number);
 

@@ -54,28 +54,17 @@ void Errands::Shared::serve(const std::shared_ptr<Shared>& shared) {
   }
 }
 
-Result<> write_to_terminal(const std::vector<protocol::output::Printer::Text>& texts) {
-  for (const auto& [is_error, text] : texts) {
-    FERRY_TRY(write_all(is_error ? STDERR_FILENO : STDOUT_FILENO, as_bytes(text)));
+Result<std::size_t> write_to_terminal(const std::vector<protocol::output::Printer::Text>& texts) {
+  std::size_t count = 0;
+  for (const auto& text : texts) {
+    pollfd room{.fd = text.is_error ? STDERR_FILENO : STDOUT_FILENO, .events = POLLOUT};
+    if (count > 0 && poll(&room, 1, 0) != 1) break;
+    const Result<> written = write_all(room.fd, as_bytes(text.text));
+    if (!written && count == 0) return tl::unexpected(written.error());
+    if (!written) break;
+    ++count;
   }
-  return {};
-}
-
-Bytes read_from_terminal() {
-  Bytes bytes(protocol::output::chunk_bytes_max);
-  for (;;) {
-    pollfd wanted{.fd = STDIN_FILENO, .events = POLLIN};
-    poll(&wanted, 1, -1);
-    const ssize_t count = read(STDIN_FILENO, bytes.data(), bytes.size());
-    const int error = errno;
-    const pid_t foreground = tcgetpgrp(STDIN_FILENO);
-    const bool in_background = error == EIO && foreground > 0 && foreground != getpgrp();
-    if (count >= 0 || !(error == EAGAIN || error == EINTR || in_background)) {
-      bytes.resize(std::max<ssize_t>(count, 0));
-      return bytes;
-    }
-    if (in_background) std::this_thread::sleep_for(200ms);
-  }
+  return count;
 }
 
 }  // namespace ferry::cli

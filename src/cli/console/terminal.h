@@ -22,9 +22,8 @@ class Errands {
   std::shared_ptr<Shared> shared_;
 };
 
-Result<> write_to_terminal(const std::vector<protocol::output::Printer::Text>& texts);
-
-// One chunk of standard input, or no bytes at its end.
-Bytes read_from_terminal();
+// Yields how many of the texts it wrote. Once it has written one it does not wait for a slow
+// reader, since what has been written and not acknowledged is printed again if the launcher dies.
+Result<std::size_t> write_to_terminal(const std::vector<protocol::output::Printer::Text>& texts);
 
 }  // namespace ferry::cli

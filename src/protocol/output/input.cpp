@@ -1,36 +1,56 @@
 #include "protocol/output/input.h"
 
+#include <tuple>
 #include <utility>
 
 namespace ferry::protocol::output {
+namespace {
+
+auto order_of(const InputProgress& progress) {
+  return std::tuple(progress.launcher, progress.received, progress.reading);
+}
+
+}  // namespace
+
+bool may_read(const InputProgress& progress, Incarnation launcher, const InputClaim& claim) {
+  if (launcher <= progress.launcher) return launcher == progress.launcher;
+  if (!progress.source || claim.is_declared_rest) return true;
+  const bool may_have_hole = progress.reading && !progress.source->origin;
+  return claim.source.identity == progress.source->identity && !may_have_hole;
+}
 
 std::optional<InputWanted> Inlet::request() const {
   if (ended || unread.size() >= capacity_bytes) return std::nullopt;
-  return InputWanted{.launcher = launcher, .received = received};
+  return InputWanted{.progress = progress};
 }
 
 bool Inlet::take(const Input& input) {
-  const std::uint64_t expected = input.launcher == launcher ? received : 0;
-  if (!request() || input.launcher < launcher || input.offset != expected) return false;
-  launcher = input.launcher;
-  received = expected + input.bytes.size();
-  unread.insert(unread.end(), input.bytes.begin(), input.bytes.end());
-  ended = input.bytes.empty();
+  if (!request() || input.offset != progress.received) return false;
+  const bool has_leave = input.launcher == progress.launcher && progress.reading;
+  if (const auto* claim = std::get_if<InputClaim>(&input.content)) {
+    if (has_leave || !may_read(progress, input.launcher, *claim)) return false;
+    progress = {input.launcher, progress.received, true, claim->source};
+    return true;
+  }
+  if (!has_leave) return false;
+  const auto& bytes = std::get<Bytes>(input.content);
+  progress.received += bytes.size();
+  progress.reading = progress.source && progress.source->origin;  // a file needs leave only once
+  unread.insert(unread.end(), bytes.begin(), bytes.end());
+  ended = bytes.empty();
   return true;
 }
 
 void Feeder::take(InputWanted wanted) {
-  const std::uint64_t received = wanted.launcher == launcher_ ? wanted.received : 0;
-  if (chunk_ && !chunk_->empty() && received == offset_ + chunk_->size()) {
-    offset_ = received;
-    chunk_.reset();
-  }
-  if (wanted.launcher <= launcher_ && received == offset_) asker_ = std::move(wanted.route);
+  if (order_of(wanted.progress) < order_of(progress_)) return;
+  if (order_of(wanted.progress) > order_of(progress_)) content_.reset();
+  progress_ = std::move(wanted.progress);
+  asker_ = std::move(wanted.route);
 }
 
 std::optional<Input> Feeder::next_input() {
-  if (!asker_ || !chunk_) return std::nullopt;
-  return Input{*std::exchange(asker_, std::nullopt), launcher_, offset_, *chunk_};
+  if (!asker_ || !content_) return std::nullopt;
+  return Input{*std::exchange(asker_, std::nullopt), launcher_, progress_.received, *content_};
 }
 
 }  // namespace ferry::protocol::output

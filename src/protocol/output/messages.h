@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "protocol/job_spec.h"
 #include "protocol/tree/messages.h"
 
 namespace ferry::protocol::output {
@@ -35,18 +36,31 @@ struct Receipt {
   std::optional<std::uint64_t> resend_from;
 };
 
-// Rank 0's agent has this much of that launcher's input, and room for more.
+// How far rank 0's agent has got with the input. It only ever advances.
+struct InputProgress {
+  Incarnation launcher = 0;  // the last that was let read
+  std::uint64_t received = 0;
+  bool reading = false;  // that launcher may have read more than has been received
+  std::optional<InputSource> source;
+};
+
+// The agent has room for more.
 struct InputWanted {
   Route route;
-  Incarnation launcher = 0;
-  std::uint64_t received = 0;
+  InputProgress progress;
+};
+
+// A launcher asks for leave to read.
+struct InputClaim {
+  InputSource source;
+  bool is_declared_rest = false;  // the user says that the input goes on there
 };
 
 struct Input {
   Route route;
   Incarnation launcher = 0;
   std::uint64_t offset = 0;
-  Bytes bytes;  // none at the end of the input
+  std::variant<InputClaim, Bytes> content;  // no bytes at the end of the input
 };
 
 using Message = std::variant<Chunk, Receipt, InputWanted, Input>;

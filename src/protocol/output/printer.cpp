@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <climits>
 #include <utility>
 
 namespace ferry::protocol::output {
@@ -12,9 +13,11 @@ std::size_t cost_of(const Chunk& chunk) {
   return chunk.bytes.size() + sizeof chunk;
 }
 
-std::string& text_for(bool is_error, std::vector<Printer::Text>& texts) {
-  if (texts.empty() || texts.back().is_error != is_error) texts.push_back({is_error});
-  return texts.back().text;
+// As many lines as a pipe takes in one piece, or else one.
+std::string_view first_lines(std::string_view text, bool only_one) {
+  const std::size_t last = only_one ? text.npos : text.substr(0, PIPE_BUF).rfind('\n');
+  const std::size_t newline = last != text.npos ? last : text.find('\n');
+  return text.substr(0, std::min(newline, text.size() - 1) + 1);
 }
 
 }  // namespace
@@ -50,8 +53,13 @@ bool Printer::has_room_for(StreamId id) const {
 }
 
 std::vector<Printer::Text> Printer::next_batch(Instant now) {
-  std::vector<Text> texts;
-  if (!batch_.empty()) return texts;
+  if (writing_) return {};
+  if (batch_.empty()) fill_batch(now);
+  writing_ = !batch_.empty();
+  return batch_;
+}
+
+void Printer::fill_batch(Instant now) {
   const auto continues_line = [this](const Chunk& chunk) { return chunk.stream == open_line_; };
   const bool overdue = now - last_written_ >= long_line_patience;
   if (overdue && std::ranges::none_of(queue_, continues_line)) line_continues_ = false;
@@ -60,38 +68,49 @@ std::vector<Printer::Text> Printer::next_batch(Instant now) {
     const auto next =
         line_continues_ ? std::ranges::find_if(queue_, continues_line) : queue_.begin();
     if (next == queue_.end()) break;
-    print(*next, texts);
-    batch_[next->stream] = next->offset + next->bytes.size();
+    print(*next);
     bytes += next->bytes.size();
     queued_bytes_ -= cost_of(*next);
     queue_.erase(next);
   }
-  return texts;
 }
 
 // Without tags, not one byte is added. With them, every line on the screen has the right one.
-void Printer::print(const Chunk& chunk, std::vector<Text>& texts) {
+void Printer::print(const Chunk& chunk) {
   if (tag_lines_ && open_line_ && open_line_ != chunk.stream) {
-    text_for(std::exchange(open_line_, std::nullopt)->is_error, texts) += '\n';
+    text_for(std::exchange(open_line_, std::nullopt)->is_error, 1).text += '\n';
   }
-  std::string& text = text_for(chunk.stream.is_error, texts);
   const std::string tag =
       fmt::format("[1,{}]<{}>:", chunk.stream.rank, chunk.stream.is_error ? "stderr" : "stdout");
   for (std::string_view rest = as_text(chunk.bytes); !rest.empty();) {
-    const std::size_t newline = tag_lines_ ? rest.find('\n') : std::string_view::npos;
-    const std::string_view line = rest.substr(0, std::min(newline, rest.size() - 1) + 1);
-    if (tag_lines_ && !open_line_) text += tag;
-    text += line;
-    open_line_ = line.ends_with('\n') ? std::nullopt : std::optional(chunk.stream);
-    rest.remove_prefix(line.size());
+    const std::string_view lines = first_lines(rest, tag_lines_);
+    const std::string_view prefix = tag_lines_ && !open_line_ ? tag : std::string_view();
+    Text& text = text_for(chunk.stream.is_error, prefix.size() + lines.size());
+    text.text.append(prefix).append(lines);
+    open_line_ = lines.ends_with('\n') ? std::nullopt : std::optional(chunk.stream);
+    rest.remove_prefix(lines.size());
+    text.reach[chunk.stream] = chunk.offset + chunk.bytes.size() - rest.size();
   }
   line_continues_ = chunk.line_continues && open_line_;
 }
 
-std::vector<Receipt> Printer::written(Instant now) {
+Printer::Text& Printer::text_for(bool is_error, std::size_t size) {
+  const bool fits = !batch_.empty() && batch_.back().is_error == is_error &&
+                    batch_.back().text.size() + size <= PIPE_BUF;
+  return fits ? batch_.back() : batch_.emplace_back(is_error);
+}
+
+std::vector<Receipt> Printer::written(Instant now, std::size_t count) {
   last_written_ = now;
+  writing_ = false;
+  const auto end = batch_.begin() + static_cast<std::ptrdiff_t>(std::min(count, batch_.size()));
+  std::map<StreamId, std::uint64_t> reach;
+  for (const Text& text : std::span(batch_.begin(), end)) {
+    for (const auto& [id, offset] : text.reach) reach[id] = offset;
+  }
+  batch_.erase(batch_.begin(), end);
   std::vector<Receipt> receipts;
-  for (const auto& [id, offset] : std::exchange(batch_, {})) {
+  for (const auto& [id, offset] : reach) {
     Stream& stream = streams_[id];
     stream.written = std::max(stream.written, offset);
     receipts.push_back({stream.route, id, stream.written});

@@ -15,9 +15,13 @@ class Printer {
   static constexpr std::size_t queued_bytes_max = 16 * mebibyte;
   static constexpr Duration long_line_patience = 3s;
 
+  static constexpr std::size_t all = SIZE_MAX;
+
+  // Whole lines, so few that a pipe takes all or none of them, unless one line is longer.
   struct Text {
     bool is_error = false;
     std::string text;
+    std::map<StreamId, std::uint64_t> reach;  // how far it takes each stream
   };
 
   explicit Printer(bool tag_lines) : tag_lines_(tag_lines) {}
@@ -26,7 +30,7 @@ class Printer {
 
   // What to write now, if anything. Nothing more comes until written() has been called.
   std::vector<Text> next_batch(Instant now);
-  std::vector<Receipt> written(Instant now);
+  std::vector<Receipt> written(Instant now, std::size_t count = all);  // the rest comes again
 
   bool empty() const { return queue_.empty() && batch_.empty(); }
 
@@ -38,15 +42,18 @@ class Printer {
   };
 
   bool has_room_for(StreamId id) const;
-  void print(const Chunk& chunk, std::vector<Text>& texts);
+  void fill_batch(Instant now);
+  void print(const Chunk& chunk);
+  Text& text_for(bool is_error, std::size_t size);
 
   bool tag_lines_;
   std::map<StreamId, Stream> streams_;
   std::list<Chunk> queue_;
   std::size_t queued_bytes_ = 0;
-  std::map<StreamId, std::uint64_t> batch_;  // how far it takes each stream
-  std::optional<StreamId> open_line_;        // whose line is unfinished on the screen
-  bool line_continues_ = false;              // then the others wait for its rest
+  std::vector<Text> batch_;
+  bool writing_ = false;
+  std::optional<StreamId> open_line_;  // whose line is unfinished on the screen
+  bool line_continues_ = false;        // then the others wait for its rest
   Instant last_written_;
 };
 

@@ -5,10 +5,24 @@
 namespace ferry::protocol::output {
 namespace {
 
-Input feed(Feeder& feeder, const Inlet& inlet, std::string_view text) {
+const InputClaim pipe{{"a pipe", "pipe 1"}};
+const InputClaim other_pipe{{"a pipe", "pipe 2"}};
+const InputClaim file{{"/input", "file", 0}};
+
+Input claim(Feeder& feeder, const Inlet& inlet, const InputClaim& source) {
   feeder.take(inlet.request().value());
+  feeder.offer(source);
+  return feeder.next_input().value();
+}
+
+Input feed(Feeder& feeder, Inlet& inlet, std::string_view text, const InputClaim& source = pipe) {
+  feeder.take(inlet.request().value());
+  if (!feeder.has_leave()) {
+    EXPECT_TRUE(inlet.take(claim(feeder, inlet, source)));
+    feeder.take(inlet.request().value());
+  }
   const ByteView bytes = as_bytes(text);
-  if (feeder.is_hungry()) feeder.offer({bytes.begin(), bytes.end()});
+  if (feeder.is_hungry()) feeder.offer(Bytes(bytes.begin(), bytes.end()));
   return feeder.next_input().value();
 }
 
@@ -35,15 +49,37 @@ TEST(Input, ARequestFromTheRanksFormerNodeLeadsNowhere) {
   EXPECT_FALSE(feeder.next_input());
 }
 
-TEST(Input, ANewLauncherGoesOnAndTheOldOneIsNotHeardAgain) {
+TEST(Input, ANewLauncherGoesOnInAFileAndTheOldOneIsNotHeardAgain) {
+  Feeder first(1);
+  Feeder second(2);
+  Inlet inlet;
+  inlet.take(feed(first, inlet, "one ", file));
+  const Input late = feed(first, inlet, "late", file);
+  const Input next = feed(second, inlet, "two ", file);
+  EXPECT_FALSE(inlet.take(late));
+  EXPECT_TRUE(inlet.take(next));
+  EXPECT_FALSE(inlet.take(late));
+  EXPECT_EQ(as_text(inlet.unread), "one two ");
+}
+
+TEST(Input, ANewLauncherGoesOnOnlyWithTheSamePipe) {
   Feeder first(1);
   Feeder second(2);
   Inlet inlet;
   inlet.take(feed(first, inlet, "one "));
-  const Input late = feed(first, inlet, "late");
-  inlet.take(feed(second, inlet, "two "));
-  EXPECT_FALSE(inlet.take(late));
-  EXPECT_EQ(as_text(inlet.unread), "one two ");
+  EXPECT_FALSE(inlet.take(claim(second, inlet, other_pipe)));
+  EXPECT_TRUE(inlet.take(claim(second, inlet, pipe)));
+  EXPECT_FALSE(may_read(inlet.progress, 1, pipe));
+}
+
+TEST(Input, NobodyGoesOnBehindAHoleUnlessTheUserSaysSo) {
+  Feeder first(1);
+  Feeder second(2);
+  Inlet inlet;
+  feed(first, inlet, "lost with the launcher");
+  EXPECT_FALSE(inlet.take(claim(second, inlet, pipe)));
+  EXPECT_FALSE(inlet.take({.launcher = 2, .content = Bytes()}));
+  EXPECT_TRUE(inlet.take(claim(second, inlet, {other_pipe.source, true})));
 }
 
 TEST(Input, AFullInletAsksForNothing) {
