@@ -22,8 +22,12 @@ ordinary memory afterwards, and is only pointed anew at each move. Ranks that re
 pause then went 7.3, 6.18, 7.3, 6.18 and 6.18, 7.3, 6.18 with the right digest. No test on one
 machine can do that; the unit test only calls through a gateway.
 
-One hole is known. A thread that is frozen in a signal handler, which itself interrupted the vDSO,
-returns into the old kernel's code. It should then fault, and the job stop. That was not tried.
+A thread in a signal handler that had itself interrupted the vDSO would return into the old kernel's
+code. So the freeze looks through 32 KB of each stack for a signal frame that leads there, and lets
+such a thread run on; after 5 s the move is aborted. Handlers that have returned leave their frames
+behind, so a frame counts only while more signals are blocked than it saved. That misses a handler
+with `SA_NODEFER`, or one deeper than 32 KB. Between kernels it was not tried; on one machine
+`handler_in_vdso.c` checks that no such handler sees a move.
 
 ## A cost that did grow with the job
 

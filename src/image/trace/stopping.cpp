@@ -1,7 +1,9 @@
 // Stopping every thread of a running process, and letting them go again.
 #include <sys/wait.h>
+#include <ucontext.h>
 
 #include <algorithm>
+#include <cstring>
 #include <thread>
 
 #include "image/memory/vdso.h"
@@ -48,6 +50,33 @@ Result<Context> context_of(int thread) {
   FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &context.registers));
   FERRY_TRY(trace(PTRACE_GETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
   return context;
+}
+
+bool is_in_vdso(Address address, Range vdso) {
+  return vdso.contains(address) ||
+         Range{stub::parking, stub::end - stub::parking}.contains(address);
+}
+
+// Looks on the stack for what the kernel saves before a signal handler. Handlers that have returned
+// leave the same behind, but one that still runs has its signal blocked.
+bool will_return_to_vdso(const RemoteMemory& memory, const Context& context, Range vdso) {
+  constexpr std::size_t handler_stack_bytes_max = 32 * kibibyte;
+  constexpr std::uint64_t user_code_segment = 0x33;
+  constexpr std::size_t frame_bytes = offsetof(ucontext_t, uc_sigmask) + sizeof(std::uint64_t);
+  if (context.blocked_signals == 0) return false;
+  Bytes stack(handler_stack_bytes_max);
+  const Range range{context.registers.rsp & ~Address{15}, stack.size()};
+  std::ignore = memory.gather({&range, 1}, stack);  // it stays zero from where the stack ends
+  ucontext_t frame{};
+  for (std::size_t at = 0; at + frame_bytes <= stack.size(); at += 16) {
+    std::memcpy(&frame, &stack[at], frame_bytes);
+    const greg_t* saved = frame.uc_mcontext.gregs;
+    if ((saved[REG_CSGSFS] & 0xffff) == user_code_segment && is_in_vdso(saved[REG_RIP], vdso) &&
+        (context.blocked_signals & ~frame.uc_sigmask.__val[0]) != 0) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -103,11 +132,17 @@ Result<> Tracee::await_stops(std::vector<int> threads, Instant began) {
   return {};
 }
 
-// A thread in the middle of reading the clock would mix two machines' times.
+// A thread in the middle of reading the clock would mix two machines' times, or go on in
+// the middle of another kernel's code.
 Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
-  const Range parked{stub::parking, stub::end - stub::parking};
-  const auto inside = [&](Address at) { return vdso.contains(at) || parked.contains(at); };
-  while (threads_.contains(thread) && inside(threads_[thread].registers.rip)) {
+  while (threads_.contains(thread)) {
+    const Context& context = threads_[thread];
+    if (!is_in_vdso(context.registers.rip, vdso)) {
+      if (!will_return_to_vdso(memory_, context, vdso)) break;
+      if (Clock::now() - began > blocked_patience)
+        return fail("thread {} stays in a signal handler that interrupted it reading the clock",
+                    thread);
+    }
     threads_.erase(thread);
     FERRY_TRY(trace(PTRACE_CONT, thread));
     const Result<> waited = wait_a_little(thread, began);
