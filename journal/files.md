@@ -36,12 +36,33 @@ files to one path must collide before either commits, so each binds an abstract 
 the path. A local file that another process also writes is not sent, as it would become two files.
 
 The copy at the source stays. A file that has travelled once goes on travelling after it is closed,
-or the rank could come back and open its own old version. A file that was never open during a move
-does not travel: only `TMPDIR` goes whole.
+or the rank could come back and open its own old version. If the rank has written such a file and
+removed it since, the old copy is removed when the rank returns.
 
 `TMPDIR` must be the same string everywhere, and a different folder for each copy of the rank on one
 machine. So each copy mounts its own folder on `/var/local/ferry-tmp`, in its own namespace.
 [security.md](security.md) says why there.
+
+## Closed files
+
+At first only open files travelled. A log that is reopened for each line, or last hour's restart file,
+stayed on a node that was then switched off, and nothing said so. The options, only reasoned about:
+
+| Option | |
+|---|---|
+| Scan the working directory for what is newer than the job | Misses other folders, may walk a huge tree, and cannot tell whose a file is when two ranks go to different nodes |
+| fanotify, inotify | The first needs root; the second names no process and needs a watch on each folder |
+| seccomp or ptrace on `openat` | Sees raw system calls too, but sends every open through the agent, and a filter cannot be taken off or moved |
+| **Wrap the C library's calls in libferry.so** | Kept. It knows the owner, and covers wrapper scripts and children. It misses raw system calls and static helpers |
+
+A note is a symbolic link in a hidden folder of `TMPDIR`, named after a hash of the path. So it moves
+with the rank, needs no lock or memory, and a second note of one path changes nothing. A log would
+grow with every temporary name; a link goes when its file does. On a networked file system nothing is
+noted. A name is noted before `rename` makes it, since a freeze may come between any two instructions.
+
+Noted files are judged like open ones, so what collides is refused by name. So are links that the rank
+has made, a file that two ranks have written, and more than 4,096 paths. `__pycache__` and `.cache` are
+left behind: every node has its own under the same names, and they would block every drain.
 
 ## Locks
 

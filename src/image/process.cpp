@@ -2,6 +2,7 @@
 
 #include <sys/utsname.h>
 
+#include "image/files/notes.h"
 #include "image/process_state.h"
 #include "image/threads/clocks.h"
 
@@ -14,16 +15,12 @@ int pid_for(const Launch& launch) {
   return static_cast<int>(1000 + launch.job % 15000 + launch.index);
 }
 
-// Not in /tmp, where any user could take the name first on the next host. Only root can in this
-// folder, which every Linux has and hardly any uses.
-constexpr const char* scratch_path = "/var/local/ferry-tmp";
-
 keeper::Identity first_identity(const Launch& launch) {
   utsname names{};
   uname(&names);
   return {.pid = pid_for(launch),
           .host_name = names.nodename,
-          .scratch_path = scratch_path,
+          .scratch_path = scratch_mount,
           .clocks = host_clock_offsets()};
 }
 

@@ -26,7 +26,8 @@ check_ipo_supported(RESULT CMAKE_INTERPROCEDURAL_OPTIMIZATION OUTPUT why_not LAN
 set_target_properties(ferry_rank ferry_link PROPERTIES
   INTERPROCEDURAL_OPTIMIZATION ${CMAKE_INTERPROCEDURAL_OPTIMIZATION})
 
-ferry_module(ferry export.h ../image/guest/cpu_time.cpp ${channel_sources})
+file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp)
+ferry_module(ferry export.h ${guest_sources} ${channel_sources})
 foreach(target libferry ferry_rank ferry_link)
   target_compile_options(${target} PRIVATE $<$<CONFIG:RelWithDebInfo>:-O3> -fno-plt)
 endforeach()

@@ -2,12 +2,15 @@
 #include "rank/endpoint.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
 
+#include "base/codec.h"
 #include "base/text.h"
+#include "protocol/report.h"
 #include "rank/engine/engine.h"
 
 namespace ferry::rank {
@@ -16,10 +19,25 @@ namespace {
 pid_t own_pid = 0;  // a child that the program forks has another, and no part in the job
 std::atomic<bool> finalized = false;
 
+// Through the agent if it can be reached, so that the job says it once and no wrapper can hide it.
+[[noreturn]] void stop_for_lack_of(const char* variable) {
+  const std::string reason = fmt::format(
+      "the program's MPI cannot find ferry as its launcher: {} is not set; a wrapper such as "
+      "`env -i` must pass the environment on (see docs/mpi.md)",
+      variable);
+  int type = 0;
+  socklen_t size = sizeof type;
+  getsockopt(protocol::agent_socket_number, SOL_SOCKET, SO_TYPE, &type, &size);
+  const protocol::FromRank abort = protocol::Abort{protocol::exit_stopped_by_ferry, reason};
+  if (type == SOCK_SEQPACKET && send_packet(protocol::agent_socket_number, encode(abort)) == true)
+    _exit(protocol::exit_stopped_by_ferry);
+  stop_process(reason);
+}
+
 std::uint32_t number_from_environment(const char* name) {
   const char* const text = std::getenv(name);
   const auto number = parse_number<std::uint32_t>(text != nullptr ? text : "");
-  if (!number) stop_process(fmt::format("{} is not set; start this program with ferry run", name));
+  if (!number) stop_for_lack_of(name);
   return *number;
 }
 

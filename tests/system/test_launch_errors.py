@@ -64,6 +64,22 @@ def test_a_script_that_takes_mpi_off_ferry(ferry, settings, words):
     ferry.check_nothing_left()
 
 
+SCRUBBERS = [
+    ["env", "-i"],
+    ["bash", "-c", 'exec -c "$@"', "bash"],
+    ["sh", "-c", 'env -i sh -c \'"$@"\' sh "$@"; true', "sh"],
+    ["python3", "-c", "import os, sys; os.execve(sys.argv[1], sys.argv[1:], {})"],
+    ["python3", "-c", "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); os.wait()"]]
+
+
+@pytest.mark.parametrize("wrapper", SCRUBBERS, ids=["env", "bash", "nested", "execve", "spawn"])
+def test_a_wrapper_that_empties_the_environment(ferry, wrapper):
+    check_error(ferry.run("--local", 2, "-n", 4, *wrapper, ENDS, "return"), 125,
+                "cannot find ferry", "env -i")
+    assert ferry.run("--local", 2, "-n", 4, *wrapper, "/bin/echo", "ran").ok().stdout == "ran\n" * 4
+    ferry.check_nothing_left()
+
+
 def test_a_missing_ssh(ferry):
     check_error(ferry.run("--host", "near,far", "--ssh", "/absent", "true"), 125, "/absent")
     ferry.check_nothing_left()

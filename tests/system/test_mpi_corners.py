@@ -80,6 +80,13 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     library = BUILD / "lib/ferry/libferry.so"
     names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
     others = {name for name in names if not re.match("P?MPI_|PMIx?_", name)}
-    assert others == {"fi_prov_ini", "clock", "clock_gettime", "getrusage", "times"}
+    opening = ("open{} openat{} __open{}_2 __openat{}_2 creat{} fopen{} freopen{} mkstemp{} "
+               "mkstemps{} mkostemp{} mkostemps{}").split()
+    assert others == {
+        "fi_prov_ini", "clock", "clock_gettime", "getrusage", "times",
+        *(name.format(size) for name in opening for size in ("", 64)),
+        *"mkdir mkdirat mkdtemp symlink symlinkat link linkat rename renameat renameat2".split(),
+        *"unlink unlinkat remove rmdir".split(),
+        *"execl execle execlp execv execve execvp execvpe posix_spawn posix_spawnp".split()}
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []

@@ -9,6 +9,7 @@ import pytest
 from harness import Trial
 from harness.other_mpis import PACKAGES, OtherMpi
 from harness.processes import family_of, send_signal
+from test_launch_errors import check_error
 from test_mpi_corners import CORNERS
 
 # Corners of ferry's own components for Open MPI 4. MPICH fails the first two on its own transports
@@ -32,6 +33,11 @@ def test_the_corners_of_mpi_work(ferry, mpi):
 def test_native_transports_work_within_and_between_nodes(ferry, mpi):
     run = ferry.run("--native", "--local", 2, "-n", 4, mpi.program("defects/communicators"))
     assert run.ok().stdout == "ok\n"
+
+
+def test_a_wrapper_that_empties_the_environment_is_an_error(ferry, mpi):
+    run = ferry.run("--local", 2, "-n", 4, "env", "-i", mpi.program("defects/communicators"))
+    check_error(run, 125, "cannot find ferry", "env -i")
 
 
 def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi):

@@ -58,6 +58,12 @@ def test_a_wrapper_that_ends_in_exec_is_no_obstacle(ferry):
     finish(ferry, job)
 
 
+def test_a_wrapper_with_a_preload_of_its_own_is_no_obstacle(ferry):
+    job = ferry.start("--local", 2, "--spares", 1, "env", "LD_PRELOAD=libm.so.6", *ENDLESS)
+    job.wait_running().move([0], "local1")
+    finish(ferry, job)
+
+
 def test_a_program_that_is_rebuilt_in_mid_run_still_moves(ferry):
     copy = Path(shutil.copy(ENDLESS[0], ferry.folder))
     job = ferry.start("--local", 2, "--spares", 1, copy, "never").wait_running()

@@ -84,7 +84,8 @@ def strangers(ferry, cluster):
 
 @pytest.mark.parametrize("name", [
     "clocks", "identity", "posix_timers", "timed_waits", "timerfd",
-    "file_locks", "growing_file", "mapped_files", "open_files", "scratch_folder", "unlinked_files"])
+    "closed_files", "file_locks", "growing_file", "mapped_files", "open_files", "scratch_folder",
+    "unlinked_files"])
 def test_state_survives_between_hosts_that_share_nothing(ferry, strangers, name):
     Traveller(ferry, name, strangers).finish()
 

@@ -16,8 +16,7 @@
 namespace ferry::agent {
 namespace {
 
-// Above those that shell scripts pick for themselves, and below any descriptor limit.
-constexpr int agent_socket_number = 100;
+using protocol::agent_socket_number;
 
 // When all ranks fail alike, the first to do so must not cut short the one that says why.
 constexpr Duration grace_before_term = 500ms;

@@ -22,6 +22,7 @@ Result<> check_fit(const Requirements& requirements) {
   for (const File& file : requirements.files.files) {
     if (file.kind == FileKind::named) FERRY_TRY(judge(file, requirements.files));
   }
+  FERRY_TRY(check_folders_and_links(requirements.files));
   for (const std::string& path : requirements.paths) {
     if (access(path.c_str(), F_OK) != 0)
       return fail_errno("it has {} open, which the destination cannot reach", path);

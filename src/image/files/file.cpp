@@ -1,7 +1,6 @@
 #include "image/files/file.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include <mutex>
 
 #include "base/fd.h"
+#include "image/files/notes.h"
 #include "image/threads/clocks.h"
 #include "image/wire.h"
 
@@ -62,24 +62,9 @@ Stamp stamp_of(const struct stat& status) {
   return {status.st_ino, static_cast<std::uint64_t>(status.st_size), to_duration(status.st_mtim)};
 }
 
-// There are fewer kinds of local file system than of networked ones.
 bool is_networked(const std::string& path) {
-  constexpr long zfs = 0x2fc12fc1;
-  constexpr long bcachefs = 0xca451a4e;
-  constexpr std::array<long, 12> local{EXT4_SUPER_MAGIC,
-                                       XFS_SUPER_MAGIC,
-                                       BTRFS_SUPER_MAGIC,
-                                       TMPFS_MAGIC,
-                                       RAMFS_MAGIC,
-                                       OVERLAYFS_SUPER_MAGIC,
-                                       SQUASHFS_MAGIC,
-                                       F2FS_SUPER_MAGIC,
-                                       HUGETLBFS_MAGIC,
-                                       EROFS_SUPER_MAGIC_V1,
-                                       zfs,
-                                       bcachefs};
   struct statfs status{};
-  return statfs(path.c_str(), &status) == 0 && std::ranges::count(local, status.f_type) == 0;
+  return statfs(path.c_str(), &status) == 0 && !is_local_file_system(status.f_type);
 }
 
 Result<std::uint64_t> file_digest(const std::string& path) {

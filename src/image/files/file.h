@@ -48,8 +48,17 @@ struct File {
 struct LeftCopy {
   std::string path;
   Stamp stamp;
+  bool written = false;  // so it is the process's own, and goes if the process has removed it
 
-  bool operator==(const LeftCopy&) const = default;
+  bool operator==(const LeftCopy& other) const {
+    return path == other.path && stamp == other.stamp;
+  }
+};
+
+// A symbolic link that the process has made, or a file's second name. These do not travel.
+struct Link {
+  std::string path;
+  std::uint64_t inode = 0;
 };
 
 // Whether other machines may see the file system that `path` is on.

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 
+#include "image/files/closed.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
+#include "image/files/sharers.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -18,30 +20,6 @@ constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 // NFS keeps an unlinked file under a hidden name until this machine closes it.
 bool is_unlinked(const std::string& path) {
   return path.ends_with(" (deleted)") || path.find("/.nfs0") != path.npos;
-}
-
-bool has_open_for_writing(int pid, const File& file) {
-  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
-    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
-    struct stat status{};
-    if (read_link(link) != file.path || lstat(link.c_str(), &status) != 0) continue;
-    const bool writable = (status.st_mode & S_IWUSR) != 0;
-    if (writable && stat(link.c_str(), &status) == 0 && status.st_dev == file.device) return true;
-  }
-  return false;
-}
-
-// A file that two processes share on one machine would become two files.
-Result<> check_unshared(int pid, const File& file) {
-  for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
-    if (other == 0 || other == pid || other == getpid() || !has_open_for_writing(other, file))
-      continue;
-    return fail(
-        "the destination cannot see {}, and process {} here writes to it; put the file on a "
-        "shared file system",
-        file.path, other);
-  }
-  return {};
 }
 
 }  // namespace
@@ -129,6 +107,24 @@ void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
   for (const LeftCopy& copy : copies) add_by_path(copy.path);
 }
 
+Result<> FileTable::add_closed(FileList& list) {
+  for (const std::string& path : FERRY_TRY(written_paths(pid_))) {
+    const std::string source = seen_by(pid_, path);
+    struct stat status{};
+    if (lstat(source.c_str(), &status) != 0) continue;
+    if (S_ISDIR(status.st_mode)) {
+      list.folders.push_back(path);
+    } else if (S_ISLNK(status.st_mode)) {
+      list.links.push_back({path, status.st_ino});
+    } else if (S_ISREG(status.st_mode)) {
+      File& file = files_[add(path, FileKind::named, status, source)];
+      file.written = true;
+      if (file.path != path) list.links.push_back({path, status.st_ino});
+    }
+  }
+  return {};
+}
+
 std::optional<FileIndex> FileTable::find(const std::string& path) const {
   const auto known = std::ranges::find(files_, path, &File::path);
   if (known == files_.end()) return std::nullopt;
@@ -157,9 +153,13 @@ Result<> FileTable::sync() const {
 }
 
 Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) const {
+  std::vector<File> named;
   for (const FileIndex index : wanted) {
     if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
-    if (files_[index].kind == FileKind::named) FERRY_TRY(check_unshared(pid_, files_[index]));
+    if (files_[index].kind == FileKind::named) named.push_back(files_[index]);
+  }
+  FERRY_TRY(check_unshared(pid_, named));
+  for (const FileIndex index : wanted) {
     FERRY_TRY(send_contents(stream, sources_[index], files_[index].stamp.size));
   }
   return {};

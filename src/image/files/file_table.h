@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/stream.h"
-#include "image/files/file.h"
+#include "image/files/verdict.h"
 
 namespace ferry::image {
 
@@ -31,6 +31,9 @@ class FileTable {
 
   // A file that has travelled once stays with the process, open or not.
   void add_travelled(const std::vector<LeftCopy>& copies);
+
+  // So does one that it has written on a local disk. Its folders and links go on the list.
+  Result<> add_closed(FileList& list);
 
   std::optional<FileIndex> find(const std::string& path) const;
 

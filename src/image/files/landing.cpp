@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "base/folders.h"
 #include "base/random.h"
@@ -28,7 +29,8 @@ Result<Fd> reserve(const File& file, const std::string& folder) {
   fmt::format_to(&address.sun_path[1], "ferry-file-{:x}", key);
   Fd lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (bind(lock.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return lock;
-  if (lock && !file.written) return lock;
+  if (!lock) return fail_errno("cannot store {}", file.path);
+  if (!file.written) return lock;
   return fail("another process is bringing its own {} to the destination", file.path);
 }
 
@@ -55,7 +57,9 @@ Landing::~Landing() {
 }
 
 Result<> Landing::receive(Stream& stream, const FileList& list) {
+  FERRY_TRY(check_folders_and_links(list));
   left_copies_ = list.left_copies;
+  folders_ = list.folders;
   std::vector<FileIndex> wanted;
   for (const File& file : list.files) {
     places_.push_back(FERRY_TRY(place(file, list)));
@@ -88,7 +92,7 @@ Result<Landing::Place> Landing::place_named(const File& file, const FileList& li
     if (own) left_copies_.erase(left_here);
     if (verdict == Verdict::equal_copy && !own) return place;
   }
-  left_copies_.push_back({file.path, file.stamp});
+  left_copies_.push_back({file.path, file.stamp, file.written});
   if (verdict == Verdict::equal_copy) return place;
   const std::string folder = FERRY_TRY(writable_ancestor(file.path, list));
   place.reservation = FERRY_TRY(reserve(file, folder));
@@ -142,7 +146,20 @@ Result<> Landing::publish(const Place& place) const {
   return fail_errno("cannot put {} in place", path);
 }
 
+// Or the process would find again what it has removed or renamed elsewhere.
+void Landing::remove_outdated() {
+  std::set<std::string_view> current;
+  for (const Place& place : places_) current.insert(place.file.path);
+  std::erase_if(left_copies_, [&](const LeftCopy& copy) {
+    struct stat here{};
+    return copy.written && !current.contains(copy.path) && lstat(copy.path.c_str(), &here) == 0 &&
+           stamp_of(here) == copy.stamp && unlink(copy.path.c_str()) == 0;
+  });
+}
+
 Result<std::vector<LeftCopy>> Landing::publish() {
+  remove_outdated();
+  for (const std::string& folder : folders_) FERRY_TRY(make_private_folders(folder));
   for (const Place& place : places_) {
     if (place.reservation) FERRY_TRY(publish(place));
   }

@@ -38,11 +38,13 @@ class Landing {
   Result<Place> place_named(const File& file, const FileList& list);
   Result<Place> place_nameless(const File& file) const;
   Result<> publish(const Place& place) const;
+  void remove_outdated();
 
   const Kept& blank_;
   std::string scratch_path_;
   std::vector<Place> places_;
   std::vector<LeftCopy> left_copies_;
+  std::vector<std::string> folders_;
 };
 
 }  // namespace ferry::image

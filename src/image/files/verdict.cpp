@@ -88,6 +88,20 @@ Result<std::string> writable_ancestor(const std::string& path, const FileList& l
   return folder.native();
 }
 
+Result<> check_folders_and_links(const FileList& list) {
+  for (const std::string& folder : list.folders) {
+    if (access(folder.c_str(), F_OK) != 0) FERRY_TRY(writable_ancestor(folder, list));
+  }
+  for (struct stat here{}; const Link& link : list.links) {
+    if (lstat(link.path.c_str(), &here) == 0 && here.st_ino == link.inode) continue;
+    return fail(
+        "it has made the link {}, which the destination cannot see; remove it, or use a shared "
+        "file system",
+        link.path);
+  }
+  return {};
+}
+
 Result<Verdict> judge(const File& file, const FileList& list) {
   struct stat here{};
   if (!look_up(file.path, here)) {

@@ -12,6 +12,8 @@ struct FileList {
   std::vector<File> files;
   std::vector<LeftCopy> left_copies;
   std::vector<uid_t> owners;  // of the process's paths at the source, which it trusts already
+  std::vector<std::string> folders;  // that it has made
+  std::vector<Link> links;
 };
 
 // Of the files, the working directory, and all folders above them.
@@ -29,6 +31,9 @@ enum class Verdict {
 
 // An error if a different file is in the way, or this one cannot be put here.
 Result<Verdict> judge(const File& file, const FileList& list);
+
+// An error if this host lacks one of the links, or one of the folders and cannot make it.
+Result<> check_folders_and_links(const FileList& list);
 
 // The nearest folder above `path` that exists, if the user may safely make files in it.
 Result<std::string> writable_ancestor(const std::string& path, const FileList& list);

@@ -13,8 +13,10 @@ Result<Survey> survey(const Process::State& process, bool frozen) {
   belongings.descriptors =
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
   belongings.layout = FERRY_TRY(survey_mappings(pid, table, frozen));
+  belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};
+  FERRY_TRY(table.add_closed(belongings.files));
   table.add_travelled(process.left_copies);
-  belongings.files = {boot_id(), FERRY_TRY(table.describe()), process.left_copies};
+  belongings.files.files = FERRY_TRY(table.describe());
   belongings.working_directory = FERRY_TRY(read_link(proc_path(pid, "cwd")));
   if (belongings.working_directory.ends_with(" (deleted)"))
     return fail("its working directory has been removed");

@@ -1,0 +1,41 @@
+// The kernel forgets a file once it is closed, so the process keeps notes: a symbolic link to each
+// path that it has written on a host's own disk. They are in its scratch folder, and so move with
+// it, and its children and wrapper scripts add to them.
+#pragma once
+
+#include <linux/magic.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+namespace ferry::image {
+
+// Not in /tmp, where any user could take the name first on the next host. Only root can in this
+// folder, which every Linux has and hardly any uses.
+constexpr const char* scratch_mount = "/var/local/ferry-tmp";
+constexpr const char* notes_folder = "/var/local/ferry-tmp/.ferry-written";
+
+// Set on the scratch folder when a note could not be made. That needs no room on the disk.
+constexpr mode_t notes_lost_mode = S_ISVTX;
+
+// There are fewer kinds of local file system than of networked ones.
+inline bool is_local_file_system(long type) {
+  constexpr long zfs = 0x2fc12fc1;
+  constexpr long bcachefs = 0xca451a4e;
+  constexpr std::array<long, 12> local{EXT4_SUPER_MAGIC,
+                                       XFS_SUPER_MAGIC,
+                                       BTRFS_SUPER_MAGIC,
+                                       TMPFS_MAGIC,
+                                       RAMFS_MAGIC,
+                                       OVERLAYFS_SUPER_MAGIC,
+                                       SQUASHFS_MAGIC,
+                                       F2FS_SUPER_MAGIC,
+                                       HUGETLBFS_MAGIC,
+                                       EROFS_SUPER_MAGIC_V1,
+                                       zfs,
+                                       bcachefs};
+  return std::ranges::count(local, type) > 0;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,110 @@
+// Preloaded into wrapper scripts too: the C library's ways to start a program, each of which keeps
+// this library preloaded. Behind `env -i` nothing else could tell that a program uses MPI.
+#include <alloca.h>
+#include <spawn.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdarg>
+#include <cstring>
+#include <string_view>
+
+#include "image/guest/next.h"
+
+namespace {
+
+using Words = char* const*;
+
+constexpr std::string_view preload = "LD_PRELOAD=";
+
+const char* find_own_path() {
+  Dl_info library{};
+  return dladdr(reinterpret_cast<void*>(&find_own_path), &library) != 0 ? library.dli_fname : "";
+}
+const char* const own_path = find_own_path();
+
+// All on the stack, as the caller may be a child of vfork.
+template <class Start>
+int preloaded(Words environment, Start start) {
+  std::size_t count = 0;
+  const char* libraries = "";
+  for (; environment != nullptr && environment[count] != nullptr; ++count) {
+    if (std::string_view(environment[count]).starts_with(preload))
+      libraries = environment[count] + preload.size();
+  }
+  if (own_path == nullptr || std::strstr(libraries, own_path) != nullptr) return start(environment);
+  auto* setting = static_cast<char*>(
+      alloca(preload.size() + std::strlen(own_path) + std::strlen(libraries) + 2));
+  stpcpy(stpcpy(stpcpy(std::ranges::copy(preload, setting).out, own_path),
+                *libraries != '\0' ? ":" : ""),
+         libraries);
+  auto** mended = static_cast<char**>(alloca((count + 2) * sizeof(char*)));
+  char** end =
+      std::remove_copy_if(environment, environment + count, mended,
+                          [](std::string_view entry) { return entry.starts_with(preload); });
+  end[0] = setting;
+  end[1] = nullptr;
+  return start(mended);
+}
+
+// Leaves `rest` just after the null pointer that ends them.
+template <class Start>
+int with_arguments(const char* first, va_list rest, Start start) {
+  std::size_t count = 1;
+  va_list counted;
+  va_copy(counted, rest);
+  for (const char* word = first; word != nullptr; word = va_arg(counted, char*)) ++count;
+  va_end(counted);
+  auto** words = static_cast<char**>(alloca(count * sizeof(char*)));
+  words[0] = const_cast<char*>(first);
+  for (std::size_t i = 1; i < count; ++i) words[i] = va_arg(rest, char*);
+  return start(words);
+}
+
+}  // namespace
+
+#define FERRY_EXEC_LIST(name, start, environment)                                                  \
+  int name(const char* path, const char* first, ...) noexcept {                                    \
+    va_list rest;                                                                                  \
+    va_start(rest, first);                                                                         \
+    const int result =                                                                             \
+        with_arguments(first, rest, [&](Words words) { return start(path, words, environment); }); \
+    va_end(rest);                                                                                  \
+    return result;                                                                                 \
+  }
+
+#define FERRY_SPAWN(name)                                                           \
+  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
+           const posix_spawnattr_t* attributes, Words words, Words environment) {   \
+    return preloaded(environment, [&](Words mended) {                               \
+      return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
+    });                                                                             \
+  }
+
+#pragma GCC visibility push(default)
+
+int execve(const char* path, Words words, Words environment) noexcept {
+  return preloaded(environment,
+                   [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
+}
+
+int execvpe(const char* path, Words words, Words environment) noexcept {
+  return preloaded(environment,
+                   [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
+}
+
+int execv(const char* path, Words words) noexcept {
+  return execve(path, words, environ);
+}
+
+int execvp(const char* path, Words words) noexcept {
+  return execvpe(path, words, environ);
+}
+
+FERRY_EXEC_LIST(execl, execve, environ)
+FERRY_EXEC_LIST(execlp, execvpe, environ)
+FERRY_EXEC_LIST(execle, execve, va_arg(rest, Words))
+FERRY_SPAWN(posix_spawn)
+FERRY_SPAWN(posix_spawnp)
+
+#pragma GCC visibility pop

@@ -1,0 +1,171 @@
+// Preloaded into the program: the C library's ways to write, make, rename and remove a file, each
+// with a note of it. The library does not call its own exported names, so every one is needed.
+#undef _FORTIFY_SOURCE  // whose headers define some of these
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+#include "image/guest/next.h"
+#include "image/guest/notes.h"
+
+using namespace ferry::image;
+
+namespace {
+
+int opened(int descriptor, int flags = O_RDWR) {
+  if (descriptor >= 0 && (flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) note_open(descriptor);
+  return descriptor;
+}
+
+FILE* opened(FILE* stream, const char* mode) {
+  if (stream != nullptr && (*mode != 'r' || std::strchr(mode, '+') != nullptr))
+    note_open(fileno(stream));
+  return stream;
+}
+
+bool takes_mode(int flags) {
+  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+}
+
+int removed(int result, int folder, const char* name) {
+  if (result == 0) forget_name(folder, name);
+  return result;
+}
+
+template <class Make>
+int making(int folder, const char* name, Make make) {
+  note_name(folder, name);
+  const int result = make();
+  if (result != 0) forget_name(folder, name);
+  return result;
+}
+
+template <class Rename>
+int renaming(int old_folder, const char* old_name, int folder, const char* name, Rename rename) {
+  const int error = errno;
+  struct stat status{};
+  const bool exists = fstatat(old_folder, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
+  errno = error;
+  if (exists) S_ISDIR(status.st_mode) ? note_tree(folder, name) : note_name(folder, name);
+  return removed(rename(), old_folder, old_name);
+}
+
+}  // namespace
+
+#define FERRY_OPEN(name, parameters, ...)                             \
+  int name parameters {                                               \
+    va_list rest;                                                     \
+    va_start(rest, flags);                                            \
+    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0; \
+    va_end(rest);                                                     \
+    return opened(FERRY_NEXT(name)(__VA_ARGS__, flags, mode), flags); \
+  }
+
+// Each of these has a twin for large files. Programs built with _FORTIFY_SOURCE call the _2 kind.
+#define FERRY_OPENING_CALLS(size)                                                        \
+  FERRY_OPEN(open##size, (const char* path, int flags, ...), path)                       \
+  FERRY_OPEN(openat##size, (int folder, const char* path, int flags, ...), folder, path) \
+  int __open##size##_2(const char* path, int flags) {                                    \
+    return opened(FERRY_NEXT(__open##size##_2)(path, flags), flags);                     \
+  }                                                                                      \
+  int __openat##size##_2(int folder, const char* path, int flags) {                      \
+    return opened(FERRY_NEXT(__openat##size##_2)(folder, path, flags), flags);           \
+  }                                                                                      \
+  int creat##size(const char* path, mode_t mode) {                                       \
+    return opened(FERRY_NEXT(creat##size)(path, mode));                                  \
+  }                                                                                      \
+  FILE* fopen##size(const char* path, const char* mode) {                                \
+    return opened(FERRY_NEXT(fopen##size)(path, mode), mode);                            \
+  }                                                                                      \
+  FILE* freopen##size(const char* path, const char* mode, FILE* stream) {                \
+    return opened(FERRY_NEXT(freopen##size)(path, mode, stream), mode);                  \
+  }                                                                                      \
+  int mkstemp##size(char* pattern) {                                                     \
+    return opened(FERRY_NEXT(mkstemp##size)(pattern));                                   \
+  }                                                                                      \
+  int mkstemps##size(char* pattern, int suffix) {                                        \
+    return opened(FERRY_NEXT(mkstemps##size)(pattern, suffix));                          \
+  }                                                                                      \
+  int mkostemp##size(char* pattern, int flags) {                                         \
+    return opened(FERRY_NEXT(mkostemp##size)(pattern, flags));                           \
+  }                                                                                      \
+  int mkostemps##size(char* pattern, int suffix, int flags) {                            \
+    return opened(FERRY_NEXT(mkostemps##size)(pattern, suffix, flags));                  \
+  }
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+FERRY_OPENING_CALLS()
+FERRY_OPENING_CALLS(64)
+
+int mkdir(const char* name, mode_t mode) noexcept {
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); });
+}
+
+int mkdirat(int folder, const char* name, mode_t mode) noexcept {
+  return making(folder, name, [&] { return FERRY_NEXT(mkdirat)(folder, name, mode); });
+}
+
+char* mkdtemp(char* pattern) noexcept {
+  char* const name = FERRY_NEXT(mkdtemp)(pattern);
+  note_name(AT_FDCWD, name);
+  return name;
+}
+
+int symlink(const char* target, const char* name) noexcept {
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(symlink)(target, name); });
+}
+
+int symlinkat(const char* target, int folder, const char* name) noexcept {
+  return making(folder, name, [&] { return FERRY_NEXT(symlinkat)(target, folder, name); });
+}
+
+int link(const char* old_name, const char* name) noexcept {
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(link)(old_name, name); });
+}
+
+int linkat(int old_folder, const char* old_name, int folder, const char* name, int flags) noexcept {
+  return making(folder, name,
+                [&] { return FERRY_NEXT(linkat)(old_folder, old_name, folder, name, flags); });
+}
+
+int rename(const char* old_name, const char* name) noexcept {
+  return renaming(AT_FDCWD, old_name, AT_FDCWD, name,
+                  [&] { return FERRY_NEXT(rename)(old_name, name); });
+}
+
+int renameat(int old_folder, const char* old_name, int folder, const char* name) noexcept {
+  return renaming(old_folder, old_name, folder, name,
+                  [&] { return FERRY_NEXT(renameat)(old_folder, old_name, folder, name); });
+}
+
+int renameat2(int old_folder, const char* old_name, int folder, const char* name,
+              unsigned flags) noexcept {
+  return renaming(old_folder, old_name, folder, name,
+                  [&] { return FERRY_NEXT(renameat2)(old_folder, old_name, folder, name, flags); });
+}
+
+int unlink(const char* name) noexcept {
+  return removed(FERRY_NEXT(unlink)(name), AT_FDCWD, name);
+}
+
+int unlinkat(int folder, const char* name, int flags) noexcept {
+  return removed(FERRY_NEXT(unlinkat)(folder, name, flags), folder, name);
+}
+
+int remove(const char* name) noexcept {
+  return removed(FERRY_NEXT(remove)(name), AT_FDCWD, name);
+}
+
+int rmdir(const char* name) noexcept {
+  return removed(FERRY_NEXT(rmdir)(name), AT_FDCWD, name);
+}
+}
+#pragma GCC visibility pop

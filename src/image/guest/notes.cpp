@@ -1,0 +1,143 @@
+#include "image/guest/notes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <climits>
+#include <string_view>
+
+#include "image/files/notes.h"
+
+// System calls are made directly wherever file_calls.cpp has taken the C library's name.
+namespace ferry::image {
+namespace {
+
+class KeptErrno {
+ public:
+  KeptErrno() = default;
+  KeptErrno(const KeptErrno&) = delete;
+  ~KeptErrno() { errno = number_; }
+
+ private:
+  int number_ = errno;
+};
+
+template <std::size_t capacity>
+class Text {
+ public:
+  template <class... Arguments>
+  Text& append(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    const std::size_t room = capacity - size_;
+    size_ += std::min(
+        room,
+        fmt::format_to_n(&text_[size_], room, format, std::forward<Arguments>(arguments)...).size);
+    text_[size_] = '\0';
+    return *this;
+  }
+
+  bool read_link(const char* link) {
+    size_ = std::max<ssize_t>(0, readlink(link, text_.data(), capacity));
+    text_[size_] = '\0';
+    return size_ > 0;
+  }
+
+  const char* c_str() const { return text_.data(); }
+  std::string_view view() const { return {text_.data(), size_}; }
+
+ private:
+  std::array<char, capacity + 1> text_{};
+  std::size_t size_ = 0;
+};
+using Path = Text<PATH_MAX>;
+using ShortPath = Text<64>;
+
+// To ask a file server what it is takes a round trip, so the last answer is kept. Another host
+// numbers its devices differently, and has another scratch folder.
+bool is_local(int descriptor, const struct stat& status, const struct stat& scratch) {
+  static std::atomic<std::uint64_t> last_networked = 0;
+  const std::uint64_t key = status.st_dev + (scratch.st_ino << 20) +
+                            (static_cast<std::uint64_t>(scratch.st_ctim.tv_nsec) << 34);
+  if (key == last_networked) return false;
+  struct statfs kind{};
+  if (fstatfs(descriptor, &kind) != 0 || is_local_file_system(kind.f_type)) return true;
+  last_networked = key;
+  return false;
+}
+
+// Each of these is false if no note is needed.
+bool locate(int descriptor, Path& path) {
+  struct stat status{};
+  struct stat scratch{};
+  if (stat(scratch_mount, &scratch) != 0 || fstat(descriptor, &status) != 0) return false;
+  if (status.st_nlink == 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) return false;
+  return is_local(descriptor, status, scratch) &&
+         path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()) &&
+         !path.view().starts_with(scratch_mount);
+}
+
+bool locate(int folder, const char* name, Path& path) {
+  if (name == nullptr) return false;
+  std::string_view whole = name;
+  while (whole.ends_with('/')) whole.remove_suffix(1);
+  const std::string_view last = whole.substr(whole.rfind('/') + 1);
+  if (last.empty() || last == "." || last == "..") return false;
+  path.append("{}.", whole.substr(0, whole.size() - last.size()));
+  const auto parent =
+      static_cast<int>(syscall(SYS_openat, folder, path.c_str(), O_PATH | O_CLOEXEC));
+  if (parent < 0) return false;
+  const bool found = locate(parent, path);
+  syscall(SYS_close, parent);
+  path.append("{}{}", path.view() == "/" ? "" : "/", last);
+  return found;
+}
+
+ShortPath note_for(const Path& path) {
+  return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path.view()));
+}
+
+void write_note(const ShortPath& note, const Path& path) {
+  const auto written = [&] {
+    return syscall(SYS_symlink, path.c_str(), note.c_str()) == 0 || errno == EEXIST;
+  };
+  if (written()) return;
+  syscall(SYS_mkdir, notes_folder, S_IRWXU);
+  if (!written()) chmod(scratch_mount, S_IRWXU | notes_lost_mode);
+}
+
+}  // namespace
+
+void note_open(int descriptor) {
+  const KeptErrno kept;
+  if (Path path; locate(descriptor, path)) write_note(note_for(path), path);
+}
+
+void note_name(int folder, const char* name) {
+  const KeptErrno kept;
+  if (Path path; locate(folder, name, path)) write_note(note_for(path), path);
+}
+
+void note_tree(int folder, const char* name) {
+  const KeptErrno kept;
+  Path path;
+  if (!locate(folder, name, path)) return;
+  const ShortPath note = note_for(path);
+  syscall(SYS_unlink, note.c_str());
+  write_note(note, path.append("/"));
+}
+
+void forget_name(int folder, const char* name) {
+  const KeptErrno kept;
+  Path path;
+  if (!locate(folder, name, path)) return;
+  const ShortPath note = note_for(path);
+  if (syscall(SYS_unlink, note.c_str()) != 0) return;
+  // Another thread may have made it anew.
+  if (struct stat status{}; lstat(path.c_str(), &status) == 0) write_note(note, path);
+}
+
+}  // namespace ferry::image

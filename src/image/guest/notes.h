@@ -1,0 +1,17 @@
+// Keeps the notes of files/notes.h. These allocate nothing, take no lock and leave errno alone, so
+// they are as safe in a signal handler or after vfork as the calls that they accompany.
+#pragma once
+
+namespace ferry::image {
+
+void note_open(int descriptor);
+
+// `name` is relative to the descriptor `folder`, as in openat. Call these before the name is made:
+// a move may come in between.
+void note_name(int folder, const char* name);
+void note_tree(int folder, const char* name);  // and all that is below it
+
+// After it has been removed or renamed.
+void forget_name(int folder, const char* name);
+
+}  // namespace ferry::image

@@ -1,0 +1,67 @@
+"""What a rank has written on a node's own disk travels with it, or is refused by name."""
+
+import pytest
+
+from harness import program
+
+LOGGER = program("moves/reopened_log")
+
+
+@pytest.fixture
+def hosts(ferry, cluster):
+    return cluster(4, slots=2, private_folder=ferry.folder)
+
+
+def start(ferry, hosts, script=":"):
+    """Two ranks on host0, each after running the script."""
+    job = hosts.start("-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
+                      LOGGER, ferry.root / "stop")
+    job.wait_for_output("step ")
+    return job.wait_running()
+
+
+def finish(ferry, job):
+    job.wait_for_output("step ", job.stdout.count("step ") + 2)
+    (ferry.root / "stop").touch()
+    assert job.wait().ok().stderr.count("passed") == 2
+
+
+def files_on(ferry, hosts, name):
+    return hosts.network.hosts[name].shell(f"ls -A {ferry.folder}").split()
+
+
+def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry, hosts):
+    job = start(ferry, hosts, "echo ready > prepared.$FERRY_RANK")
+    job.move([0], "host1")
+    job.drain("host0", "--to", "host2")
+    hosts.power_off("host0")
+    assert files_on(ferry, hosts, "host1") == ["log.0", "prepared.0"]
+    assert files_on(ferry, hosts, "host2") == ["log.1", "prepared.1"]
+    job.move([1], "host1")
+    job.drain("host1", "--to", "host2")
+    hosts.power_off("host1")
+    finish(ferry, job)
+
+
+@pytest.mark.parametrize("script, name, reason", [
+    ("echo $FERRY_RANK >> both", "both", "here writes to it"),
+    ("ln -s log.$FERRY_RANK latest$FERRY_RANK", "latest0", "has made the link"),
+    (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK", "b0", "has made the link"),
+    ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch", "many0", "more than 4096"),
+], ids=["two writers", "symbolic link", "hard link", "too many"])
+def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, script, name, reason):
+    job = start(ferry, hosts, script)
+    moved = job.ferry("move", "--json", 0, "--to", "host1")
+    assert moved.status == 1 and reason in moved.stdout, moved
+    assert name == "many0" or f"{ferry.folder}/{name}" in moved.stdout
+    hosts.network.hosts["host0"].shell(f"rm -r {ferry.folder}/{name}")
+    job.move([0], "host1")
+    finish(ferry, job)
+
+
+def test_a_closed_file_does_not_replace_a_strangers(ferry, hosts):
+    job = start(ferry, hosts)
+    hosts.network.hosts["host1"].shell(f"cd {ferry.folder}; echo theirs > log.0; chmod 666 log.0")
+    moved = job.ferry("move", "--json", 0, "--to", "host1")
+    assert moved.status == 1 and f"different file at {ferry.folder}/log.0" in moved.stdout
+    finish(ferry, job)
