@@ -71,5 +71,6 @@ did 50,000 of about 110,000 steps in 180 s. They take turns now, and have no tim
   to. The soak's late pairs do look ranks up.
 - The ranks of the matrix and the soak are too small for pages to go ahead in pre-copy.
 - The matrix moves one rank. Drains of two ranks, and several faults at once, are the soak's.
-- The kernel's out-of-memory killer is imitated by SIGKILL to the half-filled process.
+- The kernel's out-of-memory killer is imitated by SIGKILL to the half-filled process. A test checks that
+  the kernel's own score would pick that one; at first it would have picked any larger rank.
 - A seed of the soak fixes the dice but not the timing, so a failure need not come again.

@@ -76,7 +76,5 @@ destination.
 
 - Protecting splits the rank's huge pages at the source. After an abort they stay split until the kernel
   joins them again.
-- Pages that are allocated ahead count twice against a destination's free memory until they arrive, so a
-  second drain to a nearly full node can be refused too soon.
 - The test of a thousand moves failed with the new buffers, and an agent held 18 MB. It passes since the
   agent has `malloc` map large blocks and give them back.

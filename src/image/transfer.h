@@ -58,6 +58,8 @@ class Arrival {
   static Result<std::unique_ptr<Arrival>> prepare(const Manifest& manifest, Berth berth);
   ~Arrival();
 
+  int pid() const;
+
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);
 

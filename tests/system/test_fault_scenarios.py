@@ -2,6 +2,7 @@
 
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -124,6 +125,33 @@ def test_the_destination_runs_out_of_memory_in_mid_copy(stage, phase):
                    key=lambda pid: int(open(f"/proc/{pid}/statm").read().split()[0]))
     send_signal([newcomer], signal.SIGKILL)
     check_second_choice(scene, drain, "host3")
+
+
+def test_the_kernel_would_kill_the_newcomer_and_not_a_rank_that_is_there(stage):
+    def badness(pid, name="oom_score"):
+        return int(Path(f"/proc/{pid}/{name}").read_text())
+
+    scene = stage(*LAYOUT, PATIENT, [*LIGHT_TRAFFIC, "--state", "100M"])
+    resident = scene.status()["ranks"][0]["pid"]
+    usual = badness(resident, "oom_score_adj")
+    before = set(scene.network.processes("host0"))
+    move, _ = scene.hold_at("destination.copy", "move", 1, "--to", "host0")
+    newcomers = set(scene.network.processes("host0")) - before
+    worst = max(newcomers, key=badness)
+    assert badness(worst) > max(map(badness, before))
+    scene.holds.release("destination.copy")
+    move.wait().ok()
+    assert (scene.status()["ranks"][1]["pid"], badness(worst, "oom_score_adj")) == (worst, usual)
+    finish_without(scene, "host1")
+
+
+def test_the_newcomer_meets_a_limit_on_its_memory(stage):
+    scene = stage(*LAYOUT, PATIENT)
+    drain, _ = scene.hold_at("destination.copy", *DRAIN)
+    for pid in set(scene.network.processes("host3")) - {scene.nodes.agents["host3"].pid}:
+        scene.ferry.execute("prlimit", f"--pid={pid}", "--as=8000000").ok()
+    scene.holds.release("destination.copy")
+    check_second_choice(scene, drain, "Cannot allocate memory")
 
 
 def test_the_destinations_agent_can_get_no_more_memory(stage):

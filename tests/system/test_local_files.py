@@ -1,8 +1,10 @@
 """What a rank has written on a node's own disk travels with it, or is refused by name."""
 
+import subprocess
+
 import pytest
 
-from harness import program
+from harness import FERRY, program, wait_until
 
 LOGGER = program("moves/reopened_log")
 
@@ -64,4 +66,33 @@ def test_a_closed_file_does_not_replace_a_strangers(ferry, hosts):
     hosts.network.hosts["host1"].shell(f"cd {ferry.folder}; echo theirs > log.0; chmod 666 log.0")
     moved = job.ferry("move", "--json", 0, "--to", "host1")
     assert moved.status == 1 and f"different file at {ferry.folder}/log.0" in moved.stdout
+    finish(ferry, job)
+
+
+@pytest.mark.parametrize("folder", [".", "$TMPDIR"])
+def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, folder):
+    disk = ferry.folder if folder == "." else ferry.temporary
+    destination = hosts.network.hosts["host1"]
+    hosts.network.make_private("host1", disk)
+    job = start(ferry, hosts, f"head -c 30M /dev/urandom > {folder}/restart.$FERRY_RANK")
+
+    def used_kibibytes():
+        return int(destination.shell(f"df --output=used {disk}").split()[1])
+
+    def digest():
+        inside = ferry.folder if folder == "." else "/var/local/ferry-tmp"
+        return subprocess.check_output(
+            ["md5sum", "restart.0"], cwd=f"/proc/{job.rank(0)['pid']}/root{inside}")
+
+    before = digest()
+    move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", "--bandwidth", "10MB/s",
+                       inside=job.inside)
+    wait_until(lambda: used_kibibytes() > 1024, "the file to begin arriving")
+    destination.shell(f"mount -o remount,size=28m {disk}")
+    (attempt,) = move.wait().json()["moves"]
+    assert attempt["outcome"] == "aborted" and "restart.0: No space left" in attempt["reason"]
+    wait_until(lambda: used_kibibytes() == 0, "the part that arrived to be removed")
+    assert job.rank(0)["node"] == "host0"
+    job.move([0], "host2")
+    assert digest() == before
     finish(ferry, job)

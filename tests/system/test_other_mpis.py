@@ -35,6 +35,15 @@ def test_native_transports_work_within_and_between_nodes(ferry, mpi):
     assert run.ok().stdout == "ok\n"
 
 
+def test_a_native_job_keeps_no_file_that_an_abort_would_leave(ferry, mpi):
+    job = ferry.start("--native", "--local", 2, "-n", 4, mpi.program("launch/ends"), "never")
+    maps = [Path(f"/proc/{rank['pid']}/maps") for rank in job.wait_running().status()["ranks"]]
+    job.wait_for(lambda: not any(re.search(r"/dev/shm/\S+$", file.read_text(), re.MULTILINE)
+                                 for file in maps), "MPI's shared memory to lose its names")
+    (ferry.folder / "stop").touch()
+    assert job.wait().ok().stderr == ""
+
+
 def test_a_wrapper_that_empties_the_environment_is_an_error(ferry, mpi):
     run = ferry.run("--local", 2, "-n", 4, "env", "-i", mpi.program("defects/communicators"))
     check_error(run, 125, "cannot find ferry", "env -i")

@@ -4,8 +4,7 @@
 
 namespace ferry::agent {
 
-std::optional<move::Conceded> Bookings::book(Rank rank, std::uint64_t memory_bytes,
-                                             std::shared_ptr<const Meter> received) {
+std::optional<move::Conceded> Bookings::book(Rank rank, std::uint64_t memory_bytes) {
   const protocol::NodeSpec& node = site_.context.spec.nodes[site_.context.self];
   const auto refuse = [&](const std::string& why, bool passing = false) {
     return move::Conceded{node.name + " " + why, passing};
@@ -23,7 +22,7 @@ std::optional<move::Conceded> Bookings::book(Rank rank, std::uint64_t memory_byt
     return refuse(fmt::format("has too little memory: the rank needs {} MiB, and {} MiB are free",
                               memory_bytes / mebibyte, free / mebibyte));
   }
-  bookings_[rank] = {memory_bytes, std::move(received)};
+  bookings_[rank] = {memory_bytes};
   return std::nullopt;
 }
 
@@ -37,7 +36,7 @@ std::uint32_t Bookings::free_slots() const {
 std::uint64_t Bookings::free_memory_bytes() const {
   std::uint64_t free = available_memory_bytes();
   for (const auto& [rank, booking] : bookings_) {
-    const std::uint64_t arrived = std::min(booking.memory_bytes, booking.received->bytes.load());
+    const std::uint64_t arrived = std::min(booking.memory_bytes, private_memory_bytes(booking.pid));
     free -= std::min(free, booking.memory_bytes - arrived);
   }
   return free;

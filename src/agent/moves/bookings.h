@@ -10,9 +10,10 @@ class Bookings {
  public:
   explicit Bookings(const Site& site) : site_(site) {}
 
-  // The refusal, if any. `received` shows how much of the memory is already in use.
-  std::optional<move::Conceded> book(Rank rank, std::uint64_t memory_bytes,
-                                     std::shared_ptr<const Meter> received);
+  // The refusal, if any.
+  std::optional<move::Conceded> book(Rank rank, std::uint64_t memory_bytes);
+  // The process that takes the memory up. What it has already is no longer free, and not owed.
+  void assign(Rank rank, int pid) { bookings_.at(rank).pid = pid; }
   void release(Rank rank) { bookings_.erase(rank); }
 
   std::uint32_t free_slots() const;
@@ -21,7 +22,7 @@ class Bookings {
  private:
   struct Booking {
     std::uint64_t memory_bytes = 0;
-    std::shared_ptr<const Meter> received;
+    int pid = 0;
   };
 
   const Site& site_;

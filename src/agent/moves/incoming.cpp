@@ -47,7 +47,7 @@ void Incoming::act(const move::Send& send) {
 }
 
 void Incoming::act(Destination::Book) {
-  const auto refusal = bookings_.book(rank(), request_.memory_bytes, meter_);
+  const auto refusal = bookings_.book(rank(), request_.memory_bytes);
   booked_ = !refusal;
   if (booked_) site_.switchboard.hold(rank());
   feed([refusal](Destination& destination, Instant now) {
@@ -68,6 +68,7 @@ void Incoming::act(Destination::GetReady) {
       },
       [this](const Result<>& prepared) {
         if (!prepared) return concede(prepared.error().message);
+        if (booked_) bookings_.assign(rank(), cargo_->arrival->pid());
         feed([](Destination& destination, Instant now) { destination.on_prepared(now); });
       });
 }
@@ -79,7 +80,7 @@ void Incoming::offer_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr
     pulse_.emplace(site_.context.loop, std::move(stream), Pulse::Role::echo,
                    [this](const auto& beat) { hear_pulse(beat); });
   } else if (index < state_streams && !cargo_->streams[index]) {
-    cargo_->streams[index] = metered(std::move(stream), meter_, site_.throttle);
+    cargo_->streams[index] = metered(std::move(stream), std::make_shared<Meter>(), site_.throttle);
     if (std::count(cargo_->streams.begin(), cargo_->streams.end(), nullptr) > 0) return;
     feed([](Destination& destination, Instant now) { destination.on_streams_open(now); });
   }

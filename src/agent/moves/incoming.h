@@ -64,7 +64,6 @@ class Incoming final : public Driver<move::Destination> {
   Bookings& bookings_;
   move::Prepare request_;
   std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
-  std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
   Mooring mooring_;
   std::optional<Pulse> pulse_;
   protocol::MovePhase source_phase_ = protocol::MovePhase::prepare;

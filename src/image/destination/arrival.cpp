@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "base/check.h"
 #include "image/destination/blank.h"
@@ -25,6 +27,15 @@ CpuNeeds needs_after_running_here(CpuNeeds needs) {
   return needs;
 }
 
+// If memory runs out the kernel kills the largest process. That must be the newcomer, whose rank
+// can go on at its source, and not a rank that has no other copy.
+constexpr std::string_view first_to_be_killed = "1000";
+
+void adjust_kill_order(int pid, std::string_view adjustment) {
+  if (const auto file = open_file(proc_path(pid, "oom_score_adj"), O_WRONLY))
+    std::ignore = write_all(file->get(), as_bytes(adjustment));
+}
+
 }  // namespace
 
 struct Arrival::State {
@@ -40,6 +51,7 @@ struct Arrival::State {
     Berth bare{.cpus = berth.cpus, .scratch_folder = berth.scratch_folder};
     bare.tethers.push_back({0, std::move(theirs)});
     process->kept = FERRY_TRY(Kept::start({.identity = *process->identity}, bare));
+    adjust_kill_order(process->kept->pid(), first_to_be_killed);
     files.emplace(*process->kept, process->identity->scratch_path);
     blank.emplace(*process, FERRY_TRY(RemoteMemory::open(process->kept->pid())), std::move(ours));
     return tracer.run([this] { return blank->empty(); });
@@ -81,6 +93,10 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   return std::make_unique<Arrival>(std::move(state));
 }
 
+int Arrival::pid() const {
+  return state_->process->kept->pid();
+}
+
 Result<> Arrival::receive(Streams streams) {
   FERRY_CHECK(!streams.empty());
   State& state = *state_;
@@ -96,6 +112,8 @@ Result<> Arrival::receive(Streams streams) {
     FERRY_TRY(state.tracer.run([&] { return state.blank->drop_pages(given_up); }));
   FERRY_TRY(
       state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
+  // Before the vote, after which its death would stop the job.
+  adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));
   state.files->restrict_access();
   state.tethers.clear();
   state.image = std::move(image);

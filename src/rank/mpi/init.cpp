@@ -64,7 +64,9 @@ int initialize(const char* name, Arguments... arguments) {
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);
   end_start_up();
-  if (version.starts_with("MPICH")) unlink_mpich_segments();
+  // Ranks that share the files need not open a session together.
+  const bool may_be_opened_later = has_sessions && pmi::job_is_native();
+  if (version.starts_with("MPICH") && !may_be_opened_later) unlink_mpich_segments();
   return status;
 }
 

@@ -9,6 +9,7 @@
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/store.h"
 #include "rank/pmi/wire.h"
 
 namespace ferry::rank::mpi {
@@ -41,7 +42,7 @@ void prepare_mpich(std::string_view version) {
 
 // Even a rank that is alone maps a file in /dev/shm, which a move or a crash would leave behind.
 void unlink_mpich_segments() {
-  if (pmi::job_is_native()) return;
+  if (pmi::job_is_native()) pmi::Store::instance().barrier();  // its neighbours map the same
   const std::string maps = read_file("/proc/self/maps").value_or("");
   for (const std::string_view word : split(maps, " \n")) {
     if (word.starts_with("/dev/shm/mpich_shm_")) unlink(std::string(word).c_str());
