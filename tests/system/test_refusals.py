@@ -96,6 +96,17 @@ def test_a_local_file_that_two_ranks_write_does_not_become_two(ferry, cluster):
     assert hosts.network.hosts["host1"].shell(f"ls -A {folder}") == ""
 
 
+@pytest.mark.parametrize("kind", ["named", "unlinked"])
+def test_memory_that_two_ranks_share_does_not_become_two(ferry, cluster, kind):
+    hosts, folder = cluster(2), ferry.make_folder(ferry.root / "local")
+    hosts.network.make_private("host1", folder)
+    job = hosts.start("-n", 2, "--spares", 1, program("moves/shared_counter"), folder / "count", kind)
+    job.wait_for_output("ready")
+    moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1")
+    assert moved.status == 1 and "it shares memory" in moved.stdout
+    finish(ferry, job)
+
+
 @pytest.fixture
 def mixed_cpus(cluster):
     """To its agent, host1 seems to lack AVX2."""

@@ -76,8 +76,10 @@ Result<FileIndex> FileTable::add_open(int number, const std::string& path,
 Result<std::optional<FileIndex>> FileTable::add_mapped(const Mapped& mapped) {
   if (is_unlinked(mapped.path) || !mapped.path.starts_with('/')) {
     for (FileIndex index = 0; index < files_.size(); ++index) {
-      if (files_[index].path == mapped.path && files_[index].stamp.inode == mapped.inode)
-        return index;
+      if (files_[index].path != mapped.path || files_[index].stamp.inode != mapped.inode) continue;
+      if (files_[index].kind == FileKind::shared_memory) break;
+      files_[index].written |= mapped.written;
+      return index;
     }
     return std::nullopt;
   }
@@ -94,12 +96,14 @@ Result<std::optional<FileIndex>> FileTable::add_mapped(const Mapped& mapped) {
   return index;
 }
 
-FileIndex FileTable::add_shared_memory(std::uint64_t inode, std::uint64_t size) {
+FileIndex FileTable::add_shared_memory(const Mapped& mapped, std::uint64_t size) {
   struct stat status{};
-  status.st_ino = inode;
+  status.st_dev = mapped.device;
+  status.st_ino = mapped.inode;
   status.st_mode = 0600;
-  const FileIndex index = add("shared memory", FileKind::shared_memory, status, "");
+  const FileIndex index = add(mapped.path, FileKind::shared_memory, status, "");
   files_[index].stamp.size = std::max(files_[index].stamp.size, size);
+  files_[index].written |= mapped.written;
   return index;
 }
 
@@ -140,6 +144,14 @@ Result<std::vector<File>> FileTable::describe() const {
       file.digest = FERRY_TRY(file_digest(sources_[index]));
   }
   return files;
+}
+
+Result<> FileTable::check_nameless_are_unshared() const {
+  std::vector<File> nameless = files_;
+  std::erase_if(nameless, [](const File& file) {
+    return file.kind == FileKind::named || file.kind == FileKind::scratch;
+  });
+  return check_unshared(pid_, nameless);
 }
 
 Result<> FileTable::sync() const {

@@ -20,6 +20,7 @@ class FileTable {
 
   struct Mapped {
     std::string path;
+    std::uint64_t device = 0;
     std::uint64_t inode = 0;
     bool shared = false;
     bool written = false;
@@ -27,7 +28,7 @@ class FileTable {
   };
   // Nothing if the file cannot be reached any more.
   Result<std::optional<FileIndex>> add_mapped(const Mapped& mapped);
-  FileIndex add_shared_memory(std::uint64_t inode, std::uint64_t size);
+  FileIndex add_shared_memory(const Mapped& mapped, std::uint64_t size);
 
   // A file that has travelled once stays with the process, open or not.
   void add_travelled(const std::vector<LeftCopy>& copies);
@@ -39,6 +40,9 @@ class FileTable {
 
   // With digests for those of which another host may have a copy of its own.
   Result<std::vector<File>> describe() const;
+
+  // Those always travel. Whether a named one does is known only in send().
+  Result<> check_nameless_are_unshared() const;
 
   // Puts what the process has written where other hosts can see it.
   Result<> sync() const;

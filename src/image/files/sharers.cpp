@@ -6,12 +6,12 @@
 
 #include "image/files/closed.h"
 #include "image/files/notes.h"
+#include "image/memory/mappings.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
 
-using Paths = std::set<std::string>;
 using Inode = std::pair<std::uint64_t, std::uint64_t>;  // with its device
 
 std::optional<Inode> inode_at(const std::string& path) {
@@ -20,37 +20,65 @@ std::optional<Inode> inode_at(const std::string& path) {
   return Inode{status.st_dev, status.st_ino};
 }
 
-Paths open_for_writing(int pid) {
-  Paths paths;
+using Files = std::map<Inode, const File*>;
+
+// Each path as the process knows it, and where the host can reach that file.
+using Ways = std::multimap<std::string, std::string>;
+
+Ways open_for_writing(int pid) {
+  Ways ways;
   for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
     const std::string link = proc_path(pid, fmt::format("fd/{}", number));
     struct stat status{};
     if (lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0)
-      paths.insert(read_link(link).value_or(""));
+      ways.emplace(read_link(link).value_or(""), link);
   }
-  return paths;
+  return ways;
+}
+
+void add_noted(int pid, Ways& ways) {
+  for (const std::string& path : written_paths(pid).value_or(std::set<std::string>()))
+    ways.emplace(path, seen_by(pid, path));
+}
+
+Result<> check_writes(int other, const Ways& theirs, const Files& ours) {
+  if (theirs.empty()) return {};
+  for (const auto& [inode, file] : ours) {
+    for (auto [way, end] = theirs.equal_range(file->path); way != end; ++way) {
+      if (inode_at(way->second) != inode) continue;
+      return fail(
+          "the destination cannot see {}, and process {} here writes to it; put the file on a "
+          "shared file system, or remove it if it is not needed",
+          file->path, other);
+    }
+  }
+  return {};
+}
+
+Result<> check_mappings(int other, const Files& ours) {
+  for (const auto& [device, inode, writable] : shared_mappings(other)) {
+    const auto found = ours.find({device, inode});
+    if (found == ours.end() || !(writable || found->second->written)) continue;
+    return fail("it shares memory ({}) with process {}; ranks that move must use messages instead",
+                found->second->path, other);
+  }
+  return {};
 }
 
 }  // namespace
 
 Result<> check_unshared(int pid, const std::vector<File>& files) {
   if (files.empty()) return {};
-  std::map<std::string, Inode> ours;
-  for (const File& file : files) ours[file.path] = {file.device, file.stamp.inode};
+  Files ours;
+  for (const File& file : files) ours[{file.device, file.stamp.inode}] = &file;
   // A keeper sees the same notes as its process.
   std::set notes_read{std::optional<Inode>(), inode_at(seen_by(pid, notes_folder))};
   for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
     if (other == 0 || other == pid || other == getpid()) continue;
-    Paths theirs = open_for_writing(other);
-    if (notes_read.insert(inode_at(seen_by(other, notes_folder))).second)
-      theirs.merge(written_paths(other).value_or(Paths()));
-    for (const std::string& path : theirs) {
-      if (!ours.contains(path) || inode_at(seen_by(other, path)) != ours[path]) continue;
-      return fail(
-          "the destination cannot see {}, and process {} here writes to it; put the file on a "
-          "shared file system, or remove it if it is not needed",
-          path, other);
-    }
+    FERRY_TRY(check_mappings(other, ours));
+    Ways theirs = open_for_writing(other);
+    if (notes_read.insert(inode_at(seen_by(other, notes_folder))).second) add_noted(other, theirs);
+    FERRY_TRY(check_writes(other, theirs, ours));
   }
   return {};
 }

@@ -7,7 +7,8 @@
 
 namespace ferry::image {
 
-// An error if a process other than `pid` has one of them open for writing, or has noted it.
+// An error if a process other than `pid` has one of them open for writing, has noted it, or
+// shares its pages while either may write.
 Result<> check_unshared(int pid, const std::vector<File>& files);
 
 }  // namespace ferry::image

@@ -1,6 +1,7 @@
 #include "image/memory/mappings.h"
 
 #include <sys/mman.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 
@@ -16,6 +17,7 @@ struct Entry {
   Range range;
   std::string_view permissions;
   std::uint64_t offset = 0;
+  std::uint64_t device = 0;
   std::uint64_t inode = 0;
   std::string_view name;
   std::uint64_t private_bytes = 0;
@@ -26,6 +28,11 @@ struct Entry {
   bool of_kernel() const { return name == "[vdso]" || name.starts_with("[vvar"); }
 };
 
+// "MAJOR:MINOR"
+std::uint64_t parse_device(std::string_view word) {
+  return makedev(leading_number(word, 16), leading_number(word.substr(word.find(':') + 1), 16));
+}
+
 Entry parse_heading(std::string_view line) {
   const auto words = words_of(line);
   const Address start = leading_number(words.at(0), 16);
@@ -33,6 +40,7 @@ Entry parse_heading(std::string_view line) {
   return {.range = {start, end - start},
           .permissions = words.at(1),
           .offset = leading_number(words.at(2), 16),
+          .device = parse_device(words.at(3)),
           .inode = leading_number(words.at(4)),
           .name = words.size() > 5 ? line.substr(words[5].data() - line.data()) : ""};
 }
@@ -101,17 +109,19 @@ Result<Mapping> describe(const Entry& entry, FileTable& files) {
     return mapping;
   mapping.offset = entry.offset;
   mapping.file_writable = entry.shared() && entry.has("mw");
-  mapping.file = FERRY_TRY(files.add_mapped({.path = std::string(entry.name),
-                                             .inode = entry.inode,
-                                             .shared = entry.shared(),
-                                             .written = mapping.file_writable,
-                                             .executed = (mapping.protection & PROT_EXEC) != 0}));
+  const FileTable::Mapped mapped{.path = std::string(entry.name),
+                                 .device = entry.device,
+                                 .inode = entry.inode,
+                                 .shared = entry.shared(),
+                                 .written = mapping.file_writable,
+                                 .executed = (mapping.protection & PROT_EXEC) != 0};
+  mapping.file = FERRY_TRY(files.add_mapped(mapped));
   if (mapping.file) return mapping;
   // Its file is gone, as a library is after an upgrade, or it never had one. The inaccessible gaps
   // in a library may reach past the file's end.
   if (entry.shared() || mapping.protection != PROT_NONE) mapping.contents = Contents::all_pages;
   if (entry.shared())
-    mapping.file = files.add_shared_memory(entry.inode, entry.offset + entry.range.size);
+    mapping.file = files.add_shared_memory(mapped, entry.offset + entry.range.size);
   return mapping;
 }
 
@@ -143,6 +153,15 @@ Result<std::vector<Range>> anonymous_mappings(int pid) {
     if (entry.inode == 0 && entry.permissions == "rw-p") ranges.push_back(entry.range);
   }
   return ranges;
+}
+
+std::vector<SharedMapping> shared_mappings(int pid) {
+  const std::string text = read_proc(pid, "maps").value_or("");
+  std::vector<SharedMapping> found;
+  for (const Entry& entry : parse_entries(text)) {
+    if (entry.shared()) found.push_back({entry.device, entry.inode, entry.permissions[1] == 'w'});
+  }
+  return found;
 }
 
 Result<std::vector<Range>> kernel_mappings(int pid) {

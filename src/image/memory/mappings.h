@@ -34,6 +34,15 @@ Result<Layout> survey_mappings(int pid, FileTable& files, bool frozen);
 // page.
 Result<std::vector<Range>> anonymous_mappings(int pid);
 
+struct SharedMapping {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  bool writable = false;
+};
+
+// None if the process is another user's, or gone.
+std::vector<SharedMapping> shared_mappings(int pid);
+
 // The vDSO, and the kernel's data that lie at a fixed distance from it. The vDSO comes first.
 Result<std::vector<Range>> kernel_mappings(int pid);
 
