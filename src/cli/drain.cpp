@@ -38,7 +38,7 @@ bool is_gone_and_not_missed(const Contact& contact, NodeId node, Instant limit) 
   const auto known = survey(contact, limit);
   if (!known || !all_ranks_are_elsewhere(*known, node)) return false;
   const auto& [report, in_touch] = known->nodes.at(node);
-  const bool empty = std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
+  const bool empty = report.ranks.empty();  // one that has exited may have left output there
   const bool was_heard = report.incarnation != 0;
   return report.cordon == protocol::Cordon::drained || (was_heard && empty && !in_touch);
 }

@@ -252,6 +252,20 @@ def test_exited_ranks_and_their_output_outlive_their_drained_node(ferry):
     assert job.wait().ok().lines() == ["rank 0 ends", "rank 1 ends", "rank 2 ends", "rank 2 waits"]
 
 
+def test_a_silent_node_that_holds_the_output_of_an_exited_rank_is_not_called_drained(ferry):
+    ferry.run("--detach", "-n", 2, "--local", 2, program("moves/early_exit")).ok()
+    def status():
+        return ferry.command("status", "--json").ok().json()
+    wait_until(lambda: status()["ranks"][0]["state"] == "exited", "rank 0 to exit")
+    agent = status()["nodes"][0]["pid"]
+    os.kill(agent, signal.SIGSTOP)
+    drain = ferry.command("drain", "local0")
+    os.kill(agent, signal.SIGCONT)
+    (ferry.folder / "stop").touch()
+    assert ferry.command("attach").ok().lines() == ["rank 0 ends", "rank 1 ends", "rank 1 waits"]
+    assert drain.status == 1
+
+
 def test_native_job_refuses(ferry):
     job = ferry.start("-n", 2, "--local", 2, "--native", example("traffic"), "--rate", "3K",
                       "--until", "stop")
