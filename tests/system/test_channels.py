@@ -96,6 +96,11 @@ def test_all_to_all_with_more_peers_than_descriptors(ferry):
     ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
 
 
+def test_an_all_to_all_leaves_descriptors_to_the_program(ferry):
+    run = ferry.run("-n", 72, "--local", 4, "prlimit", "--nofile=64", program("channels/crowd"))
+    assert run.ok().stdout == "ok\n"
+
+
 @contextlib.contextmanager
 def stopped(trial, rank):
     pid = trial.job.rank(rank)["pid"]
