@@ -11,6 +11,7 @@ import time
 import traceback
 from collections import defaultdict
 
+from checks.answers import GOSSIP_SECONDS, Answer, missing_from
 from harness import BUILD, FERRY, Ferry, wait_until
 from record import Record, read_diaries
 
@@ -122,9 +123,19 @@ class Session:
             actor.join()
         self.closing.clear()
 
+    def _ask_for_history(self):
+        """Until it has every move, or is late enough for the checks to hold that against it."""
+        due = self.now() + GOSSIP_SECONDS
+        while True:
+            self.ask("history")
+            history = Answer(self.record.commands[-1])
+            if history.began > due or not missing_from(history, map(Answer, self.record.commands)):
+                return
+            time.sleep(0.5)
+
     def stop(self):
         self.dismiss_actors()
-        self.ask("history")
+        self._ask_for_history()
         self.launcher.process.send_signal(signal.SIGUSR1)
 
     def close(self):

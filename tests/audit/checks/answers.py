@@ -109,21 +109,38 @@ def _never_stale(answers):
                 yield "status", f"{answer} misses rank {move['rank']}'s epoch {move['epoch']}"
 
 
+def _commits_in(history):
+    return [(move["rank"], move["epoch"], move["to"]) for move in history.json.get("moves", [])
+            if move["outcome"] == "committed"]
+
+
+def missing_from(history, answers):
+    """Each move that a command reported and the history lacks, with that command."""
+    listed = set(_commits_in(history))
+    return [(answer, move) for answer in answers for move in answer.moves("committed")
+            if (move["rank"], move["epoch"], move["to"]) not in listed]
+
+
+def _died_with_the_news(record, answer, move):
+    """A drain that succeeds has passed it on. Otherwise that takes a few heartbeats."""
+    return (answer.verb, answer.status) != ("drain", 0) and any(
+        fault["kind"].startswith(("kill", "lose")) and fault["target"] == move["from"]
+        and fault["began"] < answer.ended + GOSSIP_SECONDS for fault in record.faults)
+
+
 def _history(record, answers, tally):
     """It has each reported move once, when a few heartbeats have carried the news from the source."""
-    lost = {fault["target"] for fault in record.faults if fault["kind"].startswith(("kill", "lose"))}
     for history in answers:
         if history.verb != "history" or history.status != 0 or history.json["forgotten"]:
             continue
-        listed = [(move["rank"], move["epoch"], move["to"]) for move in history.json["moves"]
-                  if move["outcome"] == "committed"]
+        listed = _commits_in(history)
         tally["moves found in the history"] += len(listed)
-        for answer in answers:
-            for move in answer.moves("committed"):
-                count = listed.count((move["rank"], move["epoch"], move["to"]))
-                is_due = answer.ended + GOSSIP_SECONDS < history.began and move["from"] not in lost
-                if count > 1 or (is_due and count == 0):
-                    yield "history", f"rank {move['rank']}'s move by {answer} is in it {count} times"
+        if len(set(listed)) < len(listed):
+            yield "history", f"{history} has a move twice"
+        for answer, move in missing_from(history, answers):
+            is_due = answer.ended + GOSSIP_SECONDS < history.began
+            if is_due and not _died_with_the_news(record, answer, move):
+                yield "history", f"{history} lacks rank {move['rank']}'s move by {answer}"
 
 
 def _places_in(status):
