@@ -39,7 +39,7 @@ one. Against one hog the probe predicted 1.9 times the speed, and steps went fro
   waiting until it runs again. Waiting is now capped at what queueing leaves.
 - **That a shared machine can record a healthy trace.** The unit test on the recorded changes of phase
   expected no suspect, and got one. Compilers had really taken a quarter of that node's core for half a
-  minute. The test now demands only that the nodes with most work are not named. Reading the trace also
+  minute. The test now demands no suspect with that stretch cut out, and no other with it. Reading the trace also
   showed how a change of phase could convict a harmless hog, so a node is no longer blamed while
   another waits clearly less.
 

@@ -20,27 +20,40 @@ constexpr const char* phases =
 #include "unit/protocol/health/recorded_phases.inc"
     ;
 
-std::vector<NodeId> suspects_in(const char* trace) {
-  Ward ward(node_count, 0);
+using Samples = std::vector<std::optional<Vitals>>;  // of one moment, by node
+
+std::vector<Samples> read_trace(const char* trace) {
   std::istringstream text(trace);
-  std::vector<std::optional<Vitals>> samples(node_count);
+  std::vector<Samples> moments;
   NodeId node = 0;
   for (Vitals v; text >> node >> v.waiting >> v.running >> v.queued >> v.busy_threads >> v.cpus >>
                  v.strangers >> v.stolen >> v.busiest >> v.io_pressure >> v.io_bytes_per_second >>
                  v.probe_rate;) {
-    if (samples.at(node)) ward.feed(std::exchange(samples, decltype(samples)(node_count)));
-    samples[node] = v;
+    if (moments.empty() || moments.back().at(node)) moments.emplace_back(node_count);
+    moments.back().at(node) = v;
   }
   EXPECT_TRUE(text.eof());
+  return moments;
+}
+
+std::vector<NodeId> suspects_in(const std::vector<Samples>& moments) {
+  Ward ward(node_count, 0);
+  for (const Samples& samples : moments) ward.feed(samples);
   return ward.suspected;
 }
 
 TEST(RecordedVitals, TheNodeWithTheHogIsSuspected) {
-  EXPECT_THAT(suspects_in(hog), testing::ElementsAre(1));
+  EXPECT_THAT(suspects_in(read_trace(hog)), testing::ElementsAre(1));
 }
 
 TEST(RecordedVitals, TheNodesWithMostWorkAreNotSuspectedThroughChangesOfPhase) {
-  EXPECT_THAT(suspects_in(phases), testing::Each(1));
+  EXPECT_THAT(suspects_in(read_trace(phases)), testing::Each(1));
+}
+
+TEST(RecordedVitals, WithoutTheCompilersNoNodeIsSuspected) {
+  std::vector<Samples> moments = read_trace(phases);
+  moments.erase(moments.begin() + 30s / sample_period, moments.begin() + 60s / sample_period);
+  EXPECT_THAT(suspects_in(moments), testing::IsEmpty());
 }
 
 }  // namespace
