@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from harness import BUILD, SOURCE, Cluster, Ferry, example
 from harness.other_mpis import OtherMpi
+from harness.slowness import busy_loops
 
 NODES = ["host0", "host1", "host2"]
 CONTESTANTS = ["ferry", "native", "mpirun"]
@@ -139,14 +140,6 @@ class Testbed(contextlib.ExitStack):
         link, = json.loads(self.network.hosts[name].shell("ip -json -stats link show eth0"))
         return link["stats64"]["rx"]["bytes"]
 
-    @contextlib.contextmanager
     def at_quarter_speed(self, name):
         """Three busy loops compete for each of the node's cores."""
-        loops = [self.ferry.spawn("taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done")
-                 for core in self.cores[name] for _ in range(3)]
-        try:
-            yield
-        finally:
-            for loop in loops:
-                loop.process.kill()
-                loop.wait()
+        return busy_loops(self.ferry, 3 * self.cores[name])

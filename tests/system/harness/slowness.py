@@ -8,6 +8,19 @@ from .paths import program
 from .processes import family_of
 
 
+@contextlib.contextmanager
+def busy_loops(ferry, cores):
+    """One on each core, as often as it is named."""
+    loops = [ferry.spawn("taskset", "--cpu-list", core, "sh", "-c", "while :; do :; done")
+             for core in cores]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.process.kill()
+            loop.wait()
+
+
 class PinnedJob:
     """One rank of the program `uneven` on each node but the spares."""
 
@@ -21,16 +34,8 @@ class PinnedJob:
                 for thread in Path(f"/proc/{pid}/task").iterdir():
                     os.sched_setaffinity(int(thread.name), {self.cores[node["name"]]})
 
-    @contextlib.contextmanager
     def hogs(self, node, count):
-        loops = [self._ferry.spawn("taskset", "--cpu-list", self.cores[node], "sh", "-c",
-                                   "while :; do :; done") for _ in range(count)]
-        try:
-            yield
-        finally:
-            for loop in loops:
-                loop.process.kill()
-                loop.wait()
+        return busy_loops(self._ferry, [self.cores[node]] * count)
 
     def events(self, *kinds):
         events = self.job.ferry("history", "--json").ok().json()["events"]
