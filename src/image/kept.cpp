@@ -1,7 +1,6 @@
 #include "image/kept.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -16,6 +15,7 @@
 #include "base/folders.h"
 #include "base/installation.h"
 #include "base/packet.h"
+#include "base/spawn.h"
 
 namespace ferry::image {
 namespace {
@@ -103,31 +103,18 @@ Kept::~Kept() {
 Result<> Kept::spawn() {
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   socket_ = std::move(ours);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, theirs.get(), keeper::host_socket);
-  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_RDWR, 0);
-  }
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t all;
-  sigfillset(&all);
-  posix_spawnattr_setsigmask(&attributes, &all);
-  posix_spawnattr_setsigdefault(&attributes, &all);
-  posix_spawnattr_setflags(&attributes,
-                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSID);
-  std::string path = installed_file("ferry-keeper");
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  static_assert(keeper::host_socket == 3);
   // A blank process is a fork of the keeper. The kernel must not write to the rseq area of a C
   // library that is no longer there.
-  std::string no_rseq = "GLIBC_TUNABLES=glibc.pthread.rseq=0";
-  const std::array<char*, 2> arguments{path.data()};
-  const std::array<char*, 2> environment{no_rseq.data()};
-  const int error = posix_spawn(&keeper_pid_, path.c_str(), &actions, &attributes, arguments.data(),
-                                environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return fail("cannot run {}: {}", path, std::strerror(error));
+  const auto keeper =
+      ferry::spawn({.arguments = {installed_file("ferry-keeper")},
+                    .descriptors = {nothing.get(), nothing.get(), nothing.get(), theirs.get()},
+                    .environment = std::vector<std::string>{"GLIBC_TUNABLES=glibc.pthread.rseq=0"},
+                    .blocks_signals = true});
+  // Without the error number, which would pass for a missing program's.
+  if (!keeper) return fail("{}", keeper.error().message);
+  keeper_pid_ = *keeper;
   return {};
 }
 

@@ -59,6 +59,14 @@ def test_a_failing_health_command_drains_its_node_and_is_quoted(ferry):
     trial.finish()
 
 
+def test_a_pipeline_in_a_health_command_ends_as_it_does_in_a_shell(ferry):
+    command = '{ sh -c "kill -PIPE \\$$"; echo $? > "status-$FERRY_NODE"; } | true'
+    job = ferry.start("--local", 1, "--health-command", command, *NEVER_ENDS)
+    status = ferry.folder / "status-local0"
+    assert job.wait_for(lambda: status.exists() and status.read_text(), "the command") == "141\n"
+    job.wait_running().ferry("stop").ok()
+
+
 def test_a_health_command_that_does_not_exist_drains_nothing(ferry):
     job = ferry.start("--local", 2, "-n", 2, "--health-command", "./helth", *NEVER_ENDS)
     wait_to_hear(job, "local1 is not drained: its health command cannot be run")

@@ -103,7 +103,7 @@ def test_memory_that_two_ranks_share_does_not_become_two(ferry, cluster, kind):
     job = hosts.start("-n", 2, "--spares", 1, program("moves/shared_counter"), folder / "count", kind)
     job.wait_for_output("ready")
     moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1")
-    assert moved.status == 1 and "it shares memory" in moved.stdout
+    assert moved.status == 1 and f"{folder}/count" in moved.json()["moves"][0]["reason"]
     finish(ferry, job)
 
 

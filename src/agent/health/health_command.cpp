@@ -1,6 +1,6 @@
 #include "agent/health/health_command.h"
 
-#include "agent/spawn.h"
+#include "agent/run_program.h"
 #include "base/text.h"
 
 namespace ferry::agent {
@@ -27,7 +27,7 @@ void HealthCommand::run() {
                    spec.program.working_directory, spec.care.health_command},
                   [this](const Result<std::string>& output) { judge(output); });
   // It is not killed, since that would wait for the same disk.
-  timer_.after(hung_after, [this] {
+  timer_.every(hung_after, [this] {
     drain(fmt::format("it has not ended in {:g} s", to_seconds(hung_after)));
   });
 }

@@ -65,16 +65,11 @@ void SlowNodeWatch::take_vitals() {
     counters_.reset();
     return go_on();
   }
-  const auto reading = std::make_shared<std::pair<Counters, double>>();
-  worker_.run(
-      [patients, reading]() -> Result<> {
-        *reading = {read_counters(patients), probe_cpu()};
-        return {};
-      },
-      [this, reading, go_on](const Result<>&) {
-        enter(std::move(reading->first), reading->second);
-        go_on();
-      });
+  worker_.run([patients] { return std::pair{read_counters(patients), probe_cpu()}; },
+              [this, go_on](std::pair<Counters, double> reading) {
+                enter(std::move(reading.first), reading.second);
+                go_on();
+              });
 }
 
 void SlowNodeWatch::enter(Counters counters, double probe_rate) {
@@ -115,16 +110,15 @@ void SlowNodeWatch::act(Watchman::Survey) {
 }
 
 void SlowNodeWatch::act(const Watchman::Perform& perform) {
-  const auto performance = std::make_shared<health::Performance>();
   worker_.run(
-      [performance, threads = perform.audition.threads]() -> Result<> {
+      [threads = perform.audition.threads] {
         const Counters before = read_counters({});
-        *performance = probe_node(threads, audition_length);
-        performance->io_pressure = vitals_between(before, read_counters({})).io_pressure;
-        return {};
+        health::Performance performance = probe_node(threads, audition_length);
+        performance.io_pressure = vitals_between(before, read_counters({})).io_pressure;
+        return performance;
       },
-      [this, performance](const Result<>&) {
-        watchman_.on_performed(*performance);
+      [this](const health::Performance& performance) {
+        watchman_.on_performed(performance);
         carry_out();
       });
 }

@@ -38,7 +38,7 @@ class SlowNodeWatch {
   std::optional<Counters> counters_;
   bool has_tried_to_drain_ = false;  // so the node is closed by this class, which may try again
   net::Timer next_sample_;
-  Worker worker_;
+  net::Worker worker_;
 };
 
 }  // namespace ferry::agent

@@ -6,7 +6,7 @@
 
 #include "agent/moves/luggage.h"
 #include "agent/moves/site.h"
-#include "agent/moves/worker.h"
+#include "net/worker.h"
 
 namespace ferry::agent {
 
@@ -23,7 +23,7 @@ class Parley {
  private:
   std::shared_ptr<Stream> stream_;
   net::Timer deadline_;
-  Worker worker_;
+  net::Worker worker_;
 };
 
 // One attempt to leave one rank's remains to another node.

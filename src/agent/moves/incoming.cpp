@@ -22,7 +22,7 @@ Incoming::Incoming(Site& site, Bookings& bookings, NodeId source, move::MoveId i
 
 Incoming::~Incoming() {
   cancel_streams();
-  worker_.run([cargo = std::move(cargo_)] { return Result<>(); });
+  worker_.run([cargo = std::move(cargo_)] {});
 }
 
 void Incoming::receive(NodeId from, const move::ToDestination& message) {

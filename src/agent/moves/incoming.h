@@ -72,7 +72,7 @@ class Incoming final : public Driver<move::Destination> {
   bool adopted_ = false;
   std::uint32_t control_messages_ = 0;
   net::Timer timer_;
-  Worker worker_;
+  net::Worker worker_;
 };
 
 }  // namespace ferry::agent

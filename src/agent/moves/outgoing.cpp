@@ -28,7 +28,7 @@ Outgoing::Outgoing(Site& site, Source::Plan plan)
 Outgoing::~Outgoing() {
   site_.leaving.erase(rank());
   close_streams();
-  worker_.run([cargo = std::move(cargo_)] { return Result<>(); });
+  worker_.run([cargo = std::move(cargo_)] {});
 }
 
 void Outgoing::proceed() {

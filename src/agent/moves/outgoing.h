@@ -80,7 +80,7 @@ class Outgoing final : public Driver<move::Source> {
   bool copy_dying_ = false;
   Tree::SignalLog signals_seen_;
   std::shared_ptr<Outgoing*> alive_ = std::make_shared<Outgoing*>(this);
-  Worker worker_;
+  net::Worker worker_;
 };
 
 }  // namespace ferry::agent

@@ -4,8 +4,8 @@
 // that it can name it should the source die.
 #pragma once
 
-#include "agent/moves/worker.h"
 #include "base/stream.h"
+#include "net/worker.h"
 #include "protocol/move_phase.h"
 
 namespace ferry::agent {
@@ -36,7 +36,7 @@ class Pulse {
   protocol::MovePhase phase_ = protocol::MovePhase::prepare;
   bool resting_ = false;
   net::Timer rest_;
-  Worker worker_;
+  net::Worker worker_;
 };
 
 }  // namespace ferry::agent

@@ -4,6 +4,7 @@
 
 #include "agent/tree/membership.h"
 #include "cli/console/feed.h"
+#include "cli/console/terminal.h"
 #include "protocol/output/outlet.h"
 
 namespace ferry::cli {
@@ -41,7 +42,7 @@ struct Console::State {
   std::function<void(const protocol::history::Event&)> on_event;
   output::Printer printer;
   Feed feed;
-  Errands writer;
+  net::Worker writer;
   net::Timer retry;
   agent::Membership membership;
   bool released = false;
@@ -101,9 +102,8 @@ void Console::State::send_back(Message message) {
 void Console::State::print() {
   auto texts = printer.next_batch(Clock::now());
   if (!texts.empty()) {
-    writer.run([this, texts = std::move(texts)]() -> net::Task {
-      return [this, outcome = write_to_terminal(texts)] { on_written(outcome); };
-    });
+    writer.run([texts = std::move(texts)] { return write_to_terminal(texts); },
+               [this](const Result<std::size_t>& outcome) { on_written(outcome); });
   } else if (!printer.empty()) {
     retry.after(output::tick_period, [this] { print(); });
   } else if (released) {

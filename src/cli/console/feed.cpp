@@ -43,27 +43,29 @@ void Feed::go_on() {
 }
 
 void Feed::await_input() {
-  reader_.run([this, input = input_]() -> net::Task {
-    input->await();
-    return [this] {
-      busy_ = false;
-      if (!feeder_.has_leave()) feeder_.offer(claim());
-      go_on();
-    };
-  });
+  reader_.run(
+      [input = input_] {
+        input->await();
+        return true;
+      },
+      [this](bool) {
+        busy_ = false;
+        if (!feeder_.has_leave()) feeder_.offer(claim());
+        go_on();
+      });
 }
 
 void Feed::read_input() {
   std::optional<std::int64_t> position = claim().source.origin;
   if (position) *position += static_cast<std::int64_t>(feeder_.progress().received);
-  reader_.run([this, input = input_, position]() -> net::Task {
-    return [this, bytes = input->read(position)] {
-      if (!bytes) return say_that_input_stops(bytes.error().message, feeder_.progress().received);
-      busy_ = false;
-      feeder_.offer(*bytes);
-      go_on();
-    };
-  });
+  reader_.run([input = input_, position] { return input->read(position); },
+              [this](const Result<Bytes>& bytes) {
+                if (!bytes)
+                  return say_that_input_stops(bytes.error().message, feeder_.progress().received);
+                busy_ = false;
+                feeder_.offer(*bytes);
+                go_on();
+              });
 }
 
 void Feed::explain_refusal() {

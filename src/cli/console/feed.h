@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/console/standard_input.h"
-#include "cli/console/terminal.h"
+#include "net/worker.h"
 #include "protocol/output/input.h"
 
 namespace ferry::cli {
@@ -26,8 +26,8 @@ class Feed {
   Incarnation launcher_;
   Send send_;
   protocol::output::Feeder feeder_;
-  std::shared_ptr<StandardInput> input_;  // an errand may outlast this
-  Errands reader_;
+  std::shared_ptr<StandardInput> input_;  // a read may outlast this
+  net::Worker reader_;
   bool is_declared_rest_ = false;
   bool busy_ = false;
   bool explained_ = false;

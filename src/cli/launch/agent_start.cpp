@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
-#include "agent/spawn.h"
 #include "base/hostlist.h"
+#include "base/spawn.h"
 #include "base/text.h"
 
 namespace ferry::cli {
@@ -25,7 +25,7 @@ Result<pid_t> AgentStart::run(const net::Key& root_key, int log) {
   const bool lasts = command_.kind != AgentCommand::Kind::messenger;
   const int out = output.write_end.get();
   const pid_t pid =
-      FERRY_TRY(agent::spawn(command_.arguments, {input.read_end.get(), out, lasts ? log : out}));
+      FERRY_TRY(spawn({command_.arguments, {input.read_end.get(), out, lasts ? log : out}}));
   output_ = std::move(output.read_end);
   watch_.emplace(loop_, output_.get());
   watch_->when_readable([this] { read_output(); });

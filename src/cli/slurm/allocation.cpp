@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "agent/spawn.h"
+#include "agent/run_program.h"
 #include "base/hostlist.h"
 #include "base/text.h"
 

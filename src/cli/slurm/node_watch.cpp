@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "agent/contact.h"
-#include "agent/spawn.h"
+#include "agent/run_program.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"

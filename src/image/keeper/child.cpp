@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "base/codec.h"
+#include "base/spawn.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -50,14 +51,6 @@ Result<> place_tethers(const Orders& orders, std::vector<Fd>& tethers, Fd& compl
     if (dup2(tethers[i].get(), numbers[i]) < 0) return fail_errno("cannot pass on a descriptor");
   }
   return {};
-}
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 Result<> execute(const Orders& orders) {

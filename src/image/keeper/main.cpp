@@ -139,7 +139,6 @@ class Keeper {
 // The host has blocked every signal, and put /dev/null on the standard descriptors.
 int main() {
   using namespace ferry::image::keeper;
-  closefrom(host_socket + 1);
   fcntl(host_socket, F_SETFD, FD_CLOEXEC);
   Keeper keeper;
   const ferry::Result<> outcome = keeper.run();

@@ -1,11 +1,12 @@
-#include "agent/spawn.h"
+#include "agent/run_program.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <optional>
+
+#include "base/spawn.h"
 
 namespace ferry::agent {
 namespace {
@@ -28,7 +29,7 @@ class RunningProgram {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDONLY));
     Pipe pipe = FERRY_TRY(make_pipe());
     const int out = pipe.write_end.get();
-    pid_ = FERRY_TRY(spawn(std::move(arguments), {nothing.get(), out, out}));
+    pid_ = FERRY_TRY(spawn({std::move(arguments), {nothing.get(), out, out}}));
     output_ = std::move(pipe.read_end);
     watch_.emplace(loop, output_.get());
     watch_->when_readable([this] { read_output(); });
@@ -63,32 +64,6 @@ class RunningProgram {
 net::Pending run_program(net::Loop& loop, std::vector<std::string> arguments,
                          std::function<void(Result<std::string>)> done) {
   return std::make_shared<RunningProgram>(loop, std::move(arguments), std::move(done));
-}
-
-Result<pid_t> spawn(std::vector<std::string> arguments, StandardDescriptors descriptors) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, descriptors.input, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, descriptors.output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, descriptors.error, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-
-  pid_t pid = 0;
-  const int error =
-      posix_spawnp(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error == 0) return pid;
-  errno = error;
-  return fail_errno("cannot run {}", arguments[0]);
 }
 
 }  // namespace ferry::agent

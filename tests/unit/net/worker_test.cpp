@@ -1,14 +1,16 @@
-#include "agent/moves/worker.h"
+#include "net/worker.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 
-namespace ferry::agent {
+#include "base/result.h"
+
+namespace ferry::net {
 namespace {
 
 TEST(Worker, AnswersInOrderOnTheLoop) {
-  net::Loop loop;
+  Loop loop;
   Worker worker(loop);
   std::vector<std::string> heard;
   worker.run([] { return Result<>(); });
@@ -28,7 +30,7 @@ TEST(Worker, FinishesItsQueueAfterItAndItsLoopAreGone) {
   const auto finished = std::make_shared<std::promise<void>>();
   std::future<void> end = finished->get_future();
   {
-    net::Loop loop;
+    Loop loop;
     Worker worker(loop);
     worker.run([opened = gate->get_future().share()] { return opened.wait(), Result<>(); },
                [](const Result<>&) { FAIL(); });
@@ -39,4 +41,4 @@ TEST(Worker, FinishesItsQueueAfterItAndItsLoopAreGone) {
 }
 
 }  // namespace
-}  // namespace ferry::agent
+}  // namespace ferry::net

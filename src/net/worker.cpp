@@ -1,29 +1,30 @@
-#include "agent/moves/worker.h"
+#include "net/worker.h"
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 #include <utility>
 
-namespace ferry::agent {
+#include "base/deaf_thread.h"
+
+namespace ferry::net {
 
 struct Worker::State : std::enable_shared_from_this<State> {
   std::mutex mutex;
   std::condition_variable changed;
-  net::Loop* loop = nullptr;  // until the Worker is gone
-  std::deque<std::function<Result<>()>> work;
-  std::deque<std::function<void(Result<>)>> callbacks;  // the loop's thread only
+  Loop* loop = nullptr;  // until the Worker is gone
+  std::deque<Task> work;
+  std::deque<Task> callbacks;  // the loop's thread only
 
   void serve() {
     while (auto next = take_work()) {
-      Result<> result = std::exchange(next, nullptr)();
+      std::exchange(next, nullptr)();
       const std::lock_guard lock(mutex);
-      if (loop) loop->post([self = shared_from_this(), result] { self->call_back(result); });
+      if (loop) loop->post([self = shared_from_this()] { self->call_back(); });
     }
   }
 
-  std::function<Result<>()> take_work() {
+  Task take_work() {
     std::unique_lock lock(mutex);
     changed.wait(lock, [this] { return !work.empty() || !loop; });
     if (work.empty()) return nullptr;
@@ -32,17 +33,17 @@ struct Worker::State : std::enable_shared_from_this<State> {
     return next;
   }
 
-  void call_back(const Result<>& result) {
+  void call_back() {
     if (callbacks.empty()) return;
     const auto done = std::move(callbacks.front());
     callbacks.pop_front();
-    if (done) done(result);
+    done();
   }
 };
 
-Worker::Worker(net::Loop& loop) : state_(std::make_shared<State>()) {
+Worker::Worker(Loop& loop) : state_(std::make_shared<State>()) {
   state_->loop = &loop;
-  std::thread([state = state_] { state->serve(); }).detach();
+  start_deaf_thread([state = state_] { state->serve(); }).detach();
 }
 
 Worker::~Worker() {
@@ -52,11 +53,11 @@ Worker::~Worker() {
   state_->changed.notify_one();
 }
 
-void Worker::run(std::function<Result<>()> work, std::function<void(Result<>)> done) {
+void Worker::enqueue(Task work, Task done) {
   state_->callbacks.push_back(std::move(done));
   const std::lock_guard lock(state_->mutex);
   state_->work.push_back(std::move(work));
   state_->changed.notify_one();
 }
 
-}  // namespace ferry::agent
+}  // namespace ferry::net

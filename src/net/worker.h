@@ -1,0 +1,34 @@
+// A thread for blocking calls, so that the loop never waits. It takes no signals.
+#pragma once
+
+#include "net/loop.h"
+
+namespace ferry::net {
+
+class Worker {
+ public:
+  explicit Worker(Loop& loop);
+
+  // Does not wait. What is queued still runs, so work must own all it uses; no `done` follows.
+  ~Worker();
+
+  // In order. `work` is destroyed on the worker's thread, and then `done` gets its result on the
+  // loop's.
+  template <class Work, class Done>
+  void run(Work work, Done done) {
+    const auto result = std::make_shared<decltype(work())>();
+    enqueue([result, work = std::move(work)] { *result = work(); },
+            [result, done = std::move(done)] { done(std::move(*result)); });
+  }
+  void run(Task work) {
+    enqueue(std::move(work), [] {});
+  }
+
+ private:
+  void enqueue(Task work, Task done);
+
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace ferry::net
