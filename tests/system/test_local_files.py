@@ -96,3 +96,21 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, fo
     job.move([0], "host2")
     assert digest() == before
     finish(ferry, job)
+
+
+def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry, hosts):
+    hosts.network.hosts["host1"].shell(f"cp {LOGGER} {ferry.folder}/staged0")
+    job = start(ferry, hosts, 'cp "$1" staged$FERRY_RANK; set -- ./staged$FERRY_RANK "$2"')
+    job.move([0], "host1")
+    finish(ferry, job)
+
+
+def test_a_rank_that_could_not_note_a_file_is_refused(ferry, hosts):
+    hosts.network.make_private("host0", ferry.temporary)
+    hosts.network.hosts["host0"].shell(f"mount -o remount,nr_inodes=200 {ferry.temporary}")
+    job = hosts.start("-n", 1, "--spares", 3, "sh", "-c",
+                      'seq -f $TMPDIR/%g 200 | xargs touch; : > unnoted; rm $TMPDIR/*; exec "$@"',
+                      "sh", LOGGER, ferry.root / "stop").wait_running()
+    assert "TMPDIR was full" in job.ferry("move", "--json", 0, "--to", "host1").stdout
+    (ferry.root / "stop").touch()
+    job.wait().ok()

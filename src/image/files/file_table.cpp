@@ -122,7 +122,7 @@ Result<> FileTable::add_closed(FileList& list) {
       list.links.push_back({path, status.st_ino});
     } else if (S_ISREG(status.st_mode)) {
       File& file = files_[add(path, FileKind::named, status, source)];
-      file.written = true;
+      file.written |= !file.executed;  // a program that a script has staged is still a program
       if (file.path != path) list.links.push_back({path, status.st_ino});
     }
   }
