@@ -64,6 +64,11 @@ Noted files are judged like open ones, so what collides is refused by name. So a
 has made, a file that two ranks have written, and more than 4,096 paths. `__pycache__` and `.cache` are
 left behind: every node has its own under the same names, and they would block every drain.
 
+Measured on a busy machine. Appending a byte with `fopen` and `fclose` on a local disk takes 16 to 19 µs
+in place of 6. Each file that travels adds 0.3 to 0.7 ms to the freeze, besides its contents: 1.3 to
+1.6 s for 4,000 empty ones. Where both ends see the same local disk it is 0.1 ms. Closed files could go
+ahead during the pre-copy, and do not yet. Writes by C, C++, Fortran, Python and HDF5 were seen noted.
+
 ## Locks
 
 No kernel hands a lock from one process to another. The destination takes it when the source's copy

@@ -114,3 +114,20 @@ def test_a_rank_that_could_not_note_a_file_is_refused(ferry, hosts):
     assert "TMPDIR was full" in job.ferry("move", "--json", 0, "--to", "host1").stdout
     (ferry.root / "stop").touch()
     job.wait().ok()
+
+
+def test_arriving_files_leave_the_destination_some_descriptors(ferry, hosts):
+    job = start(ferry, hosts, "seq -f $FERRY_RANK.%g 300 | xargs touch")
+    for name, limit in ("host1", 300), ("host2", 500):
+        ferry.execute("prlimit", f"--pid={hosts.agents[name].pid}", f"--nofile={limit}").ok()
+    assert "ulimit -Hn" in job.ferry("move", "--json", 0, "--to", "host1").stdout
+    job.move([0], "host2")
+    assert files_on(ferry, hosts, "host1") == [] and len(files_on(ferry, hosts, "host2")) == 301
+    finish(ferry, job)
+
+
+def test_a_list_of_files_that_no_message_holds_is_refused(ferry, hosts):
+    deep = "/".join(["d" * 250] * 14)
+    job = start(ferry, hosts, f"mkdir -p {deep}; [ $FERRY_RANK = 1 ] || (cd {deep}; seq 2500 | xargs touch)")
+    assert "the list of its files" in job.ferry("move", "--json", 0, "--to", "host1").stdout
+    finish(ferry, job)

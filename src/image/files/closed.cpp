@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The freeze looks at each, and the destination holds two descriptors for each that travels.
+// The freeze looks at each, and the destination holds a descriptor for each that travels.
 constexpr std::size_t written_paths_max = 4096;
 
 // Programs remake these, and every node has its own under the same names.

@@ -28,8 +28,15 @@ Result<Fd> reserve(const File& file, const std::string& folder) {
   sockaddr_un address{.sun_family = AF_UNIX};
   fmt::format_to(&address.sun_path[1], "ferry-file-{:x}", key);
   Fd lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (bind(lock.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return lock;
   if (!lock) return fail_errno("cannot store {}", file.path);
+  // The host needs descriptors for the ranks that it has, and the kernel gives the lowest number.
+  if (const long limit = sysconf(_SC_OPEN_MAX); lock.get() > limit - limit / 8) {
+    return fail(
+        "each arriving file, such as {}, takes a descriptor, and the destination has only {}; "
+        "raise `ulimit -Hn` there, or remove files",
+        file.path, limit);
+  }
+  if (bind(lock.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return lock;
   if (!file.written) return lock;
   return fail("another process is bringing its own {} to the destination", file.path);
 }
@@ -63,13 +70,16 @@ Result<> Landing::receive(Stream& stream, const FileList& list) {
   std::vector<FileIndex> wanted;
   for (const File& file : list.files) {
     places_.push_back(FERRY_TRY(place(file, list)));
-    if (places_.back().made && file.kind != FileKind::shared_memory)
+    if (places_.back().reservation || (places_.back().made && file.kind != FileKind::shared_memory))
       wanted.push_back(places_.size() - 1);
   }
   FERRY_TRY(send_message(stream, wanted));
   for (const FileIndex index : wanted) {
     const Place& place = places_[index];
-    FERRY_TRY(receive_contents(stream, place.made.get(), place.file.stamp, place.file.path));
+    Fd named;
+    if (!place.made) named = FERRY_TRY(open_file(place.path, O_WRONLY | O_CREAT | O_EXCL));
+    const int file = (place.made ? place.made : named).get();
+    FERRY_TRY(receive_contents(stream, file, place.file.stamp, place.file.path));
   }
   return {};
 }
@@ -98,7 +108,6 @@ Result<Landing::Place> Landing::place_named(const File& file, const FileList& li
   place.reservation = FERRY_TRY(reserve(file, folder));
   place.path = fmt::format("{}/.ferry-{:016x}", folder, random_number());
   blank_.ask(keeper::Litter{place.path});
-  place.made = FERRY_TRY(open_file(place.path, O_WRONLY | O_CREAT | O_EXCL));
   return place;
 }
 

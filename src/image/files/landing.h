@@ -29,7 +29,7 @@ class Landing {
   struct Place {
     File file;
     std::string path;  // where the host can open it now
-    Fd made;           // if it was made here
+    Fd made;           // if it was made here without a name
     std::optional<Stamp> replaces;
     Fd reservation;  // while it has a hidden name
   };

@@ -29,6 +29,9 @@ constexpr Duration lock_patience = 1s;
 // A smaller process is not worth the wait.
 constexpr std::uint64_t precopy_bytes_min = 16 * mebibyte;
 
+// Hosts send them in one message.
+constexpr std::size_t requirements_bytes_max = 8 * mebibyte;
+
 std::vector<std::string> needed_paths(const Belongings& belongings,
                                       const std::string& scratch_path) {
   std::vector<std::string> paths;
@@ -149,7 +152,12 @@ Result<Manifest> Departure::inspect() {
                                   .files = belongings.files,
                                   .working_directory = belongings.working_directory,
                                   .paths = needed_paths(belongings, identity.scratch_path)};
-  return Manifest{belongings.layout.private_bytes, encode(requirements)};
+  Manifest manifest{belongings.layout.private_bytes, encode(requirements)};
+  if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
+  return fail(
+      "the list of its files and of their copies on earlier nodes has {} bytes, and may have {}; "
+      "use a shared file system",
+      manifest.requirements.size(), requirements_bytes_max);
 }
 
 Result<> Departure::send_ahead(Streams streams, const std::atomic<Instant>& due,
