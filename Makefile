@@ -61,6 +61,7 @@ verify: everything
 	spec/check spec/commit.pml
 	spec/check spec/flush.pml
 	$(simulate) seeds 0 10000
+	$(simulate) cuts 0 400
 	$(simulate) scale 512 129
 
 verify-long: everything

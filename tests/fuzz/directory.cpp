@@ -19,8 +19,7 @@ void ferry::fuzz::run(Input& input) {
         [&] { exchange.on_closed(attempt, now); }, [&] { exchange.on_miss(attempt, now); },
         [&] { exchange.dial(input.below(2), input.draw<protocol::Dial>(), now); },
         [&] {
-          exchange.on_root_answer({input.below(4), input.draw<Location>()}, input.draw<bool>(),
-                                  now);
+          exchange.on_root_answer(input.below(2), input.draw<protocol::tree::RankView>(), now);
         },
         [&] { exchange.arrived(1, input.draw<Epoch>(), input.draw<std::vector<Sighting>>(), now); },
         [&] { exchange.hold(input.below(2), now); }, [&] { exchange.release(input.below(2)); },

@@ -1,4 +1,4 @@
-// The simulator's three jobs. Each returns whether every promise was kept.
+// The simulator's jobs. Each returns whether every promise was kept.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,9 @@ bool replay(std::uint64_t seed);
 
 // Stops at the first violation, and prints its seed.
 bool run_seeds(std::uint64_t first_seed, std::uint64_t count, unsigned threads);
+
+// Cuts of about the node timeout and more. A single seed is traced.
+bool try_long_cuts(std::uint64_t first_seed, std::uint64_t count);
 
 // Counts the control messages of one drain, in a job of this size and in one of 128 ranks.
 bool compare_scale(std::uint32_t rank_count, std::uint32_t node_count);

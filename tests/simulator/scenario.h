@@ -29,9 +29,10 @@ struct Scenario {
   std::uint32_t fault_percent = 0;
   bool hosts_may_die = false;
   Duration heal_at{};
+  bool must_not_stop = false;  // however long the faults last
 
   // Faults may then outlast the node timeout, which is allowed to stop the job.
-  bool impatient() const { return spec.node_timeout < 2 * heal_at + 10s; }
+  bool impatient() const { return !must_not_stop && spec.node_timeout < 2 * heal_at + 10s; }
 };
 
 // A small job with tight limits, in which anything may happen.

@@ -130,8 +130,16 @@ void Switchboard::perform(const Send& send) {
 
 void Switchboard::perform(const AskRoot& ask) {
   agent_.locate(ask.rank, [this, rank = ask.rank](const tree::RankView& view) {
-    exchange.on_root_answer({rank, view.location}, view.exited, agent_.stage.now());
+    exchange.on_root_answer(rank, view, agent_.stage.now());
   });
+}
+
+void Switchboard::perform(const history::Note& note) {
+  if (note.kind == history::Note::Kind::cut) ++agent_.stage.tally["warnings of a cut"];
+}
+
+void Switchboard::perform(const Verdict& verdict) {
+  agent_.stop_job(verdict.reason);
 }
 
 }  // namespace ferry::simulator

@@ -163,7 +163,7 @@ void Switchboard::perform(const Send& send) {
 void Switchboard::perform(const AskRoot& ask) {
   debug("switchboard: asking the root for rank {}", ask.rank);
   tree_.locate(ask.rank, [this, rank = ask.rank](Tree::Whereabouts found) {
-    exchange_.on_root_answer({rank, found.location}, found.exited, Clock::now());
+    exchange_.on_root_answer(rank, found, Clock::now());
     act();
   });
 }

@@ -54,6 +54,8 @@ class Switchboard {
   void perform(const protocol::directory::Refuse& refuse);
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);
+  void perform(const protocol::history::Note& note) { tree_.record(note); }
+  void perform(const protocol::Verdict& verdict) { tree_.stop_job(verdict); }
 
   Context& context_;
   Ranks& ranks_;

@@ -51,9 +51,7 @@ void Tree::survey(std::function<void(std::vector<protocol::NodeView>)> done) {
 
 void Tree::locate(Rank rank, std::function<void(Whereabouts)> done) {
   ask(tree::Locate{rank}, [done](const tree::Answer::Content& content) {
-    if (const auto* view = std::get_if<tree::RankView>(&content)) {
-      done({view->location, view->exited});
-    }
+    if (const auto* view = std::get_if<tree::RankView>(&content)) done(*view);
   });
 }
 

@@ -43,10 +43,7 @@ class Tree {
   void survey(std::function<void(std::vector<protocol::NodeView>)> done);
 
   // What the root knows of one rank. The answer may never come; ask again.
-  struct Whereabouts {
-    Location location;
-    bool exited = false;
-  };
+  using Whereabouts = protocol::tree::RankView;
   void locate(Rank rank, std::function<void(Whereabouts)> done);
 
   // Hands over every duty in the tree. `done` is called when this node relays for nobody, is not

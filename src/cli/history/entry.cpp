@@ -45,6 +45,8 @@ const std::map<std::string, std::string_view> wordings = {
     {"suspected", "{0} holds the job back: {1}"},
     {"cleared", "{0} no longer holds the job back"},
     {"stayed", "{0} is not drained: {1}"},
+    {"cut", "{0} cannot connect to {1}"},
+    {"mended", "{0} is connected to {1} again"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "protocol/directory/messages.h"
+#include "protocol/history/event.h"
+#include "protocol/report.h"
 
 namespace ferry::protocol::directory {
 
@@ -53,7 +55,8 @@ struct AskRoot {
   Rank rank = 0;
 };
 
-using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot>;
+// A note is for the job's history, and a verdict stops the job.
+using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot, history::Note, Verdict>;
 using Actions = std::vector<Action>;
 
 }  // namespace ferry::protocol::directory

@@ -33,6 +33,7 @@ void Dialer::dial(const Sighting& caller, const Dial& dial, Instant now) {
   if (const auto older = active_.find(key_of(call)); older != active_.end()) {
     hang_up(older->second);
     older->second.call = call;
+    older->second.called_back = false;
     return place(older->second, now);
   }
   if (waiting_.insert_or_assign(key_of(call), Pursuit{call}).second) turns_.push_back(key_of(call));
@@ -76,10 +77,12 @@ void Dialer::place(Pursuit& pursuit, Instant now) {
   attempts_[call.serial] = key_of(call);
   pursuit.next_attempt_at = now + connect_limit;
   if (pursuit.lookups == 0) pursuit.next_lookup_at = now + connect_patience;
+  pursuit.next_lookup_at = std::max(pursuit.next_lookup_at, now);  // it may have waited its turn
   actions_.emplace_back(Place{call});
 }
 
 void Dialer::hang_up(Pursuit& pursuit) {
+  pursuit.connected = false;
   const Attempt attempt = std::exchange(pursuit.call.serial, 0);
   if (attempts_.erase(attempt) != 0) actions_.emplace_back(HangUp{attempt});
 }
@@ -121,6 +124,7 @@ std::optional<Rank> Dialer::callee_of(Attempt attempt) const {
 void Dialer::on_connected(Attempt attempt, Instant now) {
   Pursuit* pursuit = find(attempt);
   if (pursuit == nullptr) return;
+  pursuit->connected = true;
   pursuit->next_attempt_at = now + answer_limit;
   pursuit->next_lookup_at = now + answer_patience;
   // A parked call can wait for seconds, and should not cost a quick series of lookups.
@@ -165,13 +169,29 @@ void Dialer::on_news(Rank peer, Instant now) {
        next != active_.end() && next->first.first == peer; ++next) {
     Pursuit& pursuit = next->second;
     hang_up(pursuit);
-    pursuit = {.call = pursuit.call};
+    pursuit = {.call = pursuit.call, .called_back = pursuit.called_back};
     place(pursuit, now);
   }
 }
 
 void Dialer::on_heard_from(Rank peer) {
   closures_.erase(closures_.lower_bound({peer, 0}), closures_.lower_bound({peer + 1, 0}));
+}
+
+void Dialer::on_called_back(const Call& call) {
+  on_heard_from(call.caller.rank);
+  for (auto* pursuits : {&active_, &waiting_}) {
+    const auto found = pursuits->find({call.caller.rank, call.callee.rank});
+    if (found != pursuits->end()) found->second.called_back = true;
+  }
+}
+
+std::optional<Rank> Dialer::stranded_caller_of(Rank peer) const {
+  for (auto next = active_.lower_bound({peer, 0});
+       next != active_.end() && next->first.first == peer; ++next) {
+    if (!next->second.connected && !next->second.called_back) return next->first.second;
+  }
+  return std::nullopt;
 }
 
 void Dialer::on_exit(Rank peer, Instant now) {

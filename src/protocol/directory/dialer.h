@@ -30,7 +30,10 @@ class Dialer {
 
   void on_news(Rank peer, Instant now);  // its entry in Locations has changed
   void on_exit(Rank peer, Instant now);
-  void on_heard_from(Rank peer);
+  void on_called_back(const Call& call);
+
+  // A rank that needs a link to the peer, and has no connection to its node.
+  std::optional<Rank> stranded_caller_of(Rank peer) const;
 
   void on_time(Instant now);
   Instant deadline() const;
@@ -43,9 +46,12 @@ class Dialer {
     std::uint32_t lookups = 0;
     Instant next_attempt_at{};
     Instant next_lookup_at = never;
+    bool connected = false;
+    bool called_back = false;  // so the rank has most likely got its link, and does not say so
   };
 
   Pursuit* find(Attempt attempt);
+  void on_heard_from(Rank peer);
   void fill_slots(Instant now);
   void start(Pursuit& pursuit, Instant now);
   void place(Pursuit& pursuit, Instant now);

@@ -5,6 +5,8 @@
 namespace ferry::protocol::directory {
 namespace {
 
+constexpr Duration lateness_max = 1s;
+
 Presence presence_of(const std::optional<RankReport>& report) {
   if (!report) return Presence::absent;
   if (report->exited) return Presence::exited;
@@ -18,6 +20,11 @@ void Exchange::learn(const Sighting& sighting, Instant now) {
   directory_.on_news(sighting.rank, now);
   dialer_.on_news(sighting.rank, now);
   reception_.reconsider(sighting.rank);
+}
+
+void Exchange::on_time(Instant now) {
+  if (deadline() < now - lateness_max) cut_watch_.start_anew();
+  dialer_.on_time(now);
 }
 
 void Exchange::on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now) {
@@ -68,6 +75,13 @@ std::vector<Sighting> Exchange::known_peers(Rank rank) const {
   return sightings;
 }
 
+void Exchange::on_connected(Attempt attempt, Instant now) {
+  if (const auto callee = dialer_.callee_of(attempt)) {
+    cut_watch_.on_contact(locations_.of(*callee).node);
+  }
+  dialer_.on_connected(attempt, now);
+}
+
 void Exchange::on_welcome(Attempt attempt, std::uint64_t received, Instant now) {
   dialer_.on_welcome(attempt, received, now);
 }
@@ -87,7 +101,8 @@ void Exchange::on_call(Ticket ticket, const Call& call, Instant now) {
     return;
   }
   learn(call.caller, now);
-  dialer_.on_heard_from(call.caller.rank);
+  dialer_.on_called_back(call);
+  cut_watch_.on_contact(call.caller.location.node);
   if (reception_.running_epoch(call.callee.rank)) peers_[call.callee.rank].insert(call.caller.rank);
   reception_.on_call(ticket, call);
 }
@@ -107,9 +122,17 @@ void Exchange::on_message(NodeId from, const Message& message, Instant now) {
              message);
 }
 
-void Exchange::on_root_answer(const Sighting& sighting, bool exited, Instant now) {
-  if (exited) return dialer_.on_exit(sighting.rank, now);
+// A node that is out of touch is the root's to judge. A move may be the remedy for a cut, or its
+// copy the cause.
+void Exchange::on_root_answer(Rank rank, const tree::RankView& view, Instant now) {
+  if (view.exited) return dialer_.on_exit(rank, now);
+  const Sighting sighting{rank, view.location};
+  const bool is_known = locations_.of(rank) == view.location;
   learn(sighting, now);
+  if (!is_known || !view.accounted || view.amid_moves) return;
+  if (const auto caller = dialer_.stranded_caller_of(rank)) {
+    cut_watch_.on_unreached(*caller, sighting, now);
+  }
 }
 
 }  // namespace ferry::protocol::directory

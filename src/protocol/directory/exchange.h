@@ -6,9 +6,10 @@
 #include <span>
 #include <utility>
 
+#include "protocol/directory/cut_watch.h"
 #include "protocol/directory/dialer.h"
 #include "protocol/directory/reception.h"
-#include "protocol/report.h"
+#include "protocol/tree/messages.h"
 
 namespace ferry::protocol::directory {
 
@@ -19,7 +20,7 @@ class Exchange {
 
   Actions take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return dialer_.deadline(); }  // or `never`
-  void on_time(Instant now) { dialer_.on_time(now); }
+  void on_time(Instant now);
 
   // ---- This node's ranks.
   void on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now);
@@ -35,7 +36,7 @@ class Exchange {
   void rejoin() { directory_.rejoin(); }
 
   // ---- What becomes of a Place.
-  void on_connected(Attempt attempt, Instant now) { dialer_.on_connected(attempt, now); }
+  void on_connected(Attempt attempt, Instant now);
   void on_welcome(Attempt attempt, std::uint64_t received, Instant now);
   void on_refusal(Attempt attempt, const Refusal& refusal, Instant now);
   void on_closed(Attempt attempt, Instant now) { dialer_.on_closed(attempt, now); }
@@ -46,7 +47,7 @@ class Exchange {
   void on_call(Ticket ticket, const Call& call, Instant now);
   void on_message(NodeId from, const Message& message, Instant now);
   void on_trouble(NodeId node, Instant now) { directory_.on_trouble(node, now); }
-  void on_root_answer(const Sighting& sighting, bool exited, Instant now);
+  void on_root_answer(Rank rank, const tree::RankView& view, Instant now);
 
   Location location_of(Rank rank) const { return locations_.of(rank); }
 
@@ -60,6 +61,7 @@ class Exchange {
   Directory directory_{spec_.node_count(), locations_, actions_};
   Dialer dialer_{locations_, directory_, actions_};
   Reception reception_{locations_, actions_};
+  CutWatch cut_watch_{spec_, self_, actions_};
   std::map<Rank, std::set<Rank>> peers_;  // whom each rank has talked to while here
 };
 

@@ -24,6 +24,7 @@ void Ledger::update(const Table& table, Instant now) {
   for (const auto& [identity, row] : table.rows()) enter_moves(row);
   accounted_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.accounted; });
   exited_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.exited; });
+  has_moves_ = std::ranges::any_of(entries_, &Entry::moving);
 }
 
 bool Ledger::present(const Table::Row& row) const {

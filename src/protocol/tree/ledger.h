@@ -26,6 +26,7 @@ class Ledger {
   const std::vector<Entry>& entries() const { return entries_; }
   std::uint32_t accounted() const { return accounted_; }
   std::uint32_t exited() const { return exited_; }
+  bool has_moves() const { return has_moves_; }
   bool complete() const { return accounted_ == entries_.size(); }
 
   // One view a node, and one a rank.
@@ -42,6 +43,7 @@ class Ledger {
   std::vector<Entry> entries_;
   std::uint32_t accounted_ = 0;
   std::uint32_t exited_ = 0;
+  bool has_moves_ = false;
   std::uint64_t sequence_ = 0;
 };
 

@@ -129,6 +129,7 @@ struct RankView {
   RankStage stage = RankStage::started;
   bool exited = false;
   bool accounted = false;  // it has exited, or its host is in touch
+  bool amid_moves = false;  // in answer to a Locate: some rank of the job is moving
 };
 
 struct Overview {

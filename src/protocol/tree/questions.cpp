@@ -86,7 +86,9 @@ std::optional<Answer::Content> Member::try_to_answer(const Held& held) const {
   };
   const auto locate = [&](const Locate& asked) -> Content {
     if (asked.rank >= spec_.rank_count() || !ledger.entries()[asked.rank].host) return std::nullopt;
-    return ledger.entries()[asked.rank].view;
+    RankView view = ledger.entries()[asked.rank].view;
+    view.amid_moves = ledger.has_moves();
+    return view;
   };
   const auto confirm = [&](const Confirm& asked) -> Content {
     const Table::Row* row = table_.find(asked.reporter);

@@ -58,7 +58,7 @@ TEST_F(Dialing, AnOlderLocationChangesNothing) {
   exchange.on_message(3, Found{{remote_rank, {9, 2}}}, now);
   dial();
   exchange.on_message(4, Found{{remote_rank, {8, 1}}}, now);
-  exchange.on_root_answer({remote_rank, {remote_node, 0}}, false, now);
+  exchange.on_root_answer(remote_rank, {.location = {remote_node, 0}}, now);
   EXPECT_THAT(exchange.take_actions(), IsEmpty());
   EXPECT_EQ(exchange.location_of(remote_rank), (Location{9, 2}));
 }
@@ -100,7 +100,7 @@ TEST_F(Dialing, AnExitEndsTheDialWhoeverReportsIt) {
   exchange.on_refusal(dial().serial, {Refusal::Reason::exited, {remote_node, 0}}, now);
   EXPECT_TRUE(the<ReportFailure>().failure.peer_exited);
   dial();
-  exchange.on_root_answer({remote_rank, {remote_node, 0}}, true, now);
+  exchange.on_root_answer(remote_rank, {.location = {remote_node, 0}, .exited = true}, now);
   EXPECT_TRUE(the<ReportFailure>().failure.peer_exited);
   EXPECT_EQ(exchange.deadline(), never);
 }

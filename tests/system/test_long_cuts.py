@@ -1,0 +1,85 @@
+"""Cuts that outlast the node timeout, while the tree holds together or the job goes on."""
+
+import re
+import signal
+import time
+
+import pytest
+
+from faults.scene import LIGHT_TRAFFIC
+from harness import wait_until
+from harness.processes import send_signal
+
+NODE_TIMEOUT = 8
+WARNING = r"host[12] cannot connect to host[12]"
+
+
+def part_two_hosts(stage, both_ways=True):
+    scene = stage(4, "-n 3 --spares 1", NODE_TIMEOUT)
+    scene.network.cut(["host1"], ["host2"])
+    if both_ways:
+        scene.network.cut(["host2"], ["host1"])
+    scene.job.wait_for(lambda: re.search(WARNING, scene.job.stderr), "a warning")
+    return scene
+
+
+@pytest.mark.parametrize("both_ways", [True, False])
+def test_a_lasting_cut_between_two_nodes_that_talk_stops_the_job(stage, both_ways):
+    scene = part_two_hosts(stage, both_ways)
+    run = scene.job.wait()
+    assert run.status == 125
+    assert re.search(r"node host[12] could not connect to node host[12] for over 8 s", run.stderr)
+    scene.check_wreck()
+
+
+def test_the_job_goes_on_if_the_cut_is_mended_after_the_warning(stage):
+    scene = part_two_hosts(stage)
+    scene.network.heal()
+    scene.job.wait_for(lambda: " again" in scene.job.stderr, "the all-clear")
+    scene.outlast_node_timeout(time.monotonic())
+    scene.finish()
+
+
+def test_a_drain_saves_a_job_from_a_cut_however_long_it_takes(stage):
+    scene = part_two_hosts(stage)
+    drain, _ = scene.hold_at("source.pre-copy", "drain", "host2", "--to", "host3")
+    time.sleep(2 * NODE_TIMEOUT)
+    scene.holds.release("source.pre-copy")
+    drain.wait().ok()
+    scene.outlast_node_timeout(time.monotonic())
+    scene.finish()
+
+
+def test_a_rank_that_stands_still_is_no_cut(stage):
+    scene = stage(4, "-n 3 --spares 1", NODE_TIMEOUT)
+    pid = scene.status()["ranks"][2]["pid"]
+    send_signal([pid], signal.SIGSTOP)
+    scene.network.reset_connections("host2")
+    time.sleep(2.5 * NODE_TIMEOUT)
+    send_signal([pid], signal.SIGCONT)
+    scene.trial.wait_for_progress()
+    assert "connect" not in scene.job.stderr
+    scene.finish()
+
+
+def test_a_source_that_was_cut_off_with_a_spare_in_the_vote_brings_no_verdict_home(stage):
+    """The spare is the root, and hears only the source, which believes that it has every rank."""
+    scene = stage(4, "-n 1 --spares 3", NODE_TIMEOUT, [*LIGHT_TRAFFIC, "--neighbours", 0],
+                  timing=["--compute", 0.001])
+    scene.command("move", 0, "--to", "host1").ok()
+    scene.job.process.kill()
+    time.sleep(2 * NODE_TIMEOUT)
+    _, parties = scene.hold_at("destination.request", "drain", "host1", "--to", "host3")
+    assert parties["witness"] == "host2"
+    exiles, others = ["host0", "host1"], ["host2", "host3", "head", "desk"]
+    scene.network.cut(exiles, others)
+    scene.network.cut(others, exiles)
+    scene.holds.release("destination.request")
+    time.sleep(2.2 * NODE_TIMEOUT)
+    scene.network.heal()
+    wait_until(lambda: scene.network.processes("host1") == [scene.nodes.agents["host1"].pid],
+               "the spare copy to be discarded")
+    time.sleep(NODE_TIMEOUT)
+    scene.trial.attach()
+    scene.trial.wait_for_progress()
+    scene.finish()
