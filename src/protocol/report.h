@@ -32,6 +32,7 @@ struct MoveReport {
   NodeId source = 0;
   NodeId destination = 0;
   MovePhase phase = MovePhase::prepare;
+  bool in_doubt = false;  // the source has consented, and cannot learn how the vote has ended
   bool operator==(const MoveReport&) const = default;
 };
 

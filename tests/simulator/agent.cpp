@@ -139,10 +139,6 @@ void Agent::stop_job(std::string reason) {
   tree.stop_job({exit_stopped_by_ferry, std::move(reason)}, stage.now());
 }
 
-void Agent::lose_vote(std::string reason) {
-  tree.lose_vote({exit_stopped_by_ferry, std::move(reason)}, stage.now());
-}
-
 bool Agent::act_for_tree() {
   std::vector<tree::Action> actions = tree.take_actions();
   for (tree::Action& action : actions) {

@@ -28,7 +28,6 @@ class Agent {
 
   void locate(Rank rank, std::function<void(const protocol::tree::RankView&)> done);
   void stop_job(std::string reason);
-  void lose_vote(std::string reason);
   bool has_ended() const { return ended_; }
 
   struct Resident {

@@ -34,7 +34,6 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                  [&](Source::Reinstate) { reinstate(move); },
                  [&](Source::Relinquish) { relinquish(move); },
                  [&](Source::Locate) { locate(move); },
-                 [&](Source::StopJob) { agent_.lose_vote("a destination was lost in the vote"); },
              },
              action);
 }

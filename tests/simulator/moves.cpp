@@ -200,9 +200,7 @@ bool Moves::has_frozen(Rank rank) const {
 void Moves::describe(NodeReport& report) const {
   report.cordon = cordon_;
   for (const auto& [id, move] : outgoing_) {
-    if (!move.has_rank) continue;
-    const Source::Plan& plan = move.machine.plan();
-    report.moves.push_back({plan.rank, agent_.self, plan.destination, move.machine.phase()});
+    if (move.has_rank) report.moves.push_back(move.machine.report());
   }
   for (const auto& [id, move] : incoming_) {
     if (move.machine.settled()) continue;

@@ -63,21 +63,21 @@ def test_a_rank_that_stands_still_is_no_cut(stage):
 
 
 def test_a_source_that_was_cut_off_with_a_spare_in_the_vote_brings_no_verdict_home(stage):
-    """The spare is the root, and hears only the source, which believes that it has every rank."""
+    """The spare becomes the root, and hears only the source, which believes that it has every rank."""
     scene = stage(4, "-n 1 --spares 3", NODE_TIMEOUT, [*LIGHT_TRAFFIC, "--neighbours", 0],
                   timing=["--compute", 0.001])
-    scene.command("move", 0, "--to", "host1").ok()
+    scene.command("move", 0, "--to", "host2").ok()
     scene.job.process.kill()
     time.sleep(2 * NODE_TIMEOUT)
-    _, parties = scene.hold_at("destination.request", "drain", "host1", "--to", "host3")
-    assert parties["witness"] == "host2"
-    exiles, others = ["host0", "host1"], ["host2", "host3", "head", "desk"]
+    _, parties = scene.hold_at("destination.request", "drain", "host2", "--to", "host3")
+    exiles = {"host0", "host1", "host2"} - {parties["witness"]}
+    others = set(scene.network.hosts) - exiles
     scene.network.cut(exiles, others)
     scene.network.cut(others, exiles)
     scene.holds.release("destination.request")
     time.sleep(2.2 * NODE_TIMEOUT)
     scene.network.heal()
-    wait_until(lambda: scene.network.processes("host1") == [scene.nodes.agents["host1"].pid],
+    wait_until(lambda: scene.network.processes("host2") == [scene.nodes.agents["host2"].pid],
                "the spare copy to be discarded")
     time.sleep(NODE_TIMEOUT)
     scene.trial.attach()

@@ -234,23 +234,11 @@ void Outgoing::act(Source::Locate) {
   });
 }
 
-void Outgoing::act(Source::StopJob) {
-  site_.tree.lose_vote(
-      {protocol::exit_stopped_by_ferry,
-       fmt::format("node {} was lost in the commit phase of moving rank {} from {}; the rank may "
-                   "have run there, so it cannot be resumed",
-                   site_.name_of(report().destination), rank(), site_.name_of(report().source))});
-}
-
 move::Outcome Outgoing::outcome() const {
   move::Outcome outcome = machine().outcome();
   outcome.bytes = meter_->bytes;
   outcome.control_messages += tree_messages_;
   return outcome;
-}
-
-protocol::MoveReport Outgoing::report() const {
-  return {rank(), site_.context.self, machine().plan().destination, machine().phase()};
 }
 
 move::RankProgress Outgoing::progress() const {

@@ -25,7 +25,7 @@ class Outgoing final : public Driver<move::Source> {
   move::Outcome outcome() const;
 
   Rank rank() const { return machine().plan().rank; }
-  protocol::MoveReport report() const;
+  protocol::MoveReport report() const { return machine().report(); }
   move::RankProgress progress() const;
 
  private:
@@ -57,7 +57,6 @@ class Outgoing final : public Driver<move::Source> {
   void act(Source::Reinstate);
   void act(Source::Relinquish);
   void act(Source::Locate);
-  void act(Source::StopJob);
 
   void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);
   void close_streams();

@@ -34,10 +34,6 @@ void Tree::stop_job(protocol::Verdict verdict) {
   membership_.apply([&](Member& member, Instant now) { member.stop_job(verdict, now); });
 }
 
-void Tree::lose_vote(protocol::Verdict verdict) {
-  membership_.apply([&](Member& member, Instant now) { member.lose_vote(verdict, now); });
-}
-
 void Tree::leave(net::Task done) {
   on_left_ = std::move(done);
   membership_.apply(std::mem_fn(&Member::finish));

@@ -26,10 +26,6 @@ class Tree {
 
   void stop_job(protocol::Verdict verdict);
 
-  // For a source that cannot learn how its vote ended: stops the job, unless it may be this node
-  // that is cut off from it. Call again for as long as the doubt lasts.
-  void lose_vote(protocol::Verdict verdict);
-
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
 
   // After the verdict: it was this node's own, and the job may be going on elsewhere.

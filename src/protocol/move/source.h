@@ -9,6 +9,7 @@
 #include "protocol/move/messages.h"
 #include "protocol/move/outcome.h"
 #include "protocol/move/timing.h"
+#include "protocol/report.h"
 
 namespace ferry::protocol::move {
 
@@ -36,9 +37,8 @@ class Source {
   struct Reinstate {};    // on_reinstated(): stop all of the above, and let the rank run on here
   struct Relinquish {};   // kill the copy here
   struct Locate {};       // on_located(), if the root of the tree can be reached
-  struct StopJob {};      // the rank may or may not have run at a destination that is lost
   using Action = std::variant<Send, Inspect, OpenPulse, OpenStreams, Precopy, Flush, Freeze, Copy,
-                              Reinstate, Relinquish, Locate, StopJob>;
+                              Reinstate, Relinquish, Locate>;
 
   Source(Plan plan, Timing timing, Instant now);
 
@@ -65,6 +65,7 @@ class Source {
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const;
   MovePhase phase() const { return phase_; }
+  MoveReport report() const;
   const Plan& plan() const { return plan_; }
   const std::optional<SeatedWitness>& witness() const { return witness_; }
   bool done() const { return step_ == Step::done; }

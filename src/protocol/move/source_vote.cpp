@@ -54,13 +54,14 @@ void Source::hear_witness(NodeId from, const FromWitness& message, Instant now) 
   }
 }
 
-// Only this move can have raised the epoch. The job is stopped on the root's answer alone, since a
-// source that is cut off from it cannot know that anything is wrong.
+// Only this move can have raised the epoch.
 void Source::on_located(Epoch epoch, Instant now) {
-  if (epoch > plan_.from.epoch) return confirm(now);
-  if (step_ == Step::withdrawing && now >= step_began_ + timing_.node_timeout) {
-    actions_.emplace_back(StopJob{});
-  }
+  if (epoch > plan_.from.epoch) confirm(now);
+}
+
+// A doubt that lasts is for the root to judge: it may be this node that is cut off.
+MoveReport Source::report() const {
+  return {plan_.rank, plan_.from.node, plan_.destination, phase_, step_ == Step::withdrawing};
 }
 
 void Source::reinstate(Instant now) {

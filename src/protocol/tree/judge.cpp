@@ -77,14 +77,15 @@ Duration Judge::longest_missing(bool launched) const {
 
 bool Judge::loss_is_certain() const {
   if (ledger_.complete()) return false;
-  Instant first_missed = now_;
+  Instant first_missed = never;
   for (const Ledger::Entry& entry : ledger_.entries()) {
-    if (entry.view.accounted) continue;
+    if (entry.view.accounted || entry.in_doubt) continue;
     const NodeId node = entry.view.location.node;
     const bool dead = entry.host ? is_dead(Identity{node, *entry.host}) : is_dead(node);
     if (!dead || entry.claimed) return false;
     first_missed = std::min(first_missed, entry.missing_since);
   }
+  if (first_missed == never) return false;
   // Nodes that were long gone while the ranks were still in sight cannot have been given any.
   return !any_node(spec_, [&](NodeId node) {
     return !table_.in_touch(node) && !is_dead(node) &&
@@ -93,14 +94,17 @@ bool Judge::loss_is_certain() const {
 }
 
 Verdict Judge::verdict_on_loss() const {
-  std::map<NodeId, std::vector<Rank>> missing;
+  std::map<std::pair<NodeId, std::optional<NodeId>>, std::vector<Rank>> missing;  // and lost to
   for (Rank rank = 0; rank < spec_.rank_count(); ++rank) {
-    const RankView& view = ledger_.entries()[rank].view;
-    if (!view.accounted) missing[view.location.node].push_back(rank);
+    const Ledger::Entry& entry = ledger_.entries()[rank];
+    const auto taker = entry.in_doubt ? std::optional(entry.move->destination) : std::nullopt;
+    if (!entry.view.accounted) missing[{entry.view.location.node, taker}].push_back(rank);
   }
   std::vector<std::string> parts;
-  for (const auto& [node, ranks] : missing) {
-    if (parts.size() < nodes_named_max) parts.push_back(describe_loss(node, ranks));
+  for (const auto& [nodes, ranks] : missing) {
+    const auto [host, taker] = nodes;
+    if (parts.size() == nodes_named_max) break;
+    parts.push_back(taker ? describe_doubt(host, *taker, ranks) : describe_loss(host, ranks));
   }
   if (missing.size() > parts.size()) {
     parts.push_back(fmt::format("and so were {} more nodes", missing.size() - parts.size()));
@@ -127,6 +131,14 @@ std::string Judge::describe_loss(NodeId node, const std::vector<Rank>& ranks) co
                         name_ranks(movers), spec_.nodes[move.first].name);
   }
   return text;
+}
+
+std::string Judge::describe_doubt(NodeId source, NodeId destination,
+                                  const std::vector<Rank>& ranks) const {
+  return fmt::format(
+      "node {} was lost in the commit phase of moving {} from {}; what may have run there cannot "
+      "be resumed",
+      spec_.nodes[destination].name, name_ranks(ranks), spec_.nodes[source].name);
 }
 
 bool Judge::expects_anyone() const {

@@ -22,6 +22,7 @@ void Ledger::update(const Table& table, Instant now) {
   for (const auto& [identity, row] : table.rows()) enter_ranks(row);
   for (const auto& [identity, row] : table.rows()) enter_handovers(row, now);
   for (const auto& [identity, row] : table.rows()) enter_moves(row);
+  enter_doubts(table, now);
   accounted_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.accounted; });
   exited_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.exited; });
   has_moves_ = std::ranges::any_of(entries_, &Entry::moving);
@@ -72,6 +73,24 @@ void Ledger::enter_moves(const Table::Row& row) {
     if (!goes_on || move.phase > entry.move->phase) entry.move = move;
     entry.moving = true;
     entry.claimed |= !from_host && move.phase >= MovePhase::commit;
+  }
+}
+
+// Such a rank is missing too, but on a clock of its own: a host that is back just within the
+// timeout must get the time to learn how its vote has ended.
+void Ledger::enter_doubts(const Table& table, Instant now) {
+  for (Rank rank = 0; rank < entries_.size(); ++rank) {
+    Entry& entry = entries_[rank];
+    const bool may_doubt = entry.moving && entry.view.accounted && !entry.view.exited && entry.host;
+    const Table::Row* host = may_doubt ? table.find({entry.view.location.node, *entry.host}) : nullptr;
+    const auto doubts = [&](const MoveReport& move) {
+      return move.rank == rank && move.in_doubt && move.destination < node_count_;
+    };
+    const bool in_doubt = host != nullptr && std::ranges::any_of(host->record.report.moves, doubts);
+    if (std::exchange(entry.in_doubt, in_doubt) != in_doubt) entry.missing_since = now;
+    if (!in_doubt) continue;
+    entry.move = *std::ranges::find_if(host->record.report.moves, doubts);
+    entry.view.accounted = false;
   }
 }
 

@@ -15,6 +15,7 @@ class Ledger {
     std::optional<MoveReport> move;   // the last that it was seen in, as far as that got
     Instant move_ended;
     bool moving = false;
+    bool in_doubt = false;  // its host is in touch, but may have lost it in a vote
     bool claimed = false;  // a destination in touch may be about to run it
   };
 
@@ -37,6 +38,7 @@ class Ledger {
   void enter_ranks(const Table::Row& row);
   void enter_handovers(const Table::Row& row, Instant now);
   void enter_moves(const Table::Row& row);
+  void enter_doubts(const Table& table, Instant now);
 
   std::uint32_t node_count_;
   bool trust_rumours_;

@@ -79,18 +79,6 @@ void Member::stop_job(const Verdict& verdict, Instant now) {
   settle();
 }
 
-// It may be this node that is cut off, while the rank runs happily at its destination. Then it must
-// not come back with a verdict. With other ranks on its side the job is lost either way.
-void Member::lose_vote(const Verdict& verdict, Instant now) {
-  advance(now);
-  const bool has_company =
-      table_.hosts_ranks() || bulletin_.ranks_accounted > own_.report.ranks.size();
-  if (has_company || sees_every_rank()) {
-    end({.verdict = verdict, .binding = has_company || parent_ || bulletin_.attended});
-  }
-  settle();
-}
-
 void Member::report_now(Instant now) {
   advance(now);
   sample();

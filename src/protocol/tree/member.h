@@ -69,7 +69,6 @@ class Member {
   void stop_job(const Verdict& verdict, Instant now);
 
   // For an agent.
-  void lose_vote(const Verdict& verdict, Instant now);  // its result cannot be learned
   void report_now(Instant now);
   void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
   void record(Duration unix_time, history::Event::Content content);

@@ -163,7 +163,6 @@ class Parties : public testing::Test {
                    [&](Source::Locate) {
                      if (epoch_at_root) source->on_located(*epoch_at_root, now);
                    },
-                   [&](Source::StopJob) { stopped = true; },
                },
                action);
   }

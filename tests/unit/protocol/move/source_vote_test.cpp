@@ -67,14 +67,13 @@ TEST_F(MoveVote, WithNoWitnessOnlyItsOwnGrantBindsTheSource) {
   EXPECT_TRUE(reinstated);
 }
 
-TEST_F(MoveVote, StopsTheJobOnlyOnTheRootsWordThatNobodyHasTheRank) {
+TEST_F(MoveVote, ASourceThatCannotLearnTheResultKeepsTheRankFrozenAndSaysSo) {
   cut_from<Grant>(destination_node, destination_node);
   start();
-  pass(2 * timing.node_timeout);
-  EXPECT_FALSE(stopped);
+  EXPECT_FALSE(source->report().in_doubt);
   epoch_at_root = 3;
-  pass(timing.silence);
-  EXPECT_TRUE(stopped && !reinstated);
+  pass(2 * timing.node_timeout);
+  EXPECT_TRUE(source->report().in_doubt && !reinstated && !relinquished);
 }
 
 }  // namespace

@@ -201,28 +201,41 @@ TEST(TreeVerdict, AHostThatIsCutOffStopsItsOwnRanksAndGoes) {
   }
 }
 
+NodeReport in_doubt(NodeReport report, NodeId destination) {
+  report.moves = {{report.ranks.front().rank, report.node, destination, MovePhase::commit, true}};
+  return report;
+}
+
 TEST(TreeVerdict, ASourceThatWasCutOffInTheVoteBringsNoVerdictHome) {
-  for (const NodeId source : {0, 2}) {
+  for (const std::set<NodeId>& exiles : {std::set<NodeId>{0}, {2}, {0, 4}, {2, 4}}) {
     for (int timeouts = 1; timeouts <= 5; ++timeouts) {
+      const NodeId source = *exiles.begin();
       World world({.hosts = {source, 1}, .ranks_per_host = 1});
       world.kill(launcher_node);
       world.run_for(world.timing.loss);
-      NodeReport in_doubt = world[source].report;
-      in_doubt.moves = {{in_doubt.ranks.front().rank, source, 3, MovePhase::commit}};
-      world.separate({source});
+      world[source].report.node = source;
+      const NodeReport report = in_doubt(world[source].report, 3);
+      world.separate(exiles);
       world.move_ranks(source, 3);
-      world[source].report = in_doubt;
+      world[source].report = report;
       world.run_for(timeouts * world.timing.timeout);
-      if (timeouts > 1) {
-        world.apply(source, [](Member& member, Instant now) {
-          member.lose_vote({exit_stopped_by_ferry, "lost"}, now);
-        });
-      }
       world.heal();
       world.run_for(2 * world.timing.loss);
       EXPECT_FALSE(world[1].verdict) << "node " << source << ", " << timeouts << " timeouts";
     }
   }
+}
+
+TEST(TreeVerdict, ADoubtInPlainSightStopsTheJobAfterAWholeTimeoutOfItsOwn) {
+  World world({.hosts = {1, 2}, .ranks_per_host = 1});
+  world.separate({2});
+  world.run_for(world.timing.timeout - world.timing.silence);
+  world[2].report.node = 2;
+  world[2].report = in_doubt(world[2].report, 3);
+  world.heal();
+  world.run_for(world.timing.timeout);
+  EXPECT_FALSE(world[1].verdict);
+  expect_loss(world, "node n3 was lost in the commit phase of moving rank 1 from n2");
 }
 
 TEST(TreeVerdict, AHostThatSleptThroughTheVerdictGoesToo) {
