@@ -82,7 +82,7 @@ matrix: everything
 
 soak: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_soak.py --soak-jobs 20 \
-		--soak-drains 50 --timeout 3600 -n $$(($$(nproc) < 20 ? $$(nproc) : 20))
+		--soak-drains 50 --timeout 3600 -n $$(($$(nproc) < 30 ? $$(nproc) : 30))
 
 # AUDIT takes scenarios and options: make audit AUDIT="weather --seed 7 --each 1"
 audit: everything

@@ -3,13 +3,15 @@
 A sample runs by default, and all of them with --whole-matrix.
 """
 
+import re
 import signal
 import time
 
 import pytest
 
-from faults.matrix import NODES, SAMPLE, WHOLE, Ending
+from faults.matrix import NODES, SAMPLE, WHOLE, Ending, Twist
 from faults.moments import MOMENTS
+from faults.scene import LARGE_STATE, LIGHT_TRAFFIC
 from harness.processes import send_signal
 
 NODE_TIMEOUT = 12
@@ -31,7 +33,10 @@ class Incident:
 
     def __init__(self, scene, case):
         self.scene, self.case = scene, case
-        self.drain, parties = scene.hold_at(case.moment.point, *DRAIN)
+        self.drain, parties = (scene.hold_in_pre_copy(*DRAIN) if case.amid_pre_copy
+                               else scene.hold_at(case.moment.point, *DRAIN))
+        if case.twist == Twist.LARGE and case.moment.point == "source.flush":
+            assert scene.network.bytes_received(parties["destination"]) > 2e6, "nothing went ahead"
         assert parties["witness"] in ("", WITNESS)
         self.host = {"source": SOURCE, "rank": SOURCE, "destination": parties["destination"],
                      "witness": WITNESS, "peer": PEER, "root": ROOT, "launcher": "head",
@@ -60,7 +65,10 @@ class Incident:
         else:
             network.isolate(self.host, hearing=fault == "one_way")
         self.struck_at = time.monotonic()
-        self.scene.holds.release(self.case.moment.point)
+        if self.case.amid_pre_copy:
+            self.scene.holds.disarm("source.flush")
+        else:
+            self.scene.holds.release(self.case.moment.point)
         if fault == "restart":
             self._restart()
 
@@ -121,9 +129,27 @@ def check_living_job(scene, case, incident):
     scene.finish()
 
 
-def test_fault(stage, case):
-    scene = stage(7, "-n 3 --spares 4", NODE_TIMEOUT)
+def check_lookup(scene):
+    """The mover's old node is off, and the holder is as the fault has left it."""
+    scene.finish()
+    assert re.search(rf"asking holder \d for rank {MOVER}", scene.nodes.agents[ROOT].stderr)
+
+
+def set_scene(stage, twist):
+    layout = 7, "-n 3 --spares 4", NODE_TIMEOUT
+    if twist == Twist.LOOKUP:
+        # Reductions join rank 1 to both others. Rank 0 stays on a node that knows no better.
+        scene = stage(*layout, [*LIGHT_TRAFFIC, "--neighbours", 0, "--late-pairs", 1],
+                      timing=["--compute", 0.001])
+        time.sleep(3)  # until the links of the start are too old to be greeted
+        return scene
+    scene = stage(*layout, LIGHT_TRAFFIC + (LARGE_STATE if twist == Twist.LARGE else []))
     scene.command("move", 0, "--to", PEER).ok()
+    return scene
+
+
+def test_fault(stage, case):
+    scene = set_scene(stage, case.twist)
     incident = Incident(scene, case)
     incident.strike()
     if case.must_pass_soon and not case.fatal:
@@ -146,6 +172,8 @@ def test_fault(stage, case):
     assert drained or case.drain_may_fail, incident.answer
     if not drained and not case.fatal:
         scene.command(*DRAIN).ok()
+    if case.twist == Twist.LOOKUP:
+        return check_lookup(scene)
     check_living_job(scene, case, incident)
 
 

@@ -111,8 +111,7 @@ def in_mid_copy(stage, phase):
     scene = stage(*LAYOUT, PATIENT, [*LIGHT_TRAFFIC, "--state", "40M", "--rewrite", rewritten])
     drain, _ = scene.hold_at(point, *DRAIN, "--bandwidth", "10MB/s")
     scene.holds.release(point)
-    received = "cat /proc/net/dev | awk '/eth0/ {print $2}'"
-    wait_until(lambda: int(scene.network.hosts["host3"].shell(received)) > 4e6, "the copy to begin")
+    wait_until(lambda: scene.network.bytes_received("host3") > 4e6, "the copy to begin")
     return scene, drain
 
 

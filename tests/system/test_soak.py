@@ -9,7 +9,8 @@ import random
 import time
 
 from faults.mischief import Mischief
-from faults.moments import MOMENTS
+from faults.moments import MOMENTS, Moment
+from faults.scene import LARGE_STATE
 
 NODE_TIMEOUT = 60
 OUTAGES_SECONDS = [0.05, 0.3, 1, 3, 5]
@@ -20,13 +21,17 @@ UNEVEN_TRAFFIC = ["--all-print", "--wildcard", "--state", "500K", "--rewrite", 0
 
 
 def pytest_generate_tests(metafunc):
-    metafunc.parametrize("seed", range(metafunc.config.getoption("soak_jobs")))
+    """Half as many jobs again have ranks that are large enough for pre-copy."""
+    jobs = metafunc.config.getoption("soak_jobs")
+    seeds = range(jobs + (jobs + 1) // 2)
+    metafunc.parametrize("seed, large", [(seed, seed >= jobs) for seed in seeds],
+                         ids=[f"{seed}-large" if seed >= jobs else str(seed) for seed in seeds])
 
 
 class Round:
     """One drain. Everything is mended by its end, and the drained node is a spare again."""
 
-    def __init__(self, scene, choose, tally):
+    def __init__(self, scene, choose, tally, large):
         self.scene, self.choose, self.tally = scene, choose, tally
         self.ranks = {node["name"]: node["ranks"] for node in scene.status()["nodes"]}
         self.source = choose.choice([name for name, ranks in self.ranks.items() if ranks])
@@ -34,6 +39,9 @@ class Round:
         self.targets = self._choose_targets()
         self.order = "drain", self.source, "--to", ",".join(self.targets)
         self.moment = choose.choice([*MOMENTS, None, None, None])
+        self.amid_pre_copy = large and choose.random() < 0.3
+        if self.amid_pre_copy:
+            self.moment = Moment.at("source.pre-copy")
 
     def _choose_targets(self):
         """With room enough even if one of them dies."""
@@ -50,7 +58,8 @@ class Round:
             drain = self.scene.begin(*self.order, "--bandwidth", "20MB/s")
             time.sleep(self.choose.uniform(0, 0.4))
             return drain, [self.source, *self.targets], mortal
-        drain, parties = self.scene.hold_at(self.moment.point, *self.order)
+        drain, parties = (self.scene.hold_in_pre_copy(*self.order) if self.amid_pre_copy
+                          else self.scene.hold_at(self.moment.point, *self.order))
         destination = parties["destination"]
         alone = len(self.ranks[self.source]) == 1 and not self.ranks[destination]
         if alone and not self.moment.may_be_granted:
@@ -73,7 +82,10 @@ class Round:
         drain, parties, mortal = self._begin()
         with Mischief(self.scene, self.choose) as mischief:
             self._strike(mischief, parties, mortal)
-            if self.moment:
+            if self.amid_pre_copy:
+                self.tally["drains struck amid pre-copy"] += 1
+                self.scene.holds.disarm("source.flush")
+            elif self.moment:
                 self.scene.holds.release(self.moment.point)
             until = time.monotonic() + self.choose.choice(OUTAGES_SECONDS)
             while time.monotonic() < until:
@@ -103,11 +115,12 @@ class Round:
             self.scene.wait_for_spare(name)
 
 
-def test_soak(stage, seed, request, record_property, tmp_path_factory):
-    scene = stage(8, "-n 5 --spares 3", NODE_TIMEOUT, UNEVEN_TRAFFIC, rate=2000, slots=2)
+def test_soak(stage, seed, large, request, record_property, tmp_path_factory):
+    traffic = UNEVEN_TRAFFIC + (LARGE_STATE if large else [])
+    scene = stage(8, "-n 5 --spares 3", NODE_TIMEOUT, traffic, rate=2000, slots=2)
     choose, tally = random.Random(seed), collections.Counter()
     for _ in range(request.config.getoption("soak_drains")):
-        Round(scene, choose, tally).play()
+        Round(scene, choose, tally, large).play()
     (scene.ferry.folder / "stop").touch()
     scene.job.wait()
     # The runs to compare with spin, and get nowhere if they all run at once.

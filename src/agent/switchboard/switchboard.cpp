@@ -157,6 +157,9 @@ void Switchboard::perform(const Refuse& refuse) {
 }
 
 void Switchboard::perform(const Send& send) {
+  if (const auto* lookup = std::get_if<Lookup>(&send.message)) {
+    debug("switchboard: asking holder {} for rank {}", send.to, lookup->rank);
+  }
   context_.mesh.send(send.to, net::Topic::directory, send.message);
 }
 

@@ -30,14 +30,25 @@ class Ending(enum.Enum):
     RANK_KILLED = 128 + 9
 
 
+class Twist(enum.Enum):
+    NONE = ""
+    LARGE = "-large"  # the ranks are large enough for pre-copy
+    LOOKUP = "-lookup"  # at the end, a rank that has not heard of the move calls the mover
+
+
 @dataclass(frozen=True)
 class Case:
     moment: Moment
     victim: str
     fault: str
+    twist: Twist = Twist.NONE
 
     def __str__(self):
-        return f"{self.moment.point}-{self.victim}-{self.fault}"
+        return f"{self.moment.point}-{self.victim}-{self.fault}{self.twist.value}"
+
+    @property
+    def amid_pre_copy(self):
+        return self.twist == Twist.LARGE and self.moment.point == "source.pre-copy"
 
     @property
     def fatal(self):
@@ -75,7 +86,19 @@ class Case:
 
 
 PAIRS = [(victim, fault) for victim, faults in FAULTS_OF.items() for fault in faults]
-WHOLE = [Case(moment, *pair) for moment in MOMENTS for pair in PAIRS]
+
+# From the first page that goes ahead to the last that is corrected.
+LARGE_MOMENTS = [moment for moment in MOMENTS
+                 if Moment.at("source.pre-copy") <= moment <= Moment.at("destination.commit")]
+LARGE = [Case(moment, *pair, Twist.LARGE) for moment in LARGE_MOMENTS for pair in PAIRS]
+
+# Before and after the holder is told.
+LOOKUPS = [Case(Moment.at(point), "holder", fault, Twist.LOOKUP)
+           for point in ("source.copy", "destination.running") for fault in FAULTS_OF["holder"]]
+
+WHOLE = [Case(moment, *pair) for moment in MOMENTS for pair in PAIRS] + LARGE + LOOKUPS
 
 # Every victim with each of its faults, and every moment several times.
 SAMPLE = [Case(moment, *pair) for pair, moment in zip(PAIRS, itertools.cycle(MOMENTS))]
+SAMPLE += [case for case in LARGE if case.amid_pre_copy and case.victim in ("source", "destination")
+           and case.fault in ("kill", "partition")] + LOOKUPS[:1]

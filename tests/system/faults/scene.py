@@ -10,6 +10,9 @@ from .moments import PHASES
 LIGHT_TRAFFIC = ["--all-print", "--wildcard", "--state", "200K", "--rewrite", 0.05,
                  "--busy-ranks", 1, "--busy-factor", 3, "--progress", 10]
 
+# Given after the other settings. Smaller ranks have no pre-copy. Pages go stale after they are sent.
+LARGE_STATE = ["--state", "24M", "--rewrite", 0.002, "--wander"]
+
 
 class Scene:
     """The launcher runs on the host `head` and the commands on `desk`, so each can fail alone."""
@@ -50,6 +53,16 @@ class Scene:
         self.holds.arm(point)
         command = self.begin(*arguments)
         return command, self.holds.wait(point)
+
+    def hold_in_pre_copy(self, *arguments):
+        """As hold_at, but pages are flowing. The move stays in that phase until source.flush is disarmed."""
+        command, parties = self.hold_at("source.pre-copy", *arguments, "--bandwidth", "10MB/s")
+        enough = self.network.bytes_received(parties["destination"]) + 2e6
+        self.holds.arm("source.flush")
+        self.holds.release("source.pre-copy")
+        wait_until(lambda: self.network.bytes_received(parties["destination"]) > enough,
+                   "pages to go ahead")
+        return command, parties
 
     def mend(self, name):
         self.network.reconnect(name)

@@ -27,3 +27,11 @@ class HoldPoints:
 
     def release(self, point):
         (self._folder / f"{point}.held").unlink()
+
+    def disarm(self, point):
+        """Whether or not a move has reached it."""
+        try:
+            (self._folder / point).unlink()
+        except FileNotFoundError:
+            self.wait(point)
+            self.release(point)

@@ -79,6 +79,9 @@ class Network:
         pids = (int(entry) for entry in os.listdir("/proc") if entry.isdigit())
         return [pid for pid in pids if _network_of(pid) in networks and pid not in holders]
 
+    def bytes_received(self, name):
+        return int(self.hosts[name].shell("awk '/eth0/ {print $2}' /proc/net/dev"))
+
     def make_private(self, name, folder):
         """From now on that host sees an empty folder of its own there."""
         self.hosts[name].shell(f"mount -t tmpfs -o mode=777 private {folder}")
