@@ -70,4 +70,4 @@ not asked for, and the small machines ran 3 or 6 agents each.
 The first job of 15,968 ranks never took a step. Two machines had lost their links to some others;
 one of them had 64 connections waiting for one peer. Every agent was in the tree, so `ferry status`
 said "running", and the ranks dialled on without a word. That is safe, but a warning that names the
-two nodes would have saved the search. It is not built.
+two nodes would have saved the search. [It exists now](tree.md#a-cut-that-the-tree-goes-round).

@@ -44,6 +44,31 @@ After these fixes and the three smaller ones in docs/bugs.md, 20,000 seeds passe
 Reading the code that calls the tree turned up one more: a destination that dies before its first
 report made the root name the healthy source. A source now says for a while where each rank went.
 
+A source in doubt about its vote used to stop the job itself, unless it seemed to be alone. With a spare
+for a parent and every rank in the vote it did not seem so, and it brought that verdict home to a
+healthy job. One more condition would have mended that case, but not the source that meets the first
+returning host before it meets its destination. So the source only reports its doubt now, and the rules
+above apply. The doubt has a clock of its own, or a host that is back just in time would be condemned
+in the second that it takes to learn the result.
+
+## A cut that the tree goes round
+
+Two nodes that cannot reach each other may both stay in the tree, and their ranks then dial for ever. A
+false stop is worse than that hang, so the question was what proves a cut.
+
+| Sign | Verdict |
+|---|---|
+| A rank's frames go unacknowledged | A frozen, stopped or starved peer looks the same |
+| A call gets no answer | The same, and calls are parked on purpose |
+| No TCP connection can be made, and the root vouches for the peer at that very node | Chosen. A kernel connects whatever its processes do |
+
+Time counts only from one answer of the root to the next, 3 s at most each. It stands still while any
+rank moves, since a copy may choke a link and a drain is the remedy. It starts anew with any connection
+or call between the two nodes, or when the agent's own timers run a second late. A dial that the peer's
+own call has overtaken stays with the agent, and does not count.
+
+Not noticed: a path that lets connections be made and drops large packets, as with a wrong MTU.
+
 ## Cost
 
 Measured on one machine with 32 cores and a load of 50 to 75, with 4 idle ranks a node:

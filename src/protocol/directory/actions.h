@@ -56,7 +56,8 @@ struct AskRoot {
 };
 
 // A note is for the job's history, and a verdict stops the job.
-using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot, history::Note, Verdict>;
+using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot,
+                            history::Note, Verdict>;
 using Actions = std::vector<Action>;
 
 }  // namespace ferry::protocol::directory

@@ -37,12 +37,13 @@ void CutWatch::on_unreached(Rank caller, const Sighting& callee, Instant now) {
                     "rank {} cannot reach rank {}; check the network between them",
                     here, there, timeout_seconds, caller, callee.rank)});
   } else if (cut.length >= std::min(warning_after, limit / 2) && !std::exchange(cut.warned, true)) {
-    actions_.emplace_back(Note{
-        Note::Kind::cut,
-        fmt::format("{}, so rank {} cannot reach rank {}; mend the network or drain one of the two, "
-                    "or the job stops after {:g} s of this",
-                    there, caller, callee.rank, timeout_seconds),
-        true});
+    actions_.emplace_back(
+        Note{Note::Kind::cut,
+             fmt::format(
+                 "{}, so rank {} cannot reach rank {}; mend the network or drain one of the two, "
+                 "or the job stops after {:g} s of this",
+                 there, caller, callee.rank, timeout_seconds),
+             true});
   }
 }
 

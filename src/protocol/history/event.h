@@ -17,7 +17,7 @@ struct Note {
     suspected,
     cleared,
     stayed,  // it should be drained, and is not
-    cut,  // it cannot connect to another node
+    cut,     // it cannot connect to another node
     mended,
   };
   static constexpr std::size_t kind_count = 9;
@@ -29,7 +29,8 @@ struct Note {
 
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
-      "draining", "drained", "drain_failed", "reopened", "suspected", "cleared", "stayed", "cut", "mended"};
+      "draining", "drained", "drain_failed", "reopened", "suspected",
+      "cleared",  "stayed",  "cut",          "mended"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

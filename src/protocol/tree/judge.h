@@ -49,7 +49,8 @@ class Judge {
   bool is_expected(NodeId node) const;
   Instant lost_at(const Table::Row* row) const;
   std::string describe_loss(NodeId node, const std::vector<Rank>& ranks) const;
-  std::string describe_doubt(NodeId source, NodeId destination, const std::vector<Rank>& ranks) const;
+  std::string describe_doubt(NodeId source, NodeId destination,
+                             const std::vector<Rank>& ranks) const;
 
   const JobSpec& spec_;
   const Table& table_;

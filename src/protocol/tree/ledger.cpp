@@ -82,7 +82,8 @@ void Ledger::enter_doubts(const Table& table, Instant now) {
   for (Rank rank = 0; rank < entries_.size(); ++rank) {
     Entry& entry = entries_[rank];
     const bool may_doubt = entry.moving && entry.view.accounted && !entry.view.exited && entry.host;
-    const Table::Row* host = may_doubt ? table.find({entry.view.location.node, *entry.host}) : nullptr;
+    const Table::Row* host =
+        may_doubt ? table.find({entry.view.location.node, *entry.host}) : nullptr;
     const auto doubts = [&](const MoveReport& move) {
       return move.rank == rank && move.in_doubt && move.destination < node_count_;
     };

@@ -16,7 +16,7 @@ class Ledger {
     Instant move_ended;
     bool moving = false;
     bool in_doubt = false;  // its host is in touch, but may have lost it in a vote
-    bool claimed = false;  // a destination in touch may be about to run it
+    bool claimed = false;   // a destination in touch may be about to run it
   };
 
   // With `trust_rumours`, for a member that is not the root but has heard from it.

@@ -128,7 +128,7 @@ struct RankView {
   std::int32_t pid = 0;
   RankStage stage = RankStage::started;
   bool exited = false;
-  bool accounted = false;  // it has exited, or its host is in touch and in no doubt
+  bool accounted = false;   // it has exited, or its host is in touch and in no doubt
   bool amid_moves = false;  // in answer to a Locate: some rank of the job is moving
 };
 

@@ -10,7 +10,8 @@ struct Cuts : ExchangeTest {
   void pass(Duration duration) {
     for (const Instant end = now + duration; now < end;) {
       for (const Action& action : wait(100ms)) {
-        if (std::holds_alternative<AskRoot>(action)) exchange.on_root_answer(remote_rank, view, now);
+        if (std::holds_alternative<AskRoot>(action))
+          exchange.on_root_answer(remote_rank, view, now);
         if (const auto* place = std::get_if<Place>(&action)) on_place(place->call.serial);
         if (const auto* note = std::get_if<history::Note>(&action)) notes.push_back(note->kind);
         stopped |= std::holds_alternative<Verdict>(action);
