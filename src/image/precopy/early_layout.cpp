@@ -39,9 +39,15 @@ bool would_split(const Survivor& lower, const Survivor& upper) {
 
 }  // namespace
 
+// The kernel lists a running process's mappings a few at a time, and lists those again that have
+// merged with later ones in between.
 Layout early_part_of(const Layout& layout) {
   Layout early;
-  std::ranges::copy_if(layout.mappings, std::back_inserter(early.mappings), is_plain);
+  for (const Mapping& mapping : layout.mappings) {
+    while (!early.mappings.empty() && early.mappings.back().range.end() > mapping.range.start)
+      early.mappings.pop_back();
+    if (is_plain(mapping)) early.mappings.push_back(mapping);
+  }
   return early;
 }
 
