@@ -5,6 +5,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/kernel_time.h"
+
 namespace ferry::agent {
 namespace {
 
@@ -25,9 +27,7 @@ void run_round() {
 Performance perform(Instant began, Duration length) {
   double best = 0;
   while (Clock::now() < began + length) best = std::max(best, probe_cpu());
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  const Duration ran = std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+  const Duration ran = read_clock(CLOCK_THREAD_CPUTIME_ID);
   return {true, to_seconds(ran) / to_seconds(Clock::now() - began), best};
 }
 

@@ -38,6 +38,8 @@ class Errand {
   std::uint64_t bytes_per_second() const { return terms_.bytes_per_second; }
 
  private:
+  static constexpr Duration tick_interval = 200ms;
+
   // What has been tried for one rank.
   struct Record {
     std::set<NodeId> shunned;

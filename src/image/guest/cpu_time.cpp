@@ -23,7 +23,7 @@ constexpr CpuTimes never_moved{};
 const auto library_clock =
     reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
 
-int read_clock(clockid_t clock, timespec* time) {
+int read_own_clock(clockid_t clock, timespec* time) {
   if (library_clock != nullptr) return library_clock(clock, time);
   return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
 }
@@ -60,7 +60,7 @@ Duration carried_for(const CpuTimes& carried, clockid_t clock) {
 
 int read_cpu_clock(clockid_t clock, timespec* time) {
   return with_carried_times([&](const CpuTimes& carried) {
-    if (read_clock(clock, time) != 0) return -1;
+    if (read_own_clock(clock, time) != 0) return -1;
     *time = to_timespec(to_duration(*time) + carried_for(carried, clock));
     return 0;
   });
@@ -82,7 +82,7 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const bool of_device = (clock & 7) == 3;
   const bool of_cpu = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID ||
                       (clock < 0 && !of_device);
-  return of_cpu ? read_cpu_clock(clock, time) : read_clock(clock, time);
+  return of_cpu ? read_cpu_clock(clock, time) : read_own_clock(clock, time);
 }
 
 clock_t clock() noexcept {
@@ -111,7 +111,7 @@ clock_t times(tms* used) noexcept {
     return 0;
   });
   timespec now{};
-  read_clock(CLOCK_MONOTONIC, &now);
+  read_own_clock(CLOCK_MONOTONIC, &now);
   return to_duration(now) / tick;
 }
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <thread>
 
-#include "image/threads/clocks.h"
+#include "base/kernel_time.h"
 
 namespace ferry::image {
 namespace {
@@ -26,12 +26,6 @@ constexpr Duration prefault_time_max = 1s;
 
 constexpr Duration idle_credit_max = 20ms;
 constexpr std::uint32_t packing_backoff_max = 32;
-
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return to_duration(time);
-}
 
 Result<> check_batch(const Ranges& runs) {
   const auto fits = [](Range run) {
@@ -141,10 +135,11 @@ Result<> PageSender::send_batch(const Ranges& pages, ByteView contents) {
   Pages message{pages};
   if (block.data() != contents.data()) message.unpacked_digest = digest_of(contents);
   const Instant began = Clock::now();
-  const Duration cpu_time_before = thread_cpu_time();
+  const Duration cpu_time_before = read_clock(CLOCK_THREAD_CPUTIME_ID);
   FERRY_TRY(send_message(stream_, Message(std::move(message))));
   FERRY_TRY(send_block(stream_, block));
-  const Duration waited = Clock::now() - began - (thread_cpu_time() - cpu_time_before);
+  const Duration waited =
+      Clock::now() - began - (read_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_time_before);
   idle_ = std::min(idle_ + waited, idle_credit_max);
   return {};
 }

@@ -14,12 +14,6 @@ namespace {
 constexpr Duration skew_max = 1s;
 constexpr Duration lag_max = 10s;
 
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return to_duration(time);
-}
-
 Duration offset_in(std::string_view text, std::string_view clock) {
   const auto words = words_of(value_after(text, clock));
   if (words.size() != 2) return {};

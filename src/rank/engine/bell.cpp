@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/kernel_time.h"
 
 namespace ferry::rank {
 
@@ -20,9 +21,7 @@ void Bell::start_ringing() {
 }
 
 void Bell::sleep(Lock& lock, Instant until, pollfd first, pollfd second) {
-  constexpr std::int64_t per_second = Duration(1s).count();
-  const std::int64_t nanoseconds = std::max(until - Clock::now(), Duration::zero()).count();
-  const timespec timeout{nanoseconds / per_second, nanoseconds % per_second};
+  const timespec timeout = to_timespec(std::max(until - Clock::now(), Duration::zero()));
   std::array entries{pollfd{.fd = event_.get(), .events = POLLIN}, first, second};
 
   ++sleepers_;
