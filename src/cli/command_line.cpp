@@ -118,6 +118,7 @@ void Syntax::command(std::vector<std::string>& words) {
 
 int run_command_line(std::span<const Subcommand> subcommands, std::vector<std::string> arguments) {
   fill_closed_standard_descriptors();
+  if (arguments.size() == 2 && arguments[0] == "help") arguments = {arguments[1], "--help"};
   const std::string first = arguments.empty() ? "" : arguments[0];
   for (const Subcommand& subcommand : subcommands) {
     if (first == subcommand.name) return run_subcommand(subcommand, std::move(arguments));

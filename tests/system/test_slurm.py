@@ -67,6 +67,7 @@ def test_a_node_in_drain_is_emptied_and_handed_back(slurm):
     wait_until(lambda: slurm.command("sinfo", "-hn", "n1", "-o", "%T").stdout == "drained\n",
                "Slurm to have n1 back")
     assert batch.nodes()["n3"]["ranks"] == [2, 3]
+    assert "cause: ferry drain: Slurm wants the node back" in slurm.command(FERRY, "history").stdout
     slurm.power_off("n1")
     batch.finish_like_an_undisturbed_run(6)
     assert not list(batch.folder.glob("slurm_job_*"))

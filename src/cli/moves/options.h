@@ -14,6 +14,7 @@ struct MoveOptions {
   std::optional<double> timeout_seconds;
   std::optional<std::string> bandwidth;
   bool dry_run = false;
+  std::string reason;
 
   void declare_basics(Syntax& syntax);
   void declare_terms(Syntax& syntax);

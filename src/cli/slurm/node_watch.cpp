@@ -63,7 +63,9 @@ void NodeWatch::react(const std::map<std::string, std::string>& states) {
 void NodeWatch::drain(const Names& nodes) {
   say("Slurm wants {} back, so its ranks move away", compress_hostlist(nodes));
   for (const std::string& node : nodes) busy_until_[node] = never;
-  run(ferry_arguments("drain", nodes), [this, nodes](const Result<std::string>& output) {
+  Names arguments = ferry_arguments("drain", nodes);
+  arguments.insert(arguments.end(), {"--reason", "Slurm wants the node back"});
+  run(std::move(arguments), [this, nodes](const Result<std::string>& output) {
     relay(output);
     for (const std::string& node : nodes)
       busy_until_[node] = Clock::now() + (output ? 0s : retry_delay);
