@@ -61,7 +61,9 @@ grow with every temporary name; a link goes when its file does. On a networked f
 noted. A name is noted before `rename` makes it, since a freeze may come between any two instructions.
 
 Noted files are judged like open ones, so what collides is refused by name. So are links that the rank
-has made, a file that two ranks have written, and more than 4,096 paths. `__pycache__` and `.cache` are
+has made, a file that two ranks have written, and more than 4,096 paths. At first that bound also held
+where both ends see the same disk. Now the fullest folders are listed in place of their files, and the
+destination must see those very folders. Not file systems: a mount can hide a part of one. `__pycache__` and `.cache` are
 left behind: every node has its own under the same names, and they would block every drain.
 
 Measured on a busy machine. Appending a byte with `fopen` and `fclose` on a local disk takes 16 to 19 µs

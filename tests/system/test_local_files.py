@@ -55,9 +55,19 @@ def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, 
     job = start(ferry, hosts, script)
     moved = job.ferry("move", "--json", 0, "--to", "host1")
     assert moved.status == 1 and reason in moved.stdout, moved
-    assert name == "many0" or f"{ferry.folder}/{name}" in moved.stdout
+    assert f"{ferry.folder}/{name}" in moved.stdout
     hosts.network.hosts["host0"].shell(f"rm -r {ferry.folder}/{name}")
     job.move([0], "host1")
+    finish(ferry, job)
+
+
+def test_nothing_is_refused_in_a_folder_that_both_nodes_see(ferry, hosts):
+    common = ferry.make_folder(ferry.root / "common")
+    job = start(ferry, hosts, f"(cd {common}; echo >> both; ln -s both soft$FERRY_RANK; "
+                              "ln both hard$FERRY_RANK; mkdir $FERRY_RANK; "
+                              "seq -f $FERRY_RANK/%g 4100 | xargs touch)")
+    job.drain("host0", "--to", "host1")
+    assert files_on(ferry, hosts, "host1") == ["log.0", "log.1"]
     finish(ferry, job)
 
 

@@ -49,6 +49,15 @@ def test_the_users_settings_stay_unless_they_would_break_ferry(ferry):
     assert run.lines() == ["^han romio321"] * 4
 
 
+# By the bare system call, as a static wrapper would. The C library's calls keep the preload.
+WITHOUT_PRELOAD = ["/usr/bin/python3", "-c", """
+import ctypes, os, sys
+del os.environ["LD_PRELOAD"]
+libc, path, execve = ctypes.CDLL(None), sys.argv[1].encode(), 59
+libc.syscall(execve, path, (ctypes.c_char_p * 2)(path), ctypes.c_void_p.in_dll(libc, "environ"))
+"""]
+
+
 @pytest.mark.parametrize("command, words", [
     ([program("defects/spawn")], "MPI_Comm_spawn"),
     ([program("strangers/on_debians_mpich")], "was built for ch4:ucx"),
@@ -57,7 +66,7 @@ def test_the_users_settings_stay_unless_they_would_break_ferry(ferry):
     (["env", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", program("defects/cancel")],
      "did not load ferry's provider"),
     (["env", "-u", "FLUX_JOB_ID", program("defects/cancel")], "removed FLUX_JOB_ID"),
-    (["env", "-u", "LD_PRELOAD", program("defects/cancel")], "did not load ferry's provider"),
+    ([*WITHOUT_PRELOAD, program("defects/cancel")], "did not load ferry's provider"),
 ])
 def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
     run = ferry.run("--local", 2, "-n", 4, *command)

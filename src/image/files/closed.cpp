@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <map>
 
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -11,9 +13,6 @@ namespace ferry::image {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The freeze looks at each, and the destination holds a descriptor for each that travels.
-constexpr std::size_t written_paths_max = 4096;
 
 // Programs remake these, and every node has its own under the same names.
 bool is_cache(std::string_view path) {
@@ -30,8 +29,7 @@ void add_tree(int pid, const std::string& folder, std::set<std::string>& paths) 
   const std::string source = seen_by(pid, folder);
   std::error_code error;
   fs::recursive_directory_iterator entry(source, error);
-  for (; !error && entry != decltype(entry)() && paths.size() <= written_paths_max;
-       entry.increment(error)) {
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
     add_path(pid, folder + entry->path().native().substr(source.size()), paths);
   }
 }
@@ -51,14 +49,26 @@ Result<std::set<std::string>> written_paths(int pid) {
     if (path.empty()) continue;
     path.ends_with('/') ? add_tree(pid, path.substr(0, path.size() - 1), paths)
                         : add_path(pid, path, paths);
-    if (paths.size() <= written_paths_max) continue;
-    return fail(
-        "it has written more than {} files on this node's own disks, such as {}; remove some, or "
-        "use a shared file system",
-        written_paths_max, path);
   }
   if (!error || error == std::errc::no_such_file_or_directory) return paths;
   return fail("cannot list the files that it has written: {}", error.message());
+}
+
+std::vector<std::string> take_crowded_folders(std::set<std::string>& paths) {
+  if (paths.size() <= written_paths_max) return {};
+  std::map<std::string, std::vector<std::string>> by_folder;
+  for (const std::string& path : paths) by_folder[fs::path(path).parent_path()].push_back(path);
+  std::vector<std::string> folders;
+  folders.reserve(by_folder.size());
+  for (const auto& [folder, inside] : by_folder) folders.push_back(folder);
+  std::ranges::sort(folders, std::greater(),
+                    [&](const std::string& folder) { return by_folder[folder].size(); });
+  std::size_t taken = 0;
+  for (; paths.size() > written_paths_max; ++taken) {
+    for (const std::string& path : by_folder[folders[taken]]) paths.erase(path);
+  }
+  folders.resize(taken);
+  return folders;
 }
 
 }  // namespace ferry::image

@@ -3,12 +3,20 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
 namespace ferry::image {
 
+// That can travel. Each costs time in the freeze, and a descriptor at the destination.
+constexpr std::size_t written_paths_max = 4096;
+
 // Those that still exist.
 Result<std::set<std::string>> written_paths(int pid);
+
+// Takes out what is in the fullest folders until few enough paths are left, and names those
+// folders.
+std::vector<std::string> take_crowded_folders(std::set<std::string>& paths);
 
 }  // namespace ferry::image

@@ -112,7 +112,14 @@ void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
 }
 
 Result<> FileTable::add_closed(FileList& list) {
-  for (const std::string& path : FERRY_TRY(written_paths(pid_))) {
+  std::set<std::string> paths = FERRY_TRY(written_paths(pid_));
+  for (const std::string& folder : take_crowded_folders(paths)) {
+    struct stat status{};
+    if (stat(seen_by(pid_, folder).c_str(), &status) != 0) continue;
+    list.crowded_folders.push_back(
+        {.path = folder, .stamp = stamp_of(status), .device = status.st_dev});
+  }
+  for (const std::string& path : paths) {
     const std::string source = seen_by(pid_, path);
     struct stat status{};
     if (lstat(source.c_str(), &status) != 0) continue;

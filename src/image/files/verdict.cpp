@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <set>
 
+#include "image/files/closed.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -91,6 +92,13 @@ Result<std::string> writable_ancestor(const std::string& path, const FileList& l
 Result<> check_folders_and_links(const FileList& list) {
   for (const std::string& folder : list.folders) {
     if (access(folder.c_str(), F_OK) != 0) FERRY_TRY(writable_ancestor(folder, list));
+  }
+  for (struct stat here{}; const File& folder : list.crowded_folders) {
+    if (look_up(folder.path, here) && is_same_file(folder, list, here)) continue;
+    return fail(
+        "it has written more than {} files on its node's own disks, and the destination does not "
+        "see those in {}; remove some, or use a shared file system",
+        written_paths_max, folder.path);
   }
   for (struct stat here{}; const Link& link : list.links) {
     if (lstat(link.path.c_str(), &here) == 0 && here.st_ino == link.inode) continue;

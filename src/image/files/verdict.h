@@ -14,6 +14,7 @@ struct FileList {
   std::vector<uid_t> owners;  // of the process's paths at the source, which it trusts already
   std::vector<std::string> folders;  // that it has made
   std::vector<Link> links;
+  std::vector<File> crowded_folders;  // with too many of its files to list, let alone send
 };
 
 // Of the files, the working directory, and all folders above them.
@@ -32,7 +33,7 @@ enum class Verdict {
 // An error if a different file is in the way, or this one cannot be put here.
 Result<Verdict> judge(const File& file, const FileList& list);
 
-// An error if this host lacks one of the links, or one of the folders and cannot make it.
+// An error if this host does not see a link or a crowded folder, or cannot make a folder.
 Result<> check_folders_and_links(const FileList& list);
 
 // The nearest folder above `path` that exists, if the user may safely make files in it.
