@@ -89,6 +89,10 @@ io_uring, seccomp filters, a main thread that has ended. Lost without a word: NU
 `recvmsg` can still come back short. A robust mutex that is held in a shared file mapping is marked
 as abandoned when either copy of the process is dropped.
 
+The kernel counts written pages of a file in hugetlbfs apart from `Anonymous`, so a private mapping of
+one, as libhugetlbfs makes for the heap, looked untouched. They are counted now. That was found by
+reading and has not been run: no test machine had huge pages reserved.
+
 Moves between different kernels are in scale.md. Different CPUs were only simulated, with features
 hidden by `GLIBC_TUNABLES`. `--common-cpu` binds the C library, OpenBLAS, MKL and NumPy by their own settings,
 of which only the first was tried; code that asks the CPU itself is not bound.

@@ -50,7 +50,8 @@ std::vector<Entry> parse_entries(std::string_view text) {
   for (const std::string_view line : lines_of(text)) {
     if (line[0] < 'A' || line[0] > 'Z') {
       entries.push_back(parse_heading(line));
-    } else if (line.starts_with("Anonymous:") || line.starts_with("Swap:")) {
+    } else if (line.starts_with("Anonymous:") || line.starts_with("Swap:") ||
+               line.starts_with("Private_Hugetlb:")) {
       entries.back().private_bytes += leading_number(words_of(line).at(1)) * kibibyte;
     } else if (line.starts_with("VmFlags:")) {
       entries.back().flags = line.substr(line.find(':'));
