@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <memory>
 #include <thread>
 #include <utility>
 
@@ -14,9 +15,9 @@ std::thread start_deaf_thread(Arguments&&... arguments) {
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread thread(std::forward<Arguments>(arguments)...);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return thread;
+  const auto restore = [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
+  const std::unique_ptr<sigset_t, decltype(restore)> afterwards(&before);
+  return std::thread(std::forward<Arguments>(arguments)...);
 }
 
 }  // namespace ferry

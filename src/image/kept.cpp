@@ -11,6 +11,7 @@
 #include <future>
 #include <thread>
 
+#include "base/catching.h"
 #include "base/codec.h"
 #include "base/folders.h"
 #include "base/installation.h"
@@ -94,10 +95,14 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& be
 
 Kept::~Kept() {
   socket_.reset();
-  std::packaged_task<void(int, std::string)> burial(bury);
-  const std::future<void> buried = burial.get_future();
-  std::thread(std::move(burial), keeper_pid_, scratch_folder_).detach();
-  buried.wait_for(patience);
+  const Result<> begun = catching([this] {
+    std::packaged_task<void(int, std::string)> burial(bury);
+    const std::future<void> buried = burial.get_future();
+    std::thread(std::move(burial), keeper_pid_, scratch_folder_).detach();
+    buried.wait_for(patience);
+    return Result<>();
+  });
+  if (!begun) bury(keeper_pid_, scratch_folder_);
 }
 
 Result<> Kept::spawn() {

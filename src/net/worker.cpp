@@ -43,7 +43,10 @@ struct Worker::State : std::enable_shared_from_this<State> {
 
 Worker::Worker(Loop& loop) : state_(std::make_shared<State>()) {
   state_->loop = &loop;
-  start_deaf_thread([state = state_] { state->serve(); }).detach();
+  started_ = catching([this] {
+    start_deaf_thread([state = state_] { state->serve(); }).detach();
+    return Result<>();
+  });
 }
 
 Worker::~Worker() {
@@ -55,6 +58,7 @@ Worker::~Worker() {
 
 void Worker::enqueue(Task work, Task done) {
   state_->callbacks.push_back(std::move(done));
+  if (!started_) return state_->loop->post([state = state_] { state->call_back(); });
   const std::lock_guard lock(state_->mutex);
   state_->work.push_back(std::move(work));
   state_->changed.notify_one();

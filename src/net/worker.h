@@ -1,6 +1,7 @@
 // A thread for blocking calls, so that the loop never waits. It takes no signals.
 #pragma once
 
+#include "base/catching.h"
 #include "net/loop.h"
 
 namespace ferry::net {
@@ -12,12 +13,13 @@ class Worker {
   // Does not wait. What is queued still runs, so work must own all it uses; no `done` follows.
   ~Worker();
 
-  // In order. `work` is destroyed on the worker's thread, and then `done` gets its result on the
-  // loop's.
+  // In order. `work` is destroyed on the worker's thread, and then `done` gets its Result on the
+  // loop's. If there is no thread to be had, no work runs and each fails.
   template <class Work, class Done>
   void run(Work work, Done done) {
     const auto result = std::make_shared<decltype(work())>();
-    enqueue([result, work = std::move(work)] { *result = work(); },
+    if (!started_) *result = tl::unexpected(started_.error());
+    enqueue([result, work = std::move(work)] { *result = catching(work); },
             [result, done = std::move(done)] { done(std::move(*result)); });
   }
   void run(Task work) {
@@ -29,6 +31,7 @@ class Worker {
 
   struct State;
   std::shared_ptr<State> state_;
+  Result<> started_;
 };
 
 }  // namespace ferry::net

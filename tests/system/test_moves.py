@@ -3,6 +3,7 @@
 import concurrent.futures
 import os
 import random
+import resource
 import signal
 import time
 from pathlib import Path
@@ -308,4 +309,24 @@ def test_node_with_too_little_memory_is_refused_or_passed_over(ferry, cluster):
     refused = trial.job.ferry("drain", "host1", "--to", "host2", "--json")
     assert outcomes(refused) == ["refused"] and "too little memory" in refused.stderr
     assert [move["to"] for move in trial.job.drain("host1")["moves"]] == ["host3"]
+    trial.finish()
+
+
+@pytest.mark.parametrize("point", ["source.prepare", "source.freeze", "source.copy", "source.resume",
+                                   "destination.prepare", "destination.copy"])
+def test_an_agent_that_can_start_no_thread_keeps_its_ranks(ferry, point):
+    if os.geteuid() == 0 and not ferry.unprivileged:
+        pytest.skip("no limit on threads binds root")
+    trial = Trial(ferry, "-n 4 --local 2")
+    agent = trial.job.node("local0" if point.startswith("source") else "local1")["pid"]
+    trial.holds.arm(point)
+    command = trial.begin("move", 0, "--to", "local1")
+    trial.holds.wait(point)
+    ferry.execute("prlimit", f"--pid={agent}", "--nproc=1:").ok()
+    trial.holds.release(point)
+    first = command.wait()
+    assert first.status == (0 if point == "source.resume" else 1), first.stderr
+    trial.wait_for_progress()
+    ferry.execute("prlimit", f"--pid={agent}", f"--nproc={resource.getrlimit(resource.RLIMIT_NPROC)[0]}:").ok()
+    trial.job.move([0], "local1")
     trial.finish()

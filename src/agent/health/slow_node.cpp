@@ -65,9 +65,10 @@ void SlowNodeWatch::take_vitals() {
     counters_.reset();
     return go_on();
   }
-  worker_.run([patients] { return std::pair{read_counters(patients), probe_cpu()}; },
-              [this, go_on](std::pair<Counters, double> reading) {
-                enter(std::move(reading.first), reading.second);
+  using Reading = Result<std::pair<Counters, double>>;
+  worker_.run([patients] { return Reading({read_counters(patients), probe_cpu()}); },
+              [this, go_on](Reading reading) {
+                if (reading) enter(std::move(reading->first), reading->second);
                 go_on();
               });
 }
@@ -111,14 +112,14 @@ void SlowNodeWatch::act(Watchman::Survey) {
 
 void SlowNodeWatch::act(const Watchman::Perform& perform) {
   worker_.run(
-      [threads = perform.audition.threads] {
+      [threads = perform.audition.threads]() -> Result<health::Performance> {
         const Counters before = read_counters({});
         health::Performance performance = probe_node(threads, audition_length);
         performance.io_pressure = vitals_between(before, read_counters({})).io_pressure;
         return performance;
       },
-      [this](const health::Performance& performance) {
-        watchman_.on_performed(performance);
+      [this](const Result<health::Performance>& performance) {
+        watchman_.on_performed(performance.value_or(health::Performance{}));
         carry_out();
       });
 }

@@ -46,9 +46,9 @@ void Feed::await_input() {
   reader_.run(
       [input = input_] {
         input->await();
-        return true;
+        return Result<>();
       },
-      [this](bool) {
+      [this](const Result<>&) {
         busy_ = false;
         if (!feeder_.has_leave()) feeder_.offer(claim());
         go_on();

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/catching.h"
 #include "base/kernel_time.h"
 
 namespace ferry::image {
@@ -93,7 +94,7 @@ Result<> on_each(Streams streams, const std::function<Result<>(Stream&)>& work) 
   Result<> outcome;
   std::atomic_flag failed;
   const auto attempt = [&](Stream* stream) {
-    Result<> result = work(*stream);
+    Result<> result = catching([&] { return work(*stream); });
     if (result || failed.test_and_set()) return;
     outcome = std::move(result);
     for (const auto& other : streams) {
