@@ -77,6 +77,10 @@ Key Key::for_job(JobId job) const {
   return key;
 }
 
+Signature Key::permit_for(JobId job) const {
+  return sign("permit", encode(job));
+}
+
 Signature Key::sign(std::string_view purpose, ByteView message) const {
   Bytes input = encode(std::string(purpose));
   input.insert(input.end(), message.begin(), message.end());

@@ -5,6 +5,7 @@
 // launch that fails leaves nothing to undo, and no late or repeated message can start a rank twice.
 #pragma once
 
+#include <array>
 #include <variant>
 
 #include "protocol/job_spec.h"
@@ -22,6 +23,7 @@ struct Offer {
   std::string version;  // of ferry
   JobSpec spec;
   NodeRange nodes;
+  std::array<std::byte, 32> permit{};  // from the root key
   bool running = false;  // the job started long ago: join at once, with no ranks
 };
 

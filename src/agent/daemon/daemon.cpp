@@ -136,6 +136,9 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
         fmt::format("its agent runs ferry {} and the launcher {}; install the same on both",
                     FERRY_VERSION, offer.version)};
   }
+  if (!net::equal_in_constant_time(offer.permit, root_key_.permit_for(offer.spec.id))) {
+    return Declined{"its agent takes a job only from a holder of the root key"};
+  }
   if (reservation_ && reservation_->offer.spec.id == offer.spec.id) {
     const protocol::Offer& first = reservation_->offer;
     return Declined{fmt::format("its agent is also that of node {}; list each agent once",
@@ -167,7 +170,7 @@ void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
                 [this](const Error&) { become_idle(); });
   reservation_ = Reservation{std::move(offer), std::move(parent)};
   reservation_->others = std::make_unique<Offering>(
-      loop_, reservation_->offer.spec, net::Credentials{job, root_key_.for_job(job)}, others,
+      loop_, reservation_->offer.spec, root_key_, others,
       [this](const Result<>& outcome) { answer_parent(outcome); });
   idle_after_.after(launch_timeout, [this] { become_idle(); });
 }
@@ -185,7 +188,7 @@ void Daemon::serve(protocol::Offer offer) {
   debug("{} job {} as node {}", offer.running ? "rejoining" : "starting", offer.spec.name,
         offer.nodes.first);
   // The job is dropped in a turn of its own, and not from within one of its parts.
-  job_ = std::make_unique<Job>(loop_, std::move(offer.spec), credentials, offer.nodes.first,
+  job_ = std::make_unique<Job>(loop_, std::move(offer.spec), credentials, offer.permit, offer.nodes.first,
                                [this] { idle_after_.after(0s, [this] { become_idle(); }); });
   if (!offer.running) job_->start_first_ranks();
 }

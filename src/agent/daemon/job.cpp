@@ -30,9 +30,10 @@ constexpr Duration invitation_timeout = 5s;
 }  // namespace
 
 struct Job::Parts {
-  Parts(net::Loop& loop, protocol::JobSpec job_spec, const net::Credentials& credentials,
+  Parts(net::Loop& loop, protocol::JobSpec job_spec, const net::Credentials& credentials, const net::Signature& job_permit,
         NodeId self, net::Task over)
       : spec(std::move(job_spec)),
+        permit(job_permit),
         on_over(std::move(over)),
         mesh(loop, credentials, self, spec.addresses()),
         context{loop, mesh, spec, credentials, self, random_number()},
@@ -124,7 +125,7 @@ struct Job::Parts {
   // If that node's agent has restarted, it comes back as an empty spare.
   void invite(NodeId node) {
     if (ending || invitations.contains(node)) return;
-    const protocol::Offer offer{FERRY_VERSION, spec, {node, node + 1}, true};
+    const protocol::Offer offer{FERRY_VERSION, spec, {node, node + 1}, permit, true};
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
                                 offer, invitation_timeout,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
@@ -180,6 +181,7 @@ struct Job::Parts {
   }
 
   const protocol::JobSpec spec;
+  const net::Signature permit;
   net::Task on_over;
   bool ending = false;
   bool leaving = false;
@@ -200,10 +202,10 @@ struct Job::Parts {
   net::Timer quit_deadline;
 };
 
-Job::Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, NodeId self,
+Job::Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, const net::Signature& permit, NodeId self,
          net::Task on_over)
     : parts_(
-          std::make_unique<Parts>(loop, std::move(spec), credentials, self, std::move(on_over))) {}
+          std::make_unique<Parts>(loop, std::move(spec), credentials, permit, self, std::move(on_over))) {}
 
 Job::~Job() = default;
 

@@ -11,7 +11,7 @@ namespace ferry::agent {
 class Offering {
  public:
   // `done` is called once: when all have accepted, or with an error that names one that has not.
-  Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
+  Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Key& root_key,
            protocol::NodeRange nodes, std::function<void(Result<>)> done);
 
   void start();
@@ -33,6 +33,7 @@ class Offering {
   net::Loop& loop_;
   const protocol::JobSpec& spec_;
   net::Credentials credentials_;
+  net::Signature permit_;
   std::function<void(Result<>)> done_;
   Instant patient_until_;
   net::Timer first_check_;

@@ -11,6 +11,7 @@ Launch::Launch(net::Loop& loop, Plan plan)
       launcher_(plan.launcher),
       common_cpu_(plan.common_cpu),
       spec_(std::move(plan.spec)),
+      root_key_(plan.root_key),
       credentials_{spec_.id, plan.root_key.for_job(spec_.id)},
       agents_(loop, std::move(plan.agent_commands), spec_.nodes, plan.root_key) {}
 
@@ -29,7 +30,7 @@ Result<> Launch::start_agents_and_ranks() {
     const CommonCpu asking(loop_, spec_, credentials_, on_step_done());
     FERRY_TRY(await_step());
   }
-  agent::Offering offering(loop_, spec_, credentials_, {0, spec_.node_count()}, on_step_done());
+  agent::Offering offering(loop_, spec_, root_key_, {0, spec_.node_count()}, on_step_done());
   FERRY_TRY(await_step());
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
   offering.start();

@@ -32,6 +32,7 @@ class Launch {
   Launcher launcher_;
   bool common_cpu_;
   protocol::JobSpec spec_;
+  net::Key root_key_;
   net::Credentials credentials_;
   OwnAgents agents_;
   std::optional<Result<>> step_outcome_;
