@@ -16,6 +16,7 @@ int main(int count, char** arguments) {
       {"metrics", "Print a job's metrics for Prometheus", declare_metrics},
       {"check", "Try whether this host can run and move ranks", declare_check},
       {"agent", "Serve jobs on this node", declare_agent},
+      {"watch", "Drain the nodes that Slurm wants back; 'ferry run' starts this", declare_watch},
   };
   return run_command_line(subcommands, {arguments + 1, arguments + count});
 }

@@ -10,7 +10,6 @@
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
 #include "cli/seconds.h"
-#include "cli/slurm/node_watch.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -146,12 +145,7 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
       console.stop_job({exit_timed_out, fmt::format("the job ran out of its {:g} s", *seconds)});
     });
   }
-  std::optional<slurm::NodeWatch> node_watch;
-  if (launch.launcher() == Launcher::slurm) {
-    node_watch.emplace(loop, launch.spec(), options.hand_back);
-  }
   const int exit_status = foreground.follow();
-  node_watch.reset();
   if (foreground.parting() == Console::Parting::job_goes_on) return exit_status;
   launch.await_agents();
   if (options.job.stand_ins) agent::remove_contact(launch.spec().id);
@@ -174,6 +168,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log) {
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
+  launch.watch_slurm(options.hand_back);
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
         launch.spec().name);

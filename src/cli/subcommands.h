@@ -18,5 +18,6 @@ Action declare_trace(Syntax& syntax);
 Action declare_metrics(Syntax& syntax);
 Action declare_check(Syntax& syntax);
 Action declare_agent(Syntax& syntax);
+Action declare_watch(Syntax& syntax);
 
 }  // namespace ferry::cli

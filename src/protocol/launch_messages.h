@@ -24,10 +24,14 @@ struct Offer {
   JobSpec spec;
   NodeRange nodes;
   std::array<std::byte, 32> permit{};  // from the root key
-  bool running = false;  // the job started long ago: join at once, with no ranks
+  bool running = false;                // the job started long ago: join at once, with no ranks
 };
 
+// By an agent that was started for one job, from then or from the last Stay.
+constexpr Duration wait_for_offer = 40s;
+
 struct Start {};
+struct Stay {};     // Accepted
 struct Dismiss {};  // to an agent that was started for a job that will not run; Accepted
 struct Knock {};    // Serving
 struct AskSpec {};  // JobSpec
@@ -48,7 +52,7 @@ struct Serving {
   bool this_job = false;
 };
 
-using LaunchRequest = std::variant<Knock, Offer, Start, Dismiss, AskSpec, AskCpu>;
+using LaunchRequest = std::variant<Knock, Offer, Start, Dismiss, AskSpec, AskCpu, Stay>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu>;
 
 }  // namespace ferry::protocol

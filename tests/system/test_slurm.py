@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 
 import pytest
 
@@ -86,6 +87,22 @@ def test_ranks_of_a_failing_node_stay_in_the_step_and_survive_its_going_down(slu
     slurm.power_off("n2")
     slurm.set_state("n2", "DOWN")
     batch.finish_like_an_undisturbed_run(3)
+
+
+@pytest.mark.parametrize("run", ["ferry run --detach {}", "ferry run {} & echo $! >launcher; wait"],
+                         ids=["detached", "killed"])
+def test_a_node_is_emptied_while_the_job_has_no_launcher(slurm, run):
+    run = run.format(f"-n 2 --spares 1 {' '.join(map(str, TRAFFIC))} --until stop")
+    batch = Batch(slurm, "--nodes=3", "--wrap",
+                  f"{run}; until [ -e stop ]; do sleep 0.1; done; ferry attach")
+    batch.wait_for_state("n1", "active")
+    if "launcher" in run:
+        batch.wait_for(lambda: "step 1 " in batch.read("out"), "the first line")
+        os.kill(int(batch.read("launcher")), signal.SIGKILL)
+    slurm.set_state("n1", "DRAIN")
+    batch.wait_for_state("n1", "drained")
+    (batch.folder / "stop").touch()
+    assert batch.sbatch.wait().status == 0, batch.read("err")
 
 
 def test_a_node_that_is_resumed_becomes_a_spare_and_scancel_leaves_nothing(slurm):

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import program
+from harness import program, wait_until
 from harness.sshd import SshHosts
 
 ENDS = program("launch/ends")
@@ -62,4 +62,27 @@ def test_a_host_that_cannot_be_entered_fails_the_launch_and_frees_the_others(hos
     (line,) = finished.stderr.splitlines()
     assert (finished.status, finished.stdout) == (125, "")
     assert "cannot start an agent on" in line and words in line
+    check_nothing_left(hosts)
+
+
+def test_agents_wait_for_a_slow_launch_but_not_long_for_a_dead_one(ferry, hosts):
+    """Both launches wait for host1, whose ssh stands still until the first's agent has gone."""
+    slow_ssh = ferry.folder / "slow-ssh"
+    slow_ssh.write_text(f"""#!/bin/sh
+        case "$*" in *" host1 "*) until [ -e go ]; do sleep 0.1; done; esac
+        exec {hosts.ssh} "$@" """)
+    slow_ssh.chmod(0o755)
+    hosts.ssh = str(slow_ssh)
+
+    def has_agent(name):
+        return '"ferry"' in hosts.network.hosts[name].shell("ss -Hltnp")
+
+    living = hosts.start("--host", "host0,host1", "true")
+    living.wait_for(lambda: has_agent("host0"), "the agent on host0")
+    dead = hosts.start("--host", "host2,host1", "true")
+    dead.wait_for(lambda: has_agent("host2"), "the agent on host2")
+    dead.process.kill()
+    wait_until(lambda: not has_agent("host2"), "the agent to give up")
+    (ferry.folder / "go").touch()
+    living.wait().ok()
     check_nothing_left(hosts)

@@ -29,7 +29,12 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenu
       tenure_(tenure),
       idle_after_(loop),
       listener_(loop, std::move(socket), root_key, listener_handlers()) {
-  if (tenure == Tenure::one_job) idle_after_.after(launch_timeout, [this] { become_idle(); });
+  await_offer();
+}
+
+void Daemon::await_offer() {
+  if (tenure_ != Tenure::one_job || job_ || reservation_) return;
+  idle_after_.after(protocol::wait_for_offer, [this] { become_idle(); });
 }
 
 void Daemon::shut_down(int signal_number) {
@@ -103,10 +108,14 @@ void Daemon::hear_visitor(JobId id, ConnectionPointer connection, protocol::Laun
     reply(*connection, protocol::Accepted{});
     if (!job_ && tenure_ == Tenure::one_job) become_idle();
   };
+  const auto stay = [&](protocol::Stay) {
+    reply(*connection, protocol::Accepted{});
+    await_offer();
+  };
   const auto tell_cpu = [&](protocol::AskCpu) {
     reply(*connection, protocol::Cpu{image::host_cpu_features()});
   };
-  std::visit(Overloaded{knock, dismiss, tell_cpu,
+  std::visit(Overloaded{knock, dismiss, stay, tell_cpu,
                         [&](protocol::Offer& offer) { consider(id, connection, std::move(offer)); },
                         [&](auto&) { visitors_.remove(connection); }},
              request);
@@ -169,9 +178,9 @@ void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
   parent->start([this, job](net::Topic, ByteView) { start_if_reserved(job); },
                 [this](const Error&) { become_idle(); });
   reservation_ = Reservation{std::move(offer), std::move(parent)};
-  reservation_->others = std::make_unique<Offering>(
-      loop_, reservation_->offer.spec, root_key_, others,
-      [this](const Result<>& outcome) { answer_parent(outcome); });
+  reservation_->others =
+      std::make_unique<Offering>(loop_, reservation_->offer.spec, root_key_, others,
+                                 [this](const Result<>& outcome) { answer_parent(outcome); });
   idle_after_.after(launch_timeout, [this] { become_idle(); });
 }
 
@@ -188,7 +197,8 @@ void Daemon::serve(protocol::Offer offer) {
   debug("{} job {} as node {}", offer.running ? "rejoining" : "starting", offer.spec.name,
         offer.nodes.first);
   // The job is dropped in a turn of its own, and not from within one of its parts.
-  job_ = std::make_unique<Job>(loop_, std::move(offer.spec), credentials, offer.permit, offer.nodes.first,
+  job_ = std::make_unique<Job>(loop_, std::move(offer.spec), credentials, offer.permit,
+                               offer.nodes.first,
                                [this] { idle_after_.after(0s, [this] { become_idle(); }); });
   if (!offer.running) job_->start_first_ranks();
 }

@@ -30,6 +30,7 @@ class Daemon {
   };
 
   net::Listener::Handlers listener_handlers();
+  void await_offer();
   Job* serving(JobId job);
   Job* start_if_reserved(JobId job);
 

@@ -30,8 +30,8 @@ constexpr Duration invitation_timeout = 5s;
 }  // namespace
 
 struct Job::Parts {
-  Parts(net::Loop& loop, protocol::JobSpec job_spec, const net::Credentials& credentials, const net::Signature& job_permit,
-        NodeId self, net::Task over)
+  Parts(net::Loop& loop, protocol::JobSpec job_spec, const net::Credentials& credentials,
+        const net::Signature& job_permit, NodeId self, net::Task over)
       : spec(std::move(job_spec)),
         permit(job_permit),
         on_over(std::move(over)),
@@ -202,10 +202,10 @@ struct Job::Parts {
   net::Timer quit_deadline;
 };
 
-Job::Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, const net::Signature& permit, NodeId self,
-         net::Task on_over)
-    : parts_(
-          std::make_unique<Parts>(loop, std::move(spec), credentials, permit, self, std::move(on_over))) {}
+Job::Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials,
+         const net::Signature& permit, NodeId self, net::Task on_over)
+    : parts_(std::make_unique<Parts>(loop, std::move(spec), credentials, permit, self,
+                                     std::move(on_over))) {}
 
 Job::~Job() = default;
 

@@ -9,8 +9,8 @@ namespace ferry::agent {
 class Job {
  public:
   // Once `on_over` has been called, the job has left nothing on this node and may be dropped.
-  Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials, const net::Signature& permit, NodeId self,
-      net::Task on_over);
+  Job(net::Loop& loop, protocol::JobSpec spec, const net::Credentials& credentials,
+      const net::Signature& permit, NodeId self, net::Task on_over);
   ~Job();
 
   const protocol::JobSpec& spec() const;

@@ -26,13 +26,12 @@ std::string advice_for(const Error& error) {
 
 }  // namespace
 
-Offering::Offering(net::Loop& loop, const protocol::JobSpec& spec,
-                   const net::Key& root_key, protocol::NodeRange nodes,
-                   std::function<void(Result<>)> done)
+Offering::Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Key& root_key,
+                   protocol::NodeRange nodes, std::function<void(Result<>)> done)
     : loop_(loop),
       spec_(spec),
       credentials_{spec.id, root_key.for_job(spec.id)},
- permit_(root_key.permit_for(spec.id)),
+      permit_(root_key.permit_for(spec.id)),
       done_(std::move(done)),
       patient_until_(Clock::now() + patience),
       first_check_(loop) {
@@ -52,10 +51,10 @@ void Offering::start() {
 }
 
 void Offering::offer(Branch& branch) {
-  branch.asking =
-      request(loop_, spec_.nodes[branch.nodes.first].address, credentials_,
-              protocol::Offer{FERRY_VERSION, spec_, branch.nodes, permit_}, timeout_for(branch.nodes),
-              [this, &branch](Result<Response> answer) { hear(branch, std::move(answer)); });
+  branch.asking = request(
+      loop_, spec_.nodes[branch.nodes.first].address, credentials_,
+      protocol::Offer{FERRY_VERSION, spec_, branch.nodes, permit_}, timeout_for(branch.nodes),
+      [this, &branch](Result<Response> answer) { hear(branch, std::move(answer)); });
 }
 
 void Offering::hear(Branch& branch, Result<Response> answer) {

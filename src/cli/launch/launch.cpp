@@ -2,7 +2,10 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/offering.h"
+#include "base/installation.h"
+#include "base/log.h"
 #include "cli/launch/common_cpu.h"
+#include "cli/launch/reminders.h"
 
 namespace ferry::cli {
 
@@ -24,6 +27,7 @@ Result<> Launch::start() {
 }
 
 Result<> Launch::start_agents_and_ranks() {
+  const Reminders reminders(loop_, spec_.nodes, credentials_);
   agents_.start(on_step_done());
   FERRY_TRY(await_step());
   if (common_cpu_) {
@@ -39,6 +43,16 @@ Result<> Launch::start_agents_and_ranks() {
 
 void Launch::cancel(Error why) {
   on_step_done()(tl::unexpected(std::move(why)));
+}
+
+void Launch::watch_slurm(bool hand_back) {
+  if (launcher_ != Launcher::slurm) return;
+  std::vector<std::string> arguments = {own_executable(), "watch", "--job",
+                                        agent::format_job_id(spec_.id)};
+  if (hand_back) arguments.emplace_back("--hand-back");
+  arguments.emplace_back("--while");
+  const Result<> started = agents_.accompany(std::move(arguments));
+  if (!started) say("Slurm's node states will not be heeded: {}", started.error().message);
 }
 
 void Launch::await_agents() {

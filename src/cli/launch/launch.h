@@ -15,10 +15,12 @@ class Launch {
   Result<> start();
   void cancel(Error why);  // from a handler, during start()
 
+  // Under Slurm: starts `ferry watch`, which lasts as long as srun does.
+  void watch_slurm(bool hand_back);
+
   // Once the job has ended.
   void await_agents();
 
-  Launcher launcher() const { return launcher_; }
   const protocol::JobSpec& spec() const { return spec_; }
   const net::Credentials& credentials() const { return credentials_; }
   OwnAgents& agents() { return agents_; }

@@ -1,9 +1,11 @@
 #include "cli/launch/own_agents.h"
 
+#include <fcntl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include "agent/daemon/request.h"
+#include "base/spawn.h"
 
 namespace ferry::cli {
 namespace {
@@ -69,6 +71,16 @@ void OwnAgents::relay_log() {
   text.resize(std::max<ssize_t>(read(log_.read_end.get(), text.data(), text.size()), 0));
   (void)write_all(STDERR_FILENO, text);
   log_watch_->when_readable([this] { relay_log(); });
+}
+
+Result<> OwnAgents::accompany(std::vector<std::string> arguments) {
+  if (children_.empty()) return {};
+  arguments.push_back(std::to_string(children_.begin()->first));
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  const pid_t pid = FERRY_TRY(
+      spawn({std::move(arguments), {nothing.get(), nothing.get(), log_.write_end.get()}}));
+  children_.emplace(pid, &companion_);
+  return {};
 }
 
 void OwnAgents::on_death(std::function<void(NodeId)> handle) {

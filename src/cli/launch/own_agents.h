@@ -17,6 +17,10 @@ class OwnAgents {
   // Fills in the nodes' ports. `done` is called once.
   void start(std::function<void(Result<>)> done);
 
+  // Runs a program beside the one command that has started all agents, whose pid it gets as its
+  // last argument. What it says is passed on as theirs is.
+  Result<> accompany(std::vector<std::string> arguments);
+
   // Of an agent that is a child of this process; also of one that has died already.
   void on_death(std::function<void(NodeId)> handle);
 
@@ -42,6 +46,7 @@ class OwnAgents {
   std::vector<AgentCommand> commands_;
   std::vector<protocol::NodeSpec>& nodes_;
   net::Key root_key_;
+  AgentCommand companion_{AgentCommand::Kind::overseer};
   std::size_t commands_run_ = 0;
   std::map<std::size_t, AgentStart> starting_;
   std::map<pid_t, const AgentCommand*> children_;

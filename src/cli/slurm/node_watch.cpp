@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "agent/contact.h"
 #include "agent/run_program.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
@@ -35,9 +34,9 @@ void relay(const Result<std::string>& output) {
 
 }  // namespace
 
-NodeWatch::NodeWatch(net::Loop& loop, const protocol::JobSpec& spec, bool hand_back)
-    : loop_(loop), job_(spec.id), hand_back_(hand_back), next_poll_(loop) {
-  for (const protocol::NodeSpec& node : spec.nodes) nodes_.push_back(node.name);
+NodeWatch::NodeWatch(net::Loop& loop, const agent::Contact& job, bool hand_back)
+    : loop_(loop), job_(job.credentials.job), hand_back_(hand_back), next_poll_(loop) {
+  for (const protocol::NodeSpec& node : job.nodes) nodes_.push_back(node.name);
   next_poll_.after(poll_period, [this] { poll(); });
 }
 

@@ -7,13 +7,14 @@
 #include <map>
 #include <set>
 
+#include "agent/contact.h"
 #include "net/socket.h"
 
 namespace ferry::cli::slurm {
 
 class NodeWatch {
  public:
-  NodeWatch(net::Loop& loop, const protocol::JobSpec& spec, bool hand_back);
+  NodeWatch(net::Loop& loop, const agent::Contact& job, bool hand_back);
 
  private:
   using Names = std::vector<std::string>;

@@ -15,13 +15,14 @@ TEST(Daemon, TakesNoJobOnTheJobsKeyAlone) {
   const Daemon daemon(loop, std::move(socket), root_key, Daemon::Tenure::standing);
 
   const auto is_accepted = [&](const net::Signature& permit) {
-    const protocol::JobSpec spec{.id = leaked.job, .nodes = {{"n0", address}}, .program = {{"true"}}};
+    const protocol::JobSpec spec{
+        .id = leaked.job, .nodes = {{"n0", address}}, .program = {{"true"}}};
     std::optional<bool> accepted;
-    const net::Pending asking = request(
-        loop, address, leaked, protocol::Offer{FERRY_VERSION, spec, {0, 1}, permit}, 60s,
-        [&](const Result<Response>& response) {
-          accepted = std::holds_alternative<protocol::Accepted>(response.value().reply);
-        });
+    const net::Pending asking =
+        request(loop, address, leaked, protocol::Offer{FERRY_VERSION, spec, {0, 1}, permit}, 60s,
+                [&](const Result<Response>& response) {
+                  accepted = std::holds_alternative<protocol::Accepted>(response.value().reply);
+                });
     net::run_until(loop, [&] { return accepted.has_value(); });
     return accepted.value_or(false);
   };
