@@ -22,6 +22,9 @@ constexpr double increase = 1.01;
 // ever.
 constexpr double share_min = 0.35;
 
+// A rate that stays so near its floor may rest on a probe during which this node hardly ran.
+constexpr double near_floor = 1.5;
+
 }  // namespace
 
 std::uint64_t Courtesy::bytes_per_second(Instant now) const {
@@ -40,6 +43,10 @@ void Courtesy::note(std::uint64_t bytes, Duration queueing_delay, Instant now) {
   period_began_ = now;
   period_bytes_ = 0;
   period_delay_min_ = Duration::max();
+  if (rate_ == 0 || rate_ > near_floor * rate_min_) trusted_at_ = now;
+  if (now - trusted_at_ < memory) return;
+  rate_ = 0;
+  warmed_up_ = false;
 }
 
 void Courtesy::end_period(double achieved_rate) {

@@ -25,6 +25,7 @@ class Courtesy {
   double rate_min_ = 0;
   bool warmed_up_ = false;
   Instant noted_at_;
+  Instant trusted_at_;
   Instant period_began_;
   std::uint64_t period_bytes_ = 0;
   Duration period_delay_min_ = Duration::max();

@@ -49,5 +49,15 @@ TEST(Courtesy, IsNotStarvedByAJobThatFillsTheLink) {
   EXPECT_GT(link.sent / 10, link.capacity / 10);
 }
 
+// On an overloaded node every round trip is slow, so the rate never rises by itself.
+TEST(Courtesy, RecoversFromAProbeDuringWhichTheAgentHardlyRan) {
+  Link link{1250e6, 1250e6};
+  link.courtesy.note(4'000'000, 1ms, link.now);
+  for (int writes = 0; writes < 3; ++writes) link.courtesy.note(16'000, 1ms, link.now += 1s);
+  link.queue = 5ms;
+  link.run(10s);
+  EXPECT_GT(link.sent / 10, link.capacity / 10);
+}
+
 }  // namespace
 }  // namespace ferry::agent
