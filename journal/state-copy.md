@@ -37,6 +37,12 @@ with stop-and-copy. A rank under 16 MB has no pre-copy.
 TCP would fill the link's queue, so the node paces its pre-copies by the queueing delay
 (`agent/moves/courtesy.h`). Pacing was not compared with none.
 
+At first there was one probe. The soak, on a starved machine, had a drain of 48 MB that did not end in
+180 s. With the agent stopped now and then by hand, 1 of 16 pre-copies took 46 s and the others about
+2.5 s. A probe in which the agent hardly runs sets a floor of kilobytes a second, and on a busy node the
+delay never falls far enough for the rate to rise. So a rate that stays at its floor for 2 s is probed
+again. The slowest of 32 then took 3.8 s.
+
 ## Packing
 
 The prototype got 1.00 from plain lz4 on smooth doubles, and 1.56 from byte planes and zstd. We add a
