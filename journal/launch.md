@@ -49,7 +49,8 @@ at a time. Against real sshd, 512 addresses on 8 servers, start to exit of `host
 That is well within the 15 s for a launch, so I did not build agents that start agents, as mpirun
 has: it needs logins from node to node, which many sites bar. Keeping each ssh open would give every
 agent a lifeline, but costs 512 processes, and the job must outlive the launcher anyway. The price: a
-launcher that is killed in mid-launch leaves agents that wait five minutes before they give up.
+launcher that is killed in mid-launch leaves agents that cannot tell that from a slow launch. They
+waited five minutes at first. Now they wait 40 s, and a launch that takes over 10 s reminds them.
 
 ## Slurm
 
@@ -61,6 +62,10 @@ One step a node was not tried.
 
 `--cpu-bind=none` makes srun print a remark on clusters without a task plugin, and `--quiet` does not
 silence it. It stays, since an agent bound to one core would confine all its ranks.
+
+The watch on node states first ran in the launcher, and died with it. In the root agent it would have to
+follow the root, whose own node may be the one wanted back. So it is a process beside srun, `ferry watch`.
+If that host goes, so does srun.
 
 ## Slots
 

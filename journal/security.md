@@ -28,6 +28,13 @@ Whoever had laid them out in `/tmp` could then read the output or change the inp
 all belongs to the user or to root would refuse a colleague's data and the site's software. So the
 manifest lists the owners of the rank's paths at the source, and the destination accepts those.
 
+## Keys that outlast their job
+
+A standing agent derives any job's key from the root key and remembers nothing. So the contact file of an
+ended job, in a backup perhaps, let one offer that job again with another program. A list of ended jobs
+would have to survive restarts, and keys that expire need clocks that agree. An offer now carries a
+permit from the root key instead, which is never written down.
+
 ## Fuzzing
 
 The codec wants exact lengths, and a state machine wants numbers that name a node or a rank. So the
