@@ -128,8 +128,8 @@ Result<Plan> plan_job(const Options& options) {
     return fail("--timeout is kept by the launcher, so it cannot go with --detach");
   }
   Plan plan = FERRY_TRY(make_plan(options.job));
-  if (options.hand_back && (plan.launcher != Launcher::slurm || options.detach)) {
-    return fail("--hand-back needs a launcher that stays, under sbatch or salloc; drop it");
+  if (options.hand_back && plan.launcher != Launcher::slurm) {
+    return fail("--hand-back needs a job under sbatch or salloc; drop it");
   }
   FERRY_TRY(plan_streams(options, plan.spec));
   plan.spec.care = FERRY_TRY(plan_care(options));
