@@ -1,5 +1,6 @@
 #include "image/threads/attributes.h"
 
+#include <linux/membarrier.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -74,6 +75,8 @@ Result<Attributes> capture_attributes(Tracee& tracee) {
   calls.attempt(SYS_arch_prctl, get_permitted_registers, permitted);
   calls.attempt(SYS_prctl, PR_GET_THP_DISABLE);
   attributes.no_huge_pages = FERRY_TRY(calls.run()) == 1;
+  calls.attempt(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED);
+  attributes.uses_barriers = FERRY_TRY(calls.run()) == 0;
   attributes.permitted_registers = calls.fetch<std::uint64_t>(permitted);
   return attributes;
 }
@@ -88,6 +91,10 @@ Result<> restore_attributes(Tracee& blank, const Attributes& attributes) {
   calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, attributes.no_huge_pages);
   if (attributes.no_new_privileges)
     calls.add("forgo privileges", SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
+  if (attributes.uses_barriers) {
+    calls.add("register for memory barriers", SYS_membarrier,
+              MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED);
+  }
   if ((attributes.permitted_registers >> amx_tiles & 1) != 0) {
     calls.add("get leave to use AMX", SYS_arch_prctl, request_registers, amx_tiles);
   }

@@ -16,6 +16,7 @@ struct Attributes {
   std::uint32_t personality = 0;
   bool no_new_privileges = false;
   bool no_huge_pages = false;
+  bool uses_barriers = false;             // membarrier(2), as garbage collectors do
   std::uint64_t permitted_registers = 0;  // XSAVE components; AMX must be asked for
 };
 
