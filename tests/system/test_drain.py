@@ -266,6 +266,12 @@ def test_a_silent_node_that_holds_the_output_of_an_exited_rank_is_not_called_dra
     assert drain.status == 1
 
 
+def test_a_long_report_that_cannot_be_written_does_not_spoil_the_exit_status(ferry):
+    trial = Trial(ferry, "-n 16 --local 2 --spares 1")
+    ferry.execute("sh", "-c", 'exec "$@" >/dev/full', "sh", FERRY, "drain", "--json", "local0").ok()
+    trial.finish()
+
+
 def test_native_job_refuses(ferry):
     job = ferry.start("-n", 2, "--local", 2, "--native", example("traffic"), "--rate", "3K",
                       "--until", "stop")

@@ -1,7 +1,9 @@
 #include "cli/moves/summary.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include "base/fd.h"
 #include "cli/command_line.h"
 
 namespace ferry::cli {
@@ -22,24 +24,26 @@ bool Summary::add(const Contact& contact, NodeId node, const Result<move::Comple
   return failure.empty();
 }
 
+// The exit status tells of the nodes, so a reader that has gone must not change it.
+void Summary::show(const std::string& text) const {
+  if (!json_) std::ignore = write_all(STDOUT_FILENO, as_bytes(text + "\n"));
+}
+
 int Summary::print() const {
-  if (json_) fmt::print("{}", to_json());
+  if (json_) std::ignore = write_all(STDOUT_FILENO, as_bytes(to_json()));
   std::map<Rank, const Json*> last_attempts;
   for (const auto& [move, superseded] : attempts_) {
     last_attempts[move.at("rank")] = &move;
-    if (has_failed(move)) {
-      if (!json_ || !failures_.empty()) say("{}", describe_move(move));
-    } else if (!json_) {
-      fmt::print("{}\n", describe_move(move));
+    if (!has_failed(move)) {
+      show(describe_move(move));
+    } else if (!json_ || !failures_.empty()) {
+      say("{}", describe_move(move));
     }
   }
   for (const auto& [rank, move] : last_attempts) {
     if (has_failed(*move) && !failures_.empty()) say("{}", describe_aftermath(*move));
   }
-  if (!json_) {
-    for (const std::string& remark : remarks_) fmt::print("{}\n", remark);
-  }
-  std::fflush(stdout);
+  for (const std::string& remark : remarks_) show(remark);
   for (const std::string& failure : failures_) say("{}", failure);
   return failures_.empty() ? 0 : exit_failure;
 }

@@ -26,6 +26,7 @@ class Summary {
     bool superseded = false;  // refused, and then tried again
   };
 
+  void show(const std::string& text) const;
   std::string to_json() const;
 
   bool json_;
