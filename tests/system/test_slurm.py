@@ -117,3 +117,14 @@ def test_a_node_that_is_resumed_becomes_a_spare_and_scancel_leaves_nothing(slurm
     wait_until(lambda: all(len(slurm.processes_on(node)) == 1 for node in slurm.hosts),
                "only slurmd to be left")
     assert not [*slurm.ferry.home.glob("jobs/*"), *slurm.ferry.temporary.iterdir()]
+
+
+def test_a_node_that_could_not_be_emptied_takes_ranks_again_when_it_is_resumed(slurm):
+    batch = Batch(slurm, "--nodes=1", "--wrap", f"ferry run {' '.join(map(str, TRAFFIC))} --until stop")
+    batch.wait_for(batch.nodes, "the job to run")
+    (node,) = batch.nodes()
+    slurm.set_state(node, "DRAIN")
+    batch.wait_for(lambda: "trying again" in batch.read("err"), "the drain to fail")
+    slurm.set_state(node, "RESUME")
+    batch.wait_for_state(node, "active")
+    batch.finish_like_an_undisturbed_run(1)

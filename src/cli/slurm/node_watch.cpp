@@ -51,9 +51,11 @@ void NodeWatch::react(const std::map<std::string, std::string>& states) {
   Names wanted;
   Names resumed;
   for (const auto& [node, state] : states) {
-    if (Clock::now() < busy_until_[node]) continue;
-    if (is_wanted_back(state) && !drained_.contains(node)) wanted.push_back(node);
-    if (is_in_service(state) && drained_.contains(node)) resumed.push_back(node);
+    const Dealings& dealings = dealings_[node];
+    if (is_in_service(state) && Clock::now() >= dealings.next_undrain) resumed.push_back(node);
+    if (!is_wanted_back(state) || Clock::now() < dealings.next_drain) continue;
+    // After a failure each goes alone, or one that cannot be emptied would keep the others too.
+    dealings.tried ? drain({node}) : wanted.push_back(node);
   }
   if (!wanted.empty()) drain(wanted);
   if (!resumed.empty()) undrain(resumed);
@@ -61,27 +63,26 @@ void NodeWatch::react(const std::map<std::string, std::string>& states) {
 
 void NodeWatch::drain(const Names& nodes) {
   say("Slurm wants {} back, so its ranks move away", compress_hostlist(nodes));
-  for (const std::string& node : nodes) busy_until_[node] = never;
+  for (const std::string& node : nodes) dealings_[node] = {.tried = true, .next_drain = never};
   Names arguments = ferry_arguments("drain", nodes);
   arguments.insert(arguments.end(), {"--reason", "Slurm wants the node back"});
   run(std::move(arguments), [this, nodes](const Result<std::string>& output) {
     relay(output);
-    for (const std::string& node : nodes)
-      busy_until_[node] = Clock::now() + (output ? 0s : retry_delay);
+    // A drain that fails leaves its node closed too.
+    for (const std::string& node : nodes) {
+      dealings_[node] = {true, output ? never : Clock::now() + retry_delay, Clock::now()};
+    }
     if (!output) return say("trying again in {:g} s", to_seconds(retry_delay));
-    drained_.insert(nodes.begin(), nodes.end());
     if (hand_back_) hand_back(nodes);
   });
 }
 
 void NodeWatch::undrain(const Names& nodes) {
-  for (const std::string& node : nodes) busy_until_[node] = Clock::now() + retry_delay;
+  for (const std::string& node : nodes) dealings_[node] = {true, never, never};
   run(ferry_arguments("undrain", nodes), [this, nodes](const Result<std::string>& output) {
     relay(output);
-    if (!output) return;
     for (const std::string& node : nodes) {
-      drained_.erase(node);
-      busy_until_.erase(node);
+      dealings_[node] = {.next_undrain = output ? never : Clock::now() + retry_delay};
     }
   });
 }

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "agent/contact.h"
 #include "net/socket.h"
@@ -19,6 +18,13 @@ class NodeWatch {
  private:
   using Names = std::vector<std::string>;
 
+  // What this watch has done with one node.
+  struct Dealings {
+    bool tried = false;
+    Instant next_drain;
+    Instant next_undrain = never;
+  };
+
   void poll();
   void react(const std::map<std::string, std::string>& states);
   void drain(const Names& nodes);
@@ -31,9 +37,8 @@ class NodeWatch {
   net::Loop& loop_;
   JobId job_;
   bool hand_back_;
-  Names nodes_;                                // those still in the allocation
-  std::set<std::string> drained_;              // by this watch
-  std::map<std::string, Instant> busy_until_;  // being dealt with, or waiting for another try
+  Names nodes_;  // those still in the allocation
+  std::map<std::string, Dealings> dealings_;
   std::map<std::uint64_t, net::Pending> programs_;
   std::uint64_t programs_run_ = 0;
   net::Timer next_poll_;
