@@ -1,5 +1,7 @@
 #include "net/mesh.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "net/handshake.h"
 
@@ -85,11 +87,20 @@ void Mesh::dial(NodeId node, Peer& peer) {
 
 void Mesh::adopt(NodeId caller, std::shared_ptr<Connection> connection) {
   if (caller == self_ || (caller >= addresses_.size() && caller != launcher_node)) return;
+  if (!has_room_for(caller)) return;
   Peer& peer = use(caller);
   // A caller dials again only when it has given up on its last connection.
   if (peer.sender == peer.adopted.get()) peer.sender = nullptr;
   peer.adopted = std::move(connection);
   serve(caller, peer, *peer.adopted);
+}
+
+// After a stall of the whole network every node calls on the root. Those that are turned away find
+// other parents, and those that were here first, its children among them, keep their place.
+bool Mesh::has_room_for(NodeId caller) const {
+  const auto has_called = [](const auto& entry) { return entry.second->adopted != nullptr; };
+  return caller == launcher_node || peers_.contains(caller) ||
+         std::ranges::count_if(peers_, has_called) < callers_max;
 }
 
 void Mesh::serve(NodeId node, Peer& peer, Connection& connection) {

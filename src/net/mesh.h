@@ -13,6 +13,8 @@ namespace ferry::net {
 
 class Mesh {
  public:
+  static constexpr int callers_max = 128;  // more are hung up on, until some have gone idle
+
   // `self` may be launcher_node. Nobody dials the launcher: it is reached while it is connected.
   Mesh(Loop& loop, Credentials credentials, NodeId self, std::vector<Address> addresses);
   ~Mesh();
@@ -49,6 +51,7 @@ class Mesh {
   void send_bytes(NodeId to, Topic topic, Bytes message);
   void dial(NodeId node, Peer& peer);
   Peer& use(NodeId node);
+  bool has_room_for(NodeId caller) const;
   void serve(NodeId node, Peer& peer, Connection& connection);
   void deliver(NodeId from, Topic topic, ByteView message);
   void drop(NodeId node, const Connection* connection, const Error& error);

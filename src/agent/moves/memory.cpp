@@ -39,7 +39,7 @@ constexpr std::array<Hierarchy, 2> hierarchies = {{
 
 std::uint64_t left_in_group(const Hierarchy& hierarchy, const std::string& folder) {
   const auto limit = read_number(folder + hierarchy.limit);
-  if (!limit) return unlimited;
+  if (!limit || *limit > unlimited / 4) return unlimited;  // the old hierarchy writes nearly 2^63
   std::uint64_t used = read_number(folder + hierarchy.usage).value_or(0);
   for (const char* cache : hierarchy.reclaimable) {
     used -= std::min(used, read_number(folder + "/memory.stat", cache).value_or(0));

@@ -42,6 +42,7 @@ void Member::tick(Instant now) {
   drop_silent_children();
   if (now_ - last_heartbeat_ > timing_.heartbeat - timing_.hurry / 2) {
     last_heartbeat_ = now_;
+    swept_.clear();
     parent_ ? beat() : sample();
     repeat_questions(timing_.heartbeat);
     table_.prune(now_ - timing_.loss);

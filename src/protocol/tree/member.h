@@ -50,8 +50,9 @@ using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superse
 
 class Member {
  public:
-  static constexpr std::size_t fan_out = 16;
-  static constexpr std::size_t children_max = 24;
+  // Waking for its children is most of what an idle agent costs. Three levels hold 1,111 nodes.
+  static constexpr std::size_t fan_out = 10;
+  static constexpr std::size_t children_max = 15;
 
   // Yields an agent's report and owes_output as they are now. The launcher has none.
   using Sampler = std::function<Record()>;
@@ -184,7 +185,7 @@ class Member {
   // search.cpp
   void search();
   bool wants_to_search() const;
-  void probe(NodeId node);
+  bool probe(NodeId node);  // false if there was no need
   void probe_at_random();
   void sweep();
   void handle(NodeId from, const Probe& probe);
@@ -234,6 +235,7 @@ class Member {
   std::set<NodeId> former_parents_;  // to be told goodbye, once the new one has replied
   std::map<NodeId, Child> children_;
   Search search_;
+  std::set<NodeId> swept_;  // since the last heartbeat
   bool news_for_parent_ = false;
   bool news_for_children_ = false;
   bool rerouted_ = false;

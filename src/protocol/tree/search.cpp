@@ -1,5 +1,7 @@
 // Finding a parent, and merging trees. A tree that accounts for every rank looks for nobody: any
 // other tree misses ranks, and does the looking.
+#include <numeric>
+
 #include "protocol/tree/member.h"
 
 namespace ferry::protocol::tree {
@@ -7,6 +9,14 @@ namespace {
 
 constexpr std::uint32_t random_probes = 3;
 constexpr std::uint32_t sweep_probes_min = 8;
+constexpr std::uint32_t swept_per_heartbeat_max = 32;  // each costs a connection
+
+// Visits every node, and spans the job in one heartbeat: a dead rack cannot hide the living.
+NodeId stride_for(NodeId node_count) {
+  NodeId stride = (node_count - 1) / swept_per_heartbeat_max + 1;
+  while (std::gcd(stride, node_count) > 1) ++stride;
+  return stride;
+}
 
 }  // namespace
 
@@ -33,9 +43,11 @@ bool Member::wants_to_search() const {
   return judge_->longest_missing(true) >= timing_.silence;
 }
 
-void Member::probe(NodeId node) {
-  if (node >= spec_.node_count() || node == self_.node || node == parent()) return;
-  if (!table_.in_touch(node)) send(node, Probe{is_leaf() ? launcher_node : root()});
+bool Member::probe(NodeId node) {
+  if (node >= spec_.node_count() || node == self_.node || node == parent()) return false;
+  if (table_.in_touch(node)) return false;
+  send(node, Probe{is_leaf() ? launcher_node : root()});
+  return true;
 }
 
 // Random parents keep the tree shallow, and keep orphans from all calling on one node.
@@ -48,14 +60,18 @@ void Member::probe_at_random() {
   if (!search_.leads.empty() && search_.leads.front() > self_.node) probe(search_.leads.front());
 }
 
-// Goes round all the nodes, at least twice in a node timeout.
+// Goes round all the nodes twice in a node timeout, or as often as the bound on connections allows.
 void Member::sweep() {
   const auto rounds = std::max<std::int64_t>(timing_.timeout / timing_.heartbeat / 2, 1);
   const auto count = std::max<std::uint32_t>(spec_.node_count() / rounds + 1, sweep_probes_min);
   const std::size_t enough = actions_.size() + count;
+  const NodeId stride = stride_for(spec_.node_count());
   for (NodeId step = 0; step < spec_.node_count() && actions_.size() < enough; ++step) {
-    probe(search_.cursor);
-    search_.cursor = (search_.cursor + 1) % spec_.node_count();
+    // Orphans start at different nodes, so as not to call on the same ones together.
+    const NodeId node = (search_.cursor + self_.node % stride) % spec_.node_count();
+    if (swept_.size() == swept_per_heartbeat_max && !swept_.contains(node)) return;
+    if (probe(node)) swept_.insert(node);
+    search_.cursor = (search_.cursor + stride) % spec_.node_count();
   }
 }
 

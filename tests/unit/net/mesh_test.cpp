@@ -64,6 +64,25 @@ TEST_F(MeshTest, LetsGoOfACrowdButNotOfAFewFriends) {
   EXPECT_TRUE(first.mesh->connected_to(1));
 }
 
+TEST_F(MeshTest, HangsUpOnCallersBeyondItsBoundButNotOnTheLauncher) {
+  std::vector<Address> everyone(Mesh::callers_max + 2, first.address);
+  first.join(loop, key, 0, everyone);
+  std::list<Mesh> callers;
+  const auto call_as = [&](NodeId node) {
+    callers.emplace_back(loop, Credentials{test_job, key.for_job(test_job)}, node, everyone);
+  };
+  for (NodeId node = 1; node < everyone.size(); ++node) call_as(node);
+  Timer chatter(loop);
+  chatter.every(100ms, [&] {
+    for (Mesh& caller : callers) caller.send(0, Topic::tree, std::string("here"));
+  });
+  bool hung_up = false;
+  for (Mesh& caller : callers) caller.on_trouble([&](NodeId, const Error&) { hung_up = true; });
+  run_until(loop, [&] { return hung_up; });
+  call_as(launcher_node);
+  run_until(loop, [&] { return first.mesh->connected_to(launcher_node); });
+}
+
 TEST_F(MeshTest, ReachesTheLauncherOnceItHasCalled) {
   TestNode launcher(loop, key);
   launcher.join(loop, key, launcher_node, addresses);

@@ -39,6 +39,22 @@ TEST(TreeShape, CostsTheBusiestNodeNoMoreAtAThousandNodesThanAtForty) {
   EXPECT_LE(large.second, small.second * 11 / 10);
 }
 
+TEST(TreeShape, ASearchAmongThousandsOfNodesCallsOnFewAtATime) {
+  World world({.nodes = 2000, .ranks_per_host = 1, .node_timeout = 60s});
+  world.separate({0, launcher_node});
+  world.pause(0);
+  for (int second = 0; second < 12; ++second) {
+    if (second == 6) world.resume(0);
+    for (const NodeId node : {NodeId{0}, launcher_node}) world[node].addressees.clear();
+    world.run_for(1s);
+    EXPECT_LT(world[0].addressees.size(), 90);
+    EXPECT_LT(world.launcher().addressees.size(), 90);
+  }
+  world.heal();
+  world.run_for(10s);
+  expect_whole_and_bounded(world, 0);
+}
+
 TEST(TreeShape, DoesNotPassOnEveryFlickerOfFreeMemory) {
   World world({});
   world[3].report.free_memory_bytes = 1000;

@@ -90,6 +90,7 @@ void World::end_ranks(NodeId node) {
 
 // In order between any two, as on a connection.
 void World::transmit(NodeId from, const Send& send) {
+  participants_[from].addressees.insert(send.to);
   if (cuts_.contains({from, send.to}) || draw(100) < loss_percent) return;
   Instant& arrival = last_arrivals_[{from, send.to}];
   arrival = std::max(arrival, now_ + 50us + Duration(draw(latency_max.count())));

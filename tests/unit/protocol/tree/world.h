@@ -26,6 +26,7 @@ struct Participant {
   std::optional<Ending> parting;   // as it stood when the member was released
   std::optional<Answer::Content> answer;
   std::set<NodeId> absentees;
+  std::set<NodeId> addressees;
   bool retired = false;
   bool superseded = false;
   std::uint64_t messages_received = 0;
