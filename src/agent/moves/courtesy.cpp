@@ -14,6 +14,9 @@ constexpr std::uint64_t probe_bytes_min = 2 * mebibyte;
 constexpr Duration period = 20ms;
 constexpr Duration memory = 2s;  // after which the link may be another
 
+// A few scattered pages neither measure a link nor fill it. Any delay is then the network's own.
+constexpr double trickle_bytes_per_second = 25e6;
+
 constexpr Duration queueing_delay_max = 300us;
 constexpr double decrease = 0.7;
 constexpr double increase = 1.01;
@@ -54,7 +57,7 @@ void Courtesy::end_period(double achieved_rate) {
   rate_min_ = std::max(rate_min_, share_min * achieved_rate);
   const bool queued = period_delay_min_ > queueing_delay_max;
   if (rate_ == 0) {
-    if (queued) rate_ = decrease * achieved_rate;
+    if (queued && achieved_rate > trickle_bytes_per_second) rate_ = decrease * achieved_rate;
   } else if (queued) {
     rate_ = std::max(rate_min_, decrease * rate_);
   } else if (achieved_rate > rate_ / 2) {

@@ -59,5 +59,13 @@ TEST(Courtesy, RecoversFromAProbeDuringWhichTheAgentHardlyRan) {
   EXPECT_GT(link.sent / 10, link.capacity / 10);
 }
 
+TEST(Courtesy, DoesNotTakeATrickleOnARestlessNetworkForTheLinksSpeed) {
+  Link link{1250e6};
+  link.courtesy.note(4'000'000, 1ms, link.now);
+  for (int write = 0; write < 100; ++write) link.courtesy.note(4096, 1ms, link.now += 10ms);
+  link.run(1s);
+  EXPECT_GT(link.sent, link.capacity / 2);
+}
+
 }  // namespace
 }  // namespace ferry::agent
