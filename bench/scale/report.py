@@ -23,8 +23,8 @@ def of_drains(figure):
     return lambda result: list(map(figure, singles(result)))
 
 
-def of_agents(key, scale):
-    return lambda result: [agent[key] * scale for agent in result["agents"]]
+def of_agents(key, scale, spell="agents", count=None):
+    return lambda result: [agent[key] * scale for agent in result[spell][:count]]
 
 
 # Title, decimal places, and the samples of a result.
@@ -39,7 +39,9 @@ PLOTTED = [
 ]
 MEASURES = PLOTTED + [
     ("Agent at rest, MB", 0, of_agents("bytes", 1e-6)),
-    ("Agent at rest, descriptors", 0, of_agents("fds", 1)),
+    ("Root at rest, % of a core", 2, of_agents("core_share", 100, count=1)),
+    ("Root at rest, MB", 0, of_agents("bytes", 1e-6, count=1)),
+    ("Agent at most, descriptors", 0, of_agents("fds", 1, spell="peaks")),
     ("Launcher at most, MB", 0, lambda result: [result["launcher"]["bytes"] / 1e6]),
     ("Launcher at most, descriptors", 0, lambda result: [result["launcher"]["fds"]]),
     ("Copy, s", 2, of_drains(lambda drain: drain["copy_seconds"])),
@@ -48,11 +50,11 @@ MEASURES = PLOTTED + [
 ]
 
 
-def agents_at_rest(logs, result):
-    """An agent that never woke was not in the job."""
-    spells = (footprint.read_log(log, *result["rest"]) for log in logs)
-    return [footprint.summary(samples) for samples in spells
-            if samples and samples[-1]["cpu"] > samples[0]["cpu"]]
+def summarise_logs(folder, result, start, stop):
+    """Of the job's agents, the first root first. One whose log was lost with it is left out."""
+    logs = (folder / "agents" / name for name in result["names"])
+    spells = (footprint.read_log(log, start, stop) for log in logs if log.exists())
+    return [footprint.summary(samples) for samples in spells if len(samples) > 1]
 
 
 def load(folder):
@@ -60,7 +62,8 @@ def load(folder):
     results = [json.loads(path.read_text()) for path in folder.glob("*.json")]
     results = [result for result in results if not result["failure"]]
     for result in results:
-        result["agents"] = result["agents"] or agents_at_rest(folder.glob("agents/*"), result)
+        result["agents"] = result["agents"] or summarise_logs(folder, result, *result["rest"])
+        result["peaks"] = summarise_logs(folder, result, result["began"], result["ended"])
     return sorted(results, key=lambda result: (not is_sized(result), result["ranks"]))
 
 

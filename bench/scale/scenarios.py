@@ -80,7 +80,8 @@ class Campaign:
 def all_to_all(options, machines, record):
     """Every pair talks before the first step, and a node is drained afterwards."""
     trial = Trial(options, machines, record, machines.nodes, machines.spares[:1], movers=1,
-                  program=["--state", options.state, "--alltoall", "--late-pairs", 4])
+                  program=["--state", options.state, "--alltoall", "--every-pair",
+                           "--late-pairs", 4])
     with trial.job:
         trial.measure_at_rest()
         trial.drain("single", trial.nodes[:1], trial.spares)

@@ -36,7 +36,7 @@ class Trial:
                          "--timed-rank", movers * options.ranks_per_node, "--progress", "1G",
                          *program, *options.traffic.split()]
         record.update(ranks=self._ranks, nodes=len(nodes), spares=len(spares), drains=[],
-                      program=" ".join(map(str, self._program)), began=time.time())
+                      names=names, program=" ".join(map(str, self._program)), began=time.time())
         self.job = TimedJob(options, launch,
                             [*self._program, "--rate", options.rate, "--until", "/nonexistent"])
 

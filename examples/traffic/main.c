@@ -42,6 +42,7 @@ static void set_up(void) {
   halo_create();
   occasional_create();
   if (options.alltoall) talk_to_all();
+  if (options.every_pair) talk_to_each();
   MPI_Barrier(MPI_COMM_WORLD);
   timing_start();
 }

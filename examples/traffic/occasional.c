@@ -63,6 +63,26 @@ void talk_to_all(void) {
   free(answers);
 }
 
+// MPI_Alltoall passes small blocks through a few peers. Here all messages are under way at once.
+void talk_to_each(void) {
+  uint64_t* values = allocate(2 * (size_t)job.size, sizeof *values);
+  uint64_t* answers = values + job.size;
+  MPI_Request* requests = allocate(2 * (size_t)job.size, sizeof(MPI_Request));
+  for (int distance = 0; distance < job.size; distance++) {
+    const int peer = (job.rank + distance) % job.size;
+    values[peer] = mix(job.rank, peer);
+    MPI_Irecv(&answers[peer], 1, MPI_UINT64_T, peer, pair_tag, MPI_COMM_WORLD, &requests[peer]);
+    MPI_Isend(&values[peer], 1, MPI_UINT64_T, peer, pair_tag, MPI_COMM_WORLD,
+              &requests[job.size + peer]);
+  }
+  MPI_Waitall(2 * job.size, requests, MPI_STATUSES_IGNORE);
+  for (int peer = 0; peer < job.size; peer++) {
+    if (answers[peer] != mix(peer, job.rank)) fail("the message from rank %d is wrong", peer);
+  }
+  free(values);
+  free(requests);
+}
+
 // Starts just past the far side of the ring: the rank opposite is a partner in reductions.
 void talk_to_far_ranks(void) {
   for (int i = 1; i <= job.size && (uint64_t)i <= options.late_pairs; i++) {

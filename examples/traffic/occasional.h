@@ -12,4 +12,5 @@ bool reduce(bool wants_to_stop);
 void pass_large_message(void);
 
 void talk_to_all(void);
+void talk_to_each(void);
 void talk_to_far_ranks(void);

@@ -47,6 +47,7 @@ static const Option table[] = {
     {"--large", count, &options.large_bytes, "0", "bytes of a large message to the next rank"},
     {"--large-every", count, &options.large_every, "1", "steps between large messages"},
     {"--alltoall", flag, &options.alltoall, NULL, "one MPI_Alltoall before the first step"},
+    {"--every-pair", flag, &options.every_pair, NULL, "then a message between every two ranks"},
     {"--late-pairs", count, &options.late_pairs, "0", "after the last step, talk to N far ranks"},
     {"--rate", real, &options.messages_per_second, "0", "most messages a second a rank; 0: no cap"},
     {"--compute", real, &options.compute_seconds, "0", "seconds of CPU work in each step"},

@@ -34,6 +34,7 @@ typedef struct {
   uint64_t large_every;
   uint64_t large_bytes;
   bool alltoall;
+  bool every_pair;
   uint64_t late_pairs;
 
   double messages_per_second;
