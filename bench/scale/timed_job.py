@@ -16,6 +16,7 @@ from bisect import bisect_right
 import footprint
 
 PATIENCE_SECONDS = 900
+FLUSH_SECONDS = 0.5  # the root passes the times on, and should count as idle
 
 
 class Failure(Exception):
@@ -29,7 +30,8 @@ class TimedJob:
         self.ends, self.launcher_samples = [], []
         self._launched = time.time()
         command = [self._ferry, "run", "--job", self._name, *launch,
-                   options.build / "examples/traffic", *program, "--step-times", "/dev/stderr"]
+                   options.build / "examples/traffic", *program, "--step-times", "/dev/stderr",
+                   "--flush-every", FLUSH_SECONDS]
         self._process = subprocess.Popen(list(map(str, command)), text=True,
                                          stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                                          stderr=subprocess.PIPE)

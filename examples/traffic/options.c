@@ -58,6 +58,7 @@ static const Option table[] = {
     {"--record", path, &options.record_folder, NULL, "record all messages in this folder"},
     {"--ticks", path, &options.ticks_folder, NULL, "count in this folder while a rank runs"},
     {"--step-times", path, &options.step_times_file, NULL, "write when each step ended here"},
+    {"--flush-every", real, &options.flush_seconds, "0.05", "seconds between writes of step times"},
     {"--timed-rank", count, &options.timed_rank, "0", "the rank whose steps are timed"},
 };
 static const Option* const table_end = table + sizeof table / sizeof *table;

@@ -47,6 +47,7 @@ typedef struct {
   const char* record_folder;
   const char* ticks_folder;
   const char* step_times_file;
+  double flush_seconds;
   uint64_t timed_rank;
 } Options;
 

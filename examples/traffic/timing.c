@@ -12,7 +12,6 @@
 #include "message.h"
 #include "options.h"
 
-static const double flush_every_seconds = 0.05;
 static const double catch_up_seconds = 0.002;
 
 static FILE* times_file;
@@ -35,7 +34,7 @@ static bool is_timed(void) {
 static void write_step_time(void) {
   if (!times_file) return;
   fprintf(times_file, "%" PRIu64 " %.6f\n", job.step, step_ended_at);
-  if (step_ended_at - flushed_at < flush_every_seconds) return;
+  if (step_ended_at - flushed_at < options.flush_seconds) return;
   fflush(times_file);
   flushed_at = step_ended_at;
 }
