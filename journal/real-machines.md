@@ -21,3 +21,34 @@ cut on a node that hosted ranks.
 **Learnt.** The random plan drew no clock skew in its 25 draws, which only reading the plan showed;
 hence the third run. Under skew the generator reported a mean step of -659 ms: it times steps on the
 real-time clock, which ferry leaves as each node has it. Only the monotonic clocks are carried over.
+
+## Speed
+
+Three virtual machines of four cores, at 72e1e05. Their traffic goes through tunnels that use the same
+cores, at about 200 MB/s and 0.5 ms each way, so the network hides most of what ferry does in a message.
+ferry and Open MPI's own TCP (`--native`) took turns, three times each, with equal digests.
+
+| Across two machines, ms a step | ferry | native | Ratio of medians |
+|---|---|---|---|
+| 8-byte latency | 0.457, 0.492, 0.508 | 0.491, 0.468, 0.495 | 1.00 |
+| 8 x 1 MiB | 79.0, 77.7, 71.2 | 74.1, 70.5, 72.0 | **1.08**: 0.93 of the bandwidth |
+| 64 x 8 bytes | 1.13, 1.23, 1.15 | 2.11, 1.99, 2.12 | 0.54 |
+| Generator, 4 ranks, halos of 1 to 130 KB | 3.16, 3.34, 3.75 | 4.40, 4.28, 4.89 | 0.76 |
+| Ocean model, 4 ranks | 6.15, 6.07, 5.27 | 6.22, 5.18, 6.35 | 0.98 |
+
+Then 4 x 1.5 GB, all rewritten every step, were drained back and forth. iperf3 took T = 27.5, 33.0,
+27.1 and 26.9 s for as many bytes, before and between the jobs.
+
+| Seconds | Progress lost | Command |
+|---|---|---|
+| At first | 28.8, 51.5, 28.4 | 83.5, 56.7, 31.7 |
+| With the pacing mended | 30.0, 35.0, 31.6, 34.6 | 34.0, 36.2, 35.7, 37.9 |
+
+That is 1.1 to 1.3 times the median T, and **misses 1.05 T**. The loss is the slowest rank's copy and
+0.1 to 2 s; the streams share this link unevenly, and the last is left alone for 2 to 5 s. In the
+drain that lost 51.5 s one rank's copy took 15 s and the others' about 50; we do not know why.
+
+**The pacing.** The 83.5 s were mostly a pre-copy of 9 MB a rank. Few pages were steady, so the probe
+of the link saw a trickle, and round trips here always vary by more than the 300 µs that we take for a
+queue. The rate stayed at some 100 KB/s, in seven of eight more tries. A shaped link on one machine has
+no such jitter. The probe now ends only at over 25 MB/s.

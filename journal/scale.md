@@ -48,7 +48,31 @@ in one agent, 532 in the launcher. A mesh with over 48 peers now closes those th
 for 2 s. Asking less often was the other way, but the search is what heals a split tree in time.
 
 That bounds the lasting count and not the peak. A launcher whose root does not answer searches
-twenty times as fast for 3 s, and on the busy machine still reached 478 for a moment.
+twenty times as fast for 3 s, and on the busy machine still reached 478 for a moment; in a made-up job
+of 2,000 nodes it called on 1,340 in one second.
+
+| Option | |
+|---|---|
+| Close a probe's connection at once | A silent node holds it for the whole dial anyway |
+| Share the search among the tree | The launcher and a lone orphan have nobody to share with |
+| **At most 32 new nodes a heartbeat** | Kept. They are spread over the job by a stride, so that a dead rack cannot hide the living |
+
+The price: beyond 1,900 nodes one searcher no longer gets round in the default node timeout. Either
+side of a split searches, so that matters only if very few nodes of such a job are left.
+
+The other direction grew too, though only by reasoning: after a stall of the network every orphan calls
+on the root. An agent now hangs up on callers beyond 128. It keeps the oldest, since its children are
+among them; the least recently used would have been those very children.
+
+## The idle root
+
+The root took 0.5 to 0.6% of a core, just over the bound, and we blamed its table. But it took as much
+with 14 nodes as with 512. It was passing on the timed rank's output, 20 writes a second, so the
+measurement had made most of the cost. That rank now writes twice a second.
+
+A profile of a root that was really idle, with 481 nodes, showed 0.17 to 0.30%: half in the kernel, for
+waking, and under a twentieth in the table. With 10 children in place of 16, and without reading the
+statistics of control groups that have no limit, it is 0.14 to 0.22%.
 
 ## Measuring
 
