@@ -70,7 +70,6 @@ def test_agents_wait_for_a_slow_launch_but_not_long_for_a_dead_one(ferry, hosts)
     slow_ssh = ferry.folder / "slow-ssh"
     slow_ssh.write_text(f"""#!/bin/sh
         case "$*" in *" host1 "*) until [ -e go ]; do sleep 0.1; done; esac
-        [ -z "$DEAD" -o ! -e go ] || exit 1
         exec {hosts.ssh} "$@" """)
     slow_ssh.chmod(0o755)
     hosts.ssh = str(slow_ssh)
@@ -80,7 +79,7 @@ def test_agents_wait_for_a_slow_launch_but_not_long_for_a_dead_one(ferry, hosts)
 
     living = hosts.start("--host", "host0,host1", "true")
     living.wait_for(lambda: has_agent("host0"), "the agent on host0")
-    dead = hosts.start("--host", "host2,host1", "true", env={"DEAD": "1"})
+    dead = hosts.start("--host", "host2,host1", "true")
     dead.wait_for(lambda: has_agent("host2"), "the agent on host2")
     dead.process.kill()
     wait_until(lambda: not has_agent("host2"), "the agent to give up")
