@@ -1,8 +1,8 @@
 # Where the layer sits
 
 ferry must see every byte between ranks, and must not be an MPI. The plan was a libfabric provider
-under every MPI. That holds for MPICH, Intel MPI and Open MPI 5. For Open MPI 4 it lost to two
-components of our own.
+under every MPI. That holds for MPICH and Intel MPI. For Open MPI 4 it lost to two components of our
+own, and for Open MPI 5 to one ([other-mpis.md](other-mpis.md)).
 
 ## The problem with Open MPI 4 on libfabric
 
@@ -80,8 +80,7 @@ A review of the components then found three defects that neither those programs 
 A freed communicator's unreceived messages matched in the next communicator with that number. An
 `MPI_Bsend` kept its room until an acknowledgement that a ring of ranks can outrun. Calls on a rank's
 own window queued with no credit to hold them back. `stale_messages`, `tight_bsend` and `own_window`
-passed under `mpirun` and failed on ferry. The second still fails under MPICH and Open MPI 5, which
-keep the buffer themselves. Copying every send at once should cure it up to 256 KiB; that was not tried.
+passed under `mpirun` and failed on ferry.
 
 Two suspicions came to nothing. 1,980 accumulates, over 58 datatypes with every operation that each
 allows, gave what `MPI_Reduce_local` gives. Shared locks pass a waiting writer, but among 11 ranks that
@@ -132,9 +131,9 @@ no test on one machine would have shown; libferry.so now has its own.
 | A whole libpmix of our own | Open MPI imports some 60 of its functions |
 | Start the real library without a server, and answer 8 calls ourselves | **Kept** |
 
-It has no internal headers in its wheel, so no components of ours. Its tagged path still lacks the
-unpack, so it runs on ob1 and btl ofi. We expected its one-sided calls to fall back on messages; that
-code aborts on this BTL. So the provider has reads, writes and three atomics, made of messages.
+It has no internal headers in its wheel, and its tagged path still lacks the unpack, so at first it ran
+on ob1 and btl ofi. We expected its one-sided calls to fall back on messages; that code aborts on this
+BTL. So the provider got writes and three atomics, which went again with [our own BTL](other-mpis.md).
 
 The standing cost of these three, as the median step in microseconds of the traffic example on 4 ranks
 (12 messages of 1 to 16 KB and 325 microseconds of computing a step). **One run each, at a load of 100:

@@ -10,11 +10,15 @@ from harness import Trial
 from harness.other_mpis import PACKAGES, OtherMpi
 from harness.processes import family_of, send_signal
 from test_launch_errors import check_error
+from test_applications import rounds_in
 from test_mpi_corners import CORNERS
 
-# Corners of ferry's own components for Open MPI 4. MPICH fails the first two on its own transports
-# too; docs/mpi.md has the third among the limits of the other MPIs.
-OPEN_MPI_4_ONLY = ("stale_messages", "own_window", "tight_bsend")
+# MPICH and Intel MPI fail these on libfabric's own tcp provider too.
+NOT_ON_LIBFABRIC = ("stale_messages", "own_window")
+# Else their own runs add within the node first, and the ocean's energy differs in its last bit.
+SUMS_THAT_IGNORE_NODES = {"MPIR_CVAR_DEVICE_COLLECTIVES": "none",
+                          "MPIR_CVAR_ALLREDUCE_INTRA_ALGORITHM": "recursive_doubling",
+                          "I_MPI_ADJUST_ALLREDUCE": "1"}
 
 
 @pytest.fixture(params=PACKAGES)
@@ -23,11 +27,37 @@ def mpi(request, ferry):
 
 
 def test_the_corners_of_mpi_work(ferry, mpi):
-    for name in sorted(set(CORNERS) - set(OPEN_MPI_4_ONLY)):
+    for name in CORNERS:
+        if name in NOT_ON_LIBFABRIC and mpi.name != "openmpi5":
+            continue
         if (mpi.name, name) == ("mpich", "loose_ends"):
             continue  # it fails under MPICH's own mpiexec too
         run = ferry.run("--local", 2, "-n", 4, mpi.program(f"defects/{name}"))
         assert (name, run.ok().stdout) == (name, "ok\n")
+
+
+@pytest.mark.parametrize("name", ["sizes", "threads", "waiting", "dynamic_window"])
+def test_large_messages_threads_waits_and_dynamic_windows(ferry, mpi, name):
+    assert ferry.run("--local", 2, "-n", 2, mpi.program(f"channels/{name}")).ok().stdout == "ok\n"
+
+
+def test_mpi_io_writes_the_native_file(ferry, mpi):
+    writer = mpi.program("applications/shared_file")
+    expected = mpi.mpirun("-n", 4, writer, "native").ok().lines()
+    assert ferry.run("--local", 2, "-n", 4, writer, "ferried").ok().lines() == expected
+    assert (ferry.folder / "ferried").read_bytes() == (ferry.folder / "native").read_bytes()
+
+
+def test_sessions_work(ferry, mpi):
+    rounds = 3 if mpi.name == "mpich" else 1  # the others cannot start again under mpiexec either
+    run = ferry.run("--local", 2, "-n", 4, mpi.program("channels/sessions"), rounds)
+    assert run.ok().stdout == "ok\n"
+
+
+@pytest.mark.parametrize("ranks, case", [(1, "window"), (2, "threads")])
+def test_mpich_is_not_put_to_sleep_while_it_is_needed(ferry, ranks, case):
+    busy = OtherMpi(ferry, "mpich").program("channels/busy_library")
+    assert ferry.run("--local", 1, "-n", ranks, busy, case).ok().stdout == "ok\n"
 
 
 def test_native_transports_work_within_and_between_nodes(ferry, mpi):
@@ -49,8 +79,11 @@ def test_a_wrapper_that_empties_the_environment_is_an_error(ferry, mpi):
     check_error(run, 125, "cannot find ferry", "env -i")
 
 
-def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi):
-    trial = Trial(ferry, "-n 4 --local 3", settings=["--large", "1M", "--wildcard"], mpi=mpi)
+@pytest.mark.parametrize("name, settings", [("traffic", ["--large", "1M", "--wildcard"]),
+                                            ("ocean", ["--grid", 48])], ids=["traffic", "ocean"])
+def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi, name, settings):
+    ferry.environment.update(SUMS_THAT_IGNORE_NODES if name == "ocean" else {})
+    trial = Trial(ferry, "-n 4 --local 3", name, settings, mpi=mpi)
     maps = Path(f"/proc/{trial.job.rank(0)['pid']}/maps").read_text()
     assert re.findall(r"/dev/shm/\S+$", maps, re.MULTILINE) == []  # would be left behind
     for _ in range(5):
@@ -61,6 +94,19 @@ def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi):
     trial.job.kill_node("local0")
     trial.wait_for_progress()
     trial.finish()
+
+
+def test_threads_and_a_window_move(ferry, mpi):
+    hybrid = ["env", "OMP_WAIT_POLICY=passive", mpi.program("applications/hybrid", "-fopenmp")]
+    job = ferry.start("--local", 2, "-n", 2, *hybrid)
+    job.wait_for_output("round ")
+    for turn in range(4):
+        for rank in range(2):
+            job.move([rank], f"local{(rank + turn + 1) % 2}")
+        job.wait_for_output("round ", job.stdout.count("round ") + 2)
+    (ferry.folder / "stop").touch()
+    rounds = rounds_in(job.wait().ok().stdout)
+    assert rounds == rounds_in(mpi.mpirun("-n", 2, *hybrid, len(rounds)).ok().stdout)
 
 
 def test_failed_moves_and_a_paused_node_cost_only_time(ferry, mpi):

@@ -22,6 +22,9 @@ void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
   // Its default is 16 MiB a rank, which would all have to move.
   variables.suggest("MPIR_CVAR_CH4_OFI_NUM_AM_BUFFERS", "2");
   variables.suggest("MPIR_CVAR_CH4_OFI_MULTIRECV_BUFFER_SIZE", "262144");
+  // For what a rank sends itself. It is read before each sleep, and with an odd number of cells it
+  // looks different each time if it is in use.
+  variables.suggest("MPIR_CVAR_CH4_SHM_POSIX_IQUEUE_NUM_CELLS", "3");
 }
 
 }  // namespace ferry::cli::mpi

@@ -4,6 +4,7 @@
 #include "rank/engine/engine.h"
 #include "rank/engine/patience.h"
 #include "rank/mpi/call_site.h"
+#include "rank/mpi/mpich_waits.h"
 
 namespace ferry::rank {
 namespace {
@@ -84,7 +85,9 @@ void Engine::rest(Lock& lock) {
   core_is_shared_ = patience.shares_core();
   waiting_clock_.waited += patience.take_idle_time();
   if (advice == Patience::Advice::spin) return;
-  if (advice == Patience::Advice::yield || must_stay_awake()) {
+  if (advice == Patience::Advice::sleep && mpi::mpich_has_talked_to_itself())
+    return patience.reset();
+  if (advice == Patience::Advice::yield || must_stay_awake() || mpi::mpich_threads_may_compete()) {
     lock.unlock();
     sched_yield();
     patience.yielded(Clock::now());

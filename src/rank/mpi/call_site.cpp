@@ -13,10 +13,23 @@
 namespace ferry::rank::mpi {
 namespace {
 
-// Every language binding ends up in these.
-constexpr std::array names{"PMPI_Test",     "PMPI_Testall",  "PMPI_Testany",
-                           "PMPI_Testsome", "PMPI_Iprobe",   "PMPI_Improbe",
-                           "PMPI_Win_test", "PMPI_Win_sync", "PMPI_Request_get_status"};
+// Every language binding ends up in these. On a rank's own window, the flushes and unlocks poll
+// with nothing to wait for.
+constexpr std::array names{"PMPI_Test",
+                           "PMPI_Testall",
+                           "PMPI_Testany",
+                           "PMPI_Testsome",
+                           "PMPI_Iprobe",
+                           "PMPI_Improbe",
+                           "PMPI_Win_test",
+                           "PMPI_Win_sync",
+                           "PMPI_Request_get_status",
+                           "PMPI_Win_flush",
+                           "PMPI_Win_flush_all",
+                           "PMPI_Win_flush_local",
+                           "PMPI_Win_flush_local_all",
+                           "PMPI_Win_unlock",
+                           "PMPI_Win_unlock_all"};
 constexpr int frames_max = 20;
 
 struct Function {

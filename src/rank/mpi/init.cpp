@@ -9,6 +9,7 @@
 
 #include "rank/export.h"
 #include "rank/mpi/libraries.h"
+#include "rank/mpi/mpich_waits.h"
 #include "rank/mpi/plain_hardware.h"
 #include "rank/mpi/segments.h"
 #include "rank/mpi/start_up.h"
@@ -49,7 +50,7 @@ bool wrapped = false;
 bool has_sessions = false;
 
 template <class... Arguments>
-int initialize(const char* name, Arguments... arguments) {
+int start_library(const char* name, Arguments... arguments) {
   auto* original = find_next<int(Arguments...)>(name);
   if (original == nullptr) {
     refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
@@ -64,9 +65,13 @@ int initialize(const char* name, Arguments... arguments) {
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);
   end_start_up();
-  // Ranks that share the files need not open a session together.
-  const bool may_be_opened_later = has_sessions && pmi::job_is_native();
-  if (version.starts_with("MPICH") && !may_be_opened_later) unlink_mpich_segments();
+  return status;
+}
+
+template <class... Arguments>
+int initialize(const char* name, Arguments... arguments) {
+  const int status = start_library(name, arguments...);
+  if (status == 0 && !library_version().starts_with("Open MPI")) watch_mpich(has_sessions);
   return status;
 }
 

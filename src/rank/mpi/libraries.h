@@ -11,7 +11,4 @@ void prepare_open_mpi_4();
 void prepare_open_mpi_5();
 void prepare_mpich(std::string_view version);
 
-// Just after it has initialised.
-void unlink_mpich_segments();
-
 }  // namespace ferry::rank::mpi

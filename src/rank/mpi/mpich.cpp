@@ -1,11 +1,10 @@
 // MPICH and its descendants speak PMI-1 on a descriptor.
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <cstdlib>
 
-#include "base/fd.h"
 #include "base/text.h"
+#include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
@@ -33,20 +32,12 @@ void refuse_other_devices(std::string_view version) {
 void prepare_mpich(std::string_view version) {
   if (!pmi::job_is_native()) {
     refuse_other_devices(version);
+    enlarge_attached_buffers();
     // Without remote reads it cuts its long messages into pieces, and sometimes crashes on them.
     // Intel MPI reads in any case.
     if (version.starts_with("MPICH")) setenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "1", 1);
   }
   pmi::serve_on_descriptor();
-}
-
-// Even a rank that is alone maps a file in /dev/shm, which a move or a crash would leave behind.
-void unlink_mpich_segments() {
-  if (pmi::job_is_native()) pmi::Store::instance().barrier();  // its neighbours map the same
-  const std::string maps = read_file("/proc/self/maps").value_or("");
-  for (const std::string_view word : split(maps, " \n")) {
-    if (word.starts_with("/dev/shm/mpich_shm_")) unlink(std::string(word).c_str());
-  }
 }
 
 }  // namespace ferry::rank::mpi

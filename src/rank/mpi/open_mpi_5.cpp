@@ -1,24 +1,48 @@
-// Open MPI 5 keeps its own matching (ob1) and sends its fragments through the provider. Its tagged
-// path, like that of Open MPI 4, loses data.
+// Open MPI 5 keeps its own matching (ob1) and sends its fragments through a transport of ferry's.
+// Its tagged path on libfabric, like that of Open MPI 4, loses data.
+#include <dlfcn.h>
+#include <fmt/core.h>
+
 #include <cstdlib>
+#include <filesystem>
 
 #include "protocol/mpi_variables.h"
+#include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/libraries.h"
+#include "rank/mpi/open_mpi_5/component.h"
+#include "rank/mpi/open_mpi_5/windows.h"
+#include "rank/mpi/start_up.h"
+#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/pmix.h"
 
 namespace ferry::rank::mpi {
+namespace {
+
+// As its mpiexec does. A copy that was moved after its build would lack the texts of its errors.
+void name_installation() {
+  Dl_info library;
+  if (dladdr(find_next_symbol("PMPI_Init"), &library) == 0) return;
+  const auto prefix = std::filesystem::path(library.dli_fname).parent_path().parent_path();
+  std::error_code ignored;
+  if (exists(prefix / "share/openmpi", ignored)) setenv("OPAL_PREFIX", prefix.c_str(), 0);
+}
+
+}  // namespace
 
 void prepare_open_mpi_5() {
+  name_installation();
   unsetenv("OMPI_MCA_pmix");
   unsetenv("PMI_FD");
   pmi::take_over_pmix();
   if (pmi::job_is_native()) return;
+  if (!open_mpi_5::add_component()) {
+    refuse_library("has other structs than a release build; use one without --enable-debug");
+  }
+  enlarge_attached_buffers();
+  open_mpi_5::amend_windows();
   setenv("OMPI_MCA_pml", "ob1", 1);
-  setenv("OMPI_MCA_btl", "self,ofi", 1);
-  setenv("OMPI_MCA_btl_ofi_mode", "2", 1);  // both messages and remote memory
-  setenv("OMPI_MCA_btl_ofi_disable_sep", "1", 1);
-  setenv("OMPI_MCA_opal_common_ofi_provider_include", protocol::provider_name, 1);
+  setenv("OMPI_MCA_btl", fmt::format("self,{}", protocol::provider_name).c_str(), 1);
   setenv("OMPI_MCA_osc", "sm,rdma", 1);
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <pmix.h>
 
+#include <set>
+
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/start_up.h"
@@ -74,6 +76,19 @@ void describe_job() {
                         spell_number(PMIX_UINT32, apparent_nodes()[endpoint.rank()]));
 }
 
+// A server would hand out a number. Each member can as well work out the same by itself, from the
+// group's name, its members, and how often they have made such a group before.
+std::size_t number_for_group(std::string_view name, std::span<const pmix_proc_t> members) {
+  static std::mutex mutex;
+  static auto& times_made = *new std::map<std::size_t, std::uint64_t>;
+  std::set<pmix_rank_t> ranks;
+  for (const pmix_proc_t& member : members) ranks.insert(member.rank);
+  const std::hash<std::string> hash;
+  const std::size_t group = hash(fmt::format("{} {}", fmt::join(ranks, ","), name));
+  const std::scoped_lock lock(mutex);
+  return hash(fmt::format("{} {}", group, times_made[group]++));
+}
+
 }  // namespace
 
 void take_over_pmix() {
@@ -143,6 +158,27 @@ FERRY_EXPORT pmix_status_t PMIx_Fence_nb(const pmix_proc_t* ranks, std::size_t r
   const pmix_status_t status = PMIx_Fence(ranks, rank_count, info, count);
   done(status, context);
   return status;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Group_construct(const char* name, const pmix_proc_t* members,
+                                                std::size_t member_count, const pmix_info_t* info,
+                                                std::size_t count, pmix_info_t** results,
+                                                std::size_t* result_count) {
+  if (!taken_over) {
+    return FERRY_REAL(PMIx_Group_construct)(name, members, member_count, info, count, results,
+                                            result_count);
+  }
+  auto* const result = static_cast<pmix_info_t*>(std::calloc(1, sizeof(pmix_info_t)));
+  std::string_view(PMIX_GROUP_CONTEXT_ID).copy(result->key, PMIX_MAX_KEYLEN);
+  result->value = {PMIX_SIZE, {.size = number_for_group(name, {members, member_count})}};
+  *results = result;
+  *result_count = 1;
+  return PMIX_SUCCESS;
+}
+
+FERRY_EXPORT pmix_status_t PMIx_Group_destruct(const char* name, const pmix_info_t* info,
+                                               std::size_t count) {
+  return taken_over ? PMIX_SUCCESS : FERRY_REAL(PMIx_Group_destruct)(name, info, count);
 }
 
 }  // namespace ferry::rank::pmi

@@ -28,7 +28,6 @@ class CompletionQueue : public fid_cq {
   void poll_into_backlog();
 
   MultiReceive& multi_receive() { return multi_receive_; }
-  RemoteMemory& remote_memory() { return remote_memory_; }
 
  private:
   static constexpr std::size_t batch_entries = 16;
@@ -43,7 +42,7 @@ class CompletionQueue : public fid_cq {
   Endpoint& endpoint_ = Endpoint::instance();
   std::size_t entry_bytes_ = 0;
   MultiReceive multi_receive_;
-  RemoteMemory remote_memory_;
+  RemoteMemory& remote_memory_ = RemoteMemory::instance();
 
   std::mutex mutex_;
   std::deque<fi_cq_err_entry> backlog_;  // at most one for each operation that the caller has begun

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t copied_bytes_max = 64 * kibibyte;
 
 // A second port would have the name of the first, and take its messages.
-std::atomic<bool> port_was_opened = false;
+std::atomic<bool> port_is_open = false;
 
 void*& claim_in(void* context) {
   return static_cast<fi_context*>(context)->internal[0];
@@ -19,13 +19,17 @@ void*& claim_in(void* context) {
 }  // namespace
 
 int Port::open(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** ep, void* context) noexcept {
-  if (port_was_opened.exchange(true)) return -FI_EBUSY;
+  if (port_is_open.exchange(true)) return -FI_EBUSY;
   auto* port = create<Port>(FI_CLASS_EP, context);
   connect_message_calls(*port);
   connect_memory_calls(*port);
   mpi::note_channels_found();
   *ep = port;
   return 0;
+}
+
+Port::~Port() {
+  port_is_open = false;
 }
 
 int Port::bind(::fid* other, std::uint64_t flags) {
@@ -85,10 +89,10 @@ void Port::peek(const Pattern& pattern, const Receive& operation) {
   queue_->push(receive_entry(operation.context, sighting->label, sighting->message_bytes));
 }
 
-ssize_t Port::ask(fi_addr_t peer, const RemoteMemory::Question& question, ByteView written,
-                  MutableByteView answer, void* context) {
+ssize_t Port::read(fi_addr_t peer, std::uint64_t key, std::uint64_t offset, MutableByteView buffer,
+                   void* context) {
   const Rank rank = addresses_->rank_at(peer);
-  return queue_->remote_memory().ask(rank, question, written, answer, context) ? 0 : -FI_EAGAIN;
+  return RemoteMemory::instance().read(rank, key, offset, buffer, context) ? 0 : -FI_EAGAIN;
 }
 
 // Only a receive can be cancelled; anything else completes as it would have.

@@ -28,12 +28,13 @@ class Port : public fid_ep {
   using Receive = Operation<MutableByteView>;
 
   static int open(fid_domain* domain, fi_info* info, fid_ep** ep, void* context) noexcept;
+  ~Port();
 
   int bind(::fid* other, std::uint64_t flags);
   ssize_t send(const Send& operation);
   ssize_t receive(const Receive& operation);
-  ssize_t ask(fi_addr_t peer, const RemoteMemory::Question& question, ByteView written,
-              MutableByteView answer, void* context);
+  ssize_t read(fi_addr_t peer, std::uint64_t key, std::uint64_t offset, MutableByteView buffer,
+               void* context);
   ssize_t cancel(void* context);
   int set_option(int level, int name, const void* value, std::size_t bytes);
 

@@ -46,13 +46,9 @@ fi_ops_mr& registration_calls() {
                    std::uint64_t, std::uint64_t key, std::uint64_t, fid_mr** handle,
                    void* context) noexcept {
       // That is MPICH opening a window. Refused, it serves the window by messages of its own, and
-      // needs none of the counters and lists of ranges that we lack.
+      // needs none of the writes, counters and lists of ranges that we lack.
       if ((access & FI_REMOTE_WRITE) != 0) return -FI_EOPNOTSUPP;
       return add({const_cast<void*>(address), bytes}, key, handle, context);
-    };
-    table.regattr = [](fid*, const fi_mr_attr* wanted, std::uint64_t, fid_mr** handle) noexcept {
-      if (wanted->iov_count != 1) return -FI_EINVAL;
-      return add(*wanted->mr_iov, wanted->requested_key, handle, wanted->context);
     };
     return table;
   }();

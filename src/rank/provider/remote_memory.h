@@ -1,5 +1,5 @@
-// Reads, writes and atomics, each as a question and an answer. Open MPI 5 has no one-sided calls
-// without them, and Intel MPI reads even from a provider that does not offer it.
+// Reads of another rank's memory, each as a question and an answer. MPICH and Intel MPI move their
+// long one-sided messages that way.
 #pragma once
 
 #include <atomic>
@@ -10,26 +10,13 @@ namespace ferry::rank::provider {
 
 class RemoteMemory {
  public:
-  struct Question {
-    enum class Kind : std::uint64_t { read, write, add, swap, compare_and_swap };
-    Kind kind = Kind::read;
-    std::uint64_t key = 0;
-    std::uint64_t offset = 0;
-    std::uint64_t bytes = 0;  // 4 or 8 for an atomic
-    std::uint64_t operand = 0;
-    std::uint64_t expected = 0;
-    std::uint64_t answer_bytes = 0;
-    std::uint64_t answer_tag = 0;
-  };
-
-  RemoteMemory() { await_question(); }
-  RemoteMemory(const RemoteMemory&) = delete;
-  RemoteMemory& operator=(const RemoteMemory&) = delete;
-  ~RemoteMemory();
+  // It outlives the queues, since sessions may start MPI again.
+  static RemoteMemory& instance();
 
   // False if it must be tried again later. The answer completes a receive with the caller's
   // context.
-  bool ask(Rank peer, Question question, ByteView written, MutableByteView answer, void* context);
+  bool read(Rank peer, std::uint64_t key, std::uint64_t offset, MutableByteView buffer,
+            void* context);
   static bool is_answer(const Label& label);
   static inline std::atomic<std::uint64_t> answers_received = 0;
 
@@ -37,6 +24,14 @@ class RemoteMemory {
   void serve(const Completion& completion);
 
  private:
+  struct Question {
+    std::uint64_t key = 0;
+    std::uint64_t offset = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t answer_tag = 0;
+  };
+
+  RemoteMemory() { await_question(); }
   void await_question();
 
   Endpoint& endpoint_ = Endpoint::instance();

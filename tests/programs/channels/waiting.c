@@ -1,20 +1,10 @@
 // A rank that waits leaves its core to others, and one that only tests is never put to sleep.
-#include <poll.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 #include "expect.h"
-
-// ferry sleeps in ppoll, and this one stands in for the C library's.
-static _Thread_local long naps;
-int ppoll(struct pollfd* entries, nfds_t count, const struct timespec* timeout,
-          const sigset_t* mask) {
-  naps++;
-  struct timespec left = timeout ? *timeout : (struct timespec){0};
-  return (int)syscall(SYS_ppoll, entries, count, timeout ? &left : NULL, mask, 8);
-}
+#include "naps.h"
 
 static long sleeps(void) {
   struct rusage usage;

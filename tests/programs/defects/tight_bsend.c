@@ -20,7 +20,10 @@ int main(void) {
     MPI_Buffer_attach(buffer, bytes);
     for (int round = 0; round < rounds; ++round) pass_round(token, count);
     EXPECT(rank != 0 || token[count - 1] == rounds * size);
-    MPI_Buffer_detach(&buffer, &bytes);
+    void* detached;
+    int detached_bytes;
+    MPI_Buffer_detach(&detached, &detached_bytes);
+    EXPECT(detached == buffer && detached_bytes == bytes);
   }
   return end();
 }

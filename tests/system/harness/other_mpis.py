@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +17,12 @@ NATIVE_OPTIONS = {"openmpi5": ["--allow-run-as-root", "--oversubscribe", "--bind
 # Spinning ranks would starve each other on few cores.
 YIELDING = ["I_MPI_PIN=0", "I_MPI_SPIN_COUNT=1", "I_MPI_THREAD_YIELD=2",
             "MPIR_CVAR_ENABLE_HEAVY_YIELD=1"]
+DEBIAN = Path("/usr/lib/x86_64-linux-gnu")
+# What Debian's Fortran bindings call the libraries below them.
+DEBIANS_NAMES = {"mpich": {"libmpich.so.12": "libmpi.so.12"},
+                 "intel": {"libmpich.so.12": "libmpi.so.12"},
+                 "openmpi5": {"libopen-pal.so.40": "libopen-pal.so.80"}}
+OCEAN_IN_ORDER_OF_USE = "settings tiles basin timing flow transport budgets history ocean".split()
 
 
 class OtherMpi:
@@ -44,24 +51,58 @@ class OtherMpi:
             pytest.skip(f"cannot install {stamp.name}: {pip.stderr[-300:]}")
         stamp.touch()
 
-    def compile(self, name, sources):
-        binary = self.prefix / "programs" / name
-        binary.parent.mkdir(exist_ok=True)
+    def _build(self, name, sources, command_in):
+        """`command_in` is given the folder in which the compiler will run."""
+        binary = self.prefix / "built" / name / name
+        binary.parent.mkdir(parents=True, exist_ok=True)
         newest = max(path.stat().st_mtime for path in sources[0].parent.iterdir())
         with self._locked(name):
             if not binary.exists() or binary.stat().st_mtime < newest:
-                subprocess.run(["cc", "-O2", "-w", "-fno-strict-aliasing", "-D_GNU_SOURCE",
-                                f"-I{self.prefix}/include", *sources, "-o", binary,
-                                f"-L{self.prefix}/lib", f"-Wl,-rpath,{self.prefix}/lib", "-lmpi",
-                                "-lm", "-pthread"], check=True)
+                subprocess.run([*command_in(binary.parent), "-O2", "-w", "-o", binary],
+                               cwd=binary.parent, check=True)
         return binary
 
-    def example(self, name):
-        return self.compile(name, sorted((SOURCE / "examples" / name).glob("*.c")))
+    def compile(self, name, sources, *options):
+        return self._build(name, sources, lambda _: [
+            "cc", "-fno-strict-aliasing", "-D_GNU_SOURCE", f"-I{self.prefix}/include", *sources,
+            f"-L{self.prefix}/lib", f"-Wl,-rpath,{self.prefix}/lib", "-lmpi", "-lm", "-pthread",
+            *options])
 
-    def program(self, group_and_name):
+    def compile_fortran(self, name, sources, *options):
+        """No wheel has mpi_f08 for gfortran, so Debian's is laid over the wheel's C library."""
+        def command_in(folder):
+            modules, libraries = self._debians_bindings(folder)
+            # The bindings name a few extensions that these versions have dropped.
+            return ["gfortran", f"-I{modules}", *sources, "-Wl,--no-as-needed",
+                    f"-L{self.prefix}/lib", *libraries, *options, "-Wl,--allow-shlib-undefined",
+                    f"-Wl,--disable-new-dtags,-rpath,{self.prefix}/lib:{folder}"]
+        return self._build(name, sources, command_in)
+
+    def _debians_bindings(self, folder):
+        for name, target in DEBIANS_NAMES[self.name].items():
+            (folder / name).unlink(missing_ok=True)
+            (folder / name).symlink_to(self.prefix / "lib" / target)
+        if self.name == "openmpi5":
+            return (DEBIAN / "fortran/gfortran-mod-15/openmpi",
+                    ["-l:libmpi.so.40", "-l:libmpi_usempif08.so.40", "-l:libmpi_mpifh.so.40"])
+        # Installed, the package would bring a second mpicc and mpiexec to the machine.
+        unpack = subprocess.run("apt-get download libmpich-dev && dpkg -x libmpich-dev_*.deb debian",
+                                shell=True, cwd=folder, capture_output=True, text=True)
+        if unpack.returncode != 0:
+            pytest.skip(f"cannot download libmpich-dev: {unpack.stderr[-300:]}")
+        return (folder / "debian" / DEBIAN.relative_to("/") / "fortran/gfortran-mod-15/mpich",
+                ["-l:libmpi.so.12", "-l:libmpichfort.so.12"])
+
+    def example(self, name):
+        folder = SOURCE / "examples" / name
+        if name != "ocean":
+            return self.compile(name, sorted(folder.glob("*.c")))
+        return self.compile_fortran(name, [folder / f"{stem}.f90" for stem in OCEAN_IN_ORDER_OF_USE],
+                                    "-fwrapv", "-nostdinc", "-I/usr/include", "-lnetcdff")
+
+    def program(self, group_and_name, *options):
         source = SOURCE / f"tests/programs/{group_and_name}.c"
-        return self.compile(source.stem, [source])
+        return self.compile(source.stem, [source], *options)
 
     def mpirun(self, *arguments, **options):
         """This MPI's own launcher."""

@@ -1,0 +1,136 @@
+#include "rank/mpi/open_mpi_5/component.h"
+
+#include <cstdlib>
+#include <cstring>
+#include <string_view>
+#include <vector>
+
+#include "base/check.h"
+#include "protocol/mpi_variables.h"
+#include "rank/mpi/open_mpi_5/transport.h"
+#include "rank/mpi/start_up.h"
+#include "rank/mpi/symbols.h"
+
+namespace ferry::rank::mpi::open_mpi_5 {
+namespace {
+
+Library library;
+Component component;
+Transport* transport = nullptr;  // stays, as sessions may start MPI again
+
+// Open MPI's own way for a rank to reach itself would not wake a thread that sleeps in ferry.
+bool carries_own_messages = false;
+constexpr std::uint32_t above_open_mpis_own = 64 * 1024 + 1;
+
+int add_peers(Module*, std::size_t count, Process** processes, Peer* peers, void* reachable) {
+  for (std::size_t index = 0; index < count; ++index) {
+    if (processes[index]->rank == Endpoint::instance().rank() && !carries_own_messages) continue;
+    peers[index] = peer_of(processes[index]->rank);
+    if (reachable != nullptr) library.set_bit(reachable, static_cast<int>(index));
+  }
+  return success;
+}
+
+int send_now(Module*, Peer peer, Convertor* source, void* header, std::size_t header_bytes,
+             std::size_t bytes, std::uint8_t /*order*/, std::uint32_t flags, std::uint8_t kind,
+             Descriptor** instead) {
+  if (!transport->has_room()) {
+    if (instead != nullptr) *instead = transport->new_fragment(header_bytes + bytes, flags);
+    return busy;
+  }
+  Descriptor* const fragment =
+      transport->packed(source, header_bytes, bytes, Descriptor::transport_frees);
+  std::memcpy(fragment->segments->address, header, header_bytes);
+  transport->send_unawaited(peer, fragment, kind);
+  return success;
+}
+
+int read(Module*, Peer peer, void* address, std::uint64_t remote_address, void* /*key*/,
+         void* /*remote_key*/, std::size_t bytes, int /*flags*/, int /*order*/,
+         ReadCallback* call_back, void* context, void* data) {
+  transport->begin_read(peer, remote_address, {static_cast<std::byte*>(address), bytes},
+                        {call_back, context, data});
+  return success;
+}
+
+void set_limits(Module& module) {
+  module.exclusivity = carries_own_messages ? above_open_mpis_own : 0;
+  module.flags = Module::can_send | Module::can_read;
+  module.eager_bytes_max = module.fragment_bytes_max = Transport::fragment_bytes;
+  module.rendezvous_first_bytes = Transport::fragment_bytes;
+  module.read_bytes_max = 1024 * mebibyte;
+  module.write_pipeline_bytes.fill(PTRDIFF_MAX);  // never
+}
+
+void connect_calls(Module& module) {
+  module.add_peers = add_peers;
+  module.remove_peers = [](Module*, std::size_t, Process**, Peer*) { return success; };
+  module.finalize = [](Module*) { return success; };
+  module.dump = [](Module*, Peer, int) {};
+  module.allocate = [](Module*, Peer, std::uint8_t, std::size_t bytes, std::uint32_t flags) {
+    return transport->new_fragment(bytes, flags);
+  };
+  module.release = [](Module*, Descriptor* descriptor) {
+    transport->delete_fragment(descriptor);
+    return success;
+  };
+  module.pack = [](Module*, Peer, Convertor* source, std::uint8_t, std::size_t header_bytes,
+                   std::size_t* bytes, std::uint32_t flags) {
+    return transport->packed(source, header_bytes, *bytes, flags);
+  };
+  module.send = [](Module*, Peer peer, Descriptor* descriptor, std::uint8_t kind) {
+    return transport->send_fragment(peer, descriptor, kind);
+  };
+  module.send_now = send_now;
+  module.read = read;
+}
+
+Module** start(int* module_count, bool /*progress_thread*/, bool threads) {
+  carries_own_messages = threads;
+  if (transport == nullptr) transport = new Transport(library);
+  transport->component = &component;
+  set_limits(*transport);
+  connect_calls(*transport);
+  note_channels_found();
+  auto* const modules = static_cast<Module**>(std::malloc(sizeof(Module*)));  // Open MPI frees it
+  FERRY_CHECK(modules != nullptr);
+  *modules = transport;
+  *module_count = 1;
+  return modules;
+}
+
+// A build for debugging has more fields.
+template <class Struct>
+bool has_size_of(const char* class_name) {
+  const auto* const found = find_next<Class>(class_name);
+  return found != nullptr && found->instance_bytes == sizeof(Struct);
+}
+
+void add_to(Framework& framework) {
+  std::string_view(protocol::provider_name)
+      .copy(component.component.name.data(), component.component.name.size() - 1);
+  component.start = start;
+  component.progress = [] { return transport->progress(); };
+  static auto& all = *new std::vector{&component};
+  for (Component** each = framework.built_in_components; all.back() != nullptr; ++each) {
+    all.push_back(each != nullptr ? *each : nullptr);
+  }
+  framework.built_in_components = all.data();
+}
+
+}  // namespace
+
+bool add_component() {
+  auto* const framework = find_next<Framework>("opal_btl_base_framework");
+  if (framework == nullptr || !has_size_of<ListItem>("opal_list_item_t_class") ||
+      !has_size_of<Descriptor>("mca_btl_base_descriptor_t_class")) {
+    return false;
+  }
+  library.handlers = find_next<Handler>("mca_btl_base_active_message_trigger");
+  library.pack = find_next<std::remove_pointer_t<decltype(library.pack)>>("opal_convertor_pack");
+  library.set_bit = find_next<int(void*, int)>("opal_bitmap_set_bit");
+  add_to(*framework);
+  return true;
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_5

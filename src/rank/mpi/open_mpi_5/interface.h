@@ -1,0 +1,141 @@
+// What Open MPI 5 asks of a transport, a "BTL". Its packages do not have the internal headers, so
+// the structs are spelt out here, as far as ferry uses them.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace ferry::rank::mpi::open_mpi_5 {
+
+constexpr int success = 0;
+constexpr int sent_at_once = 1;  // and no callback will come
+constexpr int busy = -4;
+
+// Never followed, so it can hold a number.
+enum class Peer : std::uintptr_t { unreachable };
+
+struct Module;
+struct Convertor;
+
+struct Class {
+  std::array<void*, 7> unused;
+  std::size_t instance_bytes;
+};
+
+using ListItem = std::array<void*, 5>;
+
+struct Process {
+  ListItem unused;
+  std::uint32_t job;
+  std::uint32_t rank;
+};
+
+struct Segment {
+  std::byte* address;
+  std::uint64_t bytes;
+};
+
+struct Descriptor {
+  static constexpr std::uint32_t transport_frees = 0x2;
+  static constexpr std::uint32_t always_call_back = 0x4;
+
+  ListItem unused{};
+  std::array<void*, 2> unused_by_pool{};
+  Segment* segments = nullptr;
+  std::size_t segment_count = 1;
+  void (*call_back)(Module*, Peer, Descriptor*, int status) = nullptr;
+  std::array<void*, 2> callers_own{};
+  std::uint32_t flags = 0;
+  std::uint8_t order = 255;  // none
+};
+
+struct Arrival {
+  Peer peer;
+  const Segment* segments;
+  std::size_t segment_count;
+  std::uint8_t kind;
+  void* handlers_own;
+};
+
+struct Handler {
+  void (*handle)(Module*, const Arrival*);
+  void* own;
+};
+
+using ReadCallback = void(Module*, Peer, void* address, void* key, void* context, void* data,
+                          int status);
+
+template <std::size_t name_bytes>
+struct Versioned {
+  std::array<char, name_bytes> name;
+  std::array<int, 3> version;
+};
+
+struct Component {
+  std::array<int, 3> version{2, 1, 0};
+  Versioned<16> project{{"opal"}, {5, 0, 0}};
+  Versioned<32> framework{{"btl"}, {3, 3, 0}};
+  Versioned<64> component{};
+  std::array<void*, 4> optional_calls{};
+  std::array<std::uint32_t, 17> flags_and_reserve{};
+  Module** (*start)(int* module_count, bool progress_thread, bool threads) = nullptr;
+  int (*progress)() = nullptr;
+};
+
+struct Module {
+  static constexpr std::uint32_t can_send = 0x1;
+  static constexpr std::uint32_t can_read = 0x4;
+
+  Component* component = nullptr;
+  std::size_t eager_bytes_max = 0;
+  std::size_t rendezvous_first_bytes = 0;
+  std::size_t fragment_bytes_max = 0;
+  std::array<std::size_t, 3> write_pipeline_bytes{};
+  std::uint32_t exclusivity = 0;
+  std::uint32_t latency = 1;
+  std::uint32_t bandwidth = 1;
+  std::uint32_t flags = 0;
+  std::uint32_t atomic_flags = 0;
+  std::size_t key_bytes = 0;
+  std::size_t read_bytes_max = 0;
+  std::size_t read_alignment = 1;
+  std::array<std::size_t, 4> write_and_registration_limits{};
+
+  int (*add_peers)(Module*, std::size_t count, Process**, Peer*, void* reachable) = nullptr;
+  int (*remove_peers)(Module*, std::size_t count, Process**, Peer*) = nullptr;
+  void* add_handler = nullptr;
+  int (*finalize)(Module*) = nullptr;
+  Descriptor* (*allocate)(Module*, Peer, std::uint8_t order, std::size_t bytes,
+                          std::uint32_t flags) = nullptr;
+  int (*release)(Module*, Descriptor*) = nullptr;
+  Descriptor* (*pack)(Module*, Peer, Convertor*, std::uint8_t order, std::size_t header_bytes,
+                      std::size_t* bytes, std::uint32_t flags) = nullptr;
+  int (*send)(Module*, Peer, Descriptor*, std::uint8_t kind) = nullptr;
+  int (*send_now)(Module*, Peer, Convertor*, void* header, std::size_t header_bytes,
+                  std::size_t bytes, std::uint8_t order, std::uint32_t flags, std::uint8_t kind,
+                  Descriptor** instead) = nullptr;
+  void* write = nullptr;
+  int (*read)(Module*, Peer, void* address, std::uint64_t remote_address, void* key,
+              void* remote_key, std::size_t bytes, int flags, int order, ReadCallback*,
+              void* context, void* data) = nullptr;
+  void (*dump)(Module*, Peer, int verbosity) = nullptr;
+  // Their places depend on how Open MPI was configured.
+  std::array<void*, 64> optional_calls_and_reserve{};
+};
+
+struct Framework {
+  std::array<void*, 7> unused;
+  Component** built_in_components;  // null ends the list
+};
+
+// The library's own symbols.
+struct Library {
+  Handler* handlers = nullptr;  // by kind
+  int (*pack)(Convertor*, iovec* pieces, std::uint32_t* count, std::size_t* bytes) = nullptr;
+  int (*set_bit)(void* bitmap, int index) = nullptr;
+};
+
+}  // namespace ferry::rank::mpi::open_mpi_5

@@ -1,0 +1,173 @@
+#include "rank/mpi/open_mpi_5/transport.h"
+
+#include <cstring>
+
+#include "base/check.h"
+
+namespace ferry::rank::mpi::open_mpi_5 {
+namespace {
+
+// Any other tag is that of a read's answer.
+constexpr std::uint64_t fragment_tag = 0;
+constexpr std::uint8_t question_kind = 0x20;  // the first that Open MPI leaves to a transport
+
+// A fragment that finds them all full is copied once more.
+constexpr std::size_t receive_buffers = 32;
+
+struct Question {
+  std::uint64_t address;
+  std::uint64_t bytes;
+  std::uint64_t answer_tag;
+};
+
+Rank rank_of(Peer peer) {
+  return static_cast<Rank>(peer) - 1;
+}
+
+}  // namespace
+
+// Its bytes follow it.
+struct alignas(16) Transport::Fragment : Descriptor {
+  Segment segment{};
+  std::size_t memory_bytes = 0;
+  Peer peer = Peer::unreachable;
+  bool is_awaited = true;
+
+  ByteView contents() const { return {segment.address, segment.bytes}; }
+};
+
+Transport::Transport(const Library& library) : library_(library) {
+  for (std::size_t count = 0; count < receive_buffers; ++count) {
+    auto* const buffer = static_cast<std::byte*>(allocate_memory(fragment_bytes));
+    endpoint_.receive(Lane::tagged, {.tag = fragment_tag}, {buffer, fragment_bytes}, this);
+  }
+}
+
+void* Transport::allocate_memory(std::size_t bytes) {
+  const Lock lock(mutex_);
+  return heap_.allocate(bytes);
+}
+
+void Transport::free_memory(void* memory, std::size_t bytes) {
+  const Lock lock(mutex_);
+  heap_.deallocate(memory, bytes);
+}
+
+Descriptor* Transport::new_fragment(std::size_t bytes, std::uint32_t descriptor_flags) {
+  FERRY_CHECK(bytes <= fragment_bytes);
+  auto* const fragment = new (allocate_memory(sizeof(Fragment) + bytes)) Fragment;
+  fragment->memory_bytes = sizeof(Fragment) + bytes;
+  fragment->segment = {reinterpret_cast<std::byte*>(fragment + 1), bytes};
+  fragment->segments = &fragment->segment;
+  fragment->flags = descriptor_flags;
+  return fragment;
+}
+
+void Transport::delete_fragment(Descriptor* descriptor) {
+  free_memory(descriptor, static_cast<Fragment*>(descriptor)->memory_bytes);
+}
+
+Descriptor* Transport::packed(Convertor* source, std::size_t header_bytes, std::size_t& bytes,
+                              std::uint32_t descriptor_flags) {
+  bytes = std::min(bytes, fragment_bytes - header_bytes);
+  Descriptor* const descriptor = new_fragment(header_bytes + bytes, descriptor_flags);
+  iovec room{descriptor->segments->address + header_bytes, bytes};
+  std::uint32_t pieces = 1;
+  if (bytes > 0) FERRY_CHECK(library_.pack(source, &room, &pieces, &bytes) >= 0);
+  descriptor->segments->bytes = header_bytes + bytes;
+  return descriptor;
+}
+
+void Transport::post(Fragment& fragment, Peer peer, std::uint8_t kind) {
+  fragment.peer = peer;
+  endpoint_.send(Lane::tagged, {rank_of(peer), fragment_tag, kind}, fragment.contents(), &fragment);
+}
+
+void Transport::send_unawaited(Peer peer, Descriptor* descriptor, std::uint8_t kind) {
+  auto& fragment = *static_cast<Fragment*>(descriptor);
+  if (fragment.segment.bytes <= Endpoint::inject_bytes_max &&
+      endpoint_.try_inject(Lane::tagged, {rank_of(peer), fragment_tag, kind},
+                           fragment.contents())) {
+    return delete_fragment(descriptor);
+  }
+  fragment.is_awaited = false;
+  unawaited_bytes_ += fragment.memory_bytes;
+  post(fragment, peer, kind);
+}
+
+int Transport::send_fragment(Peer peer, Descriptor* descriptor, std::uint8_t kind) {
+  const std::uint32_t wishes =
+      descriptor->flags & (Descriptor::transport_frees | Descriptor::always_call_back);
+  if (wishes == Descriptor::transport_frees && has_room()) {
+    send_unawaited(peer, descriptor, kind);
+    return sent_at_once;
+  }
+  post(*static_cast<Fragment*>(descriptor), peer, kind);
+  return success;
+}
+
+void Transport::end_send(Fragment& fragment) {
+  // The callback may free a fragment that is not ours.
+  const bool is_ours = (fragment.flags & Descriptor::transport_frees) != 0;
+  if (!fragment.is_awaited) {
+    unawaited_bytes_ -= fragment.memory_bytes;
+  } else if (fragment.call_back != nullptr) {
+    fragment.call_back(this, fragment.peer, &fragment, success);
+  }
+  if (is_ours) delete_fragment(&fragment);
+}
+
+void Transport::begin_read(Peer peer, std::uint64_t remote_address, MutableByteView buffer,
+                           const Read& pending) {
+  const Question question{remote_address, buffer.size(), ++reads_begun_};
+  endpoint_.receive(Lane::tagged, {rank_of(peer), question.answer_tag}, buffer,
+                    new (allocate_memory(sizeof pending)) Read(pending));
+  Descriptor* const descriptor = new_fragment(sizeof question, Descriptor::transport_frees);
+  std::memcpy(descriptor->segments->address, &question, sizeof question);
+  send_fragment(peer, descriptor, question_kind);
+}
+
+// The memory stays as it is until the reader says that it has all, and that word brings the
+// acknowledgement with it.
+void Transport::answer(Rank peer, ByteView text) {
+  Question question{};
+  std::memcpy(&question, text.data(), sizeof question);
+  const ByteView memory(std::bit_cast<const std::byte*>(question.address), question.bytes);
+  endpoint_.send(Lane::tagged, {peer, question.answer_tag}, memory, nullptr);
+}
+
+void Transport::end_read(const Completion& completion) {
+  const Read ended = *static_cast<Read*>(completion.context);
+  free_memory(completion.context, sizeof ended);
+  ended.call_back(this, peer_of(completion.label.peer), completion.buffer.data(), nullptr,
+                  ended.context, ended.data, success);
+}
+
+void Transport::hand_over(const Completion& completion) {
+  const auto kind = static_cast<std::uint8_t>(completion.label.data);
+  if (kind == question_kind) {
+    answer(completion.label.peer, completion.buffer);
+  } else {
+    const Handler& handler = library_.handlers[kind];
+    const Segment segment{completion.buffer.data(), completion.message_bytes};
+    const Arrival arrival{peer_of(completion.label.peer), &segment, 1, kind, handler.own};
+    handler.handle(this, &arrival);
+  }
+  endpoint_.receive(Lane::tagged, {.tag = fragment_tag}, completion.buffer, this);
+}
+
+// One at a time, since a handler may wait for what comes next.
+int Transport::progress() {
+  Completion completion;
+  if (endpoint_.poll(Lane::tagged, {&completion, 1}) == 0) return 0;
+  if (completion.context == this) {
+    hand_over(completion);
+  } else if (completion.kind == Completion::Kind::received) {
+    end_read(completion);
+  } else if (completion.context != nullptr) {
+    end_send(*static_cast<Fragment*>(completion.context));
+  }
+  return 1;
+}
+
+}  // namespace ferry::rank::mpi::open_mpi_5

@@ -1,0 +1,67 @@
+// Open MPI 5's fragments, and its reads of large messages, on the endpoint. Matching stays with its
+// own ob1, and it builds one-sided calls out of fragments, as it does over TCP.
+#pragma once
+
+#include <atomic>
+
+#include "rank/endpoint.h"
+#include "rank/engine/heap.h"
+#include "rank/engine/mutex.h"
+#include "rank/mpi/open_mpi_5/interface.h"
+
+namespace ferry::rank::mpi::open_mpi_5 {
+
+inline Peer peer_of(Rank rank) {
+  return Peer{rank + 1};
+}
+
+class Transport : public Module {
+ public:
+  // 64 KiB of the program's, and ob1's header.
+  static constexpr std::size_t fragment_bytes = 64 * kibibyte + 128;
+
+  struct Read {
+    ReadCallback* call_back;
+    void* context;
+    void* data;
+  };
+
+  explicit Transport(const Library& library);
+
+  Descriptor* new_fragment(std::size_t bytes, std::uint32_t flags);
+  void delete_fragment(Descriptor* descriptor);
+
+  // Leaves room for the header, and says how many bytes it took.
+  Descriptor* packed(Convertor* source, std::size_t header_bytes, std::size_t& bytes,
+                     std::uint32_t flags);
+
+  // Whether a send may be called done while its fragment is still on the way.
+  bool has_room() const { return unawaited_bytes_ < unawaited_bytes_max; }
+  void send_unawaited(Peer peer, Descriptor* descriptor, std::uint8_t kind);
+  int send_fragment(Peer peer, Descriptor* descriptor, std::uint8_t kind);
+
+  void begin_read(Peer peer, std::uint64_t remote_address, MutableByteView buffer,
+                  const Read& pending);
+  int progress();
+
+ private:
+  struct Fragment;
+  static constexpr std::size_t unawaited_bytes_max = 8 * mebibyte;
+
+  void* allocate_memory(std::size_t bytes);
+  void free_memory(void* memory, std::size_t bytes);
+  void post(Fragment& fragment, Peer peer, std::uint8_t kind);
+  void end_send(Fragment& fragment);
+  void end_read(const Completion& completion);
+  void hand_over(const Completion& completion);
+  void answer(Rank peer, ByteView question);
+
+  const Library library_;
+  Endpoint& endpoint_ = Endpoint::instance();
+  Mutex mutex_;  // for the heap
+  Heap heap_;
+  std::atomic<std::size_t> unawaited_bytes_ = 0;
+  std::atomic<std::uint64_t> reads_begun_ = 0;
+};
+
+}  // namespace ferry::rank::mpi::open_mpi_5
