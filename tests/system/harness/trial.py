@@ -54,16 +54,23 @@ class Trial:
             run.stdout = "".join(dict.fromkeys(lines))
         steps = next(line for line in run.stdout.splitlines() if line.startswith("steps "))
         history = ["--history", "expected.nc"] if self.name == "ocean" else []
-        # This run is not on trial, and after a soak it is long.
-        expected = self._mpirun("-n", self._ranks, *self._program, *history, "--steps",
-                                steps.split()[1], timeout=None).ok()
-        assert by_rank(run.stdout) == by_rank(expected.stdout)
+        assert by_rank(run.stdout) == by_rank(self._expected_output(*history, "--steps", steps.split()[1]))
         if history:
             files = [(self.ferry.folder / name).read_bytes() for name in ("history.nc", "expected.nc")]
             assert files[0] == files[1]
             return None
         check = self.ferry.execute(SOURCE / "examples/traffic/check_record.py", "record").ok()
         return int(check.stdout.split()[0])
+
+    def _expected_output(self, *arguments):
+        """The ranks append to a file themselves, since mpirun tears lines that come fast."""
+        file = self.ferry.folder / "expected.out"
+        # This run is not on trial, and after a soak it is long.
+        self._mpirun("-n", self._ranks, "sh", "-c", 'exec "$@" >>"$0"', file, *self._program,
+                     *arguments, timeout=None).ok()
+        text = file.read_text()
+        file.unlink()
+        return text
 
 
 def by_rank(output):
