@@ -41,8 +41,16 @@ struct File {
   bool networked = false;
   bool written = false;   // the process can
   bool executed = false;  // a program or a library
+  bool mapped_shared = false;
   std::optional<std::uint64_t> digest;
 };
+
+// Whether processes on two hosts could not go on sharing it as two on one host do. A file server
+// keeps their reads and writes in step, but not the pages that they have mapped.
+inline bool is_shared_only_within_host(const File& file) {
+  if (file.kind == FileKind::named) return file.networked && file.mapped_shared;
+  return file.kind != FileKind::scratch;
+}
 
 // What a file that travelled has left on an earlier host. Only this may be replaced on its return.
 struct LeftCopy {

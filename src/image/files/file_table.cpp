@@ -93,6 +93,7 @@ Result<std::optional<FileIndex>> FileTable::add_mapped(const Mapped& mapped) {
   }
   files_[*index].written |= mapped.written;
   files_[*index].executed |= mapped.executed;
+  files_[*index].mapped_shared |= mapped.shared;
   return index;
 }
 
@@ -153,12 +154,10 @@ Result<std::vector<File>> FileTable::describe() const {
   return files;
 }
 
-Result<> FileTable::check_nameless_are_unshared() const {
-  std::vector<File> nameless = files_;
-  std::erase_if(nameless, [](const File& file) {
-    return file.kind == FileKind::named || file.kind == FileKind::scratch;
-  });
-  return check_unshared(pid_, nameless);
+Result<> FileTable::check_separable() const {
+  std::vector<File> bound;
+  std::ranges::copy_if(files_, std::back_inserter(bound), is_shared_only_within_host);
+  return check_unshared(pid_, bound);
 }
 
 Result<> FileTable::sync() const {

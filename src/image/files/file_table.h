@@ -41,8 +41,8 @@ class FileTable {
   // With digests for those of which another host may have a copy of its own.
   Result<std::vector<File>> describe() const;
 
-  // Those always travel. Whether a named one does is known only in send().
-  Result<> check_nameless_are_unshared() const;
+  // From the other processes here, whatever the destination. What travels is known only in send().
+  Result<> check_separable() const;
 
   // Puts what the process has written where other hosts can see it.
   Result<> sync() const;

@@ -46,6 +46,8 @@ Result<> check_writes(int other, const Ways& theirs, const Files& ours) {
   for (const auto& [inode, file] : ours) {
     for (auto [way, end] = theirs.equal_range(file->path); way != end; ++way) {
       if (inode_at(way->second) != inode) continue;
+      if (file->networked)
+        return fail("it has mapped {}, and process {} here writes to it", file->path, other);
       return fail(
           "the destination cannot see {}, and process {} here writes to it; put the file on a "
           "shared file system, or remove it if it is not needed",

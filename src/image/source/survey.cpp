@@ -13,7 +13,7 @@ Result<Survey> survey(const Process::State& process, bool frozen) {
   belongings.descriptors =
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
   belongings.layout = FERRY_TRY(survey_mappings(pid, table, frozen));
-  FERRY_TRY(table.check_nameless_are_unshared());
+  FERRY_TRY(table.check_separable());
   belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};
   FERRY_TRY(table.add_closed(belongings.files));
   table.add_travelled(process.left_copies);
