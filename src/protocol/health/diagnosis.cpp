@@ -78,6 +78,9 @@ std::optional<std::string> diagnose(const Chart& chart, std::span<const Conditio
   const auto is_faster = [&](double speed) { return own.speed <= speed_ratio_max * speed; };
   if (!is_faster(median(peers, &Condition::speed))) return std::nullopt;
 
+  // A node that mostly waits loses little of a step, however slow it is in the rest.
+  if (1 - (1 - own.waiting) * ailment->loss > speed_ratio_max) return std::nullopt;
+
   // If another node waits less, the others may be waiting for that one, after a change of phase.
   if (own.waiting > least_waiting(peers) + hardly_waits) return std::nullopt;
 

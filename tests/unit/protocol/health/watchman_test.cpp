@@ -143,5 +143,17 @@ TEST(Watchman, TrafficStaysFlatWhenAThousandNodesAil) {
   }
 }
 
+// As seen on real machines: in a phase of little work, a rank's own messages and output keep the
+// network's software busy on its only core.
+TEST(Watchman, DoesNotBlameANodeThatMostlyWaitsItself) {
+  Ward ward(16, 1);
+  ward.run_for(1min);
+  std::vector<std::optional<Vitals>> samples(
+      16, Vitals{.waiting = 0.92, .running = 0.2, .queued = 0.02, .probe_rate = Ward::probe_rate});
+  samples[0] = {.waiting = 0.85, .running = 0.22, .queued = 0.19, .probe_rate = Ward::probe_rate};
+  for (int sample = 0; sample < 30; ++sample) ward.feed(samples);
+  EXPECT_THAT(ward.suspected, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace ferry::protocol::health
