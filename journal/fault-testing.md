@@ -11,6 +11,10 @@ nodes in network namespaces, laid out so that root, source, witness, destination
 holder are six different nodes. The endings in `faults/matrix.py` were written from the design before
 the first run, and none has been changed since.
 
+Those ranks are too small for pre-copy, and all know each other. So 318 more cases have ranks of 24 MB,
+from the first page that goes ahead to the last that is corrected. In 12 more, a rank that has not heard
+of the move looks the mover up while the holder is down. The soak has 10 more jobs with such large ranks.
+
 Three choices did the finding:
 
 - A victim that holds no rank stays down until the job has outlived the node timeout by half. A test
@@ -65,11 +69,31 @@ faults, and succeeded when given again. The other 19 seeds were not run again af
 In the first soak 20 reference runs under mpirun started at once: 100 spinning ranks, of which one job
 did 50,000 of about 110,000 steps in 180 s. They take turns now, and have no time limit of their own.
 
+### With pre-copy in them
+
+| Run, on 12 cores | Result | Time |
+|---|---|---|
+| Matrix and soak at once, which starved both | Stopped after about 75 cases and some 7 drains a job, with 2 failures | |
+| The matrix | 1,071 of 1,072 | 15 min |
+| The 12 lookups, with a mended reference; the 318 large cases, with the mended pace | All | |
+| The soak, with the mended pace | 30 of 30 jobs | 27 min |
+
+That soak had 1,500 drains, 145 of them struck amid pre-copy: 2,076 moves committed, 350 aborted and 14
+refused, and 569,316,325 messages. 11 drains exited 1 under their faults, and succeeded when given again.
+
+The three failures:
+
+- A drain in the soak did not end in 180 s. Its logs were lost. The [pace of pre-copy](state-copy.md) turned
+  out to be able to do that, and was mended.
+- In `destination.prepare-source-power_off` the job went on where it should have stopped. These logs were
+  lost too. That hold point does not hold the source, which tries another destination after 2.5 s, and each
+  command of the test took seconds then. A blow delayed by 5 s fails in the same way. The test is unchanged.
+- In one lookup case the output differed, and it was mpirun that had torn two lines. The ranks of the
+  reference now write to a file themselves.
+
 ## Not covered
 
-- The mover has no channel that opens late in the matrix, so a directory holder there is only published
-  to. The soak's late pairs do look ranks up.
-- The ranks of the matrix and the soak are too small for pages to go ahead in pre-copy.
+- The matrix takes down one of a rank's three holders, never all.
 - The matrix moves one rank. Drains of two ranks, and several faults at once, are the soak's.
 - The kernel's out-of-memory killer is imitated by SIGKILL to the half-filled process. A test checks that
   the kernel's own score would pick that one; at first it would have picked any larger rank.
