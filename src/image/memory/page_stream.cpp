@@ -21,9 +21,8 @@ struct Prefault {
 struct End {};
 using Message = std::variant<Pages, Prefault, End>;
 
-// A virtual machine can take ten seconds to get its memory back from its host. That is better spent
-// behind the wire's own time than added to the drain's.
-constexpr Duration prefault_time_max = 1s;
+// A virtual machine may be slow to get memory from its host, and the drain must still end soon.
+constexpr Duration prefault_time_max = 5s;
 
 constexpr Duration idle_credit_max = 20ms;
 constexpr std::uint32_t packing_backoff_max = 32;

@@ -20,7 +20,27 @@ Range glimpsed_part(Address page) {
   return {page + page / page_bytes * 37 * glimpse_bytes % page_bytes, glimpse_bytes};
 }
 
-Ranges pages_of(const std::vector<Ledger::Entry*>& entries) {
+// Protecting a part of a huge page would split it, so a round takes memory in these pieces.
+Ranges pieces_around(const Ranges& pages) {
+  constexpr std::uint64_t huge_page_bytes = 2 * mebibyte;
+  Ranges pieces;
+  for (const Range& run : pages) {
+    for (Address at = run.start - run.start % huge_page_bytes; at < run.end();
+         at += huge_page_bytes) {
+      if (pieces.empty() || pieces.back().start != at) pieces.push_back({at, huge_page_bytes});
+    }
+  }
+  return pieces;
+}
+
+std::vector<Precopy::Batch> batches_of(Precopy::Batch entries) {
+  std::vector<Precopy::Batch> batches;
+  for (; !entries.empty(); entries = entries.subspan(batches.back().size()))
+    batches.push_back(entries.first(std::min(entries.size(), batch_pages_max)));
+  return batches;
+}
+
+Ranges pages_of(Precopy::Batch entries) {
   Ranges pages;
   for (const Ledger::Entry* entry : entries) append_page(pages, entry->page);
   return pages;
@@ -33,20 +53,19 @@ Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> 
 
 Result<> Precopy::send_round(Streams streams, const std::atomic<Instant>& due) {
   const Ranges unsettled = find_unsettled();
-  const std::size_t batches = (ledger_.entries().size() + batch_pages_max - 1) / batch_pages_max;
+  const Ranges pieces = pieces_around(unsettled);
   began_ = Clock::now();
   unsettled_bytes_ = size_of(unsettled);
   sent_bytes_ = 0;
-  for (std::size_t batch = 0; batch < batches; ++batch)
-    take_glimpses(unsettled_in(batch, unsettled));
+  for (const Range& piece : pieces) take_glimpses(unsettled_in(piece, unsettled));
   std::this_thread::sleep_until(began_ + between_glimpses);
   sending_began_ = Clock::now();
   std::atomic_flag late;
-  FERRY_TRY(send_batches(streams, PageSender::Packing::never, batches,
-                         [&](PageSender& sender, std::size_t batch) {
+  FERRY_TRY(send_batches(streams, PageSender::Packing::never, pieces.size(),
+                         [&](PageSender& sender, std::size_t piece) {
                            if (!has_time(due)) late.test_and_set();
                            if (late.test()) return Result<>();
-                           return send_steady(sender, unsettled_in(batch, unsettled));
+                           return send_steady(sender, unsettled_in(pieces[piece], unsettled));
                          }));
   watched_ = ledger_.watched();
   const std::uint64_t left = size_of(find_unsettled());
@@ -64,13 +83,9 @@ Ranges Precopy::settled() const {
   return intersection(tracker_->unwritten(watched_), ledger_.pages());
 }
 
-// The addresses that two batches span never overlap.
-Precopy::Entries Precopy::unsettled_in(std::size_t batch, const Ranges& unsettled) {
-  auto all = ledger_.entries().subspan(batch * batch_pages_max);
-  all = all.first(std::min(all.size(), batch_pages_max));
-  const Range span{all.front().page, all.back().page + page_bytes - all.front().page};
+Precopy::Entries Precopy::unsettled_in(Range piece, const Ranges& unsettled) {
   Entries entries;
-  for (const Range& run : intersection({span}, unsettled)) {
+  for (const Range& run : intersection({piece}, unsettled)) {
     for (Ledger::Entry& entry : ledger_.entries(run)) entries.push_back(&entry);
   }
   return entries;
@@ -93,22 +108,27 @@ Precopy::Entries Precopy::take_glimpses(const Entries& entries) const {
 
 Result<> Precopy::send_steady(PageSender& sender, const Entries& entries) {
   const Entries steady = take_glimpses(entries);
-  const Ranges pages = pages_of(steady);
   watch(steady);
-  if (sender.read(memory_, pages)) {
-    auto next = steady.begin();
-    FERRY_TRY(sender.send(pages, [&](Address, ByteView contents) {
-      Ledger::Entry& entry = **next++;
-      entry.watched = true;
-      const bool needed = ledger_.update(entry, contents);
-      if (needed) sent_bytes_ += page_bytes;
-      return needed;
-    }));
-  }
+  for (const Batch batch : batches_of(steady)) FERRY_TRY(send_batch(sender, batch));
   Entries empty;
   std::ranges::copy_if(entries, std::back_inserter(empty),
                        [&](const Ledger::Entry* entry) { return rounds_ == 0 && !entry->filled; });
-  return sender.prefault(pages_of(empty));
+  for (const Batch batch : batches_of(empty)) FERRY_TRY(sender.prefault(pages_of(batch)));
+  return {};
+}
+
+// Leaves out a batch of which a page has just been unmapped.
+Result<> Precopy::send_batch(PageSender& sender, Batch batch) {
+  const Ranges pages = pages_of(batch);
+  if (!sender.read(memory_, pages)) return {};
+  auto next = batch.begin();
+  return sender.send(pages, [&](Address, ByteView contents) {
+    Ledger::Entry& entry = **next++;
+    entry.watched = true;
+    const bool needed = ledger_.update(entry, contents);
+    if (needed) sent_bytes_ += page_bytes;
+    return needed;
+  });
 }
 
 // One call for their whole span, as each interrupts the process's cores. That hides earlier writes

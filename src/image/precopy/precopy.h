@@ -15,6 +15,8 @@ namespace ferry::image {
 
 class Precopy {
  public:
+  using Batch = std::span<Ledger::Entry* const>;
+
   Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> tracker);
 
   // Sends one round, but no more of it than leaves time to send the rest by `due`.
@@ -29,9 +31,10 @@ class Precopy {
  private:
   using Entries = std::vector<Ledger::Entry*>;
 
-  Entries unsettled_in(std::size_t batch, const Ranges& unsettled);
+  Entries unsettled_in(Range piece, const Ranges& unsettled);
   Entries take_glimpses(const Entries& entries) const;
   Result<> send_steady(PageSender& sender, const Entries& entries);
+  Result<> send_batch(PageSender& sender, Batch batch);
   void watch(const Entries& entries);
   bool has_time(Instant due) const;
   Ranges find_unsettled() const;
