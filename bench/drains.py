@@ -13,6 +13,7 @@ from testbed import HALOS
 from watched_job import LAYOUT, RANKS_PER_NODE, WatchedJob
 
 ATTEMPTS = 3
+SHAM_SECONDS = 2  # that the job of the main row runs for during a drain
 OCEAN_TRACERS = 166
 OCEAN_OTHER_FIELDS = 14
 
@@ -54,12 +55,24 @@ def drain_once(watched, slowed=contextlib.nullcontext()):
             assert len(answers) < ATTEMPTS, f"the drain failed {ATTEMPTS} times: {answers[-1]}"
             answers.append(watched.operate("drain", watched.source))
         returned = time.time()
+    moves = [move for answer in answers for move in answer.json()["moves"]]
+    sample = judge(watched, commanded, returned, moves)
+    watched.job.ferry("undrain", watched.source).ok()
+    watched.turn_round()
+    return sample
+
+
+def do_nothing(watched):
+    """Whatever seems to be lost is the machine's own drift."""
+    commanded = time.time()
+    time.sleep(SHAM_SECONDS)
+    return judge(watched, commanded, time.time(), moves=[])
+
+
+def judge(watched, commanded, returned, moves):
     watched_until = watched.watch()
     ends, undisturbed = watched.ends(), watched.undisturbed_step
     lost, back = progress.lost_progress(ends, commanded, returned, watched_until, undisturbed)
-    moves = [move for answer in answers for move in answer.json()["moves"]]
-    watched.job.ferry("undrain", watched.source).ok()
-    watched.turn_round()
     return {"seconds": lost, "rate_came_back": back, "command_seconds": returned - commanded,
             "longest_step_seconds": progress.longest_step(ends, commanded, returned),
             "undisturbed_step_seconds": undisturbed,
@@ -129,9 +142,9 @@ def measure_series(testbed, settings, command, sample, count, moved_ranks=RANKS_
     return {"raw_copy_seconds": copies, "samples": samples}
 
 
-def loss_row(title, must, command):
+def loss_row(title, must, command, disturb=drain_once):
     def measure_loss(testbed, settings):
-        series = measure_series(testbed, settings, command, lambda watched, _: drain_once(watched),
+        series = measure_series(testbed, settings, command, lambda watched, _: disturb(watched),
                                 settings.drains)
         worst = max(series["samples"], key=lambda sample: sample["seconds"])
         traces = [sample.pop("trace") for sample in series["samples"]]
@@ -164,6 +177,7 @@ def fault_row(what, must, fault):
 
 ROWS = {
     "main": loss_row("Incompressible, all rewritten", "1.05 T + 0.1 s", rewriting(1)),
+    "sham": loss_row("The same job, but no drain", "0", rewriting(1), do_nothing),
     "half": loss_row("Half rewritten", "0.6 T", rewriting(0.5)),
     "tenth": loss_row("A tenth rewritten", "0.15 T", rewriting(0.1)),
     "smooth": loss_row("Ocean model, all rewritten", "0.8 T", ocean),
