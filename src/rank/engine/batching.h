@@ -1,6 +1,7 @@
-// When to hold small writes back, so that one system call can carry many. A held write goes out at
-// the program's next poll. Should the program compute instead, the service thread sends it within
-// `hold_max`, and holding is then given up for a while.
+// When to hold messages back, so that one system call can carry many. Programs repeat themselves,
+// so a message is held only if more are expected for its link, and the last of them takes the
+// others along. If they do not come, it goes at the program's next poll, or by the service thread
+// within `hold_max`. Holding that turns out to delay messages is given up for a while.
 #pragma once
 
 #include "base/bytes.h"
@@ -8,37 +9,48 @@
 
 namespace ferry::rank {
 
+// The messages for one link between two polls.
+class Burst {
+ public:
+  // Returns whether it is worth waiting for the next.
+  bool add(std::size_t bytes);
+  void end() {
+    if (messages_ > 0) learn();
+  }
+
+ private:
+  void learn();
+
+  unsigned messages_ = 0;
+  unsigned expected_messages_ = 0;
+  unsigned shorter_in_a_row_ = 0;
+  std::size_t waiting_bytes_ = 0;
+};
+
+// All links of a rank.
 class Batching {
  public:
-  static constexpr Duration hold_max = 1ms;
+  static constexpr Duration hold_max = 4ms;
 
-  // Whether a write is part of a burst, given those on its link since the last poll.
-  static bool is_burst(unsigned earlier_writes, std::size_t bytes) {
-    return earlier_writes >= 3 && bytes <= 8 * kibibyte;
-  }
+  // For each message on any link: the program may take a little longer for having sent it.
+  void note_message(std::size_t bytes);
 
-  bool try_hold(Instant now) {
-    if (now < distrusted_until_) return false;
-    if (!holding_) held_at_ = now;
-    return holding_ = true;
-  }
+  bool may_hold(Instant now);
+  void held(Instant now);
+  void released(Instant now);
 
-  bool holding() const { return holding_; }
-  Instant release_by() const { return holding_ ? held_at_ + hold_max : never; }
+  bool holding() const { return held_links_ > 0; }
+  Instant release_by() const { return holding() ? held_at_ + hold_max : never; }
 
   // Bursts tend to recur, and a service thread that is about to wake anyway need not be roused.
   bool held_lately(Instant now) const { return now < held_at_ + 2 * hold_max; }
 
-  // Holding that delays messages may then cost a hundredth of the time at most.
-  void released(Instant now) {
-    holding_ = false;
-    const Duration held_for = now - held_at_;
-    if (held_for > 200us) distrusted_until_ = now + 100 * std::min(held_for, hold_max);
-  }
-
  private:
-  bool holding_ = false;
+  void distrust_if_late(Instant now);
+
+  unsigned held_links_ = 0;
   Instant held_at_;
+  Instant late_at_;
   Instant distrusted_until_;
 };
 

@@ -42,7 +42,9 @@ void Engine::send(Lane lane, const Label& label, ByteView message, void* context
   if (label.peer == rank_) {
     mailbox_.send_to_self(lane, label, message, context);
   } else {
+    links_.begin_message(label.peer, message.size());
     channels_.send(envelope_of(lane, label), message, context);
+    links_.end_message(label.peer);
   }
   end_busy_call();
 }
@@ -60,7 +62,12 @@ bool Engine::try_inject(Lane lane, const Label& label, ByteView message) {
 }
 
 bool Engine::copy_out(Lane lane, const Label& label, ByteView message) {
-  if (label.peer != rank_) return channels_.try_inject(envelope_of(lane, label), message);
+  if (label.peer != rank_) {
+    links_.begin_message(label.peer, message.size());
+    const bool taken = channels_.try_inject(envelope_of(lane, label), message);
+    links_.end_message(label.peer);
+    return taken;
+  }
   if (message.size() > protocol::channel::eager_bytes_max) return false;
   mailbox_.inject_to_self(lane, label, message);
   return true;

@@ -52,7 +52,8 @@ class Links::Slot final : public link::Sink {
   const bool in_memory;
   std::uint32_t watched_events = EPOLLIN;
   bool signalled = false;
-  unsigned writes_since_poll = 0;
+  Burst burst;
+  bool holds_this_message = false;
   bool held = false;  // and so the channel takes the link to be full
   bool full = false;
   bool closed = false;
@@ -96,19 +97,38 @@ void Links::add(Rank peer, std::vector<Fd> descriptors,
   channels_.writable(peer);
 }
 
+void Links::begin_message(Rank peer, std::size_t bytes) {
+  if (tcp_links_ == 0) return;
+  batching_.note_message(bytes);
+  Slot* const slot = by_peer_[peer];
+  if (slot == nullptr || slot->in_memory) return;
+  slot->holds_this_message = slot->burst.add(bytes) && batching_.may_hold(Clock::now());
+}
+
+void Links::end_message(Rank peer) {
+  Slot* const slot = by_peer_[peer];
+  if (slot == nullptr) return;
+  if (!std::exchange(slot->holds_this_message, false) && slot->held) resume_writing(*slot);
+}
+
 std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
   Slot& slot = *by_peer_[peer];
-  const std::size_t bytes = total_bytes(pieces);
-  slot.held = !slot.in_memory && Batching::is_burst(slot.writes_since_poll++, bytes) &&
-              batching_.try_hold(Clock::now());
+  slot.held = slot.holds_this_message;
+  if (slot.held) batching_.held(Clock::now());
   const std::size_t written = slot.held ? 0 : slot.link->write(pieces);
-  slot.full = written < bytes;
+  slot.full = written < total_bytes(pieces);
   return written;
+}
+
+void Links::stop_holding(Slot& slot) {
+  if (std::exchange(slot.held, false)) batching_.released(Clock::now());
 }
 
 void Links::close(Rank peer) {
   Slot* const slot = std::exchange(by_peer_[peer], nullptr);
-  if (slot != nullptr) any_closed_ = slot->closed = true;
+  if (slot == nullptr) return;
+  stop_holding(*slot);
+  any_closed_ = slot->closed = true;
 }
 
 void Links::erase_closed() {
@@ -123,13 +143,20 @@ void Links::erase_closed() {
 }
 
 bool Links::progress() {
-  if (batching_.holding()) batching_.released(Clock::now());
+  bool any = batching_.holding();
+  if (any) release_held();
   // To ask a lone socket directly saves a system call for each message.
   const bool read_blindly = tcp_links_ <= 1;
   if (!read_blindly || ++polls_without_epoll_ > polls_without_epoll_max) note_signalled_sockets();
-  bool any = false;
   for (const auto& slot : slots_) any |= !slot->closed && serve(*slot, read_blindly);
   return any;
+}
+
+// Before anything is read, for peers are waiting.
+void Links::release_held() {
+  for (const auto& slot : slots_) {
+    if (slot->held) resume_writing(*slot);
+  }
 }
 
 void Links::note_signalled_sockets() {
@@ -142,7 +169,7 @@ void Links::note_signalled_sockets() {
 }
 
 bool Links::serve(Slot& slot, bool read_blindly) {
-  slot.writes_since_poll = 0;
+  slot.burst.end();
   const bool wrote = slot.full && resume_writing(slot);
   if (slot.closed) return true;
   const bool signalled = std::exchange(slot.signalled, false);
@@ -155,7 +182,8 @@ bool Links::serve(Slot& slot, bool read_blindly) {
 
 bool Links::resume_writing(Slot& slot) {
   if (!slot.held && !slot.link->has_room()) return false;
-  slot.held = slot.full = false;
+  stop_holding(slot);
+  slot.full = false;
   watch(slot, EPOLLIN);
   channels_.writable(slot.peer);
   return true;

@@ -18,6 +18,10 @@ class Links {
   // For a link that the channels have taken. Only the rank that was called has a Welcome.
   void add(Rank peer, std::vector<Fd> descriptors, const std::optional<protocol::Welcome>& welcome);
 
+  // Around each message that the program gives to the channels, which may then be held back.
+  void begin_message(Rank peer, std::size_t bytes);
+  void end_message(Rank peer);
+
   std::size_t write(Rank peer, std::span<const ByteView> pieces);
   const Batching& batching() const { return batching_; }
 
@@ -41,9 +45,11 @@ class Links {
 
   class Slot;
   Result<std::unique_ptr<link::Link>> make_link(std::vector<Fd> descriptors, bool called) const;
+  void release_held();
   void note_signalled_sockets();
   bool serve(Slot& slot, bool read_blindly);
   bool resume_writing(Slot& slot);
+  void stop_holding(Slot& slot);
   void watch(Slot& slot, std::uint32_t events);
   void erase_closed();
 

@@ -9,9 +9,8 @@ namespace {
 // A round that takes longer had work between its polls.
 constexpr Duration idle_round_max = Patience::polls_in_round * 10us;
 
-// A yield that takes longer has let another thread run, and no mere interrupt or the service
-// thread.
-constexpr Duration lone_yield_max = 200us;
+// Just under the shortest time slice. A thread that gives the core back sooner has done so freely.
+constexpr Duration quick_yield_max = 1200us;
 constexpr Duration core_shared_max = 500ms;
 
 // An answer from a peer that runs comes sooner than this.
@@ -20,13 +19,21 @@ constexpr Duration yield_after = 20us;
 // Long enough for a peer to wake up and answer.
 constexpr Duration shared_spin_for = 60us;
 
+// A thread that yields looks busy to the kernel, which then brings no work to its core.
+constexpr Duration take_turns_for = 3ms;
+constexpr Duration turn_min = 1us;
+constexpr unsigned turns_max = 64;
+constexpr unsigned turns_that_excuse_slow_yield = 8;
+// The kernel often leaves the core with a thread that yields, though another is ready.
+constexpr unsigned lone_yields_max = 256;
+
 constexpr Duration sleep_min = 2ms;
 constexpr Duration sleep_max = 100ms;
 
 }  // namespace
 
 Patience::Advice Patience::advise(Instant now) {
-  const bool first_round = vain_polls_ <= polls_in_round;
+  const bool first_round = rounds_++ == 0;
   const Duration round = now - std::exchange(round_began_, now);
   const bool worked = round > idle_round_max;
   if (first_round || worked) wait_began_ = now;
@@ -39,25 +46,45 @@ Patience::Advice Patience::advise(Instant now) {
     slept_in_wait_ = true;
     return Advice::sleep;
   }
+  if (takes_turns()) return Advice::yield;
   return waited > yield_after && !shares_core() ? Advice::yield : Advice::spin;
 }
 
 // The core may be shared with a stranger while the peers run on theirs. Then a short spin still
 // pays, so it is kept up while it ends waits, and tried again now and then when it does not.
 Duration Patience::spin_limit() const {
+  if (takes_turns()) return take_turns_for;
   if (!shares_core()) return spin_for;
   const bool promising = waits_slept_in_a_row_ < 3 || waits_slept_in_a_row_ % 32 == 0;
   return promising ? shared_spin_for : Duration::zero();
 }
 
-// Where a core is shared, spinning takes it from the very rank that is waited for. One slow yield
-// may be chance, so the verdict lasts as the evidence is strong, and longer if it is borne out.
-void Patience::yielded(Instant now) {
+void Patience::yielded(Instant now, bool another_ran) {
   const Instant began = std::exchange(round_began_, now);
-  if (now - began < lone_yield_max) {
-    idle_time_ += now - began;
+  if (now - began >= quick_yield_max) return note_slow_yield(began, now);
+  idle_time_ += now - began;
+  note_quick_yield(another_ran && now - began >= turn_min);
+}
+
+// Among a few ranks that mostly wait, a yield is the cheapest way to pass the core on.
+void Patience::note_quick_yield(bool was_turn) {
+  if (was_turn) {
+    turns_ = std::min(turns_ + 1, turns_max);
+    lone_yields_left_ = lone_yields_max;
+  } else if (takes_turns() && --lone_yields_left_ == 0) {
+    turns_ = 0;
+  }
+}
+
+// A thread that computes keeps the core for a time slice, and gives way only to one that wakes from
+// sleep. One slow yield may be chance, so the verdict lasts as the evidence is strong, and longer
+// if it is borne out.
+void Patience::note_slow_yield(Instant began, Instant now) {
+  if (turns_ >= turns_that_excuse_slow_yield) {
+    turns_ -= turns_that_excuse_slow_yield;
     return;
   }
+  turns_ = lone_yields_left_ = 0;
   const bool borne_out = began - core_shared_until_ < core_shared_for_ + 1ms;
   const Duration before = borne_out ? core_shared_for_ : Duration::zero();
   core_shared_for_ = std::min(4 * before + 8 * (now - began), core_shared_max);

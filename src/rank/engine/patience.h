@@ -18,14 +18,19 @@ class Patience {
   static constexpr Duration spin_for = 10ms;
 
   // Something happened, so the wait is over.
-  void reset() { vain_polls_ = 0; }
+  void reset() { vain_polls_ = rounds_ = 0; }
 
   // Returns how many there were in a row.
   std::uint64_t count_vain_poll() { return ++vain_polls_; }
 
+  // Threads that take turns on a core have nothing to gain from a second look.
+  bool round_is_over() const {
+    return vain_polls_ % polls_in_round == 0 || (takes_turns() && vain_polls_ > 1);
+  }
+
   // At the end of each round.
   Advice advise(Instant now);
-  void yielded(Instant now);
+  void yielded(Instant now, bool another_ran = false);
   void slept(Instant now) { idle_time_ += now - std::exchange(round_began_, now); }
 
   // Spent spinning or asleep since the last call. Time that other threads took is not among it.
@@ -37,9 +42,16 @@ class Patience {
   Instant wake_at() const;
 
  private:
+  bool takes_turns() const { return lone_yields_left_ > 0; }
   Duration spin_limit() const;
+  void note_quick_yield(bool was_turn);
+  void note_slow_yield(Instant began, Instant now);
 
+  // A turn is a yield after which another thread runs and soon gives the core back.
+  unsigned turns_ = 0;
+  unsigned lone_yields_left_ = 0;
   std::uint64_t vain_polls_ = 0;
+  std::uint64_t rounds_ = 0;
   std::uint64_t waits_slept_in_a_row_ = 0;
   bool slept_in_wait_ = false;
   Instant wait_began_;

@@ -1,5 +1,8 @@
 // Polling. A thread that polls does the links' work itself, so a message wakes no other thread.
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "rank/engine/engine.h"
 #include "rank/engine/patience.h"
@@ -27,6 +30,15 @@ bool must_stay_awake() {
   if (rounds_left == 0 && !mpi::inside_call_that_must_not_block()) return false;
   rounds_left = (rounds_left == 0 ? rounds_taken_on_trust : rounds_left) - 1;
   return true;
+}
+
+// Returns whether another thread has had the core since the last time.
+bool yield_core() {
+  constinit thread_local long switches = 0;
+  sched_yield();
+  rusage usage{};
+  syscall(SYS_getrusage, RUSAGE_THREAD, &usage);  // the preloaded wrapper would add three calls
+  return std::exchange(switches, usage.ru_nivcsw) != usage.ru_nivcsw;
 }
 
 }  // namespace
@@ -77,7 +89,7 @@ void Engine::wait_a_little(Lock& lock) {
   // What the program waits for may be queued behind messages that it has no use for yet.
   if (vain_polls >= vain_polls_until_stuck) channels_.release_credit();
   end_call();
-  if (vain_polls % Patience::polls_in_round == 0) rest(lock);
+  if (patience.round_is_over()) rest(lock);
 }
 
 void Engine::rest(Lock& lock) {
@@ -89,8 +101,8 @@ void Engine::rest(Lock& lock) {
     return patience.reset();
   if (advice == Patience::Advice::yield || must_stay_awake() || mpi::mpich_threads_may_compete()) {
     lock.unlock();
-    sched_yield();
-    patience.yielded(Clock::now());
+    const bool another_ran = yield_core();
+    patience.yielded(Clock::now(), another_ran);
     lock.lock();
   } else if (links_.arm()) {
     program_bell_.sleep(lock, patience.wake_at(), {.fd = links_.signal(), .events = POLLIN});

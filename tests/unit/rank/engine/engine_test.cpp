@@ -119,6 +119,17 @@ TEST_P(EngineTest, SendsAndAnswersMarkersWhileTheProgramComputes) {
   EXPECT_EQ(flushed.control_messages, 2U);
 }
 
+TEST_P(EngineTest, ABurstThatEndsEarlierThanThoseBeforeArrivesWhileTheProgramComputes) {
+  SmallJob job(2, GetParam());
+  const Bytes out = message_of(100, 1);
+  for (const int messages : {8, 8, 8, 3}) {
+    for (int count = 0; count < messages; ++count) job[0].inject(lane, {.peer = 1}, out);
+    for (int count = 0; count < messages; ++count) job[1].receive(lane, {}, {}, nullptr);
+    await(job[1], messages);
+    job[0].poll(lane, {});
+  }
+}
+
 TEST_P(EngineTest, AReceiverThatWaitsTakesMoreThanItsCredit) {
   SmallJob job(2, GetParam());
   const Bytes out(64 * kibibyte);

@@ -21,6 +21,22 @@ class PatienceTest : public testing::Test {
     return now - began;
   }
 
+  // Returns how many polls in vain a new wait takes until its first yield.
+  unsigned polls_until_yield(Duration yield, bool another_runs) {
+    patience.reset();
+    for (unsigned polls = 1;; ++polls) {
+      now += 100ns;
+      patience.count_vain_poll();
+      if (!patience.round_is_over()) continue;
+      const Patience::Advice advice = patience.advise(now);
+      if (advice == Patience::Advice::sleep) return went_to_sleep;
+      if (advice == Patience::Advice::spin) continue;
+      patience.yielded(now += yield, another_runs);
+      return polls;
+    }
+  }
+
+  static constexpr unsigned went_to_sleep = 0;
   Patience patience;
   Instant now = Instant() + 1h;
 };
@@ -40,6 +56,24 @@ TEST_F(PatienceTest, OnASharedCoreItSoonStopsSpinningUntilTheCoreIsFreeAgain) {
   EXPECT_LT(spun / 100, 5us);
   now += 1s;
   EXPECT_GE(poll_until_sleep(100ns, 1us), Patience::spin_for);
+}
+
+TEST_F(PatienceTest, AmongThreadsThatGiveTheCoreBackItYieldsAtOnceUntilTheyAreGone) {
+  EXPECT_GT(polls_until_yield(5us, true), 100U);
+  EXPECT_EQ(polls_until_yield(5us, true), 2U);
+  for (int wait = 0; wait < 1000; ++wait) polls_until_yield(300ns, false);
+  EXPECT_GT(polls_until_yield(300ns, false), 100U);
+}
+
+TEST_F(PatienceTest, ItTakesTurnsDespiteOneSlowYieldButSleepsOnceTheyPrevail) {
+  for (int wait = 0; wait < 100; ++wait) polls_until_yield(5us, true);
+  polls_until_yield(3ms, true);
+  EXPECT_EQ(polls_until_yield(5us, true), 2U);
+  for (int wait = 0; wait < 10; ++wait) {
+    polls_until_yield(5us, true);
+    polls_until_yield(3ms, true);
+  }
+  EXPECT_EQ(polls_until_yield(5us, true), went_to_sleep);
 }
 
 TEST_F(PatienceTest, AThreadThatWorksBetweenPollsNeverSleeps) {

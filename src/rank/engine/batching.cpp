@@ -1,0 +1,67 @@
+#include "rank/engine/batching.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ferry::rank {
+namespace {
+
+// Beyond this the system call is the lesser part of a write's cost, and the wire should get going.
+constexpr std::size_t waiting_bytes_max = 32 * kibibyte;
+
+// Lone messages, such as those of a reduction, come between the bursts.
+constexpr unsigned shorter_bursts_max = 16;
+
+// A program that needs longer than the writes would have is computing between its sends, and a peer
+// could be working on what it has sent so far.
+constexpr Duration time_for_burst = 30us;
+constexpr Duration time_for_message = 5us;
+constexpr Duration time_for_kibibyte = 500ns;
+
+// Holding that delays messages may then cost a hundredth of the time at most.
+constexpr int distrust_factor = 100;
+
+}  // namespace
+
+bool Burst::add(std::size_t bytes) {
+  waiting_bytes_ += bytes;
+  const bool waits = ++messages_ < expected_messages_ && waiting_bytes_ <= waiting_bytes_max;
+  if (!waits) waiting_bytes_ = 0;
+  return waits;
+}
+
+void Burst::learn() {
+  if (messages_ >= expected_messages_ || ++shorter_in_a_row_ > shorter_bursts_max) {
+    expected_messages_ = messages_;
+    shorter_in_a_row_ = 0;
+  }
+  messages_ = 0;
+  waiting_bytes_ = 0;
+}
+
+void Batching::note_message(std::size_t bytes) {
+  if (holding()) late_at_ += time_for_message + time_for_kibibyte * std::int64_t(bytes / kibibyte);
+}
+
+bool Batching::may_hold(Instant now) {
+  if (holding()) distrust_if_late(now);
+  return now >= distrusted_until_;
+}
+
+void Batching::held(Instant now) {
+  if (held_links_++ > 0) return;
+  held_at_ = now;
+  late_at_ = now + time_for_burst;
+}
+
+void Batching::released(Instant now) {
+  distrust_if_late(now);
+  --held_links_;
+}
+
+void Batching::distrust_if_late(Instant now) {
+  if (now <= late_at_) return;
+  distrusted_until_ = now + distrust_factor * std::min(now - held_at_, hold_max);
+}
+
+}  // namespace ferry::rank
