@@ -76,22 +76,26 @@ def take_turns(repeats, measure_one):
     return figures
 
 
-def tune_mpirun(workload, layout, testbed, steps):
+def tune_mpirun(testbed, layout, run_mpirun):
     """Which way of sharing memory is Open MPI's best depends on the kernel and on the messages."""
     def seconds_with(mechanism):
         testbed.single_copy_mechanism = mechanism
-        return step_seconds(testbed.run("mpirun", layout, *workload.command(testbed, steps, 1)))
+        return step_seconds(run_mpirun())
     if layout.ranks > layout.nodes and not testbed.mpi:
         testbed.single_copy_mechanism = min(["cma", "none"], key=seconds_with)
 
 
 def measure_workload(workload, layout, testbed, settings):
-    trial = testbed.run("mpirun", layout, *workload.command(testbed, workload.trial_steps, 1))
-    steps = max(workload.trial_steps, round(settings.seconds / step_seconds(trial)))
-    tune_mpirun(workload, layout, testbed, steps // 2)
+    def run_steps(contestant, steps, seed=1):
+        command = testbed.pinned(layout, workload.command(testbed, steps, seed))
+        return testbed.run(contestant, layout, *command)
+
+    trial = run_steps("mpirun", workload.trial_steps)
+    steps = max(workload.trial_steps, round(settings.turn_seconds / step_seconds(trial)))
+    tune_mpirun(testbed, layout, lambda: run_steps("mpirun", steps))
 
     def measure_one(contestant, seed):
-        run = testbed.run(contestant, layout, *workload.command(testbed, steps, seed))
+        run = run_steps(contestant, steps, seed)
         seconds = step_seconds(run)
         figure = workload.scale / seconds if workload.is_rate else workload.scale * seconds
         return figure, reported(run, "digest")
@@ -100,7 +104,7 @@ def measure_workload(workload, layout, testbed, settings):
     return {"kind": "standing", "title": f"{workload.title}, {layout.ranks} ranks {where}",
             "must": workload.must, "unit": workload.unit, "is_rate": workload.is_rate,
             "steps": steps, "mpirun_single_copy": testbed.single_copy_mechanism,
-            "figures": take_turns(settings.repeats, measure_one)}
+            "figures": take_turns(settings.turns, measure_one)}
 
 
 def peak_megabytes_of_ranks(testbed):

@@ -85,8 +85,15 @@ class Testbed(contextlib.ExitStack):
         """For runs in which each rank should have a core."""
         return min(4, max(1, len(set().union(*self.cores.values())) // len(NODES)))
 
+    def pinned(self, layout, command):
+        """The command with each rank on a core of its own, the same under every contestant."""
+        if len(set().union(*self.cores.values())) < len(NODES) * layout.slots:
+            return command
+        cores = [core for name in NODES for core in self.cores[name][:layout.slots]]
+        return [SOURCE / "bench/pin", ",".join(map(str, cores[:layout.ranks])), *command]
+
     def start(self, contestant, layout, *command):
-        """No contestant binds ranks, since mpirun would pick another node's cores."""
+        """No launcher binds ranks, since mpirun would pick another node's cores."""
         common = ["-n", layout.ranks, "--bind-to", "none"]
         if contestant == "mpirun" and self.mpi:
             return self._start_other_mpiexec(layout, *command)

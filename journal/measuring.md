@@ -34,4 +34,7 @@ times the undisturbed mean, and the rate was "not back" in 2 drains of 12. Measu
 ## Cores
 
 Namespaces share all cores, so `mpirun` would bind the first rank of every node to core 0. Each node
-gets cores of its own by `taskset`, and within them no contestant binds.
+gets cores of its own by `taskset`, and within them no launcher binds. In the standing rows `bench/pin`
+then gives each rank one core, as launchers do by default: left alone, the kernel at times kept two
+of `mpirun`'s spinning ranks on one core of a busy machine, and a step of 0.6 ms took 16. Those rows
+have nine rounds of 0.3 s, where they had three of 3 s.
