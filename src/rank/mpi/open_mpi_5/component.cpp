@@ -1,7 +1,6 @@
 #include "rank/mpi/open_mpi_5/component.h"
 
 #include <cstdlib>
-#include <cstring>
 #include <string_view>
 #include <vector>
 
@@ -34,15 +33,10 @@ int add_peers(Module*, std::size_t count, Process** processes, Peer* peers, void
 int send_now(Module*, Peer peer, Convertor* source, void* header, std::size_t header_bytes,
              std::size_t bytes, std::uint8_t /*order*/, std::uint32_t flags, std::uint8_t kind,
              Descriptor** instead) {
-  if (!transport->has_room()) {
-    if (instead != nullptr) *instead = transport->new_fragment(header_bytes + bytes, flags);
-    return busy;
-  }
-  Descriptor* const fragment =
-      transport->packed(source, header_bytes, bytes, Descriptor::transport_frees);
-  std::memcpy(fragment->segments->address, header, header_bytes);
-  transport->send_unawaited(peer, fragment, kind);
-  return success;
+  const ByteView front(static_cast<const std::byte*>(header), header_bytes);
+  if (transport->try_send_now(peer, front, source, bytes, kind)) return success;
+  if (instead != nullptr) *instead = transport->new_fragment(header_bytes + bytes, flags);
+  return busy;
 }
 
 int read(Module*, Peer peer, void* address, std::uint64_t remote_address, void* /*key*/,

@@ -1,6 +1,8 @@
 #include "rank/mpi/open_mpi_5/transport.h"
 
+#include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 
@@ -11,8 +13,8 @@ namespace {
 constexpr std::uint64_t fragment_tag = 0;
 constexpr std::uint8_t question_kind = 0x20;  // the first that Open MPI leaves to a transport
 
-// A fragment that finds them all full is copied once more.
-constexpr std::size_t receive_buffers = 32;
+// A fragment that finds them all full is copied once more, but a few stay in the cache.
+constexpr std::size_t receive_buffers = 8;
 
 struct Question {
   std::uint64_t address;
@@ -38,9 +40,13 @@ struct alignas(16) Transport::Fragment : Descriptor {
 
 Transport::Transport(const Library& library) : library_(library) {
   for (std::size_t count = 0; count < receive_buffers; ++count) {
-    auto* const buffer = static_cast<std::byte*>(allocate_memory(fragment_bytes));
-    endpoint_.receive(Lane::tagged, {.tag = fragment_tag}, {buffer, fragment_bytes}, this);
+    receive_into(static_cast<std::byte*>(allocate_memory(fragment_bytes)));
   }
+}
+
+void Transport::receive_into(std::byte* buffer) {
+  if (buffer == nullptr) return;
+  endpoint_.receive(Lane::tagged, {.tag = fragment_tag}, {buffer, fragment_bytes}, this);
 }
 
 void* Transport::allocate_memory(std::size_t bytes) {
@@ -67,13 +73,19 @@ void Transport::delete_fragment(Descriptor* descriptor) {
   free_memory(descriptor, static_cast<Fragment*>(descriptor)->memory_bytes);
 }
 
+std::size_t Transport::pack_into(MutableByteView room, Convertor* source) const {
+  iovec piece{room.data(), room.size()};
+  std::uint32_t pieces = 1;
+  std::size_t bytes = room.size();
+  if (bytes > 0) FERRY_CHECK(library_.pack(source, &piece, &pieces, &bytes) >= 0);
+  return bytes;
+}
+
 Descriptor* Transport::packed(Convertor* source, std::size_t header_bytes, std::size_t& bytes,
                               std::uint32_t descriptor_flags) {
   bytes = std::min(bytes, fragment_bytes - header_bytes);
   Descriptor* const descriptor = new_fragment(header_bytes + bytes, descriptor_flags);
-  iovec room{descriptor->segments->address + header_bytes, bytes};
-  std::uint32_t pieces = 1;
-  if (bytes > 0) FERRY_CHECK(library_.pack(source, &room, &pieces, &bytes) >= 0);
+  bytes = pack_into({descriptor->segments->address + header_bytes, bytes}, source);
   descriptor->segments->bytes = header_bytes + bytes;
   return descriptor;
 }
@@ -85,14 +97,26 @@ void Transport::post(Fragment& fragment, Peer peer, std::uint8_t kind) {
 
 void Transport::send_unawaited(Peer peer, Descriptor* descriptor, std::uint8_t kind) {
   auto& fragment = *static_cast<Fragment*>(descriptor);
-  if (fragment.segment.bytes <= Endpoint::inject_bytes_max &&
-      endpoint_.try_inject(Lane::tagged, {rank_of(peer), fragment_tag, kind},
-                           fragment.contents())) {
-    return delete_fragment(descriptor);
-  }
   fragment.is_awaited = false;
   unawaited_bytes_ += fragment.memory_bytes;
   post(fragment, peer, kind);
+}
+
+bool Transport::try_send_now(Peer peer, ByteView header, Convertor* source, std::size_t bytes,
+                             std::uint8_t kind) {
+  if (!has_room()) return false;
+  std::array<std::byte, Endpoint::inject_bytes_max> small;
+  if (header.size() + bytes <= small.size()) {
+    std::ranges::copy(header, small.begin());
+    pack_into({small.data() + header.size(), bytes}, source);
+    header = {small.data(), header.size() + std::exchange(bytes, 0)};
+    if (endpoint_.try_inject(Lane::tagged, {rank_of(peer), fragment_tag, kind}, header))
+      return true;
+  }
+  Descriptor* const descriptor = packed(source, header.size(), bytes, Descriptor::transport_frees);
+  std::ranges::copy(header, descriptor->segments->address);
+  send_unawaited(peer, descriptor, kind);
+  return true;
 }
 
 int Transport::send_fragment(Peer peer, Descriptor* descriptor, std::uint8_t kind) {
@@ -153,11 +177,12 @@ void Transport::hand_over(const Completion& completion) {
     const Arrival arrival{peer_of(completion.label.peer), &segment, 1, kind, handler.own};
     handler.handle(this, &arrival);
   }
-  endpoint_.receive(Lane::tagged, {.tag = fragment_tag}, completion.buffer, this);
+  receive_into(emptied_buffer_.exchange(completion.buffer.data()));
 }
 
 // One at a time, since a handler may wait for what comes next.
 int Transport::progress() {
+  if (emptied_buffer_ != nullptr) receive_into(emptied_buffer_.exchange(nullptr));
   Completion completion;
   if (endpoint_.poll(Lane::tagged, {&completion, 1}) == 0) return 0;
   if (completion.context == this) {

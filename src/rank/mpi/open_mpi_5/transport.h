@@ -17,8 +17,8 @@ inline Peer peer_of(Rank rank) {
 
 class Transport : public Module {
  public:
-  // 64 KiB of the program's, and ob1's header.
-  static constexpr std::size_t fragment_bytes = 64 * kibibyte + 128;
+  // As much as the channels send without asking.
+  static constexpr std::size_t fragment_bytes = 256 * kibibyte;
 
   struct Read {
     ReadCallback* call_back;
@@ -35,9 +35,9 @@ class Transport : public Module {
   Descriptor* packed(Convertor* source, std::size_t header_bytes, std::size_t& bytes,
                      std::uint32_t flags);
 
-  // Whether a send may be called done while its fragment is still on the way.
-  bool has_room() const { return unawaited_bytes_ < unawaited_bytes_max; }
-  void send_unawaited(Peer peer, Descriptor* descriptor, std::uint8_t kind);
+  // False, with nothing packed, if too many sends that were called done are still on the way.
+  bool try_send_now(Peer peer, ByteView header, Convertor* source, std::size_t bytes,
+                    std::uint8_t kind);
   int send_fragment(Peer peer, Descriptor* descriptor, std::uint8_t kind);
 
   void begin_read(Peer peer, std::uint64_t remote_address, MutableByteView buffer,
@@ -50,6 +50,10 @@ class Transport : public Module {
 
   void* allocate_memory(std::size_t bytes);
   void free_memory(void* memory, std::size_t bytes);
+  std::size_t pack_into(MutableByteView room, Convertor* source) const;
+  bool has_room() const { return unawaited_bytes_ < unawaited_bytes_max; }
+  void send_unawaited(Peer peer, Descriptor* descriptor, std::uint8_t kind);
+  void receive_into(std::byte* buffer);
   void post(Fragment& fragment, Peer peer, std::uint8_t kind);
   void end_send(Fragment& fragment);
   void end_read(const Completion& completion);
@@ -60,6 +64,7 @@ class Transport : public Module {
   Endpoint& endpoint_ = Endpoint::instance();
   Mutex mutex_;  // for the heap
   Heap heap_;
+  std::atomic<std::byte*> emptied_buffer_ = nullptr;  // waits, so that an answer can go out first
   std::atomic<std::size_t> unawaited_bytes_ = 0;
   std::atomic<std::uint64_t> reads_begun_ = 0;
 };
