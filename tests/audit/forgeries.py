@@ -30,6 +30,26 @@ def _end_with(status, fate):
     return forge
 
 
+def _stop_for_a_cut(words):
+    def forge(record):
+        _end_with(125, "stop")(record)
+        record.faults.append({"kind": "lasting cut", "target": "host1 host2", "began": 0})
+        record.launchers[0]["stderr"] += words
+    return forge
+
+
+def _replace_launcher(status, first_end, *second):
+    """Rank 0's lines end early, and a second launcher prints those slices of them."""
+    def forge(record):
+        first = record.launchers[0]
+        lines = re.findall(r"^0 .*\n", first["stdout"], re.M)
+        record.launchers.append({"status": 0, "stderr": "",
+                                 "stdout": "".join(line for part in second for line in lines[part])})
+        others = re.sub(r"^0 .*\n", "", first["stdout"], flags=re.M)
+        first.update(status=status, stdout=others + "".join(lines[:first_end]))
+    return forge
+
+
 def _add_commands(*commands):
     """Each is the words, the exit status and the JSON of a command that never ran."""
     def forge(record):
@@ -71,17 +91,24 @@ FORGERIES = [
     ("never ended", "one-incarnation", _edit_diary(r"^end\n", "")),
     ("clock ran back", "identity", _edit_diary(r"^pulse 1 \d+", "pulse 1 0")),
     ("input lost", "input", lambda record: record.input_sent.append(0)),
+    ("false end of input", "input", _edit_diary(r"^end\n", r"hangup\nend\n")),
+    ("closed file left behind", "files", _edit_diary(r"^ledger 16 17", "ledger 16 1")),
+    ("removed file back", "files", _edit_diary(r"^end\n", r"ghost 0\nend\n")),
     ("signal twice", "signals", _edit_stream("stderr", r"\A", r"0 signal 0\n")),
     ("wrong digit", "bit-for-bit", _edit_stream("stdout", r"^(0 result )", r"\g<1>1")),
     ("wrong file", "bit-for-bit", _set(shared_file="other")),
     ("line lost", "output", _edit_stream("stdout", LINE, "")),
     ("line twice", "output", _edit_stream("stdout", LINE, r"\g<0>\g<0>")),
     ("lines swapped", "output", _edit_stream("stdout", f"({LINE})(.*?)({LINE})", r"\3\2\1")),
+    ("line lost in a handover", "output", _replace_launcher(125, 5, slice(3, 4), slice(6, None))),
+    ("repeats out of order", "output", _replace_launcher(125, 5, slice(4, 5), slice(3, None))),
+    ("gap after a killed launcher", "output", _replace_launcher(-9, 5, slice(3, 4), slice(5, None))),
     ("ferry's words", "output", _edit_stream("stdout", r"\A", r"ferry: hello\n")),
     ("aside lost", "output", _edit_stream("stderr", r"^0 aside 0\n", "")),
     ("needless stop", "survives", _end_with(125, "finish")),
     ("silent stop", "clear-error", _end_with(125, "either")),
     ("loss unnoticed", "clear-error", _end_with(0, "stop")),
+    ("cut half named", "clear-error", _stop_for_a_cut("ferry: rank 1 on host1 is stuck\n")),
     ("hang", "no-hang", _set(mishaps=["waited"])),
     ("orphan", "nothing-left", _set(leftovers=["process 1"])),
     ("crashed command", "exit-status", _add_commands(("status", -11, {}))),

@@ -1,5 +1,6 @@
 """What users do to a running job. Each is an action for Session.keep()."""
 
+import re
 import signal
 import time
 
@@ -87,16 +88,31 @@ def suspend_job(session, dice):
 
 
 def type_input(session, dice):
-    text = dice.randbytes(dice.randint(1, 40))
-    session.record.input_sent += text
-    session.launcher.process.stdin.write(text)
-    session.launcher.process.stdin.flush()
+    session.keyboard.type(dice.randbytes(dice.randint(1, 40)))
     time.sleep(dice.uniform(0, 0.05))
+
+
+def _input_read(session):
+    return max(text.count("\ninput ") + text.startswith("input ")
+               for text in read_diaries(session.folders(), 1)[0])
 
 
 def wait_for_input(session):
     """Until rank 0 has read it all, which it does only while it runs."""
-    def count():
-        return max(text.count("\ninput ") + text.startswith("input ")
-                   for text in read_diaries(session.folders(), 1)[0])
-    session.launcher.wait_for(lambda: count() >= len(session.record.input_sent), "the input to arrive")
+    session.launcher.wait_for(lambda: _input_read(session) >= len(session.record.input_sent),
+                              "the input to arrive")
+
+
+def take_over_input(session, stdin):
+    """Attaches with that input. If ferry refuses it, gives the rest from where ferry says."""
+    def refusal():
+        return re.search(r"beyond the (\d+) bytes", session.launcher.stderr)
+    session.replace_launcher(stdin=stdin)
+    typed = len(session.record.input_sent)
+    session.launcher.wait_for(lambda: refusal() or _input_read(session) > typed, "input or a refusal")
+    if found := refusal():
+        session.note_fault("input given anew", found[1])
+        session.keyboard.replace(int(found[1]))
+        session.replace_launcher("--rest-of-input", stdin=session.keyboard.outlet)
+        typed = len(session.record.input_sent)
+        session.launcher.wait_for(lambda: _input_read(session) > typed, "the rest of the input")

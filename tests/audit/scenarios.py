@@ -8,7 +8,7 @@ import nemesis
 from harness import Cluster, is_alive
 from harness.processes import send_signal
 from operators import (change_mind, drain_and_undrain, move, signal_ranks, suspend_job,
-                       type_input, wait_for_input, watch, work_in_order)
+                       take_over_input, type_input, wait_for_input, watch, work_in_order)
 from session import DIARIST
 
 
@@ -60,6 +60,13 @@ def pauses(session, seconds):
     """Agents, ranks and whole nodes are stopped and continued under moves."""
     session.start_local(4, spares=1)
     _endure(session, seconds, move, drain_and_undrain, nemesis.pause_something)
+
+
+def throng(session, seconds):
+    """Four ranks on each node, which never pause, while operators race and nodes stand still."""
+    session.record.ranks, session.record.megabytes = 24, 8
+    session.start_local(7, spares=1, pause=0)
+    _endure(session, seconds, move, move, drain_and_undrain, nemesis.pause_something)
 
 
 def reclaim(session, seconds):
@@ -162,6 +169,27 @@ def launchers(session, seconds):
     session.stop()
 
 
+def _move_reader(session, dice):
+    session.ask("move", 0, "--to", dice.choice(session.nodes))
+
+
+def handovers(session, seconds):
+    """Launchers die while input flows and rank 0 moves. The next has the same pipe, or other input."""
+    session.start_local(4, spares=1)
+    session.wait_under_way()
+    session.keep(_move_reader, drain_and_undrain, type_input, type_input)
+    for _ in range(6):
+        time.sleep(session.dice.uniform(0, seconds / 6))
+        session.note_fault("launcher killed", "")
+        session.launcher.process.kill()
+        time.sleep(session.dice.uniform(0, seconds / 20))
+        with open(session.dice.choice(("/dev/null", __file__))) as other:
+            take_over_input(session, session.dice.choice((session.keyboard.outlet, other)))
+    session.dismiss_actors()
+    wait_for_input(session)
+    session.stop()
+
+
 def interrupts(session, seconds):
     """The whole job is suspended and continued under moves, and at last ended by its user."""
     session.record.fate = "stop"
@@ -221,6 +249,28 @@ def exile(session, _):
     session.stop()
 
 
+def _move_bystander(session, dice):
+    session.ask("move", dice.randrange(2, session.record.ranks), "--to", dice.choice(session.nodes))
+
+
+def rift(session, _):
+    """Two nodes whose ranks talk are cut apart for good, in or between the moves of others."""
+    session.record.fate = "stop"
+    _start_on_cluster(session, "--node-timeout", 5)
+    session.wait_under_way()
+    one, other = pair = session.dice.sample(session.nodes, 2)
+    for rank, node in enumerate(pair):
+        session.ask("move", rank, "--to", node, due=0)
+    session.keep(_move_bystander, watch)
+    time.sleep(session.dice.uniform(0, 1))
+    session.note_fault("lasting cut", f"{one} {other}")
+    session.cluster.network.cut([one], [other])
+    if session.dice.random() < 0.5:
+        session.cluster.network.cut([other], [one])
+    time.sleep(session.dice.uniform(0, 1))
+    session.dismiss_actors()
+
+
 def usage(session, _):
     """The exit statuses that scripts depend on."""
     for due, *words in ((7, "sh", "-c", "exit 7"), (128 + 11, "sh", "-c", "kill -SEGV $$"),
@@ -242,7 +292,7 @@ def usage(session, _):
 
 
 # How many jobs of each make one round.
-ROUND = {weather: 2, blackout: 1, exile: 1, interrupts: 1, pauses: 2, races: 1, shuttle: 2,
-         orderly: 1, reclaim: 1, notices: 1, launchers: 1, lost_destinations: 1, crash: 4, edges: 6,
-         usage: 1}
-NEED_ROOT = (weather, blackout, exile)
+ROUND = {weather: 2, blackout: 1, exile: 1, rift: 1, throng: 1, interrupts: 1, pauses: 2, races: 1,
+         shuttle: 2, orderly: 1, reclaim: 1, notices: 1, launchers: 1, handovers: 1,
+         lost_destinations: 1, crash: 4, edges: 6, usage: 1}
+NEED_ROOT = (weather, blackout, exile, rift)

@@ -2,17 +2,19 @@
 
 import hashlib
 import json
+import os
 import random
 import re
 import signal
-import subprocess
 import threading
 import time
 import traceback
 from collections import defaultdict
+from pathlib import Path
 
 from checks.answers import GOSSIP_SECONDS, Answer, missing_from
 from harness import BUILD, FERRY, Ferry, wait_until
+from harness.other_mpis import OtherMpi
 from record import Record, read_diaries
 
 DIARIST = BUILD / "tests/audit/bin/diarist"
@@ -27,25 +29,57 @@ def _arguments(record, steps, pause=0, linger=0):
     return [record.seed, steps, record.megabytes, pause, linger, int(record.shares_a_file)]
 
 
+def _diarist(ferry, record):
+    sources = sorted(Path(__file__).with_name("diarist").glob("*.c"))
+    return OtherMpi(ferry, record.mpi).compile("diarist", sources) if record.mpi else DIARIST
+
+
+def _run_undisturbed(plain, record, steps):
+    command = ["-n", record.ranks, _diarist(plain, record), *_arguments(record, steps)]
+    if record.mpi:
+        # Under their own launchers these add within a node first, and round otherwise.
+        return plain.run("--local", 1, *command, timeout=900).ok().stdout
+    # Into a file for each rank, since mpirun mixes the pieces of long lines.
+    plain.mpirun("--output-filename", "printed:nocopy", *command, timeout=900).ok()
+    return "".join(path.read_text() for path in plain.folder.glob("printed/*/*/stdout"))
+
+
 def add_reference(record):
-    """Runs as many steps under plain mpirun as the job printed."""
+    """Runs as many steps as the job printed, with no move and no fault."""
     printed = "".join(launcher["stdout"] for launcher in record.launchers)
     steps = 1 + max(map(int, re.findall(r"^\d+ step (\d+) ", printed, re.MULTILINE)), default=0)
     with Ferry() as plain:
-        # Into a file for each rank, since mpirun mixes the pieces of long lines.
-        plain.mpirun("--output-filename", "printed:nocopy", "-n", record.ranks, DIARIST,
-                     *_arguments(record, steps), timeout=900).ok()
-        record.reference_stdout = "".join(
-            path.read_text() for path in plain.folder.glob("printed/*/*/stdout"))
+        record.reference_stdout = _run_undisturbed(plain, record, steps)
         record.reference_file = _digest_of(plain.folder / "shared")
 
 
+class Keyboard:
+    """The pipe that launchers read the job's input from. It outlives them, and never ends."""
+
+    def __init__(self, ferry, record):
+        self._ferry, self._sent, self._lock = ferry, record.input_sent, threading.Lock()
+        self.replace(0)
+
+    def replace(self, offset):
+        """By a new pipe, which holds all that was typed from that offset on."""
+        with self._lock:
+            self.outlet, self._inlet = (self._ferry.own(open(end, mode, buffering=0))
+                                        for end, mode in zip(os.pipe(), ("rb", "wb")))
+            self._inlet.write(bytes(self._sent[offset:]))
+
+    def type(self, text):
+        with self._lock:
+            self._sent += text
+            self._inlet.write(text)
+
+
 class Session:
-    def __init__(self, ferry, seed):
+    def __init__(self, ferry, seed, mpi=""):
         self.ferry = ferry
         self.dice = random.Random(seed)
         self.record = Record(seed, ranks=self.dice.choice((3, 5, 6)), shares_a_file=True,
-                             megabytes=self.dice.choice((8, 32, 64)))
+                             megabytes=self.dice.choice((8, 32, 64)), mpi=mpi)
+        self.keyboard = Keyboard(ferry, self.record)
         if self.dice.random() < 0.3:
             ferry.environment["FERRY_NO_WRITE_TRACKING"] = "1"
         self.nodes = []
@@ -62,11 +96,11 @@ class Session:
     def now(self):
         return time.monotonic() - self._began
 
-    def start(self, *options, steps=0, linger=0):
+    def start(self, *options, steps=0, pause=PAUSE_MICROSECONDS, linger=0):
         self._inside = self.cluster.network.inside("head") if self.cluster else ()
         self._launchers.append((self.cluster or self.ferry).start(
-            *options, "-n", self.record.ranks, DIARIST,
-            *_arguments(self.record, steps, PAUSE_MICROSECONDS, linger), stdin=subprocess.PIPE))
+            *options, "-n", self.record.ranks, _diarist(self.ferry, self.record),
+            *_arguments(self.record, steps, pause, linger), stdin=self.keyboard.outlet))
         self.launcher = self._launchers[0]
 
     def start_local(self, count, *options, spares=0, **how):
@@ -77,8 +111,8 @@ class Session:
         self.launcher.wait_for_output(" step 0 ", self.record.ranks)
         self.launcher.wait_running()
 
-    def replace_launcher(self):
-        self.launcher = self.ferry.start(subcommand="attach", inside=self._inside)
+    def replace_launcher(self, *options, **how):
+        self.launcher = self.ferry.start(*options, subcommand="attach", inside=self._inside, **how)
         self._launchers.append(self.launcher)
 
     def ask(self, verb, *words, due=None, kill_after=None):

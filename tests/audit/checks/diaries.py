@@ -1,4 +1,4 @@
-"""What the ranks wrote down: their letters, tickets, pulses and input."""
+"""What the ranks wrote down: their letters, tickets, pulses, files and input."""
 
 from collections import defaultdict
 
@@ -52,7 +52,18 @@ def _pulses(rank, diary, tally):
             yield "identity", f"rank {rank}: {before}, then {after}"
 
 
+def _books(rank, diary, tally):
+    for entry in diary["ledger"]:
+        tally["closed files found whole"] += 1
+        step, entries = map(int, entry.split())
+        if entries != step + 1:
+            yield "files", f"rank {rank}'s ledger has {entries} entries in step {step}"
+    if diary["ghost"]:
+        yield "files", f"rank {rank} found pages that it had removed: {diary['ghost'][:8]}"
+
+
 def _one_rank(record, rank, diary, tally):
+    yield from _books(rank, diary, tally)
     yield from _pulses(rank, diary, tally)
     longest = max(record.diaries[rank], key=len, default="")
     if not all(longest.startswith(copy) for copy in record.diaries[rank]):
@@ -68,6 +79,8 @@ def _input(record, diary, tally):
     tally["input bytes"] += len(got)
     if got != (record.input_sent if record.finished else record.input_sent[:len(got)]):
         yield "input", f"{len(record.input_sent)} bytes were sent; the {len(got)} that came differ"
+    if diary["hangup"] and record.finished:
+        yield "input", "rank 0 was told that its input had ended"
 
 
 def check(record, tally):

@@ -1,5 +1,6 @@
 """What the launcher printed, how the job ended, and what it left behind."""
 
+import itertools
 import re
 
 from record import whole_lines
@@ -11,11 +12,20 @@ def _lines_of(rank, text, kinds):
     return [line for line in whole_lines(text) if re.match(f"{rank} ({kinds}) ", line)]
 
 
+def _without_repeats(lines, more):
+    """A launcher that was replaced alive may still acknowledge, so the repeats may have gaps."""
+    earlier = iter(lines)
+    return list(itertools.dropwhile(lambda line: line in earlier, more))
+
+
 def _join_launchers(record, rank, stream, kinds):
     """A launcher may begin with lines that a killed one had not acknowledged."""
     lines = []
-    for launcher in record.launchers:
+    for last, launcher in zip([None, *record.launchers], record.launchers):
         more = _lines_of(rank, launcher[stream], kinds)
+        if last and last["status"] == STOPPED:
+            lines += _without_repeats(lines, more)
+            continue
         start = lines.index(more[0]) if more and more[0] in lines else len(lines)
         overlap = lines[start:start + len(more)]
         lines += more[len(overlap):] if more[:len(overlap)] == overlap else more
@@ -60,6 +70,10 @@ def _explains(fault, launcher):
     """The last words name what was lost, with the status that goes with it."""
     if fault["kind"] == "interrupt":
         return launcher["status"] == 128 + int(fault["target"])
+    if fault["kind"] == "lasting cut":
+        return launcher["status"] == STOPPED and any(
+            all(word in line for word in ("rank", *fault["target"].split()))
+            for line in _words_of_ferry(launcher)[-2:])
     if fault["kind"] == "kill rank" and launcher["status"] == KILLED:
         return f"rank {fault['target']}" in launcher["stderr"]
     return (fault["kind"].startswith(("kill", "lose")) and launcher["status"] == STOPPED

@@ -51,6 +51,10 @@ void open_files(bool share_one);
 uint64_t write_files(long step, uint64_t digest);
 uint64_t close_files(void);
 
+// books.c
+void open_books(void);
+uint64_t keep_books(long step, uint64_t digest);
+
 // memory.c
 void claim_memory(size_t bytes);
 uint64_t churn_memory(long step, uint64_t digest);

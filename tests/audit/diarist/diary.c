@@ -41,8 +41,12 @@ static void on_signal(int number) {
 static void note_input(void) {
   struct pollfd input = {.fd = 0, .events = POLLIN};
   unsigned char byte;
-  for (int count = 0; count < 256 && poll(&input, 1, 0) == 1 && read(0, &byte, 1) == 1; count++)
-    note("input %d\n", byte);
+  static bool has_ended;
+  for (int count = 0; count < 256 && !has_ended && poll(&input, 1, 0) == 1; count++) {
+    ssize_t length = read(0, &byte, 1);
+    if (length == 1) note("input %d\n", byte);
+    if ((has_ended = length == 0)) note("hangup\n");
+  }
 }
 
 // Each incarnation has a pid namespace of its own, which tells them apart.

@@ -53,6 +53,7 @@ static uint64_t take_step(long step, uint64_t digest) {
   digest = mix(digest, errand.digest);
   digest = mix(digest, act_together(step, digest));
   digest = mix(digest, reach_into_windows(step, digest));
+  digest = mix(digest, keep_books(step, digest));
   return mix(digest, write_files(step, digest));
 }
 
@@ -88,6 +89,7 @@ int main(int count, char** arguments) {
   claim_memory((size_t)atol(arguments[3]) << 20);
   open_windows();
   open_files(atoi(arguments[6]));
+  open_books();
   uint64_t digest = take_all_steps();
   digest = mix(digest, close_windows());
   digest = mix(digest, close_files());
