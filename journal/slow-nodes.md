@@ -43,8 +43,38 @@ one. Against one hog the probe predicted 1.9 times the speed, and steps went fro
   showed how a change of phase could convict a harmless hog, so a node is no longer blamed while
   another waits clearly less.
 
+## On real machines
+
+16 virtual machines of one core and a spare, with the workloads of `bench/slow-nodes`. Their hypervisors
+took 0.3 to 1.5% of the time, and up to 11% of a sample. A step of 10 ms took 17, for the network.
+
+**One busy loop on one node**, in eight new jobs, on five different places in the job, the root twice:
+
+| | Runs | Step before, ms | With the hog | At the end, against before | Back within 5% after |
+|---|---|---|---|---|---|
+| At 96b3e9a | 5 | 16.8 to 17.4 | 21.1 to 23.7 | 1.00 to 1.03 | 20.2 to 20.5 s |
+| At 444f1c7 | 3 | 16.8 to 17.2 | 21.4 to 21.5 | 0.99 to 1.01 | 20.3 to 21.0 s |
+
+Each time the right node was drained, once.
+
+**Healthy load, shifting every 45 s: the first try failed.** In its 23rd minute the root was drained, in
+a phase with next to no work. Its rank prints a line for each step, and these machines carry their
+traffic in a process of their own, which shared the one core. So the rank did lose 46% of the CPU time
+that it wanted. And the change of phase had made the others wait more than it, which looked like its
+fault. But it waited 81% of the time itself, so the loss cost under a tenth of a step. Nothing else was
+suspected in 46 minutes, when we stopped the run.
+
+| Option | |
+|---|---|
+| Excuse a node that waits over half the time | Would miss a hog in a job that mostly communicates |
+| **Weigh the loss by the time in which the node has work, and ask for 15%** | Kept |
+
+With that, a second run suspected nobody, but **lasted only 15 minutes**, so the hour is still not shown.
+Its root ailed in 87 of 434 samples, with a weighed loss of 11% at most. The worst single sample of any
+node was 13%, and a finding takes the mean of eight.
+
 ## Not shown
 
-Steal, a slower clock and stalled storage have been tried only on made-up traces. Ranks that outnumber
+Heavy steal, a slower clock and stalled storage have been tried only on made-up traces. Ranks that outnumber
 their cores are judged by what strangers take of those cores, and a stranger that only fills idle time
 makes a healthy peer look slow, which can hide a real hog. A slow link or memory bus gives no sign.
