@@ -24,14 +24,19 @@ class Workload:
     is_for_a_pair: bool = False
 
 
-def ocean(_, steps, seed):
-    return [example("ocean"), "--grid", 512 + seed % 8, "--tracers", 8, "--steps", steps]
+def step_times(testbed):
+    return testbed.ferry.folder / "step-times"
+
+
+def ocean(testbed, steps, seed):
+    return [example("ocean"), "--grid", 512 + seed % 8, "--tracers", 8, "--steps", steps,
+            "--step-times", step_times(testbed)]
 
 
 def generator(testbed, steps, seed):
     """26 messages in a step of 0.65 ms are 40,000 a second. Half of that time is for computing."""
     return [testbed.traffic, *HALOS, "--compute", 0.000325, "--state", "100K",
-            "--steps", steps, "--seed", seed]
+            "--steps", steps, "--seed", seed, "--step-times", step_times(testbed)]
 
 
 def lammps(_, steps, seed):
@@ -57,7 +62,13 @@ WORKLOADS = {
 }
 
 
-def step_seconds(run):
+def step_seconds(run, testbed):
+    """Without the first steps, in which ranks connect. LAMMPS and micro leave them out themselves."""
+    if (file := step_times(testbed)).exists():
+        ends = [float(line.split()[1]) for line in file.read_text().splitlines()]
+        file.unlink()
+        steady = ends[len(ends) // 10:]
+        return (steady[-1] - steady[0]) / (len(steady) - 1)
     if loop := re.search(r"Loop time of (\S+) on \d+ procs for (\d+) steps", run.stdout):
         return float(loop[1]) / int(loop[2])
     return float(re.search(r"mean step (\S+) ms", run.stderr)[1]) / 1e3
@@ -80,7 +91,7 @@ def tune_mpirun(testbed, layout, run_mpirun):
     """Which way of sharing memory is Open MPI's best depends on the kernel and on the messages."""
     def seconds_with(mechanism):
         testbed.single_copy_mechanism = mechanism
-        return step_seconds(run_mpirun())
+        return step_seconds(run_mpirun(), testbed)
     if layout.ranks > layout.nodes and not testbed.mpi:
         testbed.single_copy_mechanism = min(["cma", "none"], key=seconds_with)
 
@@ -90,13 +101,13 @@ def measure_workload(workload, layout, testbed, settings):
         command = testbed.pinned(layout, workload.command(testbed, steps, seed))
         return testbed.run(contestant, layout, *command)
 
-    trial = run_steps("mpirun", workload.trial_steps)
-    steps = max(workload.trial_steps, round(settings.turn_seconds / step_seconds(trial)))
+    trial_seconds = step_seconds(run_steps("mpirun", workload.trial_steps), testbed)
+    steps = max(workload.trial_steps, round(settings.turn_seconds / trial_seconds))
     tune_mpirun(testbed, layout, lambda: run_steps("mpirun", steps))
 
     def measure_one(contestant, seed):
         run = run_steps(contestant, steps, seed)
-        seconds = step_seconds(run)
+        seconds = step_seconds(run, testbed)
         figure = workload.scale / seconds if workload.is_rate else workload.scale * seconds
         return figure, reported(run, "digest")
 

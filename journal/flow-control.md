@@ -34,7 +34,8 @@ The first version wrote each message at once: 8.9 µs for each in a stream over 
 MPI. From the fourth small write to a link since the last poll, writes are now held until the next
 poll: 0.9 µs. If the program computes instead, the service thread sends them within 1 ms, and holding is
 given up for a hundred times as long as it delayed them. The kernel's own ways were not tried: MSG_MORE
-and Nagle's rule still cost a call for each message, and may hold the last for 40 to 200 ms.
+and Nagle's rule still cost a call for each message, and may hold the last for 40 to 200 ms. Which writes are held has since
+changed: see [standing cost](standing-cost.md).
 
 ## Rings
 

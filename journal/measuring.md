@@ -37,4 +37,5 @@ Namespaces share all cores, so `mpirun` would bind the first rank of every node 
 gets cores of its own by `taskset`, and within them no launcher binds. In the standing rows `bench/pin`
 then gives each rank one core, as launchers do by default: left alone, the kernel at times kept two
 of `mpirun`'s spinning ranks on one core of a busy machine, and a step of 0.6 ms took 16. Those rows
-have nine rounds of 0.3 s, where they had three of 3 s.
+have seven rounds of 0.3 s, where they had three of 3 s. Connecting takes every contestant some 10 ms,
+which would show in so short a run, so the first tenth of the steps is not counted.

@@ -77,6 +77,53 @@ across nodes got slower too. A send costs about 6 µs here, which is more than t
 the fourth again; the rows above were not measured once more. On a real wire, with cheaper calls and a
 longer flight, the balance may tip the other way.
 
+## Holding a burst until its last message
+
+With 8 ranks on two nodes the generator sends about four messages a step on each TCP link. Holding from
+the fourth saved no call at all: sending took 27% of the cores' time, and 25% under `mpirun`.
+
+| Option | Outcome |
+|---|---|
+| Hold every small write until the next poll | Only reasoned about: a program that sends and then computes would always lose its overlap |
+| A timer for each hold | Only reasoned about: setting it costs a good part of the call that is saved |
+| A link learns how many messages come between two polls, and the last takes the others along | Built. A burst that recurs waits for no timer, and a lone message on a link without bursts is never held |
+
+A wrong prediction costs the time until the next poll, or 4 ms, and ends holding for a hundred times as
+long. The timer was 1 ms, which woke the service thread on the program's core in every step. A sweep that
+computes between its sends must not have them gathered, or its pipeline is gone. So a burst may take 30 µs,
+and 5 µs and 0.5 µs a KiB for each message; a slower one counts as a wrong prediction.
+
+## Taking turns on a core
+
+With two ranks to a core, a rank spun for 20 or 60 µs while its peer needed the core. Now a yield after
+which another thread ran (`getrusage` says so) and soon gave the core back makes the thread yield after
+every vain poll. Eight such turns excuse one slow yield; otherwise it sleeps as before.
+
+These are from the shared machine while it was busy, as ferry's time over `mpirun`'s with
+`mpi_yield_when_idle`, in medians of three to five alternations:
+
+| Version | Allreduce, 2 ranks a core | 8 ranks a core | Generator, 2 a core | Step of 256 ranks on 2 cores, ms |
+|---|---|---|---|---|
+| Before | 13 to 24 | 11 | 1.20, 1.31 | 65, 81, 83, 84, 89 |
+| Turns must outnumber the yields that switch to nobody | 4.3, 12 | | | |
+| One turn is enough; slow from 200 µs | 1.45 | 6.2 | | |
+| Slow from 500 µs | 2.8 | 1.9, 2.4 | 1.18, 1.23 | 87, 92 |
+| Slow from 400 µs, weighed by its length | 1.6 | 2.6 | 1.32 | 97, 100 |
+| Slow from 1.2 ms (built) | 1.5, 1.9 | 1.9 | 0.92, 1.08, 1.14 | 107, 110, 116 |
+
+The first version failed because the kernel mostly leaves the core with a thread that yields, though
+another is ready. The price of the last is paid by 128 ranks to a core, which are 1.3 times slower; a
+few to a core are far more common. A shorter spin before a sleep, 5 µs for 60, changed nothing.
+
+With a busy loop on every core, the generator across nodes took 3.6 ms a step (3.7 before) against
+`mpirun`'s 12.2, so an earlier run in which ferry was 1.7 to 4 times slower under load was not reproduced.
+
+## A failed attempt: inlining the whole path
+
+Between two engines in one thread a message costs 140 ns, and no line has more than 3% of that but the
+lock (12%) and the fence. `gnu::flatten` on the four entry points saved about 20 ns there. In libferry.so
+the link had not ended after ten minutes, so it was dropped.
+
 ## What is still missed
 
 - **8 bytes within a node.** About 0.1 µs more than Open MPI each way, spread thinly over the numbering,
@@ -84,10 +131,7 @@ longer flight, the balance may tip the other way.
   the fence were only reasoned about: they interrupt the program's cores whenever the service thread looks.
 - **1 MiB between far cores.** Open MPI copies once, with `process_vm_readv`. Ranks are in separate pid
   namespaces and cannot name each other, so ferry copies twice. Stores that bypass the cache were not tried.
-- **A machine with far more work than cores.** At a load of 100 on 32 cores, one run before the changes
-  had steps across nodes take 1.7 to 4 times as long as under `mpirun`, which neither yields nor sleeps.
-  That was not looked into.
-- **Two ranks to a core.** With 8 ranks on 4 cores of that loaded machine, an 8-byte allreduce took 433,
-  504 and 396 µs (444, 512 and 464 before), against 72, 166 and 130 with `mpi_yield_when_idle`. The ocean
-  model's step took 3.6, 6.4 and 2.0 ms against 5.9, 7.2 and 1.0. Ranks that share a core sleep where
-  Open MPI yields; yielding a few times first is the next thing to try, on a quiet machine.
+- **Ranks that share a core** still sleep for up to 0.5 s after a spell of long computing, start-up
+  included, and a small allreduce then takes about 200 µs. Once they take turns it takes 8.
+- **Programs with one message for each neighbour**, like the ocean model and LAMMPS, give holding nothing
+  to gather. They run at `mpirun`'s speed, and not at 0.9 of its time.

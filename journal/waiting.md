@@ -38,6 +38,9 @@ stranger on one rank's core, that rank slept for every message although its peer
 It now spins for 60 µs while that keeps ending its waits, and tries once in 32 waits when it does not.
 Beside a CPU hog, one way went from 13-26 µs to 1.5-3.7 µs, and the 256 ranks stayed at 78 ms.
 
+A few ranks that share a core have since come to take turns by yielding, and a yield counts as slow
+from 1.2 ms: see [standing cost](standing-cost.md).
+
 ## The service thread
 
 If it always watched the links, every message would wake it on the program's own core. It watches them
