@@ -30,10 +30,10 @@ def _end_with(status, fate):
     return forge
 
 
-def _stop_for_a_cut(words):
+def _stop_saying(words, **fault):
     def forge(record):
         _end_with(125, "stop")(record)
-        record.faults.append({"kind": "lasting cut", "target": "host1 host2", "began": 0})
+        record.faults.append({**fault, "began": 0})
         record.launchers[0]["stderr"] += words
     return forge
 
@@ -108,7 +108,10 @@ FORGERIES = [
     ("needless stop", "survives", _end_with(125, "finish")),
     ("silent stop", "clear-error", _end_with(125, "either")),
     ("loss unnoticed", "clear-error", _end_with(0, "stop")),
-    ("cut half named", "clear-error", _stop_for_a_cut("ferry: rank 1 on host1 is stuck\n")),
+    ("cut half named", "clear-error",
+     _stop_saying("ferry: rank 1 on a1 is stuck\n", kind="lasting cut", target="a1 a2")),
+    ("lost rank unnamed", "clear-error",
+     _stop_saying("ferry: a1 was lost with ranks 0-1\n", kind="kill node", target="a1", ranks=[0, 1, 2])),
     ("hang", "no-hang", _set(mishaps=["waited"])),
     ("orphan", "nothing-left", _set(leftovers=["process 1"])),
     ("crashed command", "exit-status", _add_commands(("status", -11, {}))),

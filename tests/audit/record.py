@@ -17,7 +17,7 @@ class Record:
     # One command at a time and no faults, so that every effect has a known cause.
     orderly: bool = False
     commands: list = field(default_factory=list)   # words, began, ended, status, stdout, stderr
-    faults: list = field(default_factory=list)     # kind, target, began
+    faults: list = field(default_factory=list)     # kind, target, began; the ranks lost, if known
     launchers: list = field(default_factory=list)  # status, stdout, stderr; each replaced the last
     diaries: list = field(default_factory=list)    # for each rank, every copy that was found
     signals_sent: int = 0

@@ -232,7 +232,7 @@ def blackout(session, _):
     victim = session.dice.choice(session.ask("status")["ranks"])["node"]
     session.ask("drain", victim, "--no-wait", "--bandwidth", "0.2MB/s", due=0)
     time.sleep(session.dice.uniform(0, 1))
-    session.note_fault("kill node", victim)
+    session.note_loss(victim)
     session.cluster.power_off(victim)
 
 

@@ -14,7 +14,6 @@ from pathlib import Path
 
 from checks.answers import GOSSIP_SECONDS, Answer, missing_from
 from harness import BUILD, FERRY, Ferry, wait_until
-from harness.other_mpis import OtherMpi
 from record import Record, read_diaries
 
 DIARIST = BUILD / "tests/audit/bin/diarist"
@@ -30,8 +29,11 @@ def _arguments(record, steps, pause=0, linger=0):
 
 
 def _diarist(ferry, record):
+    if not record.mpi:
+        return DIARIST
+    from harness.other_mpis import OtherMpi  # needs pytest, which a cluster may lack
     sources = sorted(Path(__file__).with_name("diarist").glob("*.c"))
-    return OtherMpi(ferry, record.mpi).compile("diarist", sources) if record.mpi else DIARIST
+    return OtherMpi(ferry, record.mpi).compile("diarist", sources)
 
 
 def _run_undisturbed(plain, record, steps):
@@ -131,6 +133,12 @@ class Session:
 
     def note_fault(self, kind, target):
         self.record.faults.append({"kind": kind, "target": str(target), "began": self.now()})
+
+    def note_loss(self, node):
+        """Of a node whose ranks cannot leave in time, so that the error must name just these."""
+        ranks = [rank["rank"] for rank in self.ask("status")["ranks"] if rank["node"] == node]
+        self.note_fault("kill node", node)
+        self.record.faults[-1]["ranks"] = ranks
 
     def attempt(self, action, *arguments):
         try:

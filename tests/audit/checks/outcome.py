@@ -66,6 +66,15 @@ def _words_of_ferry(launcher):
             if not re.match(r"\d+ (aside|signal) ", line)]
 
 
+def _names_the_ranks(fault, line):
+    if "ranks" not in fault:
+        return "rank" in line
+    listed = re.search(r"with ranks? ([\d,-]+)", line)
+    spans = re.findall(r"(\d+)(?:-(\d+))?", listed[1]) if listed else []
+    return fault["ranks"] == [rank for first, last in spans
+                              for rank in range(int(first), int(last or first) + 1)]
+
+
 def _explains(fault, launcher):
     """The last words name what was lost, with the status that goes with it."""
     if fault["kind"] == "interrupt":
@@ -77,7 +86,8 @@ def _explains(fault, launcher):
     if fault["kind"] == "kill rank" and launcher["status"] == KILLED:
         return f"rank {fault['target']}" in launcher["stderr"]
     return (fault["kind"].startswith(("kill", "lose")) and launcher["status"] == STOPPED
-            and any(fault["target"] in line and "rank" in line for line in _words_of_ferry(launcher)))
+            and any(fault["target"] in line and _names_the_ranks(fault, line)
+                    for line in _words_of_ferry(launcher)))
 
 
 def _ending(record, tally):
