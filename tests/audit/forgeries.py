@@ -38,7 +38,7 @@ def _stop_saying(words, **fault):
     return forge
 
 
-def _replace_launcher(status, first_end, *second):
+def _replace_launcher(first_end, *second):
     """Rank 0's lines end early, and a second launcher prints those slices of them."""
     def forge(record):
         first = record.launchers[0]
@@ -46,7 +46,7 @@ def _replace_launcher(status, first_end, *second):
         record.launchers.append({"status": 0, "stderr": "",
                                  "stdout": "".join(line for part in second for line in lines[part])})
         others = re.sub(r"^0 .*\n", "", first["stdout"], flags=re.M)
-        first.update(status=status, stdout=others + "".join(lines[:first_end]))
+        first.update(status=125, stdout=others + "".join(lines[:first_end]))
     return forge
 
 
@@ -100,9 +100,9 @@ FORGERIES = [
     ("line lost", "output", _edit_stream("stdout", LINE, "")),
     ("line twice", "output", _edit_stream("stdout", LINE, r"\g<0>\g<0>")),
     ("lines swapped", "output", _edit_stream("stdout", f"({LINE})(.*?)({LINE})", r"\3\2\1")),
-    ("line lost in a handover", "output", _replace_launcher(125, 5, slice(3, 4), slice(6, None))),
-    ("repeats out of order", "output", _replace_launcher(125, 5, slice(4, 5), slice(3, None))),
-    ("gap after a killed launcher", "output", _replace_launcher(-9, 5, slice(3, 4), slice(5, None))),
+    ("line lost in a handover", "output", _replace_launcher(5, slice(6, None))),
+    ("repeats out of order", "output", _replace_launcher(5, slice(4, 5), slice(3, None))),
+    ("gap among repeats", "output", _replace_launcher(5, slice(3, 4), slice(5, None))),
     ("ferry's words", "output", _edit_stream("stdout", r"\A", r"ferry: hello\n")),
     ("aside lost", "output", _edit_stream("stderr", r"^0 aside 0\n", "")),
     ("needless stop", "survives", _end_with(125, "finish")),

@@ -1,6 +1,5 @@
 """What the launcher printed, how the job ended, and what it left behind."""
 
-import itertools
 import re
 
 from record import whole_lines
@@ -12,20 +11,11 @@ def _lines_of(rank, text, kinds):
     return [line for line in whole_lines(text) if re.match(f"{rank} ({kinds}) ", line)]
 
 
-def _without_repeats(lines, more):
-    """A launcher that was replaced alive may still acknowledge, so the repeats may have gaps."""
-    earlier = iter(lines)
-    return list(itertools.dropwhile(lambda line: line in earlier, more))
-
-
 def _join_launchers(record, rank, stream, kinds):
     """A launcher may begin with lines that a killed one had not acknowledged."""
     lines = []
-    for last, launcher in zip([None, *record.launchers], record.launchers):
+    for launcher in record.launchers:
         more = _lines_of(rank, launcher[stream], kinds)
-        if last and last["status"] == STOPPED:
-            lines += _without_repeats(lines, more)
-            continue
         start = lines.index(more[0]) if more and more[0] in lines else len(lines)
         overlap = lines[start:start + len(more)]
         lines += more[len(overlap):] if more[:len(overlap)] == overlap else more
