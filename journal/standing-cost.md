@@ -118,6 +118,24 @@ few to a core are far more common. A shorter spin before a sleep, 5 µs for 60, 
 With a busy loop on every core, the generator across nodes took 3.6 ms a step (3.7 before) against
 `mpirun`'s 12.2, so an earlier run in which ferry was 1.7 to 4 times slower under load was not reproduced.
 
+## Both changes, against 8690fac
+
+Eight pinned ranks on the shared machine, in µs a step: median (least-most) of seven alternations, or of
+five in the last three rows. The ocean model and LAMMPS show the machine's noise and no change.
+
+| Row | `mpirun` | Before | After |
+|---|---|---|---|
+| Generator across nodes | 1198 (1049-1344) | 1162 (1083-1850) | 1022 (915-1107) |
+| Generator within a node, 2 ranks a core | 1169 (1122-1279) | 1500 (1273-1581) | 1162 (1094-1485) |
+| Generator across nodes, 2 ranks a core | 1997 (1717-2297) | 2644 (2119-3223) | 2147 (1810-2328) |
+| Ocean across nodes | 3066 (2484-8357) | 3121 (2683-4378) | 2907 (2756-3381) |
+| LAMMPS across nodes | 4944 (4654-6975) | 4256 (3413-4843) | 4193 (3424-4519) |
+| Allreduce within a node, 2 ranks a core | 10.1 (9.6-10.9) | 251 (45-269) | 19.8 (17.0-20.5) |
+| Allreduce across nodes, 2 ranks a core | 55 (49-62) | 250 (193-273) | 69 (66-75) |
+| 64 messages of 8 bytes across nodes, 2 ranks | 791 (675-986) | 87 (80-98) | 54 (38-56) |
+
+Rings of 512 KiB in place of 256 did not speed up the generator within a node: 522 against 511 µs.
+
 ## A failed attempt: inlining the whole path
 
 Between two engines in one thread a message costs 140 ns, and no line has more than 3% of that but the
