@@ -141,3 +141,24 @@ def test_a_list_of_files_that_no_message_holds_is_refused(ferry, hosts):
     job = start(ferry, hosts, f"mkdir -p {deep}; [ $FERRY_RANK = 1 ] || (cd {deep}; seq 2500 | xargs touch)")
     assert "the list of its files" in job.ferry("move", "--json", 0, "--to", "host1").stdout
     finish(ferry, job)
+
+
+REPLACER = """
+import os
+from mpi4py import MPI
+while not os.path.exists("stop"):
+    with open("draft", "w") as draft:
+        draft.write("state")
+    os.replace("draft", "restart")
+    os.symlink("restart", "next")
+    os.replace("next", "latest")
+"""
+
+
+def test_files_that_are_replaced_all_the_time_do_not_bar_a_node_that_sees_them(ferry):
+    job = ferry.start("--local", 2, "--spares", 1, "-n", 1, "/usr/bin/python3", "-c", REPLACER)
+    job.wait_running().wait_for((ferry.folder / "latest").is_symlink, "the files")
+    for turn in range(10):
+        job.move([0], f"local{1 - turn % 2}")
+    (ferry.folder / "stop").touch()
+    job.wait().ok()

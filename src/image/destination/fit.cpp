@@ -19,10 +19,11 @@ Result<> check_working_directory(const Requirements& requirements) {
 
 Result<> check_fit(const Requirements& requirements) {
   FERRY_TRY(check_cpu(requirements.cpu.features));
-  for (const File& file : requirements.files.files) {
-    if (file.kind == FileKind::named) FERRY_TRY(judge(file, requirements.files));
+  const FileList list = without_shared_folders(requirements.files);
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named) FERRY_TRY(judge(file, list));
   }
-  FERRY_TRY(check_folders_and_links(requirements.files));
+  FERRY_TRY(check_folders_and_links(list));
   for (const std::string& path : requirements.paths) {
     if (access(path.c_str(), F_OK) != 0)
       return fail_errno("it has {} open, which the destination cannot reach", path);

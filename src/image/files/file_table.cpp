@@ -22,6 +22,21 @@ bool is_unlinked(const std::string& path) {
   return path.ends_with(" (deleted)") || path.find("/.nfs0") != path.npos;
 }
 
+std::vector<std::string> parents_of(const std::set<std::string>& paths) {
+  std::set<std::string> parents;
+  for (const std::string& path : paths) parents.insert(path.substr(0, path.rfind('/')));
+  return {parents.begin(), parents.end()};
+}
+
+std::vector<File> describe_folders(int pid, const std::vector<std::string>& paths) {
+  std::vector<File> folders;
+  for (struct stat status{}; const std::string& path : paths) {
+    if (stat(seen_by(pid, path).c_str(), &status) == 0)
+      folders.push_back({.path = path, .stamp = stamp_of(status), .device = status.st_dev});
+  }
+  return folders;
+}
+
 }  // namespace
 
 FileKind FileTable::kind_at(const std::string& path) const {
@@ -114,12 +129,8 @@ void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
 
 Result<> FileTable::add_closed(FileList& list) {
   std::set<std::string> paths = FERRY_TRY(written_paths(pid_));
-  for (const std::string& folder : take_crowded_folders(paths)) {
-    struct stat status{};
-    if (stat(seen_by(pid_, folder).c_str(), &status) != 0) continue;
-    list.crowded_folders.push_back(
-        {.path = folder, .stamp = stamp_of(status), .device = status.st_dev});
-  }
+  list.crowded_folders = describe_folders(pid_, take_crowded_folders(paths));
+  list.parents = describe_folders(pid_, parents_of(paths));
   for (const std::string& path : paths) {
     const std::string source = seen_by(pid_, path);
     struct stat status{};

@@ -33,6 +33,11 @@ bool look_up(const std::string& path, struct stat& status) {
   return stat(path.c_str(), &status) == 0;
 }
 
+bool is_seen_here(const File& folder, const FileList& list) {
+  struct stat here{};
+  return look_up(folder.path, here) && is_same_file(folder, list, here);
+}
+
 // Leaves out the folders that are listed already, and so all above those.
 void add_with_folders(std::string_view path, std::set<std::string_view>& paths) {
   while (path.starts_with('/') && paths.insert(path).second) path = path.substr(0, path.rfind('/'));
@@ -89,12 +94,25 @@ Result<std::string> writable_ancestor(const std::string& path, const FileList& l
   return folder.native();
 }
 
+FileList without_shared_folders(FileList list) {
+  std::set<std::filesystem::path> shared;
+  for (const File& folder : list.parents) {
+    if (is_seen_here(folder, list)) shared.insert(folder.path);
+  }
+  const auto is_shared = [&](const auto& item) {
+    return shared.contains(std::filesystem::path(item.path).parent_path());
+  };
+  std::erase_if(list.files, [&](const File& file) { return file.written && is_shared(file); });
+  std::erase_if(list.links, is_shared);
+  return list;
+}
+
 Result<> check_folders_and_links(const FileList& list) {
   for (const std::string& folder : list.folders) {
     if (access(folder.c_str(), F_OK) != 0) FERRY_TRY(writable_ancestor(folder, list));
   }
-  for (struct stat here{}; const File& folder : list.crowded_folders) {
-    if (look_up(folder.path, here) && is_same_file(folder, list, here)) continue;
+  for (const File& folder : list.crowded_folders) {
+    if (is_seen_here(folder, list)) continue;
     return fail(
         "it has written more than {} files on its node's own disks, and the destination does not "
         "see those in {}; remove some, or use a shared file system",

@@ -15,6 +15,7 @@ struct FileList {
   std::vector<std::string> folders;  // that it has made
   std::vector<Link> links;
   std::vector<File> crowded_folders;  // with too many of its files to list, let alone send
+  std::vector<File> parents;          // of all else that it has written
 };
 
 // Of the files, the working directory, and all folders above them.
@@ -32,6 +33,10 @@ enum class Verdict {
 
 // An error if a different file is in the way, or this one cannot be put here.
 Result<Verdict> judge(const File& file, const FileList& list);
+
+// Leaves out what is in a folder that both hosts see. A running process may have replaced that
+// since the list was made, and it would pass for somebody else's.
+FileList without_shared_folders(FileList list);
 
 // An error if this host does not see a link or a crowded folder, or cannot make a folder.
 Result<> check_folders_and_links(const FileList& list);

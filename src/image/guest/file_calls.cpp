@@ -46,13 +46,17 @@ int making(int folder, const char* name, Make make) {
   return result;
 }
 
-template <class Rename>
-int renaming(int old_folder, const char* old_name, int folder, const char* name, Rename rename) {
+void note_new_name(int old_folder, const char* old_name, int folder, const char* name) {
   const int error = errno;
   struct stat status{};
   const bool exists = fstatat(old_folder, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
   errno = error;
   if (exists) S_ISDIR(status.st_mode) ? note_tree(folder, name) : note_name(folder, name);
+}
+
+template <class Rename>
+int renaming(int old_folder, const char* old_name, int folder, const char* name, Rename rename) {
+  note_new_name(old_folder, old_name, folder, name);
   return removed(rename(), old_folder, old_name);
 }
 
@@ -148,8 +152,13 @@ int renameat(int old_folder, const char* old_name, int folder, const char* name)
 
 int renameat2(int old_folder, const char* old_name, int folder, const char* name,
               unsigned flags) noexcept {
-  return renaming(old_folder, old_name, folder, name,
-                  [&] { return FERRY_NEXT(renameat2)(old_folder, old_name, folder, name, flags); });
+  const auto rename = [&] {
+    return FERRY_NEXT(renameat2)(old_folder, old_name, folder, name, flags);
+  };
+  if ((flags & RENAME_EXCHANGE) == 0) return renaming(old_folder, old_name, folder, name, rename);
+  note_new_name(old_folder, old_name, folder, name);
+  note_new_name(folder, name, old_folder, old_name);
+  return rename();
 }
 
 int unlink(const char* name) noexcept {

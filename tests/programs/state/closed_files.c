@@ -28,10 +28,17 @@ static void write_files(int round, char* unique) {
   CHECK(close(mkstemp(unique)) == 0);
 }
 
+static void exchange_folders(void) {
+  CHECK(mkdir("old", 0700) == 0 && close(create_file("old/first", "1")) == 0);
+  CHECK(mkdir("new", 0700) == 0 && close(create_file("new/second", "2")) == 0);
+  CHECK(renameat2(AT_FDCWD, "old", AT_FDCWD, "new", RENAME_EXCHANGE) == 0);
+}
+
 static void check_files(int round, const char* unique) {
   CHECK(file_holds("log", &"xxxx"[rounds - 1 - round]));
   CHECK(file_holds("from_child", &"yyyy"[rounds - 1 - round]));
   CHECK(file_holds("restart", numbered("step ", round)));
+  CHECK(file_holds("new/first", "1") && file_holds("old/second", "2"));
   CHECK(access(unique, F_OK) == 0 && access("draft", F_OK) != 0);
   for (int earlier = 0; earlier <= round; earlier++) {
     CHECK(chdir(numbered("set", earlier)) == 0 && file_holds("part", "part") && chdir("..") == 0);
@@ -42,6 +49,7 @@ static void check_files(int round, const char* unique) {
 
 int main(void) {
   begin();
+  exchange_folders();
   for (int round = 0; round < rounds; round++) {
     char unique[] = "uniqueXXXXXX";
     write_files(round, unique);
