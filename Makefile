@@ -50,7 +50,10 @@ everything:
 	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
-test: lint unit verify sanitize system audit-short
+# The system tests mostly wait, so a large machine does the rest beside them.
+test: everything
+	@$(MAKE) -j $$(($$(nproc) < 16 ? 1 : 2)) --output-sync=target \
+		system unit verify lint sanitize audit-short
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
