@@ -66,21 +66,32 @@ The other two runs of the last row were cut off by a time limit.
   which includes 0.3 s of work, was already T. Its loss beyond that came from slow steps after the drain,
   whose cause we have not found. Step times drift so much that a loss of 3.27 s can be measured beside a
   stall of 5.2 s. So the main number has no gain to show, and TLS was left as it was.
-- **Allocating ahead costs the command 5 to 9 s here**, and gains nothing at this link's speed. The likely
-  reason is that this machine must first get its free memory back from its host. It now stops after one
-  second; [the benchmarks](../docs/benchmarks.md) have the figures since.
-- **With a tenth rewritten the stall is 0.12 T, but the loss 0.33 T.** The job made 17 steps in place of 21
-  while pages went ahead at 0.9 GB/s. Whether it lacked link, cores or memory bandwidth is open.
-- **A rank of 1.5 GB that writes almost nothing is frozen for 85 to 143 ms**, at a load of 110. Of that, 67
-  to 97 ms are the capture, which grows with memory, probably in `smaps`. Its flags could be taken from
-  before the freeze, but an `madvise` in between would then be lost, so we left it.
+- **A wrong guess: that allocating ahead cost the command 5 to 9 s.** We capped it at one second, and
+  commands still took 7 to 21 s. The pacing had measured the link by the few pages that rest, and then
+  sent those at that rate. With that mended, six drains each with no allocating, a cap of 1 s and one of
+  8 s took 6.1 to 6.9, 6.3 to 7.6 and 6.2 to 7.8 s, and all stood still for 4.9 to 5.1 s against a T of 4.8.
+  So it gains nothing here. It stays, capped at 5 s, for faster links and slower memory; that gain is unproven.
+- **A wrong guess: that pre-copy slowed the job by 18%.** Five more such drains "lost" from -1.78 to 0.03 s,
+  each with a longest step of 0.59 to 0.60 s. The host's memory bandwidth drifts by more than pre-copy
+  takes. The benchmark now has a row with no drain in it, to show that.
 
-Not measured: 1 Gbit/s, half rewritten, the ocean model's lost progress, and the two times for a failing
-destination.
+## The freeze of an idle rank
+
+A rank of 1.5 GB that writes almost nothing stands still for 45 to 62 ms, and 10 were asked for. Marks
+in the code gave 46 ms for reading `smaps`, whose kernel side visits every page, 2 for the rest of the
+capture, 2 for the search for written pages, 6 for the destination and 2 to 6 for flush, vote and resume.
+
+| Option | |
+|---|---|
+| Read `maps`, and take the flags from before the freeze | Would leave about 15 ms. But an `madvise` in between, such as `MADV_WIPEONFORK`, would be lost in silence. Not built |
+| Read `smaps` beside the other steps | Saves a fifth at most. Not built |
+| Protect whole huge pages | Kept. Pieces of 512 KiB had split them all. A rank on huge pages went from 34 to 39 ms down to 13 to 26, six moves each on a busy machine |
+
+[The benchmarks](../docs/benchmarks.md) have the latest figures for all rows.
 
 ## Side effects
 
-- Protecting splits the rank's huge pages at the source. After an abort they stay split until the kernel
-  joins them again.
+- A huge page that is protected in part, or written afterwards, is split. After an abort it stays so until
+  the kernel joins it again.
 - The test of a thousand moves failed with the new buffers, and an agent held 18 MB. It passes since the
   agent has `malloc` map large blocks and give them back.
