@@ -26,6 +26,17 @@ cells, is summed before each sleep.
 Left as they are, since the libraries do the same on libfabric's tcp provider: the three faults that
 [mpi.md](../docs/mpi.md) lists for MPICH and Intel MPI.
 
+After the fixes some 485 programs ran again under each, with 2,500 moves in all. 479 passed under MPICH,
+476 under Intel MPI and 454 under Open MPI 5; 5, 8 and 30 of the others fail natively too. The rest are
+those faults, and programs that are only slow. The slowest 20 were left out, and a sample of them was run
+by itself:
+
+- Millions of small one-sided calls take 23 to 34 s under MPICH and Intel MPI, and natively 4 or less. Under Open MPI 5
+  two such programs did not end in 60 s; one, cut short, was right and took 180 µs a call.
+- 20,000 fences on a window of one rank took over 20 s on shared cores. Each polls once in vain, and
+  ferry takes that for a wait. Fences that do wait should sleep, so it was left.
+- Open MPI 5's many `MPI_Comm_idup` at once often do not end, natively as on ferry.
+
 ## A BTL for Open MPI 5
 
 | Way | Verdict |
@@ -36,6 +47,33 @@ Left as they are, since the libraries do the same on libfabric's tcp provider: t
 | A BTL, with its few structs spelt out | **Kept.** ob1 matches, as it does natively, and the sizes are checked at the start |
 
 It also frees Open MPI 5 from needing libfabric.
+
+## Standing cost
+
+[mpi.md](../docs/mpi.md) has the ratios. The medians behind them, ferry / mpiexec, in ms for a step and
+µs for 8 bytes, with 4 ranks a node on an idle machine with 32 cores:
+
+| | Step within a node | Step across nodes | 8 bytes within a node | 8 bytes across nodes |
+|---|---|---|---|---|
+| MPICH | 0.635 / 0.685 | 1.17 / 1.71 | 1.88 / 1.75 | 13.6 / 14.3 |
+| Intel MPI | 0.544 / 0.531 | 0.936 / 1.17 | 0.545 / 0.451 | 11.2 / 13.2 |
+| Open MPI 5 | 0.589 / 0.584 | 1.01 / 1.12 | 0.598 / 0.417 | 11.3 / 13.2 |
+
+Single runs on a machine with a load of 100 had given 1.29, 1.15 and 2.15 across nodes. For MPICH and
+Intel MPI that was not borne out: three idle runs before any tuning gave 0.96, 0.74, 0.77 and 0.87, 0.75,
+0.93. Open MPI 5, with our BTL and fragments of 64 KiB, gave 1.30, 1.09 and 1.14 there.
+
+| Open MPI 5, 6 ranks on 2 stand-in nodes, busy machine | Step, ms: median (range) of 7 |
+|---|---|
+| `--native` | 0.84 (0.75-0.91) |
+| Fragments of 64 KiB | 0.85 (0.79-0.87) |
+| Of 256 KiB: **kept** | 0.72 (0.67-0.80) |
+| Open MPI 4 on our pml, which copies twice less | 0.65 (0.62-0.70) |
+
+32 receive buffers were no better than 8. Small messages that skip the heap, and a buffer that is posted
+after the answer, took 8 bytes within a node from 0.66 to 0.61 µs, which is within the noise. That mark is
+missed: a message is matched twice, by the endpoint and by ob1, on top of what
+[Open MPI 4 pays](standing-cost.md).
 
 ## The ocean model
 

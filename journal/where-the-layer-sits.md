@@ -135,16 +135,4 @@ It has no internal headers in its wheel, and its tagged path still lacks the unp
 on ob1 and btl ofi. We expected its one-sided calls to fall back on messages; that code aborts on this
 BTL. So the provider got writes and three atomics, which went again with [our own BTL](other-mpis.md).
 
-The standing cost of these three, as the median step in microseconds of the traffic example on 4 ranks
-(12 messages of 1 to 16 KB and 325 microseconds of computing a step). **One run each, at a load of 100:
-a first look, not a measurement against the mark of 1.03.** Two attempts at a series were lost to load.
-
-| | Its own mpiexec | ferry, one node | `--native`, four stand-in nodes | ferry, four stand-in nodes |
-|---|---|---|---|---|
-| MPICH | 430 | 415 | 506 | 654 |
-| Intel MPI | 420 | 427 | 542 | 622 |
-| Open MPI 5 | 444 | 503 | 528 | 1,136 |
-
-MPICH's native runs use UCX, which may have found that the stand-in nodes are one machine. Open MPI 5
-misses the mark whatever the noise: each message over 4 KB takes four trips. The cure is the one that
-Open MPI 4 got, built against its headers.
+[other-mpis.md](other-mpis.md) has the standing cost of these three.
