@@ -136,9 +136,14 @@ void Output::send_up(const output::Message& message) {
   if (const auto next = tree_.toward_launcher()) send(*next, message);
 }
 
+void Output::send_own(output::Chunk chunk) {
+  chunk.launcher = tree_.launcher();
+  send_up(std::move(chunk));
+}
+
 void Output::take(const output::Receipt& receipt) {
   const auto streams = ranks_.find(receipt.stream.rank);
-  if (streams == ranks_.end()) return;
+  if (streams == ranks_.end() || receipt.launcher != tree_.launcher()) return;
   streams->second.outputs[receipt.stream.is_error]->outlet().take(receipt);
   pump(receipt.stream.rank);
 }
@@ -171,7 +176,7 @@ void Output::send_lines(output::Outlet& outlet) {
     auto chunk = outlet.next_chunk();
     if (!chunk) return;
     in_flight += chunk->bytes.size();
-    send_up(std::move(*chunk));
+    send_own(std::move(*chunk));
   }
 }
 
@@ -185,7 +190,7 @@ void Output::tick() {
   if (settled()) return;
   for (const auto& [rank, streams] : ranks_) {
     for (const auto& pipe : streams.outputs) {
-      if (const auto poll = pipe->outlet().tick(streams.frozen)) send_up(*poll);
+      if (const auto poll = pipe->outlet().tick(streams.frozen)) send_own(*poll);
     }
   }
   pump_all();

@@ -55,6 +55,7 @@ class Output {
   void receive(NodeId from, protocol::output::Message message);
   void send(NodeId to, const protocol::output::Message& message);
   void send_up(const protocol::output::Message& message);
+  void send_own(protocol::output::Chunk chunk);
   void take(const protocol::output::Receipt& receipt);
   void pump(Rank rank);
   void pump_all();

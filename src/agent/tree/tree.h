@@ -72,6 +72,7 @@ class Tree {
     net::Task on_dismissal;          // nobody will take any more
   };
   void hook(OutputHooks hooks) { output_ = std::move(hooks); }
+  Incarnation launcher() const { return membership_->facts().launcher; }
   std::optional<NodeId> toward_launcher() const { return membership_->toward_launcher(); }
 
  private:

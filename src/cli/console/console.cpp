@@ -82,7 +82,7 @@ void Console::State::receive(NodeId from, output::Message message) {
   // Before its root has answered, this launcher cannot know that it is still the job's own.
   if (!membership->is_attached_to(from)) return;
   if (auto* chunk = std::get_if<output::Chunk>(&message)) {
-    if (chunk->stream.rank >= spec.rank_count()) return;
+    if (chunk->launcher != incarnation || chunk->stream.rank >= spec.rank_count()) return;
     chunk->route.push_back(from);
     if (auto receipt = printer.take(std::move(*chunk))) send_back(std::move(*receipt));
     print();
@@ -94,6 +94,7 @@ void Console::State::receive(NodeId from, output::Message message) {
 
 template <class Message>
 void Console::State::send_back(Message message) {
+  message.launcher = incarnation;
   const NodeId next = message.route.back();
   message.route.pop_back();
   mesh.send(next, net::Topic::output, output::Message(std::move(message)));

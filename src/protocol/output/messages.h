@@ -19,7 +19,8 @@ struct StreamId {
 };
 
 // Offsets count a stream's bytes from the start of the job. A chunk without bytes asks for a
-// receipt.
+// receipt. Chunks and receipts name their launcher, since one that has been replaced lives on for a
+// moment: if both took part, each would print a stream with gaps.
 struct Chunk {
   Route route;
   StreamId stream;
@@ -27,6 +28,7 @@ struct Chunk {
   std::uint64_t offset = 0;
   Bytes bytes;
   bool line_continues = false;  // it ends in a line too long for one chunk
+  Incarnation launcher = 0;
 };
 
 struct Receipt {
@@ -34,6 +36,7 @@ struct Receipt {
   StreamId stream;
   std::uint64_t written = 0;
   std::optional<std::uint64_t> resend_from;
+  Incarnation launcher = 0;
 };
 
 // How far rank 0's agent has got with the input. It only ever advances.
