@@ -93,7 +93,7 @@ bool locate(int folder, const char* name, Path& path) {
   const bool found = locate(parent, path);
   syscall(SYS_close, parent);
   path.append("{}{}", path.view() == "/" ? "" : "/", last);
-  return found;
+  return found && path.view() != scratch_mount;
 }
 
 ShortPath note_for(const Path& path) {
