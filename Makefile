@@ -76,7 +76,7 @@ plant-bugs: everything
 
 system: everything
 	@scripts/fetch-promtool $(BUILD)/tools
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(( ($$(nproc) + 3) / 4 ))
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(($$(nproc) / 3 + 1))
 
 # The cases wait far more than they compute.
 matrix: everything
