@@ -95,3 +95,22 @@ The first job of 15,968 ranks never took a step. Two machines had lost their lin
 one of them had 64 connections waiting for one peer. Every agent was in the tree, so `ferry status`
 said "running", and the ranks dialled on without a word. That is safe, but a warning that names the
 two nodes would have saved the search. [It exists now](tree.md#a-cut-that-the-tree-goes-round).
+
+## The second time
+
+542 machines were turned down again, and 206 granted. Waiting for the refusal and the new start took half
+of the hour that we had, so the job of 16,000 ranks was not repeated.
+
+- **The rehearsal misled us about time.** There a drain of 6 GB took 36 to 62 s. On the large cluster
+  the first two took 110 and 79 s, nearly all of it pre-copy at 60 to 100 MB/s, where frozen copies ran at
+  125 to 340. The pacing probably sits at its floor, since round trips here always vary. It bought a loss
+  of 1 to 4 s in place of 30, at the price of the 30 s for a command.
+- **Ranks of one drain do not give up pre-copy together.** Each judges `--timeout` alone, and waits only
+  5 s for the others. In 10 of 18 drains some froze after 7 s while the rest still yielded to a job that
+  stood still. That lost no more than a plain copy, but a decision for the whole node would be better.
+  It is not built.
+- **Every pair of 2,048 ranks.** From 512 ranks, at 3.6 ms of CPU for each end of a connection, we expected
+  90 s. It shared the cores with the campaign's undisturbed run, and was stopped after 390 s so that this
+  could finish. One machine had by then opened or accepted 36,000 connections in all its runs, where this
+  one needs 24,400. All 453 warnings of a cut named the same two machines, and 364 were taken back. We
+  did not find out whether those two were starved, had bad tunnels, or show a fault of ours.
