@@ -4,6 +4,7 @@ from statistics import median
 
 from matplotlib import rcParams
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator, NullLocator
 
 from tables import costs, of_samples
 
@@ -21,7 +22,9 @@ def draw_steps(axes, result):
     axes.axhline(median(result["raw_copy_seconds"]), color="C3", linestyle=":", label="raw copy")
     axes.set(yscale="log", xlabel="seconds since the command", ylabel="step time, s",
              title=f"The worst drain: {label(result)}")
-    axes.legend()
+    axes.yaxis.set(major_locator=LogLocator(subs=(1, 2, 5)), major_formatter="{x:g}",
+                   minor_locator=NullLocator())
+    axes.legend(loc="center left")
 
 
 def draw_ratios(axes, results, ratios_of, meaning):
@@ -31,7 +34,7 @@ def draw_ratios(axes, results, ratios_of, meaning):
         axes.plot(ratios, [line] * len(ratios), "o", color="C0", alpha=0.5)
     axes.axvline(1, color="C3", linestyle=":")
     axes.set_yticks(range(len(results)), map(label, results))
-    axes.set(xlabel=meaning, xlim=(0, None), ylim=(len(results) - 0.5, -0.5))
+    axes.set(xlabel=meaning, ylim=(len(results) - 0.5, -0.5))
 
 
 def losses(result):
