@@ -39,3 +39,10 @@ then gives each rank one core, as launchers do by default: left alone, the kerne
 of `mpirun`'s spinning ranks on one core of a busy machine, and a step of 0.6 ms took 16. Those rows
 have seven rounds of 0.3 s, where they had three of 3 s. Connecting takes every contestant some 10 ms,
 which would show in so short a run, so the first tenth of the steps is not counted.
+
+## An idle machine is not a quiet one
+
+On a virtual machine that ran nothing else, nine shams "lost" from -0.70 to 3.34 s, and the undisturbed step
+of that workload was 0.23 to 0.51 s. The worst sham is nine times the margin in 1.05 T + 0.1 s. We kept the
+definition, and [report](../docs/benchmarks.md) the shams and the stall beside it. Settling the main number
+needs a host without other tenants.
