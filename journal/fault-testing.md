@@ -81,6 +81,10 @@ did 50,000 of about 110,000 steps in 180 s. They take turns now, and have no tim
 That soak had 1,500 drains, 145 of them struck amid pre-copy: 2,076 moves committed, 350 aborted and 14
 refused, and 569,316,325 messages. 11 drains exited 1 under their faults, and succeeded when given again.
 
+After the speed work both ran once more, on 32 busy cores. The matrix passed whole at d310497, in 6 minutes.
+The soak passed at 6f12ae8, in 15: 1,500 drains, of which 152 were struck amid pre-copy and 9 given again,
+2,098 moves committed, 342 aborted and 11 refused, and 625,653,040 messages.
+
 The three failures:
 
 - A drain in the soak did not end in 180 s. Its logs were lost. The [pace of pre-copy](state-copy.md) turned

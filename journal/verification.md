@@ -40,7 +40,7 @@ of exited ranks. The drivers in `src/agent` are imitated, not run.
 
 1,000,000 seeds passed in 26 minutes of CPU: 3.7 million moves committed, 0.6 million aborted after
 the flush began, 1.7 million drains, 10 million cuts, 0.5 million crashes, and 37,587 jobs that were
-rightly stopped.
+rightly stopped. They passed again at 6f12ae8.
 
 ### What it found
 
@@ -82,4 +82,5 @@ The pulses on the state streams, about 30, are left out. A broadcast to 2,047 pe
 
 Fifteen nodes in sixteen are leaves. For the others the cost does grow, by about two messages for
 each node below, because all of them are told their new path at once. The root was not measured.
+Since the tree's fan-out became 10, node 1 of the largest job takes 589 in all, and a leaf 549.
 The largest run takes 3 GB and about 4 minutes.
