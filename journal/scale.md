@@ -114,3 +114,7 @@ of the hour that we had, so the job of 16,000 ranks was not repeated.
   could finish. One machine had by then opened or accepted 36,000 connections in all its runs, where this
   one needs 24,400. All 453 warnings of a cut named the same two machines, and 364 were taken back. We
   did not find out whether those two were starved, had bad tunnels, or show a fault of ours.
+- **The same on one machine.** 1,024 ranks took 13 s, so we expected under a minute for 2,048. Instead the number
+  of sockets levelled off at 3.4 million, agents went unheard for the node timeout, and the job was stopped. The
+  error was clear, but the job was healthy. An agent's one thread has both the calls and the heartbeats; whether
+  the calls crowded those out, or the shared kernel did, was not found out.
