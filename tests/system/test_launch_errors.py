@@ -81,6 +81,22 @@ def test_a_wrapper_that_empties_the_environment(ferry, wrapper):
     ferry.check_nothing_left()
 
 
+STATIC_WRAPPER = program("strangers/static_wrapper")
+UNSEEN_SCRUBBERS = [
+    [STATIC_WRAPPER],
+    ["--native", "sh", "-c", 'sleep 1; "$@"; true', "sh", STATIC_WRAPPER],
+    ["python3", "-c", "import os, sys; os.environ.clear(); os.system(' '.join(sys.argv[1:]))"]]
+
+
+@pytest.mark.parametrize("wrapper", UNSEEN_SCRUBBERS, ids=["static", "nested", "system"])
+def test_a_wrapper_that_drops_even_the_preload(ferry, wrapper):
+    run = ferry.run("--local", 2, "-n", 4, *wrapper, "/usr/bin/env", "PATH=/usr/bin",
+                    f"TMPDIR={ferry.folder}", ENDS, "never")
+    assert run.status == 125 and f"{ENDS} has loaded MPI without ferry" in run.stderr
+    assert ferry.run("--local", 2, "-n", 4, *wrapper, "/bin/sleep", 1).ok().stderr == ""
+    ferry.check_nothing_left()
+
+
 def test_a_missing_ssh(ferry):
     check_error(ferry.run("--host", "near,far", "--ssh", "/absent", "true"), 125, "/absent")
     ferry.check_nothing_left()

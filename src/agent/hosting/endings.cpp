@@ -27,6 +27,15 @@ Verdict judge_abort(std::string_view who, const protocol::Abort& abort) {
           fmt::format("{} stopped the job: {}", who, abort.reason)};
 }
 
+Verdict judge_stray(std::string_view who, std::string_view program) {
+  return {
+      protocol::exit_stopped_by_ferry,
+      fmt::format("{}: {} has loaded MPI without ferry's library, and would run as a job of its "
+                  "own; a wrapper must pass the environment on, and a container must see "
+                  "ferry's folder (see docs/mpi.md)",
+                  who, program)};
+}
+
 Verdict judge_failed_start(std::string_view who, const Error& error) {
   constexpr std::int32_t exit_not_executable = 126;
   const int number = error.error_number;

@@ -11,6 +11,7 @@ namespace ferry::agent {
 std::optional<protocol::Verdict> judge_exit(std::string_view who, protocol::RankStage stage,
                                             int wait_status);
 protocol::Verdict judge_abort(std::string_view who, const protocol::Abort& abort);
+protocol::Verdict judge_stray(std::string_view who, std::string_view program);
 protocol::Verdict judge_failed_start(std::string_view who, const Error& error);
 
 }  // namespace ferry::agent

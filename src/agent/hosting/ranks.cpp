@@ -89,7 +89,11 @@ Ranks::Ranks(Context& context, Output& output, Handlers handlers)
       handlers_(std::move(handlers)),
       binding_(context.spec.binding),
       next_start_(context.loop),
-      next_signal_(context.loop) {}
+      next_signal_(context.loop),
+      lookout_(context.loop, {[this] { return unheard(); },
+                              [this](Rank rank, const std::string& program) {
+                                pronounce(judge_stray(describe(rank), program));
+                              }}) {}
 
 Ranks::~Ranks() = default;
 
@@ -122,6 +126,7 @@ Result<> Ranks::start(Rank rank) {
   auto process =
       FERRY_TRY(image::Process::start(launch_for(context_.spec, rank), std::move(berth)));
   adopt({.rank = rank}, std::move(process), std::move(mooring));
+  lookout_.on_rank_started();
   return {};
 }
 
@@ -192,6 +197,15 @@ void Ranks::reap(Rank rank) {
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank);
   handlers_.on_change(rank);
+}
+
+Lookout::Pids Ranks::unheard() const {
+  Lookout::Pids pids;
+  for (const auto& [rank, hosted] : hosted_) {
+    if (hosted->process && hosted->report.stage == protocol::RankStage::started)
+      pids[rank] = hosted->report.pid;
+  }
+  return pids;
 }
 
 void Ranks::pronounce(protocol::Verdict verdict) {

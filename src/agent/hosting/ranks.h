@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agent/context.h"
+#include "agent/hosting/lookout.h"
 #include "agent/output/output.h"
 #include "image/process.h"
 #include "protocol/rank_messages.h"
@@ -69,6 +70,7 @@ class Ranks {
   Result<> start(Rank rank);
   void hear(Rank rank, const protocol::FromRank& message);
   void reap(Rank rank);
+  Lookout::Pids unheard() const;
   void signal_now(int number);
   void pronounce(protocol::Verdict verdict);
 
@@ -80,6 +82,7 @@ class Ranks {
   protocol::Binding binding_;
   net::Timer next_start_;
   net::Timer next_signal_;
+  Lookout lookout_;
   bool ending_ = false;
 };
 

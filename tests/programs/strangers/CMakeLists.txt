@@ -9,3 +9,6 @@ add_library(lonely_mpi SHARED lonely_mpi.c)
 add_executable(on_lonely_mpi greeter.c)
 target_link_libraries(on_lonely_mpi PRIVATE lonely_mpi)
 add_executable(on_static_mpi greeter.c lonely_mpi.c)
+
+add_executable(static_wrapper static_wrapper.c)
+target_link_options(static_wrapper PRIVATE -static)
