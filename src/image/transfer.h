@@ -63,6 +63,9 @@ class Arrival {
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);
 
+  // Between receive() and release(): false if the process has been killed.
+  bool is_whole() const;
+
   // After the commit: puts travelled files in place, takes the locks, and lets the threads go. It
   // waits for locks that the source's copy still holds, so the source must be told to drop that
   // first.

@@ -8,7 +8,7 @@ import pytest
 
 from faults.scene import LIGHT_TRAFFIC
 from harness import wait_until
-from harness.processes import send_signal
+from harness.processes import is_alive, send_signal
 
 # Rank 1 leaves host1. Its first destination is host3, its witness host2, and host4 is in reserve.
 LAYOUT = 5, "-n 2 --spares 3"
@@ -115,14 +115,19 @@ def in_mid_copy(stage, phase):
     return scene, drain
 
 
-@either_copy
-def test_the_destination_runs_out_of_memory_in_mid_copy(stage, phase):
-    """As the kernel does then, it kills the newcomer."""
-    scene, drain = in_mid_copy(stage, phase)
+def kill_newcomer(scene):
     agent = scene.nodes.agents["host3"].pid
     newcomer = max(set(scene.network.processes("host3")) - {agent},
                    key=lambda pid: int(open(f"/proc/{pid}/statm").read().split()[0]))
     send_signal([newcomer], signal.SIGKILL)
+    return newcomer
+
+
+@either_copy
+def test_the_destination_runs_out_of_memory_in_mid_copy(stage, phase):
+    """As the kernel does then, it kills the newcomer."""
+    scene, drain = in_mid_copy(stage, phase)
+    kill_newcomer(scene)
     check_second_choice(scene, drain, "host3")
 
 
@@ -142,6 +147,16 @@ def test_the_kernel_would_kill_the_newcomer_and_not_a_rank_that_is_there(stage):
     move.wait().ok()
     assert (scene.status()["ranks"][1]["pid"], badness(worst, "oom_score_adj")) == (worst, usual)
     finish_without(scene, "host1")
+
+
+@pytest.mark.parametrize("point", ["destination.commit", "destination.request"])
+def test_a_newcomer_that_is_killed_before_the_grant_costs_only_the_move(stage, point):
+    scene = stage(*LAYOUT, PATIENT)
+    drain, _ = scene.hold_at(point, *DRAIN)
+    newcomer = kill_newcomer(scene)
+    wait_until(lambda: not is_alive(newcomer), "the newcomer to die")
+    scene.holds.release(point)
+    check_second_choice(scene, drain, "killed")
 
 
 def test_the_newcomer_meets_a_limit_on_its_memory(stage):

@@ -26,7 +26,14 @@ Incoming::~Incoming() {
 }
 
 void Incoming::receive(NodeId from, const move::ToDestination& message) {
-  feed([=](Destination& destination, Instant now) { destination.receive(from, message, now); });
+  feed([=, this](Destination& destination, Instant now) {
+    // The last moment at which the newcomer's death costs only the move.
+    const bool commits = std::holds_alternative<move::Grant>(message) && destination.awaits_grant();
+    if (commits && !cargo_->arrival->is_whole())
+      destination.concede(
+          {site_.name_of(site_.context.self) + ": the rank's new process was killed"}, now);
+    destination.receive(from, message, now);
+  });
 }
 
 void Incoming::concede(std::string reason) {

@@ -120,6 +120,12 @@ Result<> Arrival::receive(Streams streams) {
   return {};
 }
 
+// Nothing but SIGKILL ends a stop by ptrace.
+bool Arrival::is_whole() const {
+  const Result<std::string> status = read_proc(pid(), "status");
+  return status && value_after(*status, "State").starts_with('t');
+}
+
 Result<std::unique_ptr<Process>> Arrival::release() {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);

@@ -50,6 +50,7 @@ class Destination {
   MovePhase phase() const { return phase_; }
   const Plan& plan() const { return plan_; }
   const std::optional<SeatedWitness>& witness() const { return witness_; }
+  bool awaits_grant() const { return step_ == Step::requesting; }
   bool settled() const { return step_ >= Step::running; }  // it only waits to be heard
   bool done() const { return step_ == Step::done; }
 
