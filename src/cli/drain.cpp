@@ -50,8 +50,10 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
     dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + cordon_patience);
   }
   for (auto& [node, completion] : dispatch(contact, to_each(nodes, order), limit)) {
-    if (!completion && is_gone_and_not_missed(contact, node, limit))
+    if (!completion && is_gone_and_not_missed(contact, node, limit)) {
+      summary.add_if_unanswered(contact.nodes[node].name, completion.error());
       completion = move::Completion{};
+    }
     if (!summary.add(contact, node, completion)) continue;
     const char* state = order.wait ? "is drained, and may lose power" : "is being drained";
     summary.add_remark(fmt::format("{} {}", contact.nodes[node].name,

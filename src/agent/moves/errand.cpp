@@ -55,9 +55,10 @@ Errand::Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* han
   });
 }
 
-void Errand::add_caller(Caller caller) {
-  std::erase_if(callers_, [](const Caller& old) { return old.expired(); });
-  callers_.push_back(std::move(caller));
+void Errand::add_client(std::shared_ptr<Client> client) {
+  // One that the agent has forgotten cannot come back.
+  std::erase_if(clients_, [](const auto& old) { return old.use_count() == 1 && old->is_gone(); });
+  clients_.push_back(std::move(client));
 }
 
 void Errand::amend(const move::Terms& terms) {

@@ -7,13 +7,11 @@
 #include <list>
 #include <set>
 
-#include "agent/commands.h"
+#include "agent/moves/client.h"
 #include "agent/moves/handover.h"
 #include "agent/moves/outgoing.h"
 
 namespace ferry::agent {
-
-void answer(const Caller& caller, const move::Answer& answer);
 
 class Errand {
  public:
@@ -22,7 +20,7 @@ class Errand {
   // With no `ranks` it takes all that are here; with a `handover` it then sees that through too.
   Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* handover, move::Terms terms);
 
-  void add_caller(Caller caller);
+  void add_client(std::shared_ptr<Client> client);
   void add_listener(OnEnd on_end) { listeners_.push_back(std::move(on_end)); }
   void amend(const move::Terms& terms);  // what they leave open stays as it was
   void call_off(const std::string& reason);
@@ -30,7 +28,7 @@ class Errand {
   // With a survey that is at hand. Otherwise advance() asks for one.
   void start_moves(const move::Survey& survey);
 
-  // Does whatever has become possible. True once it is over, and its callers have been told.
+  // Does whatever has become possible. True once it is over, and its clients have been told.
   bool advance();
 
   bool is_drain() const { return handover_ != nullptr; }
@@ -75,7 +73,7 @@ class Errand {
   std::optional<std::vector<Rank>> ranks_;
   Handover* handover_;
   move::Terms terms_;
-  std::vector<Caller> callers_;
+  std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
   std::map<Rank, Record> records_;
   std::list<Outgoing> moves_;

@@ -9,10 +9,6 @@ using move::Ending;
 
 constexpr Duration exit_patience = 5s;
 
-void answer(const Caller& caller, const move::Answer& answer) {
-  if (const auto connection = caller.lock()) connection->send(net::Topic::drain, answer);
-}
-
 // With no move of its own under way: what the errand still waits for, if anything.
 std::string Errand::find_obstacle() {
   if (surveying_) return "the root of the job to answer";
@@ -56,7 +52,7 @@ std::string Errand::find_failure() const {
 void Errand::report_progress() {
   move::Progress progress{.waiting_for = obstacle_};
   for (const Outgoing& outgoing : moves_) progress.moves.push_back(outgoing.progress());
-  for (const Caller& caller : callers_) answer(caller, progress);
+  for (const auto& client : clients_) client->tell(progress);
 }
 
 void Errand::complete() {
@@ -72,7 +68,7 @@ void Errand::complete() {
     });
     if (!left && !site_.hosts(rank)) completion.elsewhere.push_back(rank);
   }
-  for (const Caller& caller : callers_) answer(caller, completion);
+  for (const auto& client : clients_) client->tell(completion);
   if (is_drain()) tell_listeners(completion.failure);
 }
 
@@ -85,7 +81,7 @@ void Errand::tell_listeners(std::string failure) {
     break;
   }
   if (!failure.empty()) {
-    const bool unheard = std::ranges::all_of(callers_, &Caller::expired);
+    const bool unheard = std::ranges::all_of(clients_, &Client::is_gone);
     site_.tree.record(Note{Note::Kind::drain_failed, failure, unheard});
   }
   for (const OnEnd& on_end : listeners_) on_end(failure);

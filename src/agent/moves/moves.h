@@ -42,6 +42,8 @@ class Moves {
   void obey(Caller caller, const move::MoveOrder& order);
   void obey(Caller caller, const move::CancelOrder&);
   std::string find_objection(const move::Order& order) const;
+  std::shared_ptr<Client> find_client(move::OrderId id) const;
+  std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
   void reopen(const std::string& cause);
   Errand& drain(const move::Terms& terms, bool unasked);
   void answer_when_root_knows(Caller caller);
@@ -55,6 +57,7 @@ class Moves {
   std::list<Inheritance> inheritances_;
   Handover handover_;
   std::list<Errand> errands_;
+  std::deque<std::shared_ptr<Client>> clients_;  // the latest
   std::vector<Caller> cancellers_;
   bool ended_ = false;
   net::Timer advance_;

@@ -7,6 +7,7 @@ namespace {
 using protocol::Cordon;
 
 constexpr Duration root_patience = 1s;
+constexpr std::size_t clients_max = 256;
 
 const move::Terms* terms_of(const move::Order& order) {
   if (const auto* drain = std::get_if<move::DrainOrder>(&order)) return &drain->terms;
@@ -91,12 +92,29 @@ void Moves::answer_when_root_knows(Caller caller, Instant limit) {
   });
 }
 
+std::shared_ptr<Client> Moves::find_client(move::OrderId id) const {
+  const auto found = std::ranges::find(clients_, id, &Client::order_id);
+  return found != clients_.end() ? *found : nullptr;
+}
+
+std::shared_ptr<Client> Moves::add_client(move::OrderId id, const Caller& caller) {
+  if (clients_.size() == clients_max) clients_.pop_front();
+  return clients_.emplace_back(std::make_shared<Client>(Client{id, {caller}}));
+}
+
 void Moves::obey(Caller caller, const move::DrainOrder& order) {
   if (order.terms.dry_run) {
-    return errands_.emplace_back(site_, std::nullopt, nullptr, order.terms).add_caller(caller);
+    return errands_.emplace_back(site_, std::nullopt, nullptr, order.terms)
+        .add_client(std::make_shared<Client>(Client{.callers = {caller}}));
   }
-  drain(order.terms, false).add_caller(order.wait ? caller : Caller());
-  if (!order.wait) answer_when_root_knows(caller);
+  const auto known = find_client(order.id);
+  if (!known)
+    drain(order.terms, false).add_client(add_client(order.id, order.wait ? caller : Caller()));
+  if (!order.wait) return answer_when_root_knows(caller);
+  if (!known) return;
+  if (auto& end = known->completion; end && end->failure.empty() && !is_drained())
+    end->failure = "it was drained, but has been opened to ranks again";
+  known->welcome_back(caller);
 }
 
 void Moves::drain_unasked(const move::Terms& terms, Errand::OnEnd on_end) {
@@ -118,9 +136,10 @@ Errand& Moves::drain(const move::Terms& terms, bool unasked) {
 }
 
 void Moves::obey(Caller caller, const move::MoveOrder& order) {
+  if (const auto known = find_client(order.id)) return known->welcome_back(caller);
   if (order.terms.only != std::vector{site_.context.self}) {
     Errand& errand = errands_.emplace_back(site_, order.ranks, nullptr, order.terms);
-    errand.add_caller(caller);
+    errand.add_client(add_client(order.id, caller));
     return errand.start_moves(order.survey);
   }
   move::Completion completion{.elsewhere = order.ranks};

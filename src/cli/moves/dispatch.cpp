@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/random.h"
 #include "cli/moves/progress_line.h"
 
 namespace ferry::cli {
@@ -29,6 +30,8 @@ class Conversation {
         limit_(limit),
         handlers_(std::move(handlers)),
         patience_(loop) {
+    if (auto* drain = std::get_if<move::DrainOrder>(&order_)) drain->id = random_number();
+    if (auto* transfer = std::get_if<move::MoveOrder>(&order_)) transfer->id = random_number();
     connect();
   }
 
@@ -68,6 +71,7 @@ class Conversation {
     patience_.cancel();
     search_.reset();
     if (connection_) connection_->start([](net::Topic, ByteView) {}, [](const Error&) {});
+    if (!completion && connection_) completion.error().error_number = EINPROGRESS;
     handlers_.on_end(std::move(completion));
   }
 

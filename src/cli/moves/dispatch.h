@@ -13,7 +13,8 @@ namespace move = protocol::move;
 // Stands for whichever node answers first.
 constexpr NodeId any_node = launcher_node;
 
-// An error means that the agent was out of reach, or was lost before it had finished.
+// An error means that the agent was out of reach or, with EINPROGRESS, that it may have got the
+// order.
 using Completions = std::map<NodeId, Result<move::Completion>>;
 
 // Shows the progress on a terminal. Stops waiting at `limit`; the agents go on regardless.

@@ -13,6 +13,9 @@ bool Summary::add(const Contact& contact, NodeId node, const Result<move::Comple
   const std::string& name = contact.nodes.at(node).name;
   const std::string& failure = completion ? completion->failure : completion.error().message;
   if (!failure.empty()) add_failure(fmt::format("{}: {}", name, failure));
+  if (!completion && add_if_unanswered(name, completion.error())) {
+    failures_.back() += "; it may have got the order, and ranks may have moved: see `ferry status`";
+  }
   if (!completion) return false;
   for (const move::Outcome& outcome : completion->outcomes) {
     for (Attempt& earlier : attempts_) {
@@ -22,6 +25,11 @@ bool Summary::add(const Contact& contact, NodeId node, const Result<move::Comple
     attempts_.push_back({move_as_json(contact.nodes, outcome)});
   }
   return failure.empty();
+}
+
+bool Summary::add_if_unanswered(const std::string& node, const Error& error) {
+  if (error.error_number == EINPROGRESS) unanswered_.push_back(node);
+  return error.error_number == EINPROGRESS;
 }
 
 // The exit status tells of the nodes, so a reader that has gone must not change it.
@@ -58,7 +66,8 @@ std::string Summary::to_json() const {
                {"seconds", to_seconds(Clock::now() - began_)},
                {"error", fmt::format("{}", fmt::join(failures_, "; "))},
                {"moves", Json::array()},
-               {"turned_down", Json::array()}};
+               {"turned_down", Json::array()},
+               {"unanswered", unanswered_}};
   for (const auto& [move, superseded] : attempts_) {
     json[superseded ? "turned_down" : "moves"].push_back(move);
   }

@@ -13,6 +13,7 @@ class Summary {
 
   // Whether that node has carried out its order.
   bool add(const Contact& contact, NodeId node, const Result<move::Completion>& completion);
+  bool add_if_unanswered(const std::string& node, const Error& error);
   void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
   void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
 
@@ -34,6 +35,7 @@ class Summary {
   std::vector<Attempt> attempts_;
   std::vector<std::string> failures_;
   std::vector<std::string> remarks_;
+  std::vector<std::string> unanswered_;  // the nodes whose attempts are unknown
 };
 
 }  // namespace ferry::cli

@@ -29,15 +29,20 @@ struct CordonOrder {};
 struct UndrainOrder {};
 struct CancelOrder {};  // answered once the ranks run again
 
+// Random. An order that comes again under the same one is answered, and not carried out again.
+using OrderId = std::uint64_t;
+
 struct DrainOrder {
   Terms terms;
   bool wait = true;  // false: answer as soon as it has begun
+  OrderId id = 0;
 };
 
 struct MoveOrder {
   std::vector<Rank> ranks;
   Terms terms;
   Survey survey;  // by which the command found the ranks; it spares a second one
+  OrderId id = 0;
 };
 
 using Order =
