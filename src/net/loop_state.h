@@ -2,6 +2,8 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <map>
+#include <string>
 
 #include "net/loop.h"
 
@@ -9,6 +11,7 @@ namespace ferry::net {
 
 struct Loop::State {
   asio::io_context context;
+  std::map<std::string, std::weak_ptr<void>> narrow_paths;  // by address
 };
 
 }  // namespace ferry::net

@@ -16,6 +16,8 @@ namespace {
 using Endpoint = asio::ip::tcp::endpoint;
 using Resolver = asio::ip::tcp::resolver;
 
+constexpr int small_segment_bytes = 536;
+
 void set_option(int socket, int level, int name, int value) {
   // These only tune, and fail only on a socket that is already broken or is not TCP.
   (void)setsockopt(socket, level, name, &value, sizeof value);
@@ -64,6 +66,10 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
 
   Result<> begin(const Endpoint& endpoint) {
     socket_ = FERRY_TRY(make_socket(endpoint));
+    const auto& narrow = loop_.state().narrow_paths;
+    if (const auto path = narrow.find(to_string(address_));
+        path != narrow.end() && !path->second.expired())
+      set_option(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, small_segment_bytes);
     if (connect(socket_.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       return failure(errno);
     }
@@ -156,6 +162,12 @@ Pending connect_to(Loop& loop, const Address& address, Duration timeout,
   auto connecting = std::make_shared<Connecting>(loop, address, std::move(done));
   connecting->start(timeout);
   return connecting;
+}
+
+Pending use_small_packets(Loop& loop, const Address& address) {
+  Pending token = std::make_shared<bool>();
+  loop.state().narrow_paths[to_string(address)] = token;
+  return token;
 }
 
 void fail_when_silent(int socket, Duration silence) {

@@ -23,6 +23,10 @@ Result<Fd> accept_from(int listener);
 [[nodiscard]] Pending connect_to(Loop& loop, const Address& address, Duration timeout,
                                  std::function<void(Result<Fd>)> done);
 
+// While the result is held, new connections to that address carry in both directions only packets
+// that every path must take.
+[[nodiscard]] Pending use_small_packets(Loop& loop, const Address& address);
+
 // Makes the socket fail once its peer has acknowledged nothing for this long, even while idle.
 // Connecting anew ends a healed partition far sooner than TCP's own back-off does.
 void fail_when_silent(int socket, Duration silence);

@@ -134,6 +134,10 @@ void Switchboard::perform(const AskRoot& ask) {
   });
 }
 
+void Switchboard::perform(const UseSmallPackets&) {
+  ++agent_.stage.tally["paths taken for narrow"];
+}
+
 void Switchboard::perform(const history::Note& note) {
   if (note.kind == history::Note::Kind::cut) ++agent_.stage.tally["warnings of a cut"];
 }

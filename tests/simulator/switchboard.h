@@ -32,6 +32,7 @@ class Switchboard {
   void perform(const protocol::directory::Refuse& refuse);
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);
+  void perform(const protocol::directory::UseSmallPackets& use);
   void perform(const protocol::history::Note& note);
   void perform(const protocol::Verdict& verdict);
 

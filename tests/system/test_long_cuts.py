@@ -50,6 +50,14 @@ def test_a_drain_saves_a_job_from_a_cut_however_long_it_takes(stage):
     scene.finish()
 
 
+def test_a_path_that_loses_large_packets_is_named_and_used_with_small_ones(stage):
+    scene = stage(4, "-n 3 --spares 1", 60)
+    scene.network.shrink_port("host2", 1000)
+    scene.job.wait_for(lambda: re.search(r"host2.*MTU", scene.job.stderr), "a warning")
+    scene.trial.wait_for_progress()
+    scene.finish()
+
+
 def test_a_rank_that_stands_still_is_no_cut(stage):
     scene = stage(4, "-n 3 --spares 1", NODE_TIMEOUT)
     pid = scene.status()["ranks"][2]["pid"]

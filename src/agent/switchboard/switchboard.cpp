@@ -163,6 +163,11 @@ void Switchboard::perform(const Send& send) {
   context_.mesh.send(send.to, net::Topic::directory, send.message);
 }
 
+void Switchboard::perform(const UseSmallPackets& use) {
+  narrow_paths_.push_back(
+      net::use_small_packets(context_.loop, context_.spec.nodes[use.node].address));
+}
+
 void Switchboard::perform(const AskRoot& ask) {
   debug("switchboard: asking the root for rank {}", ask.rank);
   tree_.locate(ask.rank, [this, rank = ask.rank](Tree::Whereabouts found) {

@@ -54,6 +54,7 @@ class Switchboard {
   void perform(const protocol::directory::Refuse& refuse);
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);
+  void perform(const protocol::directory::UseSmallPackets& use);
   void perform(const protocol::history::Note& note) { tree_.record(note); }
   void perform(const protocol::Verdict& verdict) { tree_.stop_job(verdict); }
 
@@ -66,6 +67,7 @@ class Switchboard {
   std::map<protocol::directory::Attempt, OutgoingCall> outgoing_;
   std::map<protocol::directory::Ticket, IncomingCall> incoming_;
   protocol::directory::Ticket last_ticket_ = 0;
+  std::vector<net::Pending> narrow_paths_;
 };
 
 }  // namespace ferry::agent

@@ -47,6 +47,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"stayed", "{0} is not drained: {1}"},
     {"cut", "{0} cannot connect to {1}"},
     {"mended", "{0} is connected to {1} again"},
+    {"stalled", "{0} can connect to {1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

@@ -55,9 +55,14 @@ struct AskRoot {
   Rank rank = 0;
 };
 
+// On every later connection to that node.
+struct UseSmallPackets {
+  NodeId node = 0;
+};
+
 // A note is for the job's history, and a verdict stops the job.
 using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot,
-                            history::Note, Verdict>;
+                            UseSmallPackets, history::Note, Verdict>;
 using Actions = std::vector<Action>;
 
 }  // namespace ferry::protocol::directory

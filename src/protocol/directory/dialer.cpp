@@ -115,10 +115,10 @@ Dialer::Pursuit* Dialer::find(Attempt attempt) {
   return found == attempts_.end() ? nullptr : &active_.at(found->second);
 }
 
-std::optional<Rank> Dialer::callee_of(Attempt attempt) const {
+std::optional<Call> Dialer::call_of(Attempt attempt) const {
   const auto found = attempts_.find(attempt);
   if (found == attempts_.end()) return std::nullopt;
-  return found->second.first;
+  return active_.at(found->second).call;
 }
 
 void Dialer::on_connected(Attempt attempt, Instant now) {

@@ -21,7 +21,7 @@ class Dialer {
   void drop_dials_of(Rank caller, Instant now);
 
   // The callee of an attempt that is still wanted. The others below ignore any other attempt.
-  std::optional<Rank> callee_of(Attempt attempt) const;
+  std::optional<Call> call_of(Attempt attempt) const;
   void on_connected(Attempt attempt, Instant now);
   void on_welcome(Attempt attempt, std::uint64_t received, Instant now);
   void on_closed(Attempt attempt, Instant now);

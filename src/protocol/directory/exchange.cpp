@@ -43,6 +43,7 @@ void Exchange::dial(Rank caller, const Dial& dial, Instant now) {
 
 void Exchange::hold(Rank rank, Instant now) {
   reception_.set_held(rank, true);
+  stall_watch_.forget(rank);
   dialer_.drop_dials_of(rank, now);
 }
 
@@ -76,21 +77,23 @@ std::vector<Sighting> Exchange::known_peers(Rank rank) const {
 }
 
 void Exchange::on_connected(Attempt attempt, Instant now) {
-  if (const auto callee = dialer_.callee_of(attempt)) {
-    cut_watch_.on_contact(locations_.of(*callee).node);
+  if (const auto call = dialer_.call_of(attempt)) {
+    cut_watch_.on_contact(locations_.of(call->callee.rank).node);
   }
   dialer_.on_connected(attempt, now);
 }
 
 void Exchange::on_welcome(Attempt attempt, std::uint64_t received, Instant now) {
+  if (const auto call = dialer_.call_of(attempt)) stall_watch_.on_welcome(*call, received, now);
   dialer_.on_welcome(attempt, received, now);
 }
 
 void Exchange::on_refusal(Attempt attempt, const Refusal& refusal, Instant now) {
-  const std::optional<Rank> callee = dialer_.callee_of(attempt);
-  if (!callee) return;
-  if (refusal.reason == Refusal::Reason::exited) return dialer_.on_exit(*callee, now);
-  learn({*callee, refusal.location}, now);  // if that is news, it has replaced the attempt
+  const std::optional<Call> call = dialer_.call_of(attempt);
+  if (!call) return;
+  if (refusal.reason == Refusal::Reason::exited) return dialer_.on_exit(call->callee.rank, now);
+  learn({call->callee.rank, refusal.location},
+        now);  // if that is news, it has replaced the attempt
   if (refusal.reason == Refusal::Reason::try_again) return dialer_.on_busy(attempt, now);
   dialer_.on_miss(attempt, now);
 }

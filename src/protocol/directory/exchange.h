@@ -9,6 +9,7 @@
 #include "protocol/directory/cut_watch.h"
 #include "protocol/directory/dialer.h"
 #include "protocol/directory/reception.h"
+#include "protocol/directory/stall_watch.h"
 #include "protocol/tree/messages.h"
 
 namespace ferry::protocol::directory {
@@ -62,6 +63,7 @@ class Exchange {
   Dialer dialer_{locations_, directory_, actions_};
   Reception reception_{locations_, actions_};
   CutWatch cut_watch_{spec_, self_, actions_};
+  StallWatch stall_watch_{spec_, self_, actions_};
   std::map<Rank, std::set<Rank>> peers_;  // whom each rank has talked to while here
 };
 

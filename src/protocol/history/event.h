@@ -19,8 +19,9 @@ struct Note {
     stayed,  // it should be drained, and is not
     cut,     // it cannot connect to another node
     mended,
+    stalled,  // it can connect to another node, but its ranks get nothing across
   };
-  static constexpr std::size_t kind_count = 9;
+  static constexpr std::size_t kind_count = 10;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -30,7 +31,7 @@ struct Note {
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
       "draining", "drained", "drain_failed", "reopened", "suspected",
-      "cleared",  "stayed",  "cut",          "mended"};
+      "cleared",  "stayed",  "cut",          "mended",   "stalled"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

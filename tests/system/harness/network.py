@@ -100,6 +100,12 @@ class Network:
     def lose_packets(self, percent):
         self._drop(f"ether type ip numgen random mod 100 < {percent}")
 
+    def shrink_port(self, name, mtu):
+        """The switch drops larger packets to and from that host, and tells nobody."""
+        for host in self.hosts.values():
+            host.shell("ip link set eth0 gso_max_segs 1")  # a bundle of packets would pass
+        self._switch.shell(f"ip link set {name} mtu {mtu}")
+
     def flip_bits(self, sender, receiver):
         """Sets one bit in each full packet. A veth checks no sums, so TCP does not notice."""
         self._install([*self._rules, f"ip saddr {self.addresses[sender]} ip daddr "

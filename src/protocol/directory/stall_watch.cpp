@@ -1,0 +1,42 @@
+#include "protocol/directory/stall_watch.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace ferry::protocol::directory {
+namespace {
+
+// Around the time that TCP is given on a link. One that was reset or lay idle tells nothing.
+constexpr Duration link_life_min = 4s;
+constexpr Duration link_life_max = 30s;
+constexpr std::uint32_t barren_links_max = 3;
+
+}  // namespace
+
+void StallWatch::on_welcome(const Call& call, std::uint64_t received, Instant now) {
+  const Location there = call.callee.location;
+  if (there.node == self_) return;
+  const Stall fresh{there, received, now};
+  Stall& stall = stalls_.try_emplace({call.caller.rank, call.callee.rank}, fresh).first->second;
+  const Duration life = now - std::exchange(stall.last_welcome, now);
+  if (stall.callee != there || stall.received != received || life > link_life_max) {
+    stall = fresh;
+  } else if (life >= link_life_min) {
+    ++stall.barren_links;
+  }
+  if (stall.barren_links < barren_links_max || !narrow_.insert(there.node).second) return;
+  actions_.emplace_back(UseSmallPackets{there.node});
+  actions_.emplace_back(history::Note{
+      history::Note::Kind::stalled,
+      fmt::format("{}, but nothing gets from rank {} to rank {}; check the MTU between the two, "
+                  "while ferry tries small packets for the rest of the job",
+                  spec_.nodes[there.node].name, call.caller.rank, call.callee.rank),
+      true});
+}
+
+void StallWatch::forget(Rank caller) {
+  stalls_.erase(stalls_.lower_bound({caller, 0}), stalls_.lower_bound({caller + 1, 0}));
+}
+
+}  // namespace ferry::protocol::directory

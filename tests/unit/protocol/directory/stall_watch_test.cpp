@@ -1,0 +1,41 @@
+#include "unit/protocol/directory/fixture.h"
+
+namespace ferry::protocol::directory {
+namespace {
+
+struct Stalls : ExchangeTest {
+  // Links that live this long, one after another. Whether the path was taken for a narrow one.
+  bool link(int count, Duration life, std::uint64_t frames_each = 0) {
+    bool narrow = false;
+    for (; count > 0; --count, now += life) {
+      exchange.on_welcome(dial().serial, received += frames_each, now);
+      narrow |= !only<UseSmallPackets>(exchange.take_actions()).empty();
+    }
+    return narrow;
+  }
+
+  std::uint64_t received = 7;
+};
+
+TEST_F(Stalls, ThreeLinksThatTimeOutWithNothingCarriedAreNamedOnce) {
+  EXPECT_FALSE(link(3, 5s));
+  EXPECT_TRUE(link(1, 5s));
+  EXPECT_FALSE(link(10, 5s));
+}
+
+TEST_F(Stalls, LinksThatCarryOrAreResetOrLieIdleAreNone) {
+  EXPECT_FALSE(link(10, 5s, 1));
+  EXPECT_FALSE(link(100, 1s));
+  EXPECT_FALSE(link(10, 2min));
+}
+
+TEST_F(Stalls, GreetingsAfterMovesThatFailedAreNone) {
+  for (int move = 0; move < 10; ++move) {
+    exchange.hold(local_rank, now);
+    exchange.release(local_rank);
+    EXPECT_FALSE(link(1, 5s));
+  }
+}
+
+}  // namespace
+}  // namespace ferry::protocol::directory
