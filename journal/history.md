@@ -26,6 +26,9 @@ dies within a heartbeat of it. A move whose source dies has no event: the job's 
 The launcher is a member of the tree, so it learns the events too. That gave the event log for nothing,
 and a voice to agents whose standard error is `/dev/null`.
 
+The trace was opened in Perfetto 52: each node is a group, each rank a track, and committed and aborted
+moves show their phases. Perfetto puts its own track number behind each name, so "rank 0 3" is rank 0.
+
 # SIGTERM
 
 An agent cannot tell from the signal whether its node is wanted back or the job is being ended. Asking

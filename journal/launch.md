@@ -85,4 +85,5 @@ for up to two ranks and otherwise a socket, so that threaded programs see as man
 
 Man pages and completion are made from `--help` at build time; the test takes the flags from the
 source instead. The pages were first written for scdoc. Trying the Spack recipe showed that Spack has
-no such package, so they are plain roff now.
+no such package, so they are plain roff now. With Spack 0.23 and Debian's libraries as externals,
+`spack dev-build` takes the recipe to an installed ferry that drains a job; Spack 1.0 is untried.
