@@ -1,5 +1,7 @@
 #include "base/hostlist.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/text.h"
@@ -85,20 +87,24 @@ std::vector<std::string_view> split_outside_brackets(std::string_view text) {
   return patterns;
 }
 
-// Neighbours in a list that differ only in the number at their end.
+// Neighbours in a list that differ only in one number.
 struct Family {
   std::string_view prefix;
+  std::string_view suffix;
   std::vector<Range> ranges;  // none for a name without a number
 };
 
-void add_name(std::vector<Family>& families, std::string_view name) {
-  const std::string_view digits = name.substr(name.find_last_not_of("0123456789") + 1);
-  const std::string_view prefix = name.substr(0, name.size() - digits.size());
+void add_name(std::vector<Family>& families, std::string_view name, std::size_t number_ends_at) {
+  const std::string_view stem = name.substr(0, number_ends_at);
+  const std::string_view suffix = name.substr(stem.size());
+  const std::string_view digits = stem.substr(stem.find_last_not_of("0123456789") + 1);
+  const std::string_view prefix = stem.substr(0, stem.size() - digits.size());
   const auto number = parse_number<std::uint32_t>(digits);
-  if (!number) return families.push_back({name, {}});
+  if (!number) return families.push_back({name, {}, {}});
   const Range alone{*number, *number, digits.size()};
-  if (families.empty() || families.back().prefix != prefix || families.back().ranges.empty()) {
-    return families.push_back({prefix, {alone}});
+  if (families.empty() || families.back().prefix != prefix || families.back().suffix != suffix ||
+      families.back().ranges.empty()) {
+    return families.push_back({prefix, suffix, {alone}});
   }
   Range& range = families.back().ranges.back();
   if (padded(std::uint64_t{range.last} + 1, range.width) == digits) {
@@ -106,6 +112,17 @@ void add_name(std::vector<Family>& families, std::string_view name) {
   } else {
     families.back().ranges.push_back(alone);
   }
+}
+
+std::vector<std::string> patterns_of(const std::vector<Family>& families) {
+  std::vector<std::string> patterns;
+  for (const auto& [prefix, suffix, ranges] : families) {
+    const std::string numbers = to_string(ranges);
+    const bool several = numbers.find_first_of(",-") != numbers.npos;
+    patterns.push_back(
+        fmt::format("{}{}{}", prefix, several ? "[" + numbers + "]" : numbers, suffix));
+  }
+  return patterns;
 }
 
 }  // namespace
@@ -119,17 +136,16 @@ Result<std::vector<std::string>> expand_hostlist(std::string_view text) {
   return names;
 }
 
+// First by the number at the end. Where that is a port, then by the number of the host.
 std::string compress_hostlist(std::span<const std::string> names) {
-  std::vector<Family> families;
-  for (const std::string& name : names) add_name(families, name);
-  std::string text;
-  for (const auto& [prefix, ranges] : families) {
-    const std::string numbers = to_string(ranges);
-    const bool several = numbers.find_first_of(",-") != numbers.npos;
-    text += fmt::format("{}{}{}", text.empty() ? "" : ",", prefix,
-                        several ? "[" + numbers + "]" : numbers);
+  std::vector<Family> by_end;
+  for (const std::string& name : names) add_name(by_end, name, name.size());
+  const std::vector<std::string> patterns = patterns_of(by_end);
+  std::vector<Family> by_host;
+  for (const std::string& pattern : patterns) {
+    add_name(by_host, pattern, pattern.find(':') != pattern.npos ? pattern.rfind(':') : 0);
   }
-  return text;
+  return fmt::format("{}", fmt::join(patterns_of(by_host), ","));
 }
 
 Result<std::vector<std::uint32_t>> expand_ranges(std::string_view text) {

@@ -31,6 +31,13 @@ TEST(Hostlist, CompressesToWhatItExpandsFrom) {
   }
 }
 
+TEST(Hostlist, NamesWithPortsFoldToo) {
+  for (const char* text : {"n[8-519]:7600", "n[1-170]:[7600-7602],n171:7600", "10.0.0.[1-3]:80",
+                           "n[1-2]:7600,n[1-2]:7601", "a:[1-2],b:[1-2]", "n1:7600,n2"}) {
+    EXPECT_EQ(compress_hostlist(expand_hostlist(text).value()), text);
+  }
+}
+
 TEST(Ranges, GoBothWays) {
   EXPECT_THAT(expand_ranges("5,0-2").value(), ElementsAre(5, 0, 1, 2));
   EXPECT_EQ(compress_ranges({8, 0, 2, 1, 2, 10, 11}), "0-2,8,10-11");
