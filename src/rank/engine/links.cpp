@@ -51,6 +51,7 @@ class Links::Slot final : public link::Sink {
   const std::unique_ptr<link::Link> link;
   const bool in_memory;
   std::uint32_t watched_events = EPOLLIN;
+  bool attended = false;
   bool signalled = false;
   Burst burst;
   bool holds_this_message = false;
@@ -75,7 +76,7 @@ Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors
   Fd socket = out_of_the_way(std::move(descriptors[0]));
   if (descriptors.size() == 1) return link::make_tcp_link(std::move(socket));
   const int memory = descriptors[1].get();
-  const bool large = slots_.size() - tcp_links_ < large_rings_max;
+  const bool large = ring_links_ < large_rings_max;
   if (called) FERRY_TRY(link::size_rings(memory, large ? large_ring_bytes : small_ring_bytes));
   return link::make_ring_link(std::move(socket), memory, called);
 }
@@ -87,9 +88,9 @@ void Links::add(Rank peer, std::vector<Fd> descriptors,
   if (!made || (welcome && !(*made)->write_preface(encode(*welcome)))) {
     return channels_.link_broke(peer);
   }
-  Slot& slot = *slots_.emplace_back(std::make_unique<Slot>(channels_, peer, std::move(*made)));
-  by_peer_[peer] = &slot;
-  tcp_links_ += slot.in_memory ? 0 : 1;
+  Slot& slot = *(by_peer_[peer] = std::make_unique<Slot>(channels_, peer, std::move(*made)));
+  ++(slot.in_memory ? ring_links_ : tcp_links_);
+  attend(slot);
   epoll_event event{.events = slot.watched_events, .data = {.ptr = &slot}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, slot.link->socket(), &event) != 0) {
     return channels_.link_broke(peer);
@@ -100,13 +101,14 @@ void Links::add(Rank peer, std::vector<Fd> descriptors,
 void Links::begin_message(Rank peer, std::size_t bytes) {
   if (tcp_links_ == 0) return;
   batching_.note_message(bytes);
-  Slot* const slot = by_peer_[peer];
+  Slot* const slot = by_peer_[peer].get();
   if (slot == nullptr || slot->in_memory) return;
+  attend(*slot);
   slot->holds_this_message = slot->burst.add(bytes) && batching_.may_hold(Clock::now());
 }
 
 void Links::end_message(Rank peer) {
-  Slot* const slot = by_peer_[peer];
+  Slot* const slot = by_peer_[peer].get();
   if (slot == nullptr) return;
   if (!std::exchange(slot->holds_this_message, false) && slot->held) resume_writing(*slot);
 }
@@ -117,6 +119,7 @@ std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
   if (slot.held) batching_.held(Clock::now());
   const std::size_t written = slot.held ? 0 : slot.link->write(pieces);
   slot.full = written < total_bytes(pieces);
+  if (slot.full) attend(slot);
   return written;
 }
 
@@ -125,37 +128,59 @@ void Links::stop_holding(Slot& slot) {
 }
 
 void Links::close(Rank peer) {
-  Slot* const slot = std::exchange(by_peer_[peer], nullptr);
-  if (slot == nullptr) return;
-  stop_holding(*slot);
-  any_closed_ = slot->closed = true;
+  if (!by_peer_[peer]) return;
+  Slot& slot = *closed_.emplace_back(std::move(by_peer_[peer]));
+  stop_holding(slot);
+  slot.closed = true;
 }
 
 void Links::erase_closed() {
-  any_closed_ = false;
-  std::erase_if(slots_, [this](const std::unique_ptr<Slot>& slot) {
-    if (!slot->closed) return false;
+  const bool read_blindly = reads_blindly();
+  std::erase_if(attended_, [](const Slot* slot) { return slot->closed; });
+  for (const auto& slot : closed_) {
     // Closing would not do this while another process has a copy of the socket.
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, slot->link->socket(), nullptr);
-    tcp_links_ -= slot->in_memory ? 0 : 1;
-    return true;
+    --(slot->in_memory ? ring_links_ : tcp_links_);
+  }
+  closed_.clear();
+  if (reads_blindly() && !read_blindly) attend_all();
+}
+
+void Links::attend(Slot& slot) {
+  if (!std::exchange(slot.attended, true)) attended_.push_back(&slot);
+}
+
+void Links::attend_all() {
+  for (const auto& slot : by_peer_) {
+    if (slot) attend(*slot);
+  }
+}
+
+void Links::dismiss_quiet_sockets() {
+  std::erase_if(attended_, [](Slot* slot) {
+    slot->attended = slot->in_memory || slot->full;
+    return !slot->attended;
   });
 }
 
 bool Links::progress() {
   bool any = batching_.holding();
   if (any) release_held();
-  // To ask a lone socket directly saves a system call for each message.
-  const bool read_blindly = tcp_links_ <= 1;
+  const bool read_blindly = reads_blindly();
   if (!read_blindly || ++polls_without_epoll_ > polls_without_epoll_max) note_signalled_sockets();
-  for (const auto& slot : slots_) any |= !slot->closed && serve(*slot, read_blindly);
+  // NOLINTNEXTLINE(modernize-loop-convert): serving one link may add others
+  for (std::size_t index = 0; index < attended_.size(); ++index) {
+    any |= !attended_[index]->closed && serve(*attended_[index], read_blindly);
+  }
+  if (!read_blindly) dismiss_quiet_sockets();
   return any;
 }
 
 // Before anything is read, for peers are waiting.
 void Links::release_held() {
-  for (const auto& slot : slots_) {
-    if (slot->held) resume_writing(*slot);
+  // NOLINTNEXTLINE(modernize-loop-convert): as above
+  for (std::size_t index = 0; index < attended_.size(); ++index) {
+    if (attended_[index]->held) resume_writing(*attended_[index]);
   }
 }
 
@@ -164,7 +189,9 @@ void Links::note_signalled_sockets() {
   std::array<epoll_event, 64> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
-    static_cast<Slot*>(event.data.ptr)->signalled = true;
+    Slot& slot = *static_cast<Slot*>(event.data.ptr);
+    slot.signalled = true;
+    attend(slot);
   }
 }
 
@@ -191,7 +218,7 @@ bool Links::resume_writing(Slot& slot) {
 
 bool Links::arm() {
   look_at_all_sockets_next();
-  return std::ranges::all_of(slots_, [this](const std::unique_ptr<Slot>& slot) {
+  return std::ranges::all_of(attended_, [this](Slot* slot) {
     const std::uint32_t events = slot->link->arm(slot->full);
     if (events != 0) watch(*slot, events);
     return events != 0;

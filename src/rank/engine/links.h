@@ -28,7 +28,7 @@ class Links {
   // A link may be closed while it is being read, so it is released only later.
   void close(Rank peer);
   void release_closed() {
-    if (any_closed_) erase_closed();
+    if (!closed_.empty()) erase_closed();
   }
 
   // Reads and writes what can be, and returns whether there was any.
@@ -43,8 +43,14 @@ class Links {
   // The sockets of rings say nothing that is urgent to a rank that is awake.
   static constexpr unsigned polls_without_epoll_max = 256;
 
+  // To ask a lone socket directly saves a system call for each message.
+  bool reads_blindly() const { return tcp_links_ <= 1; }
+
   class Slot;
   Result<std::unique_ptr<link::Link>> make_link(std::vector<Fd> descriptors, bool called) const;
+  void attend(Slot& slot);
+  void attend_all();
+  void dismiss_quiet_sockets();
   void release_held();
   void note_signalled_sockets();
   bool serve(Slot& slot, bool read_blindly);
@@ -55,12 +61,13 @@ class Links {
 
   protocol::channel::Channels& channels_;
   Fd epoll_;
-  std::vector<std::unique_ptr<Slot>> slots_;
-  std::vector<Slot*> by_peer_;
+  std::vector<std::unique_ptr<Slot>> by_peer_;
+  std::vector<std::unique_ptr<Slot>> closed_;
+  std::vector<Slot*> attended_;  // a poll visits these; the others wait for epoll to speak up
   Batching batching_;
   std::size_t tcp_links_ = 0;
+  std::size_t ring_links_ = 0;
   unsigned polls_without_epoll_ = 0;
-  bool any_closed_ = false;
 };
 
 }  // namespace ferry::rank
