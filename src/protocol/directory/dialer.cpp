@@ -14,6 +14,13 @@ constexpr Duration answer_patience = 500ms;
 constexpr Duration connect_limit = 2500ms;
 constexpr Duration answer_limit = 30s;
 
+// Many calls at once are slow because they are many, and lookups, which cost far more than calls,
+// would slow them further. So each call beyond a few makes all wait longer. As the others are
+// answered, those that are really stuck get their turn.
+constexpr std::size_t few_calls = 8;
+constexpr Duration connect_patience_per_call = 5ms;
+constexpr Duration answer_patience_per_call = 150ms;
+
 Duration pause_after(std::uint32_t failures) {
   return std::min<Duration>(1ms * (1U << std::min(failures, 10U)), 500ms);
 }
@@ -97,6 +104,12 @@ void Dialer::look_up(Pursuit& pursuit, Instant now) {
   directory_.ask_holders(pursuit.call.callee.rank, interval / 2, now);
   if (pursuit.lookups > 1) directory_.ask_root(pursuit.call.callee.rank, interval / 2, now);
   pursuit.next_lookup_at = now + interval;
+}
+
+Instant Dialer::lookup_due_at(const Pursuit& pursuit) const {
+  if (pursuit.next_lookup_at == never || active_.size() <= few_calls) return pursuit.next_lookup_at;
+  const Duration each = pursuit.connected ? answer_patience_per_call : connect_patience_per_call;
+  return pursuit.next_lookup_at + each * static_cast<int>(active_.size() - few_calls);
 }
 
 void Dialer::fail(const Call& call, bool peer_exited) {
@@ -206,7 +219,7 @@ void Dialer::on_exit(Rank peer, Instant now) {
 void Dialer::on_time(Instant now) {
   for (auto next = active_.begin(); next != active_.end();) {
     auto& [key, pursuit] = *next++;
-    if (pursuit.next_lookup_at <= now) look_up(pursuit, now);
+    if (lookup_due_at(pursuit) <= now) look_up(pursuit, now);
     if (now < pursuit.next_attempt_at) continue;
     hang_up(pursuit);
     if (turns_.empty()) {
@@ -223,7 +236,7 @@ void Dialer::on_time(Instant now) {
 Instant Dialer::deadline() const {
   Instant soonest = never;
   for (const auto& [key, pursuit] : active_) {
-    soonest = std::min({soonest, pursuit.next_attempt_at, pursuit.next_lookup_at});
+    soonest = std::min({soonest, pursuit.next_attempt_at, lookup_due_at(pursuit)});
   }
   return soonest;
 }

@@ -58,6 +58,7 @@ class Dialer {
   void hang_up(Pursuit& pursuit);
   void pause(Pursuit& pursuit, Instant now);
   void look_up(Pursuit& pursuit, Instant now);
+  Instant lookup_due_at(const Pursuit& pursuit) const;
   void fail(const Call& call, bool peer_exited);
   void finish(const Call& call, Instant now);
 

@@ -169,6 +169,7 @@ void Member::settle() {
     actions_.emplace_back(Rerouted{});
     repeat_questions(0s);
   }
+  pose_waiting_questions();
   if (is_root()) answer_held_questions();
   confirm_retirement();
   release_if_done();

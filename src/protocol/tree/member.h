@@ -132,6 +132,7 @@ class Member {
     Question::Subject subject;
     Instant first;
     Instant last;
+    bool posed = false;
   };
   struct Held {
     Question question;
@@ -204,6 +205,7 @@ class Member {
 
   // questions.cpp
   void pose(std::uint64_t id, Asked& asked);
+  void pose_waiting_questions();
   void repeat_questions(Duration older_than);
   void handle(NodeId from, const Question& question);
   void handle(NodeId from, const Answer& answer);

@@ -8,12 +8,16 @@ namespace {
 
 constexpr std::size_t held_questions_max = 4096;
 
+// Questions share their way with the heartbeats, and every call that is stuck asks for its rank.
+constexpr std::size_t open_questions_max = 8;
+
 }  // namespace
 
 std::uint64_t Member::ask(const Question::Subject& subject, Instant now) {
   advance(now);
   const std::uint64_t id = ++last_question_;
-  pose(id, asked_[id] = {subject, now_});
+  Asked& asked = asked_[id] = {subject, now_};
+  if (!std::holds_alternative<Locate>(subject)) pose(id, asked);
   if (std::holds_alternative<Confirm>(subject)) confirmation_ = id;
   settle();
   return id;
@@ -21,7 +25,17 @@ std::uint64_t Member::ask(const Question::Subject& subject, Instant now) {
 
 void Member::pose(std::uint64_t id, Asked& asked) {
   asked.last = now_;
+  asked.posed = true;
   handle(self_.node, Question{.id = id, .subject = asked.subject});
+}
+
+// One that has gone unanswered for a heartbeat may be lost, and takes no place.
+void Member::pose_waiting_questions() {
+  std::size_t open = 0;
+  for (auto& [id, asked] : asked_) {
+    if (!asked.posed) pose(id, asked);
+    if (now_ - asked.last < timing_.heartbeat && ++open == open_questions_max) return;
+  }
 }
 
 void Member::repeat_questions(Duration older_than) {

@@ -135,6 +135,19 @@ TEST_F(Dialing, AnAllToAllOpensABoundedNumberOfConnectionsAtATime) {
   EXPECT_EQ(reached.size(), spec.rank_count());
 }
 
+TEST_F(Dialing, ACrowdOfSlowCallsCostsNoLookupUntilOneIsLeftBehind) {
+  for (Rank peer = 0; peer < active_dials_max; ++peer) exchange.dial(local_rank, {peer, {}}, now);
+  const std::vector<Place> calls = only<Place>(exchange.take_actions());
+  EXPECT_THAT(wait(400ms), IsEmpty());
+  for (const Place& place : calls) exchange.on_connected(place.call.serial, now);
+  EXPECT_THAT(wait(10s), IsEmpty());
+
+  for (const Place& place : std::span(calls).subspan(1))
+    exchange.on_welcome(place.call.serial, 0, now);
+  exchange.on_time(now);
+  EXPECT_THAT(receivers_of<Lookup>(exchange.take_actions()), SizeIs(3));
+}
+
 TEST_F(Dialing, PeersOutOfReachDoNotStarveTheOthers) {
   for (Rank peer = 0; peer <= active_dials_max; ++peer) exchange.dial(local_rank, {peer, {}}, now);
   EXPECT_TRUE(std::ranges::any_of(only<Place>(wait(3s)), [](const Place& place) {

@@ -178,6 +178,19 @@ TEST(TreeShape, AnswersSoonThoughANodeIsSilent) {
   EXPECT_LT(world.now() - start, 500ms);
 }
 
+TEST(TreeShape, QuestionsForRanksTakeTurnsAndDoNotPileUpAtASlowRoot) {
+  World world({.nodes = 4, .ranks_per_host = 32, .node_timeout = 60s});
+  world.pause(0);
+  for (Rank rank = 0; rank < 128; ++rank) {
+    world.apply(3, [rank](Member& member, Instant now) { member.ask(Locate{rank}, now); });
+  }
+  world.run_for(500ms);
+  EXPECT_LT(world[0].deferred.size(), 32U);
+  world.resume(0);
+  world.run_for(500ms);
+  EXPECT_EQ(world[3].answers, 128U);
+}
+
 TEST(TreeShape, AnHeirCanSpeakForASilentRoot) {
   World world({.nodes = 40});
   world.pause(0);

@@ -63,7 +63,10 @@ void World::carry_out(NodeId node, const Action& action) {
                  [&](const Send& send) { transmit(node, send); },
                  [&](const Signalled& signal) { self.signals.push_back(signal.number); },
                  [&](const Absent& absent) { self.absentees.insert(absent.node); },
-                 [&](const Answered& answered) { self.answer = answered.content; },
+                 [&](const Answered& answered) {
+                   self.answer = answered.content;
+                   self.answers += answered.content ? 1 : 0;
+                 },
                  [&](const Retired&) { self.retired = true; },
                  [&](const Rerouted&) {
                    trace(node, fmt::format("hangs from {}", self.member->parent().value_or(node)));

@@ -29,6 +29,7 @@ struct Participant {
   std::set<NodeId> addressees;
   bool retired = false;
   bool superseded = false;
+  std::uint64_t answers = 0;
   std::uint64_t messages_received = 0;
   std::uint64_t bytes_received = 0;
 };
