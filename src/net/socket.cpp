@@ -178,4 +178,8 @@ void fail_when_silent(int socket, Duration silence) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void stop_probing(int socket) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 0);
+}
+
 }  // namespace ferry::net

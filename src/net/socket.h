@@ -31,4 +31,7 @@ Result<Fd> accept_from(int listener);
 // Connecting anew ends a healed partition far sooner than TCP's own back-off does.
 void fail_when_silent(int socket, Duration silence);
 
+// After this, such a socket fails only if something that was written gets no answer.
+void stop_probing(int socket);
+
 }  // namespace ferry::net

@@ -38,6 +38,8 @@ BUGS = [
      "if (incoming.greeting.generation <= channel.generation) return std::nullopt;", ""),
     ("a mover does not greet the peers that hold their sends", "src/protocol/channel/flush.cpp",
      "channel->owes_greeting = channel->link.marker_due = true", "channel->link.marker_due = true"),
+    ("a rank waits for an acknowledgement on a dead link", "src/protocol/channel/channels.cpp",
+     "if (channel.is_open()) probe_if_silent(channel);", ""),
     ("a call is admitted to a rank that is frozen", "src/protocol/directory/reception.cpp",
      "desk.held || desk.presence == Presence::starting", "desk.presence == Presence::starting"),
     ("a dial trusts the holders, and never asks the root", "src/protocol/directory/dialer.cpp",

@@ -19,6 +19,8 @@ struct Socket::Connection : std::enable_shared_from_this<Connection> {
     Opening opening;  // that this end wrote
     bool closed = false;
     bool hears_no_more = false;
+    bool vanished = false;  // without a word to the other end
+    bool probes = false;
     bool in_flight = false;
     bool wants_room = false;
     std::shared_ptr<Actor> owner;
@@ -49,11 +51,12 @@ struct Socket::Connection : std::enable_shared_from_this<Connection> {
     End& from = ends[side];
     End& to = ends[1 - side];
     if (!network.passes(from.node, to.node)) {
-      if (stuck >= silence_max) return reset();
+      if (stuck >= silence_max) return give_up(side);
       return deliver_after(retransmission, side, stuck + retransmission);
     }
     from.in_flight = false;
-    if (to.hears_no_more) return;
+    if (to.vanished) return reset();
+    if (to.hears_no_more || from.vanished) return;
     Dice& dice = network.stage.dice;
     const bool in_part = network.jitter > 0s && !from.unsent.empty() && dice.percent(30);
     const auto end =
@@ -63,6 +66,12 @@ struct Socket::Connection : std::enable_shared_from_this<Connection> {
     to.hears_no_more = from.closed && from.unsent.empty();
     if (!from.unsent.empty()) transmit(side);
     notify(1 - side);
+  }
+
+  void give_up(int side) {
+    ends[side].vanished = ends[side].hears_no_more = true;
+    notify(side);
+    if (ends[1 - side].probes) reset();
   }
 
   // Each end finds out in its own time.
@@ -81,6 +90,7 @@ struct Socket::Connection : std::enable_shared_from_this<Connection> {
 std::pair<SocketPointer, SocketPointer> Socket::connect(Network& network, NodeId from, NodeId to) {
   const auto connection = std::make_shared<Connection>(network);
   connection->ends[0].node = from;
+  connection->ends[0].probes = true;
   connection->ends[1].node = to;
   return {std::make_shared<Socket>(connection, 0), std::make_shared<Socket>(connection, 1)};
 }
@@ -94,7 +104,8 @@ Socket::~Socket() {
   if (network.power[mine.node] == Power::off) {
     mine.unsent.clear();
     mine.closed = false;
-    network.stage.scheduler.after(silence_max, [connection = connection_] { connection->reset(); });
+    network.stage.scheduler.after(
+        silence_max, [connection = connection_, side = side_] { connection->give_up(side); });
     return;
   }
   if (!mine.unread.empty()) mine.unsent.clear();  // TCP sends a reset, and not the rest
@@ -137,6 +148,10 @@ bool Socket::at_end() const {
 
 void Socket::reset() {
   connection_->reset();
+}
+
+void Socket::stop_probing() {
+  connection_->ends[side_].probes = false;
 }
 
 void Socket::write_opening(const Opening& opening) {

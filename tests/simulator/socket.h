@@ -23,6 +23,7 @@ class Socket {
   Bytes read(std::size_t bytes_max = SIZE_MAX);
   bool at_end() const;
   void reset();
+  void stop_probing();  // a caller's kernel does that until then, and so notices a vanished peer
 
   // A hello or its answer. Its content is kept beside the stream, and one byte stands for it there.
   struct Gibberish {};

@@ -101,6 +101,7 @@ void Switchboard::perform(const HangUp& hang_up) {
 void Switchboard::perform(const HandOver& hand_over) {
   const SocketPointer socket = outgoing_.extract(hand_over.attempt).mapped();
   socket->watch(nullptr, nullptr);
+  socket->stop_probing();
   agent_.cluster.process(hand_over.caller).tell(hand_over.connected, socket);
 }
 

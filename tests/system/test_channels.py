@@ -19,8 +19,8 @@ libc = ctypes.CDLL(None, use_errno=True)
 over_both_links = pytest.mark.parametrize("nodes", [1, 2], ids=["rings", "tcp"])
 
 
-def borrow_links(pid):
-    """Copies of a rank's stream sockets."""
+def borrow_links(pid, kind=socket.SOCK_STREAM):
+    """Copies of a process's sockets."""
     handle = os.pidfd_open(pid)
     numbers = [libc.syscall(PIDFD_GETFD, handle, int(name), 0)
                for name in os.listdir(f"/proc/{pid}/fd")]
@@ -33,7 +33,7 @@ def borrow_links(pid):
             links.append(socket.socket(fileno=number))
         except OSError:
             os.close(number)
-    return [link for link in links if link.type == socket.SOCK_STREAM]
+    return [link for link in links if link.type == kind]
 
 
 def reset(link):
@@ -99,6 +99,38 @@ def test_all_to_all_with_more_peers_than_descriptors(ferry):
 def test_an_all_to_all_leaves_descriptors_to_the_program(ferry):
     run = ferry.run("-n", 72, "--local", 4, "prlimit", "--nofile=64", program("channels/crowd"))
     assert run.ok().stdout == "ok\n"
+
+
+def test_the_kernel_does_not_probe_links(ferry):
+    """A large job has millions, and their probes alone would take all its cores."""
+    trial = Trial(ferry, "-n 4 --local 4")
+    links = borrow_links(trial.job.rank(1)["pid"])
+    probed = {link.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) for link in links}
+    for link in links:
+        link.close()
+    assert probed == {0}
+    trial.finish()
+
+
+def test_calls_to_a_stopped_rank_leave_its_agent_its_descriptors(ferry):
+    job = ferry.start("-n", 96, "--local", 6, program("channels/all_call_one"))
+    job.wait_for_output("waiting", 96)
+    callee = job.rank(95)
+    agent = job.node(callee["node"])["pid"]
+    for line in borrow_links(agent, socket.SOCK_SEQPACKET):
+        with line:  # otherwise it would take hundreds of callers to fill it
+            line.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+
+    def descriptors():
+        time.sleep(0.1)
+        return len(os.listdir(f"/proc/{agent}/fd"))
+    before = descriptors()
+    os.kill(callee["pid"], signal.SIGSTOP)
+    (ferry.folder / "go").touch()
+    after = [descriptors() for _ in range(30)]
+    os.kill(callee["pid"], signal.SIGCONT)
+    assert job.wait().ok().stdout.count("ok\n") == 1
+    assert min(after[-10:]) - before < 70
 
 
 @contextlib.contextmanager

@@ -15,6 +15,7 @@ class RankSocket {
   RankSocket(net::Loop& loop, Fd socket, std::function<void(protocol::FromRank)> on_message);
 
   void send(const protocol::ToRank& message, std::vector<Fd> descriptors);
+  std::size_t backlog() const { return queue_.size(); }  // messages that the socket had no room for
 
   // For the last words of a rank that has ended.
   std::optional<protocol::FromRank> take_message();
@@ -27,7 +28,7 @@ class RankSocket {
   net::Watch watch_;
   net::Timer retry_;
   std::function<void(protocol::FromRank)> on_message_;
-  std::deque<Packet> queue_;  // each peer has one dial under way at most, which bounds it
+  std::deque<Packet> queue_;  // the rank's dials are few, and callers are turned away
   bool closed_ = false;
 };
 

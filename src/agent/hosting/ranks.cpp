@@ -261,6 +261,11 @@ void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> des
   if (Hosted* hosted = alive(rank)) hosted->socket->send(message, std::move(descriptors));
 }
 
+std::size_t Ranks::backlog(Rank rank) const {
+  const Hosted* hosted = alive(rank);
+  return hosted != nullptr ? hosted->socket->backlog() : 0;
+}
+
 std::vector<protocol::RankReport> Ranks::reports() const {
   std::vector<protocol::RankReport> all;
   all.reserve(hosted_.size());

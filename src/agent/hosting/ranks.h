@@ -39,6 +39,7 @@ class Ranks {
 
   // In order, and queued while the rank's socket is full.
   void tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors = {});
+  std::size_t backlog(Rank rank) const;
 
   void signal_all(int number);
 

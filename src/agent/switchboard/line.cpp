@@ -34,6 +34,7 @@ bool write_at_once(const Line& line, ByteView bytes) {
 }
 
 std::vector<Fd> lend(Line line) {
+  if (!line.ring) net::stop_probing(line.socket.get());  // the channel knows when that is needed
   image::mark_transient(line.socket.get());
   std::vector<Fd> descriptors;
   descriptors.push_back(std::move(line.socket));

@@ -8,6 +8,9 @@ namespace ferry::agent {
 
 using namespace protocol::directory;
 
+// Calls that a rank is slow to take wait here, on descriptors that the agent needs for all else.
+constexpr std::size_t backlog_max = 16;
+
 Switchboard::Switchboard(Context& context, Ranks& ranks, Tree& tree)
     : context_(context),
       ranks_(ranks),
@@ -145,6 +148,10 @@ void Switchboard::perform(const ReportFailure& report) {
 }
 
 void Switchboard::perform(const Admit& admit) {
+  const Sighting& callee = admit.call.callee;
+  if (ranks_.backlog(callee.rank) >= backlog_max) {
+    return perform(Refuse{admit.ticket, {Refusal::Reason::try_again, callee.location}});
+  }
   auto [line, hello] = std::move(incoming_.extract(admit.ticket).mapped());
   const protocol::Incoming incoming{admit.call.caller.rank, admit.call.greeting,
                                     welcome_proof(context_.credentials.key, hello)};

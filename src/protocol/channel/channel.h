@@ -27,6 +27,7 @@ struct LinkState {
   std::size_t unannounced_bytes = 0;
   Instant acknowledge_at = never;
   bool acknowledge_now = false;
+  Instant probe_at = never;
 
   bool marker_due = false;
   bool marker_written = false;

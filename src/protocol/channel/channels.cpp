@@ -67,12 +67,25 @@ void Channels::tend_link(Channel& channel) {
   const Limits& limits = commons_.limits;
   if (std::exchange(channel.used, false)) channel.last_used = now_;
   if (is_due(channel.link.acknowledge_at)) acknowledge(channel);
+  if (channel.is_open()) probe_if_silent(channel);
   if (!channel.is_open()) return;
   if (channel.at_rest() && is_due(channel.idle_since() + limits.close_idle_after)) {
     close_link(channel);
   } else {
     tick_by(now_ + limits.active_for / 2);
   }
+}
+
+// A link whose other end has vanished breaks only when it is written to. One that rests may stay
+// dead unnoticed, and so costs nothing: a job can have millions.
+void Channels::probe_if_silent(Channel& channel) {
+  LinkState& link = channel.link;
+  const Instant next = channel.at_rest() ? never : now_ + commons_.limits.probe_after;
+  if (next == never || link.probe_at == never) link.probe_at = next;
+  if (now_ < link.probe_at) return;
+  link.probe_at = next;
+  link.acknowledge_now = true;
+  pump(channel);
 }
 
 bool Channels::settle() {

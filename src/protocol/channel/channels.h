@@ -87,6 +87,7 @@ class Channels {
   void tick_by(Instant instant) { next_tick_ = std::min(next_tick_, instant); }
   bool is_due(Instant instant);
   void tend_link(Channel& channel);
+  void probe_if_silent(Channel& channel);
   void stop_job(Channel& channel, std::string_view what);
 
   // sending.cpp

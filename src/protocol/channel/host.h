@@ -57,6 +57,7 @@ struct Limits {
   std::size_t dials = 64;
 
   Duration acknowledge_within = 500ms;
+  Duration probe_after = 2s;  // of silence, on a link that does not rest
   Duration flush_within = 100ms;
   Duration active_for = 1s;          // a link used this recently gets a marker
   Duration close_idle_after = 120s;  // outlasts a copy, after which the whole job would dial anew

@@ -72,6 +72,7 @@ bool Channels::begin_frame(Channel& channel) {
   if (!channel.outbox.acknowledge({header.received, header.credit})) return false;
   channel.backoff = {};
   channel.link.heard = true;
+  channel.link.probe_at = never;
   switch (header.kind) {
     case FrameKind::message:
       if (header.bytes > eager_bytes_max) return false;

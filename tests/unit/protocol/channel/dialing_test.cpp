@@ -54,6 +54,25 @@ TEST(ChannelDialing, AnIdleLinkClosesAndLeavesNoTimer) {
   }
 }
 
+TEST(ChannelDialing, ALinkIsProbedOnlyWhileAnAnswerIsMissing) {
+  Desk a(0), b(1);
+  acquaint(a, b);
+  a.wait(1min);
+  EXPECT_EQ(a.wire[1], "");
+
+  a.send(1, "taken, and never acknowledged");
+  carry(a, b);
+  a.wait(Limits().acknowledge_within + 1s);
+  EXPECT_EQ(a.wire[1], "");
+  a.wait(Limits().probe_after);
+  EXPECT_EQ(a.wire[1].size(), sizeof(FrameHeader));
+
+  b.wait(1s);
+  carry_all(a, b);
+  a.wait(30s);
+  EXPECT_EQ(a.wire[1], "");
+}
+
 TEST(ChannelDialing, AtTheCapTheOldestLinkThatRestsMakesRoom) {
   Desk a(0, {.links = 2}), b(1), c(2), d(3);
   acquaint(a, c);
