@@ -128,11 +128,10 @@ Result<Mapping> describe(const Entry& entry, FileTable& files) {
 
 }  // namespace
 
-Result<Layout> survey_mappings(int pid, FileTable& files, bool frozen) {
-  const std::string text = FERRY_TRY(read_proc(pid, "smaps"));
+Result<Layout> survey_mappings(std::string_view smaps, FileTable& files, bool frozen) {
   const std::string transient = fmt::format("/memfd:{} ", transient_memfd_name);
   Layout layout;
-  for (const Entry& entry : parse_entries(text)) {
+  for (const Entry& entry : parse_entries(smaps)) {
     if (entry.name == "[vdso]") layout.vdso = entry.range.start;
     if (belongs_to_host(entry)) continue;
     if (entry.name.starts_with(transient)) {

@@ -28,7 +28,7 @@ struct Layout {
 };
 
 // An error names a mapping that cannot move. Transient ones are overlooked unless `frozen`.
-Result<Layout> survey_mappings(int pid, FileTable& files, bool frozen);
+Result<Layout> survey_mappings(std::string_view smaps, FileTable& files, bool frozen);
 
 // Those that are private, writable and no file's. Unlike a survey, this does not look at every
 // page.

@@ -26,6 +26,7 @@ class Precopy {
   // Of the frozen process: the pages that the destination is known to have as they are.
   Ranges settled() const;
 
+  const std::optional<WriteTracker>& tracker() const { return tracker_; }
   Ledger& ledger() { return ledger_; }
 
  private:

@@ -4,6 +4,7 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 
+#include "base/catching.h"
 #include "image/descriptors/borrow.h"
 #include "image/memory/mappings.h"
 #include "image/memory/page_scan.h"
@@ -64,6 +65,15 @@ Ranges WriteTracker::unwritten(const Ranges& pages) const {
   const Range span{pages.front().start, pages.back().end() - pages.front().start};
   const PageQuery query{.all_of = page_is::tracked | page_is::present, .none_of = page_is::written};
   return intersection(pages, scan_pages(pagemap_.get(), span, query).value_or(Ranges()));
+}
+
+void WriteTracker::with_split_off(Range page, const std::function<void()>& work) const {
+  const auto tracked = scan_pages(pagemap_.get(), page, {.all_of = page_is::tracked});
+  if (!tracked || tracked->empty()) return;
+  uffdio_register request{{page.start, page.size}, UFFDIO_REGISTER_MODE_WP};
+  if (ioctl(userfaults_.get(), UFFDIO_UNREGISTER, &request.range) != 0) return;
+  std::ignore = catching([&] { return work(), Result<>(); });
+  ioctl(userfaults_.get(), UFFDIO_REGISTER, &request);  // which joins the three parts again
 }
 
 // No read is under way while the process is stopped, and those of an eventfd take eight bytes.

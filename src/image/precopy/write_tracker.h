@@ -4,6 +4,8 @@
 // It only spares the freeze the reading of pages. Whatever it is unsure of, it reports as written.
 #pragma once
 
+#include <functional>
+
 #include "image/memory/ranges.h"
 #include "image/trace/tracee.h"
 
@@ -19,6 +21,10 @@ class WriteTracker {
 
   // Those of the pages that are still protected.
   Ranges unwritten(const Ranges& pages) const;
+
+  // Calls `work` while a page of the stopped process is a mapping of its own, if it is tracked. It
+  // counts as written afterwards.
+  void with_split_off(Range page, const std::function<void()>& work) const;
 
   // A device or a file server writes to a page that was pinned for it without any fault.
   bool may_have_missed_writes() const;

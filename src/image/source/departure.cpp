@@ -2,11 +2,13 @@
 
 #include <thread>
 
+#include "base/catching.h"
 #include "base/check.h"
 #include "image/descriptors/locks.h"
 #include "image/files/scratch.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/pages.h"
+#include "image/precopy/bookmarks.h"
 #include "image/precopy/early_layout.h"
 #include "image/precopy/precopy.h"
 #include "image/proc.h"
@@ -53,6 +55,7 @@ struct Departure::State {
   LockWatch locks;
   Layout early;
   std::optional<Precopy> precopy;
+  Bookmarks bookmarks;
   std::optional<Frozen> frozen;
   std::optional<FileTable> files;
   std::optional<Image> image;
@@ -110,6 +113,19 @@ struct Departure::State {
     return {};
   }
 
+  bool tracks_writes() const { return precopy && precopy->tracker(); }
+
+  // Without tracking the freeze reads all pages, beside which smaps does not count.
+  std::jthread place_bookmarks() {
+    if (!tracks_writes()) return {};
+    return std::jthread([this](const std::stop_token& stop) {
+      std::ignore = catching([&] {
+        bookmarks = Bookmarks(process.kept->pid(), precopy->ledger().pages(), stop);
+        return Result<>();
+      });
+    });
+  }
+
   // Returns the pages that went ahead, and that the process has since given up.
   Result<Ranges> send_memory(Streams streams) {
     const Layout& layout = image->belongings.layout;
@@ -122,7 +138,8 @@ struct Departure::State {
 
   Result<> freeze() {
     FERRY_TRY(stop_between_locks());
-    Survey found = FERRY_TRY(survey(process, true));
+    auto smaps = tracks_writes() ? bookmarks.read_smaps(*precopy->tracker()) : std::nullopt;
+    Survey found = FERRY_TRY(survey(process, true, std::move(smaps)));
     image = FERRY_TRY(frozen->capture(found.table));
     image->belongings = std::move(found.belongings);
     files = std::move(found.table);
@@ -165,6 +182,7 @@ Result<> Departure::send_ahead(Streams streams, const std::atomic<Instant>& due,
   FERRY_CHECK(!state_->precopy && !state_->tracer && !streams.empty());
   FERRY_TRY(state_->begin_precopy(tracking));
   if (!state_->precopy) return {};
+  const std::jthread marking = state_->place_bookmarks();
   Stream& stream = *streams.front();
   FERRY_TRY(send_message(stream, Stage(state_->early)));
   while (state_->precopy->another_round_pays()) {

@@ -10,7 +10,9 @@ struct Survey {
   FileTable table;
 };
 
-// An error names what cannot move.
-Result<Survey> survey(const Process::State& process, bool frozen);
+// An error names what cannot move. `smaps` is that file's text, if the caller has a faster way to
+// it.
+Result<Survey> survey(const Process::State& process, bool frozen,
+                      std::optional<std::string> smaps = {});
 
 }  // namespace ferry::image
