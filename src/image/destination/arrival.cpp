@@ -6,6 +6,7 @@
 #include "image/destination/blank.h"
 #include "image/destination/fit.h"
 #include "image/files/scratch.h"
+#include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
 #include "image/proc.h"
 #include "image/trace/tracer.h"
@@ -101,6 +102,7 @@ Result<> Arrival::receive(Streams streams) {
   FERRY_CHECK(!streams.empty());
   State& state = *state_;
   Stream& stream = *streams.front();
+  const NearMemory near(state.process->cpus);
   Image image = FERRY_TRY(state.await_image(streams));
   FERRY_TRY(receive_folder(
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
