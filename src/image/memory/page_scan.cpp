@@ -19,6 +19,9 @@ struct ScanRegion {
 constexpr unsigned long pagemap_scan = _IOWR('f', 16, ScanRequest);
 constexpr std::uint64_t protect_matching = 1;
 
+// During one call nobody can map or unmap anything in the process.
+constexpr std::uint64_t pages_in_a_call_max = 16 * kibibyte;
+
 }  // namespace
 
 Result<Ranges> scan_pages(int pagemap, Range range, PageQuery query) {
@@ -28,6 +31,7 @@ Result<Ranges> scan_pages(int pagemap, Range range, PageQuery query) {
                       .end = range.end(),
                       .regions = reinterpret_cast<std::uintptr_t>(regions.data()),
                       .region_count = regions.size(),
+                      .pages_max = pages_in_a_call_max,
                       .inverted = query.none_of,
                       .required = query.all_of | query.none_of,
                       .any_of = query.any_of,
@@ -36,9 +40,13 @@ Result<Ranges> scan_pages(int pagemap, Range range, PageQuery query) {
   for (;; request.start = found.back().end()) {
     const long count = ioctl(pagemap, pagemap_scan, &request);
     if (count < 0) return fail_errno("cannot scan the process's pages");
-    for (const ScanRegion& region : std::span(regions).first(count))
+    std::uint64_t pages = 0;
+    for (const ScanRegion& region : std::span(regions).first(count)) {
       append(found, {region.start, region.end - region.start});
-    if (count < std::ssize(regions) || found.back().end() == range.end()) return found;
+      pages += (region.end - region.start) / page_bytes;
+    }
+    const bool cut_short = count == std::ssize(regions) || pages >= pages_in_a_call_max;
+    if (!cut_short || found.back().end() == range.end()) return found;
   }
 }
 

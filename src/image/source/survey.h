@@ -1,6 +1,8 @@
 // Finding all that a process holds, and whether it can move.
 #pragma once
 
+#include <functional>
+
 #include "image/image.h"
 
 namespace ferry::image {
@@ -10,9 +12,8 @@ struct Survey {
   FileTable table;
 };
 
-// An error names what cannot move. `smaps` is that file's text, if the caller has a faster way to
-// it.
+// An error names what cannot move. `smaps` gives the text of that file.
 Result<Survey> survey(const Process::State& process, bool frozen,
-                      std::optional<std::string> smaps = {});
+                      const std::function<Result<std::string>()>& smaps);
 
 }  // namespace ferry::image
