@@ -33,6 +33,10 @@ class Incident:
 
     def __init__(self, scene, case):
         self.scene, self.case = scene, case
+        # That point does not hold the source, which would soon move the rank to another node.
+        self._bars_retry = case.moment.point == "destination.prepare"
+        if self._bars_retry:
+            scene.holds.arm("source.flush")
         self.drain, parties = (scene.hold_in_pre_copy(*DRAIN) if case.amid_pre_copy
                                else scene.hold_at(case.moment.point, *DRAIN))
         if case.twist == Twist.LARGE and case.moment.point == "source.flush":
@@ -65,9 +69,9 @@ class Incident:
         else:
             network.isolate(self.host, hearing=fault == "one_way")
         self.struck_at = time.monotonic()
-        if self.case.amid_pre_copy:
+        if self.case.amid_pre_copy or self._bars_retry:
             self.scene.holds.disarm("source.flush")
-        else:
+        if not self.case.amid_pre_copy:
             self.scene.holds.release(self.case.moment.point)
         if fault == "restart":
             self._restart()
