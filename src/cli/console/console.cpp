@@ -30,6 +30,7 @@ struct Console::State {
   void receive(NodeId from, output::Message message);
   template <class Message>
   void send_back(Message message);
+  void acknowledge(output::Receipt receipt);
   void print();
   void on_written(const Result<std::size_t>& outcome);
   void conclude();
@@ -84,7 +85,7 @@ void Console::State::receive(NodeId from, output::Message message) {
   if (auto* chunk = std::get_if<output::Chunk>(&message)) {
     if (chunk->launcher != incarnation || chunk->stream.rank >= spec.rank_count()) return;
     chunk->route.push_back(from);
-    if (auto receipt = printer.take(std::move(*chunk))) send_back(std::move(*receipt));
+    if (auto receipt = printer.take(std::move(*chunk))) acknowledge(std::move(*receipt));
     print();
   } else if (auto* wanted = std::get_if<output::InputWanted>(&message)) {
     wanted->route.push_back(from);
@@ -94,10 +95,14 @@ void Console::State::receive(NodeId from, output::Message message) {
 
 template <class Message>
 void Console::State::send_back(Message message) {
-  message.launcher = incarnation;
   const NodeId next = message.route.back();
   message.route.pop_back();
   mesh.send(next, net::Topic::output, output::Message(std::move(message)));
+}
+
+void Console::State::acknowledge(output::Receipt receipt) {
+  receipt.launcher = incarnation;
+  send_back(std::move(receipt));
 }
 
 void Console::State::print() {
@@ -126,7 +131,7 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
     });
   }
   for (auto& receipt : printer.written(Clock::now(), outcome.value_or(output::Printer::all))) {
-    send_back(std::move(receipt));
+    acknowledge(std::move(receipt));
   }
   print();
 }
