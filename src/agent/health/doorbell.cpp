@@ -31,14 +31,19 @@ Result<Fd> open_socket(const std::string& name, Use use) {
   return socket;
 }
 
-bool is_trusted(int socket) {
-  ucred peer{};
+}  // namespace
+
+ucred peer_of(int socket) {
+  ucred peer{.uid = static_cast<uid_t>(-1)};
   socklen_t size = sizeof peer;
-  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         (peer.uid == 0 || peer.uid == geteuid());
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer;
 }
 
-}  // namespace
+bool is_trusted(int socket) {
+  const uid_t user = peer_of(socket).uid;
+  return user == 0 || user == geteuid();
+}
 
 std::vector<std::string> find_doorbells() {
   const std::string table = read_file("/proc/net/unix").value_or("");

@@ -4,6 +4,8 @@
 // own user, and takes no order there but to drain.
 #pragma once
 
+#include <sys/socket.h>
+
 #include "agent/moves/moves.h"
 
 namespace ferry::agent {
@@ -14,6 +16,9 @@ struct DoorbellAnswer {
   std::string node;
   std::string failure;
 };
+
+ucred peer_of(int socket);
+bool is_trusted(int socket);  // the peer is root or this user
 
 std::vector<std::string> find_doorbells();
 Result<Fd> ring_doorbell(const std::string& name, const move::DrainOrder& order);

@@ -1,6 +1,7 @@
 #include "cli/moves/this_host.h"
 
 #include <poll.h>
+#include <unistd.h>
 
 #include "agent/health/doorbell.h"
 #include "base/packet.h"
@@ -8,10 +9,22 @@
 namespace ferry::cli {
 namespace {
 
+// Any user can pose as an agent that never answers. A true one answers at once, unless it drains.
+constexpr Duration patience_for_an_answer = 10s;
+constexpr Duration patience_for_a_drain = 10min;
+
+Instant limit_for_strangers(const move::DrainOrder& order, Instant limit) {
+  if (!order.wait || geteuid() != 0) return std::min(limit, Clock::now() + patience_for_an_answer);
+  return limit != never ? limit : Clock::now() + patience_for_a_drain;
+}
+
 Result<agent::DoorbellAnswer> await_answer(const Fd& socket, Instant limit) {
   pollfd entry{socket.get(), POLLIN};
-  while (poll(&entry, 1, 200) <= 0) {
-    if (Clock::now() > limit) return fail("timed out waiting for an agent");
+  while (poll(&entry, 1, Clock::now() > limit ? 0 : 200) <= 0) {
+    if (Clock::now() <= limit) continue;
+    const ucred peer = agent::peer_of(socket.get());
+    return fail("timed out waiting for process {} of user {}, which listens as an agent", peer.pid,
+                peer.uid);
   }
   const auto packet = receive_packet(socket.get()).value_or(std::nullopt);
   if (!packet) return fail("an agent ended before it had answered");
@@ -39,7 +52,11 @@ void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summ
     }
   }
   if (sockets.empty()) summary.add_remark("no job runs on this host");
-  for (const Fd& socket : sockets) add(await_answer(socket, limit), order.wait, summary);
+  const Instant strangers_limit = limit_for_strangers(order, limit);
+  for (const Fd& socket : sockets) {
+    add(await_answer(socket, agent::is_trusted(socket.get()) ? limit : strangers_limit), order.wait,
+        summary);
+  }
 }
 
 }  // namespace ferry::cli
