@@ -7,6 +7,7 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
+#include "agent/hosting/scratch_folders.h"
 #include "cli/launch/launchers.h"
 #include "cli/subcommands.h"
 
@@ -47,6 +48,7 @@ Result<int> serve(const Options& options) {
   auto address = net::parse_address(options.listen);
   if (!address) return give_up(exit_bad_usage, address.error());
   const net::Key root_key = FERRY_TRY(read_key(options.key_file));
+  agent::remove_orphaned_scratch_folders();
   Fd socket = FERRY_TRY(net::listen_on(*address));
   address->port = net::local_port(socket.get());
   if (options.one_job) {

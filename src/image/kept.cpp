@@ -1,6 +1,7 @@
 #include "image/kept.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -25,13 +26,15 @@ namespace {
 constexpr Duration patience = 50ms;
 
 // A folder of its own inside the berth's, since the last keeper there may still be cleaning up.
-Result<std::string> make_scratch_folder(const std::string& parent) {
+Result<std::string> make_scratch_folder(const std::string& parent, Fd& lock) {
   for (int attempt = 0; attempt < 3; ++attempt) {
     FERRY_TRY(make_private_folders(parent));
     struct stat status{};
     if (lstat(parent.c_str(), &status) == 0 && status.st_uid != geteuid()) {
       return fail("{} belongs to user {}", parent, status.st_uid);
     }
+    lock.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    flock(lock.get(), LOCK_SH);
     std::string path = std::filesystem::absolute(parent) / "XXXXXX";
     if (mkdtemp(path.data()) != nullptr) return path;
   }
@@ -80,7 +83,7 @@ std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers) {
 
 Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& berth) {
   auto kept = std::make_unique<Kept>();
-  kept->scratch_folder_ = FERRY_TRY(make_scratch_folder(berth.scratch_folder));
+  kept->scratch_folder_ = FERRY_TRY(make_scratch_folder(berth.scratch_folder, kept->scratch_lock_));
   orders.scratch_folder = kept->scratch_folder_;
   orders.cpus = berth.cpus;
   for (const Tether& tether : berth.tethers) orders.tether_numbers.push_back(tether.number);

@@ -7,11 +7,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "agent/contact.h"
 #include "agent/hosting/cpus.h"
 #include "agent/hosting/endings.h"
 #include "agent/hosting/rank_socket.h"
-#include "base/random.h"
+#include "agent/hosting/scratch_folders.h"
 
 namespace ferry::agent {
 namespace {
@@ -24,14 +23,6 @@ constexpr Duration grace_before_kill = 2s;
 
 constexpr Duration starting_turn = 100ms;
 constexpr std::size_t held_signals_max = 64;
-
-std::string scratch_folder(const Context& context, Rank rank) {
-  const char* chosen = std::getenv("TMPDIR");
-  const bool usable = chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0;
-  // The random part tells a rank's visits to one machine apart.
-  return fmt::format("{}/ferry-{}-{}-{:08x}", usable ? chosen : "/tmp",
-                     format_job_id(context.spec.id), rank, random_number() >> 32);
-}
 
 // Only rank 0 has input.
 Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
@@ -135,7 +126,7 @@ Result<std::pair<image::Berth, Mooring>> Ranks::make_berth(Rank rank) {
   CpuClaim claim = claim_cpus(binding_, rank);
   Mooring mooring{.socket = std::move(agent_end), .cpus = std::move(claim.token)};
   image::Berth berth{.cpus = std::move(claim.cpus),
-                     .scratch_folder = scratch_folder(context_, rank)};
+                     .scratch_folder = name_scratch_folder(context_.spec.id, rank)};
   berth.tethers.push_back({STDIN_FILENO, FERRY_TRY(make_input(rank, mooring.pipes))});
   berth.tethers.push_back({STDOUT_FILENO, FERRY_TRY(make_output(mooring.pipes.output))});
   berth.tethers.push_back({STDERR_FILENO, FERRY_TRY(make_output(mooring.pipes.error))});
