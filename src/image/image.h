@@ -7,7 +7,7 @@
 #pragma once
 
 #include "image/descriptors/descriptor.h"
-#include "image/files/verdict.h"
+#include "image/files/bystanders.h"
 #include "image/memory/address_space.h"
 #include "image/process_state.h"
 #include "image/threads/attributes.h"
@@ -49,6 +49,7 @@ struct Requirements {
   FileList files;
   std::string working_directory;
   std::vector<std::string> paths;  // that must exist
+  Bystanders bystanders;
 };
 
 }  // namespace ferry::image

@@ -59,6 +59,7 @@ class Arrival {
   ~Arrival();
 
   int pid() const;
+  const std::string& warning() const;  // of files that stay behind, or empty
 
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);

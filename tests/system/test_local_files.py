@@ -49,8 +49,9 @@ def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry,
     ("echo $FERRY_RANK >> both", "both", "here writes to it"),
     ("ln -s log.$FERRY_RANK latest$FERRY_RANK", "latest0", "has made the link"),
     (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK", "b0", "has made the link"),
+    ("mkfifo pipe$FERRY_RANK", "pipe0", "named pipe"),
     ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch", "many0", "more than 4096"),
-], ids=["two writers", "symbolic link", "hard link", "too many"])
+], ids=["two writers", "symbolic link", "hard link", "named pipe", "too many"])
 def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, script, name, reason):
     job = start(ferry, hosts, script)
     moved = job.ferry("move", "--json", 0, "--to", "host1")
@@ -68,6 +69,18 @@ def test_nothing_is_refused_in_a_folder_that_both_nodes_see(ferry, hosts):
                               "seq -f $FERRY_RANK/%g 4100 | xargs touch)")
     job.drain("host0", "--to", "host1")
     assert files_on(ferry, hosts, "host1") == ["log.0", "log.1"]
+    finish(ferry, job)
+
+
+def test_what_stays_behind_in_the_working_directory_is_named(ferry, hosts):
+    hosts.network.hosts["host0"].shell(f"cd {ferry.folder}; touch everywhere tides.nc")
+    hosts.network.hosts["host1"].shell(f"cd {ferry.folder}; touch everywhere")
+    job = start(ferry, hosts)
+    for options in ["--dry-run"], []:
+        moved = job.ferry("move", 0, "--to", "host1", *options).ok()
+        assert f"rank 0: the destination lacks log.1, tides.nc in {ferry.folder}," in moved.stderr
+    assert "tides.nc" in job.ferry("history", "--json").stdout
+    assert job.move([0], "host0")["moves"][0]["warning"] == ""
     finish(ferry, job)
 
 

@@ -75,8 +75,11 @@ void Incoming::act(Destination::GetReady) {
       },
       [this](const Result<>& prepared) {
         if (!prepared) return concede(prepared.error().message);
-        if (booked_) bookings_.assign(rank(), cargo_->arrival->pid());
-        feed([](Destination& destination, Instant now) { destination.on_prepared(now); });
+        if (!booked_) return;
+        bookings_.assign(rank(), cargo_->arrival->pid());
+        feed([warning = cargo_->arrival->warning()](Destination& destination, Instant now) {
+          destination.on_prepared(now, warning);
+        });
       });
 }
 

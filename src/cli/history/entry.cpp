@@ -78,6 +78,7 @@ Json move_as_json(Nodes nodes, const move::Outcome& outcome) {
           {"epoch", outcome.epoch},
           {"outcome", name_of(outcome.ending)},
           {"reason", outcome.reason},
+          {"warning", outcome.warning},
           {"freeze_seconds", to_seconds(outcome.frozen)},
           {"bytes", outcome.bytes},
           {"channels", outcome.channels},

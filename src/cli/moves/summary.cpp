@@ -44,6 +44,8 @@ int Summary::print() const {
     last_attempts[move.at("rank")] = &move;
     if (!has_failed(move)) {
       show(describe_move(move));
+      if (const std::string warning = move.at("warning"); !warning.empty())
+        say("rank {}: {}", move.at("rank").get<Rank>(), warning);
     } else if (!json_ || !failures_.empty()) {
       say("{}", describe_move(move));
     }

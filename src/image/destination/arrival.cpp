@@ -42,6 +42,7 @@ void adjust_kill_order(int pid, std::string_view adjustment) {
 struct Arrival::State {
   std::unique_ptr<Process::State> process = std::make_unique<Process::State>();
   std::vector<Tether> tethers;
+  std::string warning;
   std::optional<Landing> files;
   std::optional<Blank> blank;
   std::optional<Image> image;  // once all has been received
@@ -84,6 +85,7 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   Process::State& process = *state->process;
   process.identity = identity_here(requirements);
   FERRY_TRY(check_fit(requirements));
+  state->warning = describe_missing(requirements.bystanders, requirements.files);
   process.tethers = marks_of(berth.tethers);
   process.cpus = berth.cpus;
   process.cpu = needs_after_running_here(requirements.cpu);
@@ -96,6 +98,10 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
 
 int Arrival::pid() const {
   return state_->process->kept->pid();
+}
+
+const std::string& Arrival::warning() const {
+  return state_->warning;
 }
 
 Result<> Arrival::receive(Streams streams) {

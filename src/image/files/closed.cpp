@@ -14,11 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Programs remake these, and every node has its own under the same names.
-bool is_cache(std::string_view path) {
-  return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;
-}
-
 void add_path(int pid, const std::string& path, std::set<std::string>& paths) {
   struct stat status{};
   if (!is_cache(path) && lstat(seen_by(pid, path).c_str(), &status) == 0) paths.insert(path);
@@ -35,6 +30,10 @@ void add_tree(int pid, const std::string& folder, std::set<std::string>& paths) 
 }
 
 }  // namespace
+
+bool is_cache(std::string_view path) {
+  return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;
+}
 
 Result<std::set<std::string>> written_paths(int pid) {
   struct stat scratch{};

@@ -12,6 +12,9 @@ namespace ferry::image {
 // That can travel. Each costs time in the freeze, and a descriptor at the destination.
 constexpr std::size_t written_paths_max = 4096;
 
+// Programs remake these, and every node has its own under the same names.
+bool is_cache(std::string_view path);
+
 // Those that still exist.
 Result<std::set<std::string>> written_paths(int pid);
 

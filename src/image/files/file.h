@@ -63,7 +63,8 @@ struct LeftCopy {
   }
 };
 
-// A symbolic link that the process has made, or a file's second name. These do not travel.
+// A symbolic link or named pipe that the process has made, or a file's second name. These do not
+// travel.
 struct Link {
   std::string path;
   std::uint64_t inode = 0;

@@ -137,7 +137,7 @@ Result<> FileTable::add_closed(FileList& list) {
     if (lstat(source.c_str(), &status) != 0) continue;
     if (S_ISDIR(status.st_mode)) {
       list.folders.push_back(path);
-    } else if (S_ISLNK(status.st_mode)) {
+    } else if (S_ISLNK(status.st_mode) || S_ISFIFO(status.st_mode)) {
       list.links.push_back({path, status.st_ino});
     } else if (S_ISREG(status.st_mode)) {
       File& file = files_[add(path, FileKind::named, status, source)];

@@ -33,11 +33,6 @@ bool look_up(const std::string& path, struct stat& status) {
   return stat(path.c_str(), &status) == 0;
 }
 
-bool is_seen_here(const File& folder, const FileList& list) {
-  struct stat here{};
-  return look_up(folder.path, here) && is_same_file(folder, list, here);
-}
-
 // Leaves out the folders that are listed already, and so all above those.
 void add_with_folders(std::string_view path, std::set<std::string_view>& paths) {
   while (path.starts_with('/') && paths.insert(path).second) path = path.substr(0, path.rfind('/'));
@@ -56,6 +51,11 @@ Result<Verdict> if_room(const File& file, const FileList& list, Verdict verdict)
 }
 
 }  // namespace
+
+bool is_seen_here(const File& folder, const FileList& list) {
+  struct stat here{};
+  return look_up(folder.path, here) && is_same_file(folder, list, here);
+}
 
 std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& working_directory) {
   std::set<std::string_view> paths;
@@ -121,7 +121,8 @@ Result<> check_folders_and_links(const FileList& list) {
   for (struct stat here{}; const Link& link : list.links) {
     if (lstat(link.path.c_str(), &here) == 0 && here.st_ino == link.inode) continue;
     return fail(
-        "it has made the link {}, which the destination cannot see; remove it, or use a shared "
+        "it has made the link or named pipe {}, which the destination cannot see; remove it, or "
+        "use a shared "
         "file system",
         link.path);
   }

@@ -34,6 +34,8 @@ enum class Verdict {
 // An error if a different file is in the way, or this one cannot be put here.
 Result<Verdict> judge(const File& file, const FileList& list);
 
+bool is_seen_here(const File& folder, const FileList& list);
+
 // Leaves out what is in a folder that both hosts see. A running process may have replaced that
 // since the list was made, and it would pass for somebody else's.
 FileList without_shared_folders(FileList list);

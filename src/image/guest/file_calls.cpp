@@ -123,6 +123,14 @@ char* mkdtemp(char* pattern) noexcept {
   return name;
 }
 
+int mkfifo(const char* name, mode_t mode) noexcept {
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkfifo)(name, mode); });
+}
+
+int mkfifoat(int folder, const char* name, mode_t mode) noexcept {
+  return making(folder, name, [&] { return FERRY_NEXT(mkfifoat)(folder, name, mode); });
+}
+
 int symlink(const char* target, const char* name) noexcept {
   return making(AT_FDCWD, name, [&] { return FERRY_NEXT(symlink)(target, name); });
 }

@@ -176,12 +176,15 @@ Result<Manifest> Departure::inspect() {
   state_->early = early_part_of(belongings.layout);
   state_->locks.observe(process.kept->pid());
   state_->sleepers.observe(process.kept->pid());
-  const Requirements requirements{.identity = identity,
-                                  .clocks = read_clocks(identity.clocks),
-                                  .cpu = process.cpu,
-                                  .files = belongings.files,
-                                  .working_directory = belongings.working_directory,
-                                  .paths = needed_paths(belongings, identity.scratch_path)};
+  const Requirements requirements{
+      .identity = identity,
+      .clocks = read_clocks(identity.clocks),
+      .cpu = process.cpu,
+      .files = belongings.files,
+      .working_directory = belongings.working_directory,
+      .paths = needed_paths(belongings, identity.scratch_path),
+      .bystanders =
+          list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files)};
   Manifest manifest{belongings.layout.private_bytes, encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail(

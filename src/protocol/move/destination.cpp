@@ -16,8 +16,10 @@ void Destination::on_booked(Instant now) {
   actions_.emplace_back(GetReady{});
 }
 
-void Destination::on_prepared(Instant now) {
-  if (step_ == Step::preparing) announce(Step::prepared, now);
+void Destination::on_prepared(Instant now, std::string warning) {
+  if (step_ != Step::preparing) return;
+  preparation_ = {std::move(warning)};
+  announce(Step::prepared, now);
 }
 
 void Destination::on_streams_open(Instant) {
@@ -125,7 +127,7 @@ void Destination::tell_state() {
     case Step::preparing:
       return tell_source(Booked{});
     case Step::prepared:
-      return tell_source(Prepared{});
+      return tell_source(preparation_);
     case Step::ready:
       return tell_source(Ready{});
     case Step::requesting:

@@ -34,7 +34,7 @@ class Destination {
 
   void on_booked(Instant now);
   void on_pulse(Instant now) { heard_at_ = now; }
-  void on_prepared(Instant now);
+  void on_prepared(Instant now, std::string warning = "");
   void on_streams_open(Instant now);
   void on_stream_broken(std::string reason, Instant now);
   void on_received(Instant now);
@@ -86,6 +86,7 @@ class Destination {
   Instant heard_at_;
   Retry retry_;
   std::optional<SeatedWitness> witness_;
+  Prepared preparation_;
   Conceded concession_;
   std::uint32_t control_messages_ = 0;
   std::vector<Action> actions_;

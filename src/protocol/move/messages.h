@@ -83,7 +83,9 @@ using ToWitness = std::variant<Invite, RequestCommit, RequestAbort, Testimony, C
 // ---- To the source, from the destination.
 
 struct Booked {};
-struct Prepared {};
+struct Prepared {
+  std::string warning;
+};
 struct Ready {};  // it has the whole process, rebuilt and frozen
 
 // It never ran the rank and never will.

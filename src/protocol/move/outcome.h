@@ -39,7 +39,8 @@ struct Outcome {
   std::uint64_t bytes = 0;
   std::uint32_t channels = 0;
   std::uint32_t control_messages = 0;
-  std::string cause;  // who asked for it
+  std::string cause;    // who asked for it
+  std::string warning;  // of files that stay behind
 
   bool arrived() const { return ending == Ending::committed && reason.empty(); }
 };

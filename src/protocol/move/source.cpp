@@ -100,8 +100,9 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
   heard_at_ = now;
   std::visit(Overloaded{
                  [](const Booked&) {},
-                 [&](const Prepared&) {
+                 [&](const Prepared& prepared) {
                    if (step_ != Step::preparing) return;
+                   outcome_.warning = prepared.warning;
                    enter(Step::opening, now);
                    actions_.emplace_back(OpenStreams{});
                  },
