@@ -38,8 +38,36 @@ The draft was checked by hand before it was built. These came out of that, and e
    when it came back.
 5. **With no witness the source may abort until its own grant**, as nobody else can grant.
 
-What remains cannot be removed: a destination that dies between a grant and its word may or may not have
-run the rank. The window is about one round trip. The job then stops with status 125.
+## The window that remains
+
+A destination runs the rank on its first grant, and waits for nothing else but file locks. Suppose it then
+falls silent. Two histories look alike to every other node: it died just before the grant arrived, or it
+ran the rank, which appended to a file, and its `Committed` was lost. To resume is right in the first and
+repeats the append in the second. Knowing that it is dead does not help, and peers that have heard nothing
+from the new epoch prove nothing about files. So the job stops with 125.
+
+| The destination dies | The source |
+|---|---|
+| Before any voter has granted | Resumes, once the witness has granted the abort |
+| The same, after the consent, and the witness dies too | Cannot learn that, and the job stops |
+| After a grant was issued, about one round trip before the source would hear | Cannot know, and the job stops |
+| After the source has heard | Has killed its copy: an ordinary loss of a node |
+
+Ways to narrow it, only reasoned about:
+
+| Option | Why not |
+|---|---|
+| The destination waits for an answer to `Committed` before it runs | That answer is then the grant, with the same doubt, and each freeze is a round trip longer |
+| It writes "I run it" to disk first, and testifies after a restart | An `fsync` in each freeze, for a death within half a round trip that is followed by a restart within the node timeout |
+| The source resumes, and the files are rolled back | Rolling back is another system, and a socket or a device cannot be |
+
+The window adds no risk of its own. The job depends on the destination from the grant on, and would from a
+round trip later in any case.
+
+One part was avoidable. If only the new *process* was killed after the copy, its agent lived, took the grant,
+said `Committed`, and then found nothing to run, while the source killed the only copy. That lasted as long as
+the vote, which a lost message draws out to seconds. The agent now looks at the process as it takes the grant,
+and concedes. The model and the simulator needed no change: there a destination may concede at any time before it commits.
 
 ## Telling slow from silent
 

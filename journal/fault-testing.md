@@ -91,9 +91,23 @@ The three failures:
   out to be able to do that, and was mended.
 - In `destination.prepare-source-power_off` the job went on where it should have stopped. These logs were
   lost too. That hold point does not hold the source, which tries another destination after 2.5 s, and each
-  command of the test took seconds then. A blow delayed by 5 s fails in the same way. The test is unchanged.
+  command of the test took seconds then. A blow delayed by 5 s fails in the same way. So does
+  `destination.prepare-rank-kill`. The test was wrong: its blow came after the drain had ended. It now holds any second attempt
+  before its flush until the blow has fallen, and both cases pass with the delay. No ending or limit changed.
 - In one lookup case the output differed, and it was mpirun that had torn two lines. The ranks of the
   reference now write to a file themselves.
+
+## Faults that only looked like others
+
+**An order given twice.** A command repeats its order on a new connection, and the agent took that for a new one.
+It now keeps the answers to its last 256 orders, by a random id. A drain's kept answer turns into a failure if the
+node has been opened since. Waiting longer for a source was rejected: a command would hang on a dead one for 90 s.
+
+**A wrong MTU.** Handshakes are small, so each link was made, stalled for 5 s and was made again. Padding the
+handshake would cost every dial of every job, and the kernel's own probing is a system-wide setting. But each welcome
+carries the peer's count of frames, so the agent sees links that carry nothing. After three it caps the segment size
+towards that node at 536 bytes and warns. It does not stop the job: a false alarm then costs only speed. Each node finds
+this out for itself, in some 20 s. If it is not the MTU, the job hangs, but with that warning.
 
 ## Not covered
 

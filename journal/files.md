@@ -71,6 +71,14 @@ in place of 6. Each file that travels adds 0.3 to 0.7 ms to the freeze, besides 
 1.6 s for 4,000 empty ones. Where both ends see the same local disk it is 0.1 ms. Closed files could go
 ahead during the pre-copy, and do not yet. Writes by C, C++, Fortran, Python and HDF5 were seen noted.
 
+## What stays behind
+
+Input that a rank opens later, and what a static helper wrote, cannot be told from rubbish, so refusing would
+block drains for nothing. Most of it is in the working directory. The source lists that one folder before the
+freeze, and the destination names what it lacks. The price is noise: a neighbour's output is named too, though it
+may be on its way. Walking subfolders has no bound, and was left. So was refusing a rank that has emptied its
+`TMPDIR`, which would tie it to its node for good.
+
 ## Locks
 
 No kernel hands a lock from one process to another. The destination takes it when the source's copy
@@ -89,4 +97,5 @@ three quarters of its time in sections of 30 ms was then frozen inside one, and 
 machine could change the rest unseen. What remains is a process on another machine that only reads, in
 that instant, a file that the rank keeps locked for long.
 
-Nodes without a shared file system were tested as mount namespaces. No real NFS or Lustre was.
+Nodes without a shared file system were tested as mount namespaces. No real NFS or Lustre was; two FUSE
+mounts of one folder stand in for them in the test of shared mappings.

@@ -81,6 +81,21 @@ can write, and leave litter; abstract socket names are not shared between networ
 on one byte of /dev/null has neither fault, and ends with its holder. The default is mpirun's, a core
 for up to two ranks and otherwise a socket, so that threaded programs see as many CPUs as they do there.
 
+## Wrappers that drop the preload
+
+libferry.so keeps itself preloaded through `exec`, but cannot enter a static or setuid wrapper. Behind one that
+clears the environment, MPI ran each rank as a job of its own, with status 0. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Fail a rank that exits without `MPI_Init` | `ferry run hostname` and `./model --help` are legal |
+| The same, if an argument is an MPI program | So is `ldd ./model`; and the error would come after days of wrong work |
+| `/etc/ld.so.preload` in the rank's namespace | Needs a cover over `/etc`, and a container has its own |
+| Trace every `exec` | A traced process cannot be frozen by the agent, and loses setuid |
+| Look at the mappings of the rank's descendants until `MPI_Init` | Chosen. The pause is a quarter of the rank's age, from 5 ms to 1 s |
+
+It caught 20 of 20 runs of an Open MPI program that only starts and ends.
+
 ## Manuals
 
 Man pages and completion are made from `--help` at build time; the test takes the flags from the
