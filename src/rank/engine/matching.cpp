@@ -6,7 +6,7 @@
 namespace ferry::rank {
 namespace {
 
-constexpr std::size_t searched_messages_max = 32;
+constexpr std::size_t searched_max = 32;
 
 bool fits(const Pattern& pattern, const Label& label) {
   return (pattern.source == any_rank || pattern.source == label.peer) &&
@@ -24,20 +24,41 @@ std::uint64_t Shape::key(Rank source, std::uint64_t tag) const {
   return (tag & ~ignored_tag_bits) + (any_source ? 0 : source * large_odd_number);
 }
 
-void ReceiveQueue::add(Receive& receive) {
+Receive* ReceiveQueue::take_match(const Label& label) {
+  if (!by_context_.empty()) {
+    if (Receive* const found = find_in_tables(label)) return take_from_tables(found);
+  }
+  std::size_t searched = 0;
+  Receive* const found = recent_.find([&](const Receive& receive) {
+    return fits(receive.pattern, label) || ++searched == searched_max;
+  });
+  if (searched == searched_max) [[unlikely]] {
+    enter_recent();
+    return take_from_tables(find_in_tables(label));
+  }
+  if (found != nullptr) found->by_pattern.unlink();
+  return found;
+}
+
+void ReceiveQueue::enter_recent() {
+  while (!recent_.empty()) enter(*recent_.front());
+}
+
+void ReceiveQueue::enter(Receive& receive) {
+  receive.by_pattern.unlink();
   const Shape shape(receive.pattern);
   auto table = std::ranges::find(tables_, shape, &Table::shape);
   if (table == tables_.end()) {
     table =
         tables_.insert(table, {shape, KeyedQueues<Receive>(*tables_.get_allocator().resource())});
   }
-  receive.serial = added_++;
+  receive.serial = entered_++;
   receive.table = &table->receives;
   receive.table->add(receive.by_pattern, shape.key(receive.pattern.source, receive.pattern.tag));
   by_context_.add(receive.by_context, key_of(receive.context));
 }
 
-Receive* ReceiveQueue::take_match(const Label& label) {
+Receive* ReceiveQueue::find_in_tables(const Label& label) const {
   const auto fits_label = [&](const Receive& receive) { return fits(receive.pattern, label); };
   Receive* oldest = nullptr;
   for (const Table& table : tables_) {
@@ -45,15 +66,16 @@ Receive* ReceiveQueue::take_match(const Label& label) {
     Receive* const found = table.receives.find(table.shape.key(label.peer, label.tag), fits_label);
     if (found != nullptr && (oldest == nullptr || found->serial < oldest->serial)) oldest = found;
   }
-  return take(oldest);
+  return oldest;
 }
 
 Receive* ReceiveQueue::take_by_context(void* context) {
-  return take(by_context_.find(key_of(context),
-                               [&](const Receive& receive) { return receive.context == context; }));
+  enter_recent();
+  return take_from_tables(by_context_.find(
+      key_of(context), [&](const Receive& receive) { return receive.context == context; }));
 }
 
-Receive* ReceiveQueue::take(Receive* receive) {
+Receive* ReceiveQueue::take_from_tables(Receive* receive) {
   if (receive == nullptr) return nullptr;
   receive->table->remove(receive->by_pattern);
   by_context_.remove(receive->by_context);
@@ -77,7 +99,7 @@ void UnexpectedQueue::add(Unexpected& message) {
 
 Unexpected* UnexpectedQueue::find(const Pattern& pattern) {
   const auto fits_pattern = [&](const Unexpected& message) { return fits(pattern, message.label); };
-  if (size_ <= searched_messages_max) return arrivals_.find(fits_pattern);
+  if (size_ <= searched_max) return arrivals_.find(fits_pattern);
   if (fits_pattern(*arrivals_.front())) return arrivals_.front();
   const Index& index = index_for(Shape(pattern));
   return index.messages.find(index.shape.key(pattern.source, pattern.tag), fits_pattern);

@@ -36,7 +36,7 @@ struct Receive : Target {
 
   std::uint64_t serial = 0;
   KeyedQueues<Receive>* table = nullptr;
-  KeyedQueues<Receive>::Place by_pattern{this};
+  KeyedQueues<Receive>::Place by_pattern{this};  // in its table, or among the recent
   KeyedQueues<Receive>::Place by_context{this};
 };
 
@@ -53,12 +53,14 @@ struct Unexpected : Target {
   IndexEntry* entries = nullptr;
 };
 
+// Most messages find their receive among the first few, so receives go into the tables only when a
+// search has been long.
 class ReceiveQueue {
  public:
   explicit ReceiveQueue(std::pmr::memory_resource& memory)
       : tables_(&memory), by_context_(memory) {}
 
-  void add(Receive& receive);
+  void add(Receive& receive) { recent_.push_back(receive.by_pattern); }
   Receive* take_match(const Label& label);
   Receive* take_by_context(void* context);
 
@@ -67,11 +69,15 @@ class ReceiveQueue {
     Shape shape;
     KeyedQueues<Receive> receives;
   };
-  Receive* take(Receive* receive);
+  void enter_recent();
+  void enter(Receive& receive);
+  Receive* find_in_tables(const Label& label) const;
+  Receive* take_from_tables(Receive* receive);
 
+  Chain<Receive> recent_;  // all are newer than those in the tables
   std::pmr::list<Table> tables_;
   KeyedQueues<Receive> by_context_;
-  std::uint64_t added_ = 0;
+  std::uint64_t entered_ = 0;
 };
 
 // A short queue is searched. A long one gets an index for each shape that is asked for.
