@@ -1,6 +1,7 @@
 // Raw bytes, views of them, and their units.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -29,6 +30,19 @@ inline std::size_t total_bytes(std::span<const ByteView> pieces) {
   std::size_t bytes = 0;
   for (const ByteView piece : pieces) bytes += piece.size();
   return bytes;
+}
+
+// Returns the end of the copy. Unlike memcpy it takes an empty view's null pointer, and unlike
+// GCC 12's ranges::copy it does not make a loop of its own, which is slower between cores.
+inline std::byte* copy_bytes(ByteView bytes, std::byte* room) {
+  return std::copy_n(bytes.data(), bytes.size(), room);
+}
+
+// Returns total_bytes(pieces), for which there must be room.
+inline std::size_t concatenate(std::span<const ByteView> pieces, std::byte* room) {
+  std::byte* end = room;
+  for (const ByteView piece : pieces) end = copy_bytes(piece, end);
+  return static_cast<std::size_t>(end - room);
 }
 
 }  // namespace ferry

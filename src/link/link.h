@@ -30,6 +30,7 @@ class Link {
   bool write_preface(ByteView bytes);
 
   // Returns how many bytes it took. A link that has ended takes none, and says so when it is read.
+  // A peer that sleeps is woken at the latest by this end's next read() or arm().
   virtual std::size_t write(std::span<const ByteView> pieces) = 0;
   virtual bool has_room() = 0;
 

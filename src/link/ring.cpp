@@ -13,7 +13,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
-#include <cstring>
+#include <utility>
 
 #include "link/link.h"
 
@@ -23,11 +23,16 @@ namespace {
 using Seal = std::uint64_t;
 
 constexpr std::size_t line_bytes = 64;
+constexpr std::size_t watched_bytes = 2 * line_bytes;
 constexpr std::size_t control_page_bytes = 4 * kibibyte;
 constexpr std::size_t ring_bytes_min = 4 * kibibyte;
 
 // Short enough that the reader copies one record out while the writer copies the next in.
 constexpr std::size_t record_bytes_max = 16 * kibibyte;
+
+// A line takes longer to change cores than a message takes through all of ferry, so lines are asked
+// for early. Beyond this much of a record, the processor has noticed the pattern by itself.
+constexpr std::size_t prefetch_bytes_max = 2 * kibibyte;
 
 constexpr int seal_length_bits = 16;
 static_assert(record_bytes_max < 1 << seal_length_bits);
@@ -61,6 +66,14 @@ struct Ring {
     const Seal length = seal_at(where).load() ^ seal_for(where, 0);
     return length >> seal_length_bits == 0 ? length : 0;
   }
+
+  // The two lines at the position are left out, since the reader is watching them.
+  template <bool for_writing>
+  void prefetch(std::size_t bytes) const {
+    for (std::size_t at = 0; at < std::min(bytes, prefetch_bytes_max); at += line_bytes) {
+      __builtin_prefetch(line_at(position + watched_bytes + at), for_writing);
+    }
+  }
 };
 
 constexpr std::size_t record_bytes_for(std::size_t length) {
@@ -83,7 +96,7 @@ class Source {
     std::size_t copied = 0;
     while (!empty() && copied < room.size()) {
       const std::size_t step = std::min(pieces_[0].size() - offset_, room.size() - copied);
-      std::memcpy(room.data() + copied, pieces_[0].data() + offset_, step);
+      copy_bytes(pieces_[0].subspan(offset_, step), room.data() + copied);
       copied += step;
       offset_ += step;
       if (offset_ < pieces_[0].size()) break;
@@ -108,12 +121,14 @@ class RingLink final : public Link {
   ~RingLink() override { munmap(mapping_.data(), mapping_.size()); }
 
   std::size_t write(std::span<const ByteView> pieces) override {
-    Source source(pieces);
-    std::size_t written = 0;
-    while (!source.empty() && has_room()) written += write_record(source);
+    const MutableByteView room = room_for_record();
+    const std::size_t written = total_bytes(pieces) <= room.size()
+                                    ? seal_record(concatenate(pieces, room.data()))
+                                    : write_in_parts(pieces);
     if (written == 0) return 0;
     wake_if(out_.control.reader_sleeps);
-    __builtin_prefetch(out_.line_at(out_.position + line_bytes));
+    may_have_missed_sleeper_ = true;
+    out_.prefetch<true>(written);  // the next write is likely to be like this one
     return written;
   }
 
@@ -123,6 +138,7 @@ class RingLink final : public Link {
   }
 
   Intake read(Sink& sink, bool signalled) override {
+    look_again_for_sleeper();
     if (signalled) drain_socket();
     const std::uint64_t start = in_.position;
     while (in_.position - start < in_.memory.size()) {
@@ -131,6 +147,7 @@ class RingLink final : public Link {
       if (length == 0) break;
       const ByteView rest = in_.up_to_end().subspan(sizeof(Seal));
       if (length > rest.size()) return Intake::ended;
+      if (length > watched_bytes) in_.prefetch<false>(length - watched_bytes);
       sink.take(rest.first(length));
       in_.position += record_bytes_for(length);
       in_.control.bytes_read.store(in_.position, std::memory_order_release);
@@ -143,6 +160,7 @@ class RingLink final : public Link {
   bool in_memory() const override { return true; }
 
   std::uint32_t arm(bool wants_room) override {
+    look_again_for_sleeper();
     in_.control.reader_sleeps = true;
     if (wants_room) out_.control.writer_sleeps = true;
     const bool ready = in_.length_at(in_.position) != 0 || (wants_room && has_room());
@@ -156,10 +174,22 @@ class RingLink final : public Link {
     return capacity - std::min(capacity, out_.position - peer_read_);
   }
 
-  std::size_t write_record(Source& source) {
+  MutableByteView room_for_record() {
+    if (!has_room()) return {};
     const MutableByteView rest = out_.up_to_end();
-    const std::size_t room = std::min({rest.size(), free_bytes(), record_bytes_max});
-    const std::size_t length = source.copy_to(rest.first(room).subspan(sizeof(Seal)));
+    return rest.first(std::min({rest.size(), free_bytes(), record_bytes_max}))
+        .subspan(sizeof(Seal));
+  }
+
+  std::size_t write_in_parts(std::span<const ByteView> pieces) {
+    Source source(pieces);
+    std::size_t written = 0;
+    while (!source.empty() && has_room()) written += seal_record(source.copy_to(room_for_record()));
+    return written;
+  }
+
+  std::size_t seal_record(std::size_t length) {
+    if (length == 0) return 0;
     const std::uint64_t next = out_.position + record_bytes_for(length);
     const bool old_payload_passes_for_seal = out_.length_at(next) != 0;
     if (old_payload_passes_for_seal) out_.seal_at(next).store(0, std::memory_order_relaxed);
@@ -173,12 +203,22 @@ class RingLink final : public Link {
   void offer_room() {
     if (in_.position - room_offered_at_ < in_.memory.size() / 4) return;
     room_offered_at_ = in_.position;
-    wake_if(in_.control.writer_sleeps);
+    wake_surely_if(in_.control.writer_sleeps);
+  }
+
+  // A fence in write() would hold the program up until the record's line has come. Without one, a
+  // reader that falls asleep in just that moment is missed until the link is next read or armed.
+  void look_again_for_sleeper() {
+    if (std::exchange(may_have_missed_sleeper_, false)) wake_surely_if(out_.control.reader_sleeps);
   }
 
   // The fence pairs with arm(): either the sleeper sees the news, or this side sees the sleeper.
-  void wake_if(std::atomic<bool>& sleeps) {
+  void wake_surely_if(std::atomic<bool>& sleeps) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
+    wake_if(sleeps);
+  }
+
+  void wake_if(std::atomic<bool>& sleeps) {
     if (!sleeps.load(std::memory_order_relaxed) || !sleeps.exchange(false)) return;
     send(socket(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT);
   }
@@ -194,6 +234,7 @@ class RingLink final : public Link {
   Ring in_;
   std::uint64_t peer_read_ = 0;  // an old value of out_.control.bytes_read
   std::uint64_t room_offered_at_ = 0;
+  bool may_have_missed_sleeper_ = false;
   bool hung_up_ = false;
 };
 

@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <cstring>
 
 #include "link/link.h"
 
@@ -54,11 +53,7 @@ class TcpLink final : public Link {
  private:
   ssize_t send_flat(std::span<const ByteView> pieces) {
     std::array<std::byte, flatten_bytes_max> flat;
-    std::size_t size = 0;
-    for (const ByteView piece : pieces) {
-      std::memcpy(flat.data() + size, piece.data(), piece.size());
-      size += piece.size();
-    }
+    const std::size_t size = concatenate(pieces, flat.data());
     return send(socket(), flat.data(), size, send_flags);
   }
 

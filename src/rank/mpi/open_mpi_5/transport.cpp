@@ -107,14 +107,14 @@ bool Transport::try_send_now(Peer peer, ByteView header, Convertor* source, std:
   if (!has_room()) return false;
   std::array<std::byte, Endpoint::inject_bytes_max> small;
   if (header.size() + bytes <= small.size()) {
-    std::ranges::copy(header, small.begin());
+    copy_bytes(header, small.data());
     pack_into({small.data() + header.size(), bytes}, source);
     header = {small.data(), header.size() + std::exchange(bytes, 0)};
     if (endpoint_.try_inject(Lane::tagged, {rank_of(peer), fragment_tag, kind}, header))
       return true;
   }
   Descriptor* const descriptor = packed(source, header.size(), bytes, Descriptor::transport_frees);
-  std::ranges::copy(header, descriptor->segments->address);
+  copy_bytes(header, descriptor->segments->address);
   send_unawaited(peer, descriptor, kind);
   return true;
 }
