@@ -64,6 +64,11 @@ struct Channel {
   bool needs_link() const { return !outbox.empty() || owes_greeting; }
   Stamp stamp() const { return {received, link.credit_granted}; }
 
+  bool has_more_to_write() const {
+    return !outbox.all_written() || link.signal_bytes_left > 0 || link.acknowledge_now ||
+           link.marker_due;
+  }
+
   // Closing the link now would make neither end dial again, as far as this end can tell.
   bool at_rest() const {
     return outbox.empty() && link.announced.received == received && link.header_bytes_read == 0 &&

@@ -26,10 +26,13 @@ Channels::~Channels() {
 }
 
 Channel& Channels::channel_to(Rank peer) {
-  FERRY_CHECK(peer < by_peer_.size() && peer != self_);
-  Channel*& channel = by_peer_[peer];
-  if (channel == nullptr) channel = by_peer_.get_allocator().new_object<Channel>(peer, commons_);
-  return *channel;
+  FERRY_CHECK(peer < by_peer_.size());
+  return by_peer_[peer] != nullptr ? *by_peer_[peer] : new_channel(peer);
+}
+
+Channel& Channels::new_channel(Rank peer) {
+  FERRY_CHECK(peer != self_);
+  return *(by_peer_[peer] = by_peer_.get_allocator().new_object<Channel>(peer, commons_));
 }
 
 Channel& Channels::open_channel(Rank peer) {

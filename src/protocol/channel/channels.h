@@ -82,16 +82,18 @@ class Channels {
 
   // channels.cpp
   Channel& channel_to(Rank peer);
+  [[gnu::cold]] Channel& new_channel(Rank peer);
   Channel& open_channel(Rank peer);
   void keep_live(Channel& channel);
   void tick_by(Instant instant) { next_tick_ = std::min(next_tick_, instant); }
   bool is_due(Instant instant);
   void tend_link(Channel& channel);
   void probe_if_silent(Channel& channel);
-  void stop_job(Channel& channel, std::string_view what);
+  [[gnu::cold]] void stop_job(Channel& channel, std::string_view what);
 
   // sending.cpp
   bool is_short_of_room() const;
+  void send_and_copy(Channel& channel, FrameHeader& header, ByteView message);
   void post(Channel& channel);
   void pump(Channel& channel);
   bool write_frames(Channel& channel);

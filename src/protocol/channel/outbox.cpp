@@ -12,6 +12,7 @@ struct Outbox::Frame {
   std::optional<void*> context;
   Frame* next = nullptr;
   bool copied = false;
+  std::uint32_t trailing_bytes = 0;  // a copy that is made at once follows in the same block
 
   bool lent() const { return header.kind == FrameKind::message && !copied; }
   std::size_t wire_bytes() const { return sizeof header + header.payload_bytes(); }
@@ -39,26 +40,35 @@ Outbox::~Outbox() {
   discard_all();
 }
 
-std::uint64_t Outbox::push(FrameHeader header, ByteView payload, std::optional<void*> context) {
-  header.sequence = pushed_++;
-  auto* frame = new (commons_.memory.allocate(sizeof(Frame)))
+void Outbox::push(const FrameHeader& header, ByteView payload, std::optional<void*> context) {
+  auto* const frame = new (commons_.memory.allocate(sizeof(Frame)))
       Frame{.header = header, .payload = payload.data(), .context = context};
-  (empty() ? oldest_ : newest_->next) = frame;
-  newest_ = frame;
-  if (cursor_ == nullptr) cursor_ = frame;
+  append(*frame);
   if (lent_from_ == nullptr) lent_from_ = frame;
   if (frame->lent()) ++commons_.lent_messages;
-  return header.sequence;
+}
+
+void Outbox::push_copy(const FrameHeader& header, ByteView payload) {
+  auto* const frame = new (commons_.memory.allocate(sizeof(Frame) + payload.size()))
+      Frame{.header = header, .trailing_bytes = static_cast<std::uint32_t>(payload.size())};
+  auto* const trail = reinterpret_cast<std::byte*>(frame + 1);
+  copy_bytes(payload, trail);
+  frame->payload = trail;
+  count_copy(*frame);
+  append(*frame);
+}
+
+void Outbox::append(Frame& frame) {
+  frame.header.sequence = pushed_++;
+  (empty() ? oldest_ : newest_->next) = &frame;
+  newest_ = &frame;
+  if (cursor_ == nullptr) cursor_ = &frame;
 }
 
 // A channel that holds nothing may always copy, so that peers that are away cannot stop the others.
 bool Outbox::has_room_for_copy() const {
   return copied_bytes_ == 0 || (copied_bytes_ < commons_.limits.channel_copies_bytes &&
                                 commons_.copied_bytes < commons_.limits.rank_copies_bytes);
-}
-
-void Outbox::copy_newest() {
-  copy(*newest_);
 }
 
 bool Outbox::copy_oldest_lent() {
@@ -74,6 +84,10 @@ void Outbox::copy(Frame& frame) {
     frame.payload = static_cast<const std::byte*>(own);
   }
   give_back(frame);
+  count_copy(frame);
+}
+
+void Outbox::count_copy(Frame& frame) {
   frame.copied = true;
   copied_bytes_ += frame.memory_bytes();
   commons_.copied_bytes += frame.memory_bytes();
@@ -90,12 +104,12 @@ void Outbox::drop_oldest() {
   if (frame->copied) {
     copied_bytes_ -= frame->memory_bytes();
     commons_.copied_bytes -= frame->memory_bytes();
-    const std::size_t bytes = frame->header.bytes;
+    const std::size_t bytes = frame->header.bytes - frame->trailing_bytes;
     if (bytes > 0) commons_.memory.deallocate(const_cast<std::byte*>(frame->payload), bytes);
   } else {
     give_back(*frame);
   }
-  commons_.memory.deallocate(frame, sizeof(Frame));
+  commons_.memory.deallocate(frame, sizeof(Frame) + frame->trailing_bytes);
   ++acknowledged_;
 }
 
@@ -128,12 +142,12 @@ std::size_t Outbox::gather_rest_of_frame(std::span<ByteView> pieces) const {
 
 std::size_t Outbox::gather(Stamp stamp, std::span<ByteView> pieces) {
   std::size_t count = gather_rest_of_frame(pieces);
-  std::int64_t credit = static_cast<std::int32_t>(credit_granted_ - credit_spent_);
+  std::int64_t credit_left = credit();
   Frame* frame = inside_frame() ? cursor_->next : cursor_;
   for (; frame != nullptr && count + 2 <= pieces.size(); frame = frame->next) {
     // The last frame may overdraw, so that no message is too large for the window.
-    if (credit <= 0 && frame->header.credit_cost() > 0) break;
-    credit -= frame->header.credit_cost();
+    if (credit_left <= 0 && frame->header.credit_cost() > 0) break;
+    credit_left -= frame->header.credit_cost();
     frame->header.received = stamp.received;
     frame->header.credit = stamp.credit;
     count += frame->list_from(0, pieces.subspan(count));

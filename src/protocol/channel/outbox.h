@@ -1,7 +1,7 @@
 // One channel's numbered frames, from the send until the acknowledgement.
 //
-// A payload starts out in its sender's buffer. The buffer is given back when the payload has been
-// copied or acknowledged, whichever comes first.
+// A payload that is not copied at once stays in its sender's buffer. The buffer is given back when
+// the payload has been copied or acknowledged, whichever comes first.
 #pragma once
 
 #include <optional>
@@ -25,14 +25,18 @@ class Outbox {
   ~Outbox();
 
   bool empty() const { return oldest_ == nullptr; }
+  bool all_written() const { return cursor_ == nullptr; }
   bool inside_frame() const { return cursor_offset_ > 0; }
   std::size_t copied_bytes() const { return copied_bytes_; }
 
-  // Returns the sequence number. Host::sent() is called if there is a context.
-  std::uint64_t push(FrameHeader header, ByteView payload, std::optional<void*> context);
+  std::uint64_t next_sequence() const { return pushed_; }
+  bool has_credit() const { return credit() > 0; }
+
+  // Host::sent() is called if there is a context.
+  void push(const FrameHeader& header, ByteView payload, std::optional<void*> context);
+  void push_copy(const FrameHeader& header, ByteView payload);
 
   bool has_room_for_copy() const;
-  void copy_newest();
   bool copy_oldest_lent();
 
   // False if the peer claims what was never sent, or takes back what it claimed.
@@ -49,7 +53,10 @@ class Outbox {
 
  private:
   struct Frame;
+  std::int32_t credit() const { return static_cast<std::int32_t>(credit_granted_ - credit_spent_); }
+  void append(Frame& frame);
   void copy(Frame& frame);
+  void count_copy(Frame& frame);
   void give_back(Frame& frame);
   void drop_oldest();
 

@@ -34,11 +34,11 @@ ByteView read_payload(Channel& channel, ByteView bytes) {
 void Channels::arrived(Rank peer, ByteView bytes) {
   Channel& channel = open_channel(peer);
   while (!bytes.empty() && channel.is_open()) {
-    bytes =
-        channel.link.header_complete() ? read_payload(channel, bytes) : read_header(channel, bytes);
+    if (!channel.link.header_complete()) bytes = read_header(channel, bytes);
+    if (channel.link.header_complete()) bytes = read_payload(channel, bytes);
     end_frame_if_whole(channel);
   }
-  if (channel.is_open()) pump(channel);
+  if (channel.is_open() && channel.has_more_to_write()) pump(channel);
   if (!dial_queue_.empty() && channel.at_rest()) dial_while_there_is_room();
 }
 
@@ -58,7 +58,11 @@ ByteView Channels::read_header(Channel& channel, ByteView bytes) {
   const auto missing = std::as_writable_bytes(std::span(&link.incoming, 1))  //
                            .subspan(link.header_bytes_read);
   const std::size_t taken = std::min(bytes.size(), missing.size());
-  std::memcpy(missing.data(), bytes.data(), taken);
+  if (taken == sizeof link.incoming) {
+    std::memcpy(&link.incoming, bytes.data(), sizeof link.incoming);  // which needs no call
+  } else {
+    std::memcpy(missing.data(), bytes.data(), taken);
+  }
   link.header_bytes_read += taken;
   if (link.header_complete() && !begin_frame(channel)) stop_job(channel, "a malformed frame");
   return bytes.subspan(taken);

@@ -6,7 +6,8 @@ namespace ferry::protocol::channel {
 
 void Channels::offer(Channel& channel, FrameHeader header, ByteView message, void* context) {
   header.kind = FrameKind::offer;
-  const std::uint64_t sequence = channel.outbox.push(header, {}, std::nullopt);
+  const std::uint64_t sequence = channel.outbox.next_sequence();
+  channel.outbox.push(header, {}, std::nullopt);
   channel.offers.emplace(sequence, Offer{message, static_cast<std::uint8_t>(header.lane), context});
   post(channel);
 }

@@ -21,6 +21,11 @@ void note_announced(Channel& channel) {
   link.acknowledge_now = false;
 }
 
+void note_written(Channel& channel, std::size_t written_bytes, std::size_t offered_bytes) {
+  channel.link.writable = written_bytes == offered_bytes;
+  if (channel.outbox.advance(written_bytes)) note_announced(channel);
+}
+
 }  // namespace
 
 void Channels::send(const Envelope& envelope, ByteView message, void* context) {
@@ -32,9 +37,12 @@ void Channels::send(const Envelope& envelope, ByteView message, void* context) {
 
   const bool may_copy = channel.outbox.has_room_for_copy();
   header.urgent = !may_copy || is_short_of_room();
+  if (may_copy && message.size() <= copy_at_once_bytes_max) {
+    send_and_copy(channel, header, message);
+    return commons_.host.sent(envelope.lane, context);
+  }
   channel.outbox.push(header, message, context);
   post(channel);
-  if (may_copy && message.size() <= copy_at_once_bytes_max) channel.outbox.copy_newest();
 }
 
 bool Channels::try_inject(const Envelope& envelope, ByteView message) {
@@ -44,10 +52,25 @@ bool Channels::try_inject(const Envelope& envelope, ByteView message) {
   if (!channel.outbox.has_room_for_copy()) return false;
   FrameHeader header = header_for(envelope, message);
   header.urgent = is_short_of_room();
-  channel.outbox.push(header, message, std::nullopt);
-  post(channel);
-  channel.outbox.copy_newest();
+  send_and_copy(channel, header, message);
   return true;
+}
+
+// If nothing is ahead of it, the message is in flight while the outbox takes it in.
+void Channels::send_and_copy(Channel& channel, FrameHeader& header, ByteView message) {
+  Outbox& outbox = channel.outbox;
+  if (!channel.link.writable || channel.has_more_to_write() || !outbox.has_credit()) {
+    outbox.push_copy(header, message);
+    return post(channel);
+  }
+  header.sequence = outbox.next_sequence();
+  header.credit = channel.link.credit_granted;
+  header.received = channel.received;
+  const std::array pieces{bytes_of(header), message};
+  const std::size_t written = commons_.host.write(channel.peer, pieces);
+  outbox.push_copy(header, message);
+  note_written(channel, written, total_bytes(pieces));
+  channel.used = true;
 }
 
 // Only acknowledgements free copies, and let links rest so that others can take their place.
@@ -103,9 +126,7 @@ bool Channels::write_frames(Channel& channel) {
                                                     : outbox.gather(channel.stamp(), pieces_);
   if (count == 0) return false;
   const auto pieces = std::span(pieces_).first(count);
-  const std::size_t written = commons_.host.write(channel.peer, pieces);
-  channel.link.writable = written == total_bytes(pieces);
-  if (outbox.advance(written)) note_announced(channel);
+  note_written(channel, commons_.host.write(channel.peer, pieces), total_bytes(pieces));
   return true;
 }
 

@@ -23,7 +23,7 @@ class AgentLine {
   // The channels have few messages outstanding, which bounds the queue.
   void queue(const protocol::FromRank& message);
   bool all_sent() const { return queue_.empty(); }
-  void send_queued();
+  [[gnu::cold]] void send_queued();
 
   std::optional<Call> receive();
   pollfd wait_entry() const;

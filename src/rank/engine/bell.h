@@ -22,7 +22,7 @@ class Bell {
   void sleep(Lock& lock, Instant until, pollfd first, pollfd second = {.fd = -1});
 
  private:
-  void start_ringing();
+  [[gnu::cold]] void start_ringing();
 
   Fd event_;
   unsigned sleepers_ = 0;

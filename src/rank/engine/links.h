@@ -57,7 +57,7 @@ class Links {
   bool resume_writing(Slot& slot);
   void stop_holding(Slot& slot);
   void watch(Slot& slot, std::uint32_t events);
-  void erase_closed();
+  [[gnu::cold]] void erase_closed();
 
   protocol::channel::Channels& channels_;
   Fd epoll_;

@@ -27,8 +27,8 @@ class Mutex {
   }
 
  private:
-  void sleep_while_held();
-  void wake_sleepers();
+  [[gnu::cold]] void sleep_while_held();
+  [[gnu::cold]] void wake_sleepers();
 
   std::atomic<bool> held_ = false;
   std::atomic<std::uint32_t> wanted_ = 0;  // a futex
