@@ -30,12 +30,13 @@ double rise_of(const Condition& node) {
   return node.waiting - node.waiting_before.value_or(node.waiting);
 }
 
-// Each is measured against its own past, as ranks with little work have always waited much.
+// Each is measured against its own past, as ranks with little work have always waited much. A node
+// that the job has come to wait for waits no more than it did; if it does, the phase has changed.
 bool made_others_wait(const Condition& own, std::span<const Condition> well) {
   const double least_rise = rise_of(std::ranges::min(well, {}, rise_of));
   const double usual_rise = median(well, rise_of);
   return own.waiting_before && least_rise > 0 && usual_rise >= rise_min &&
-         rise_of(own) < usual_rise - rise_min;
+         rise_of(own) < std::min(rise_min, usual_rise - rise_min);
 }
 
 bool sets_the_pace(const Condition& own, std::span<const Condition> well) {
