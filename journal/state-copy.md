@@ -34,14 +34,20 @@ pages that look the same. The destination just allocates the others. Another rou
 one settled two thirds of what was left. Ranks that rewrite all of 6 GB sent at most 10 MB more than
 with stop-and-copy. A rank under 16 MB has no pre-copy.
 
-TCP would fill the link's queue, so the node paces its pre-copies by the queueing delay
-(`agent/moves/courtesy.h`). Pacing was not compared with none.
+## Pacing
 
-At first there was one probe. The soak, on a starved machine, had a drain of 48 MB that did not end in
-180 s. With the agent stopped now and then by hand, 1 of 16 pre-copies took 46 s and the others about
-2.5 s. A probe in which the agent hardly runs sets a floor of kilobytes a second, and on a busy node the
-delay never falls far enough for the rate to rise. So a rate that stays at its floor for 2 s is probed
-again. The slowest of 32 then took 3.8 s.
+TCP would fill the link's queue, and each of the job's messages would wait in it.
+
+The first rule backed off whenever round trips grew by 300 µs. It needed a floor, then a second probe for
+when the agent had hardly run in the first (a drain of 48 MB had not ended in 180 s), then a test for a trickle
+(a minute for 9 MB). And on real machines, whose round trips always vary by more, it still sat at its floor.
+
+Now there is one rule (`agent/moves/courtesy.h`): every 2 s go at full speed for 80 ms, and in between at
+four fifths of what that reached. The probe's clock runs only during writes, so a trickle looks like a fast link,
+and a bad probe lasts 2 s.
+
+Under `--timeout` the node judges all its pre-copies as one (`protocol/move/precopy_time.h`), and no rank
+freezes while another's goes on.
 
 ## Packing
 

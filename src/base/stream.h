@@ -2,7 +2,6 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "base/time.h"
 
 namespace ferry {
 
@@ -12,9 +11,6 @@ class Stream {
   virtual ~Stream() = default;
   virtual Result<> write(ByteView bytes) = 0;
   virtual Result<> read(MutableByteView bytes) = 0;  // fills all of `bytes`
-
-  // How long what was last written has waited in the network's queues.
-  virtual Duration queueing_delay() const { return {}; }
 
   // From any thread: makes the present call and all later ones fail, at both ends.
   virtual void cancel() = 0;

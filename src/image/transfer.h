@@ -7,7 +7,6 @@
 #include <atomic>
 
 #include "base/stream.h"
-#include "base/time.h"
 #include "image/process.h"
 
 namespace ferry::image {
@@ -21,6 +20,12 @@ struct Manifest {
 // One or more, between the same two hosts and in the same order at both ends.
 using Streams = std::span<const std::unique_ptr<Stream>>;
 
+// Shared between a pre-copy and another thread, which oversees it.
+struct Headway {
+  std::atomic<std::uint64_t> unsent_bytes = 0;  // roughly what a freeze would have to send now
+  std::atomic<bool> cut_short = false;
+};
+
 class Departure {
  public:
   explicit Departure(Process& process);
@@ -30,10 +35,10 @@ class Departure {
   Result<Manifest> inspect();
 
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
-  // and the whole move can still end by `due`. Without tracking, which older kernels lack anyway,
-  // the freeze has to read all those pages once more.
+  // and is not cut short. Without tracking, which older kernels lack anyway, the freeze has to read
+  // all those pages once more.
   enum class Tracking : bool { off, if_possible };
-  Result<> send_ahead(Streams streams, const std::atomic<Instant>& due, Tracking tracking);
+  Result<> send_ahead(Streams streams, Headway& headway, Tracking tracking);
 
   // Stops every thread, and gives up if one is stuck for seconds or starved for a minute. After an
   // error the process runs.

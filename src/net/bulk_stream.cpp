@@ -1,7 +1,7 @@
 #include "net/bulk_stream.h"
 
-#include <linux/tcp.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -29,13 +29,6 @@ class TlsStream final : public Stream {
   Result<> write(ByteView bytes) override { return transfer(bytes, &TlsSocket::write, POLLOUT); }
   Result<> read(MutableByteView bytes) override {
     return transfer(bytes, &TlsSocket::read, POLLIN);
-  }
-
-  Duration queueing_delay() const override {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    (void)getsockopt(socket_.fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    return std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt));
   }
 
   void cancel() override {

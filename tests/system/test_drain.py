@@ -187,6 +187,15 @@ def test_timeout_and_undrain_leave_the_ranks_running_where_they_were(ferry):
     trial.finish()
 
 
+def test_a_small_rank_does_not_freeze_during_the_long_precopy_of_another(ferry):
+    trial = Trial(ferry, "-n 2 --local 2 --slots 2 --spares 1",
+                  settings=["--heavy-ranks", 1, "--heavy-state", "40M", "--rewrite", 0.001])
+    moves = trial.job.drain("local0", "--bandwidth", "5MB/s")["moves"]
+    waits = [move["phase_seconds"]["pre-copy"] for move in moves]
+    assert len(waits) == 2 and min(waits) > 7  # 40 MB take 8 s, and a lone rank waits for 5
+    trial.finish()
+
+
 def test_progress_shows_on_a_terminal(ferry):
     trial = Trial(ferry, "-n 1 --local 2 --spares 1", settings=["--neighbours", 0],
                   timing=["--compute", 0.001])

@@ -50,6 +50,7 @@ Errand::Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* han
       tick_(site.context.loop) {
   amend(terms);
   tick_.every(tick_interval, [this] {
+    oversee_precopies();
     report_progress();
     site_.on_change();
   });
@@ -66,7 +67,6 @@ void Errand::amend(const move::Terms& terms) {
   if (terms.bytes_per_second > 0) terms_.bytes_per_second = terms.bytes_per_second;
   if (!terms.timeout) return;
   due_ = Clock::now() + *terms.timeout;
-  for (Outgoing& outgoing : moves_) outgoing.finish_by(due_);
   deadline_.after(*terms.timeout, [this, seconds = to_seconds(*terms.timeout)] {
     call_off(fmt::format("timed out after {:g} s", seconds));
   });
@@ -216,7 +216,6 @@ void Errand::start_move(Rank rank, NodeId destination, std::span<const protocol:
                          [&](NodeId node) { return !records_[rank].shunned.contains(node); });
   moves_.emplace_back(site_, move::Source::Plan{site_.issue_seat(), rank, here, destination,
                                                 std::move(witnesses), terms_.dry_run});
-  moves_.back().finish_by(due_);
 }
 
 // A node that the user named is asked even if the survey speaks against it, and gives its reason.
@@ -240,6 +239,19 @@ void Errand::lack_room(Rank rank, bool has_slot) {
     refuse(rank,
            "no room: no other node has a free slot; undrain one, or start with more --spares");
   }
+}
+
+// The job should stall once: all give up pre-copy together, and none freezes during another's.
+void Errand::oversee_precopies() {
+  std::vector<move::PrecopyState> states;
+  for (const Outgoing& outgoing : moves_) {
+    if (const auto state = outgoing.precopy_state()) states.push_back(*state);
+  }
+  const auto precopying = [](const Outgoing& outgoing) { return outgoing.machine().precopying(); };
+  if (states.empty() || std::ranges::none_of(moves_, precopying)) return;
+  const bool has_time = move::has_time_to_precopy(states, Clock::now(), due_);
+  for (Outgoing& outgoing : moves_)
+    has_time ? outgoing.keep_waiting() : outgoing.cut_precopy_short();
 }
 
 void Errand::freeze_together() {

@@ -61,6 +61,7 @@ class Errand {
   void start_move(Rank rank, NodeId destination, std::span<const protocol::NodeView> nodes);
   std::optional<NodeId> named_but_untried(Rank rank) const;
   void lack_room(Rank rank, bool has_slot);
+  void oversee_precopies();
   void freeze_together();
   std::string find_obstacle();
   bool may_be_exiting(Rank rank) const;

@@ -28,8 +28,8 @@ class MeteredStream : public Stream {
       const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now)
                                            : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
-      FERRY_TRY(stream_->write(bytes.first(turn.bytes)));
-      if (yielding) throttle_->note_yielding(turn.bytes, stream_->queueing_delay(), Clock::now());
+      const ByteView part = bytes.first(turn.bytes);
+      FERRY_TRY(yielding ? throttle_->write_yielding(*stream_, part) : stream_->write(part));
       meter_->bytes += turn.bytes;
       if (turn.begins <= now) meter_->unthrottled_bytes += turn.bytes;
       bytes = bytes.subspan(turn.bytes);
@@ -68,9 +68,14 @@ Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now) {
   return take_at(rate, std::min(wanted, burst), now);
 }
 
-void Throttle::note_yielding(std::size_t bytes, Duration queueing_delay, Instant now) {
-  const std::lock_guard lock(mutex_);
-  courtesy_.note(bytes, queueing_delay, now);
+Result<> Throttle::write_yielding(Stream& stream, ByteView bytes) {
+  std::unique_lock lock(mutex_);
+  courtesy_.begin_write(Clock::now());
+  lock.unlock();
+  Result<> written = stream.write(bytes);
+  lock.lock();
+  courtesy_.end_write(bytes.size(), Clock::now());
+  return written;
 }
 
 Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant now) {

@@ -25,7 +25,7 @@ class Throttle {
 
   // The same for a pre-copy, which also leaves room for the job's own traffic.
   Turn take_yielding(std::size_t wanted, Instant now);
-  void note_yielding(std::size_t bytes, Duration queueing_delay, Instant now);
+  Result<> write_yielding(Stream& stream, ByteView bytes);
 
  private:
   Turn take_at(std::uint64_t rate, std::size_t bytes, Instant now);

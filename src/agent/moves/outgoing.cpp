@@ -35,6 +35,10 @@ void Outgoing::proceed() {
   feed([](Source& source, Instant now) { source.proceed(now); });
 }
 
+void Outgoing::keep_waiting() {
+  feed([](Source& source, Instant now) { source.keep_waiting(now); });
+}
+
 void Outgoing::abort(std::string reason, Remedy remedy) {
   feed([=](Source& source, Instant now) { source.abort(reason, remedy, now); });
 }
@@ -117,10 +121,11 @@ void Outgoing::act(Source::Precopy) {
   static const Tracking tracking =
       std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr ? Tracking::off : Tracking::if_possible;
   meter_->yielding = true;
+  precopy_began_ = Clock::now();
   take_progress_for_pulse();
   worker_.run(
       [cargo = cargo_] {
-        return cargo->departure->send_ahead(cargo->streams, cargo->due, tracking);
+        return cargo->departure->send_ahead(cargo->streams, cargo->headway, tracking);
       },
       [this](const Result<>& sent) {
         meter_->yielding = false;
@@ -243,6 +248,12 @@ move::Outcome Outgoing::outcome() const {
 
 move::RankProgress Outgoing::progress() const {
   return {rank(), machine().plan().destination, machine().phase(), meter_->bytes, memory_bytes_};
+}
+
+std::optional<move::PrecopyState> Outgoing::precopy_state() const {
+  const bool began = precopy_began_ != Instant();
+  if (!began || !(machine().precopying() || machine().prepared())) return std::nullopt;
+  return move::PrecopyState{precopy_began_, meter_->bytes, cargo_->headway.unsent_bytes};
 }
 
 std::string_view Outgoing::hold_point_before(const Action& action) const {

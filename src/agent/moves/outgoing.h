@@ -7,6 +7,7 @@
 #include "agent/moves/site.h"
 #include "image/transfer.h"
 #include "protocol/move/orders.h"
+#include "protocol/move/precopy_time.h"
 #include "protocol/move/source.h"
 
 namespace ferry::agent {
@@ -17,7 +18,8 @@ class Outgoing final : public Driver<move::Source> {
   ~Outgoing() override;
 
   void proceed();
-  void finish_by(Instant due) { cargo_->due = due; }  // cuts the pre-copy short if need be
+  void keep_waiting();
+  void cut_precopy_short() { cargo_->headway.cut_short = true; }
   void abort(std::string reason, move::Remedy remedy);
 
   // The move is over, and a copy that was given up is gone.
@@ -27,17 +29,18 @@ class Outgoing final : public Driver<move::Source> {
   Rank rank() const { return machine().plan().rank; }
   protocol::MoveReport report() const { return machine().report(); }
   move::RankProgress progress() const;
+  std::optional<move::PrecopyState> precopy_state() const;  // until the flush
 
  private:
   using Source = move::Source;
 
   // What the worker's thread uses. The loop touches it only between the worker's tasks, except to
-  // cancel the streams and to set the time.
+  // cancel the streams and for the headway.
   struct Cargo {
     std::shared_ptr<image::Process> process;
     std::optional<image::Departure> departure;
     image::Manifest manifest;
-    std::atomic<Instant> due = never;
+    image::Headway headway;
     std::array<std::unique_ptr<Stream>, state_streams> streams;
   };
 
@@ -69,6 +72,7 @@ class Outgoing final : public Driver<move::Source> {
   std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
   std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
   std::uint64_t memory_bytes_ = 0;
+  Instant precopy_began_;
   std::uint32_t tree_messages_ = 0;
   move::Seat destination_seat_;
   std::vector<net::Pending> dials_;

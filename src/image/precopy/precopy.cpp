@@ -12,9 +12,6 @@ constexpr std::uint32_t rounds_max = 5;
 // So little takes less time in the freeze than the freeze's other steps.
 constexpr std::uint64_t negligible_bytes = mebibyte;
 
-// For the rest of the move, beside its bytes.
-constexpr Duration deadline_margin = 1s;
-
 // At another place in each page, so that no stride of the program's escapes all glimpses.
 Range glimpsed_part(Address page) {
   return {page + page / page_bytes * 37 * glimpse_bytes % page_bytes, glimpse_bytes};
@@ -51,26 +48,24 @@ Ranges pages_of(Precopy::Batch entries) {
 Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> tracker)
     : memory_(std::move(memory)), ledger_(std::move(pages)), tracker_(std::move(tracker)) {}
 
-Result<> Precopy::send_round(Streams streams, const std::atomic<Instant>& due) {
+Result<> Precopy::send_round(Streams streams, Headway& headway) {
   const Ranges unsettled = find_unsettled();
   const Ranges pieces = pieces_around(unsettled);
-  began_ = Clock::now();
-  unsettled_bytes_ = size_of(unsettled);
-  sent_bytes_ = 0;
+  const Instant began = Clock::now();
+  headway.unsent_bytes = size_of(unsettled);
   for (const Range& piece : pieces) take_glimpses(unsettled_in(piece, unsettled));
-  std::this_thread::sleep_until(began_ + between_glimpses);
-  sending_began_ = Clock::now();
-  std::atomic_flag late;
+  std::this_thread::sleep_until(began + between_glimpses);
   FERRY_TRY(send_batches(streams, PageSender::Packing::never, pieces.size(),
                          [&](PageSender& sender, std::size_t piece) {
-                           if (!has_time(due)) late.test_and_set();
-                           if (late.test()) return Result<>();
-                           return send_steady(sender, unsettled_in(pieces[piece], unsettled));
+                           if (headway.cut_short) return Result<>();
+                           return send_steady(sender, unsettled_in(pieces[piece], unsettled),
+                                              headway);
                          }));
   watched_ = ledger_.watched();
   const std::uint64_t left = size_of(find_unsettled());
-  another_round_pays_ = ++rounds_ < rounds_max && !late.test() && left > negligible_bytes &&
-                        left < unsettled_bytes_ / 3;
+  if (tracker_) headway.unsent_bytes = left;
+  another_round_pays_ = ++rounds_ < rounds_max && !headway.cut_short && left > negligible_bytes &&
+                        left < size_of(unsettled) / 3;
   return {};
 }
 
@@ -106,10 +101,11 @@ Precopy::Entries Precopy::take_glimpses(const Entries& entries) const {
   return steady;
 }
 
-Result<> Precopy::send_steady(PageSender& sender, const Entries& entries) {
+Result<> Precopy::send_steady(PageSender& sender, const Entries& entries, Headway& headway) {
   const Entries steady = take_glimpses(entries);
   watch(steady);
   for (const Batch batch : batches_of(steady)) FERRY_TRY(send_batch(sender, batch));
+  headway.unsent_bytes -= steady.size() * page_bytes;
   Entries empty;
   std::ranges::copy_if(entries, std::back_inserter(empty),
                        [&](const Ledger::Entry* entry) { return rounds_ == 0 && !entry->filled; });
@@ -125,9 +121,7 @@ Result<> Precopy::send_batch(PageSender& sender, Batch batch) {
   return sender.send(pages, [&](Address, ByteView contents) {
     Ledger::Entry& entry = **next++;
     entry.watched = true;
-    const bool needed = ledger_.update(entry, contents);
-    if (needed) sent_bytes_ += page_bytes;
-    return needed;
+    return ledger_.update(entry, contents);
   });
 }
 
@@ -140,18 +134,6 @@ void Precopy::watch(const Entries& entries) {
   for (const Range& written : tracker_->protect(span).value_or(Ranges{span})) {
     for (Ledger::Entry& entry : ledger_.entries(written)) entry.watched = false;
   }
-}
-
-// Until the link's speed is known, a tenth of the time may be spent.
-bool Precopy::has_time(Instant due) const {
-  const Instant now = Clock::now();
-  const Duration left = due - now;
-  const std::uint64_t sent = sent_bytes_;
-  if (sent < 32 * mebibyte) return now - began_ < left / 10;
-  const double seconds_for_rest = to_seconds(now - sending_began_) *
-                                  static_cast<double>(unsettled_bytes_ - sent) /
-                                  static_cast<double>(sent);
-  return 1.5 * seconds_for_rest < to_seconds(left - deadline_margin);
 }
 
 }  // namespace ferry::image

@@ -5,11 +5,10 @@
 // destination merely allocates them. A wrong guess costs time only: the Ledger has the last word.
 #pragma once
 
-#include <atomic>
-
 #include "image/memory/page_stream.h"
 #include "image/precopy/ledger.h"
 #include "image/precopy/write_tracker.h"
+#include "image/transfer.h"
 
 namespace ferry::image {
 
@@ -19,8 +18,7 @@ class Precopy {
 
   Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> tracker);
 
-  // Sends one round, but no more of it than leaves time to send the rest by `due`.
-  Result<> send_round(Streams streams, const std::atomic<Instant>& due);
+  Result<> send_round(Streams streams, Headway& headway);
   bool another_round_pays() const { return another_round_pays_; }
 
   // Of the frozen process: the pages that the destination is known to have as they are.
@@ -34,10 +32,9 @@ class Precopy {
 
   Entries unsettled_in(Range piece, const Ranges& unsettled);
   Entries take_glimpses(const Entries& entries) const;
-  Result<> send_steady(PageSender& sender, const Entries& entries);
+  Result<> send_steady(PageSender& sender, const Entries& entries, Headway& headway);
   Result<> send_batch(PageSender& sender, Batch batch);
   void watch(const Entries& entries);
-  bool has_time(Instant due) const;
   Ranges find_unsettled() const;
 
   RemoteMemory memory_;
@@ -46,12 +43,6 @@ class Precopy {
   Ranges watched_;
   std::uint32_t rounds_ = 0;
   bool another_round_pays_ = true;
-
-  // Of the present round.
-  Instant began_;
-  Instant sending_began_;
-  std::uint64_t unsettled_bytes_ = 0;
-  std::atomic<std::uint64_t> sent_bytes_ = 0;
 };
 
 }  // namespace ferry::image

@@ -193,8 +193,7 @@ Result<Manifest> Departure::inspect() {
       manifest.requirements.size(), requirements_bytes_max);
 }
 
-Result<> Departure::send_ahead(Streams streams, const std::atomic<Instant>& due,
-                               Tracking tracking) {
+Result<> Departure::send_ahead(Streams streams, Headway& headway, Tracking tracking) {
   FERRY_CHECK(!state_->precopy && !state_->tracer && !streams.empty());
   FERRY_TRY(state_->begin_precopy(tracking));
   if (!state_->precopy) return {};
@@ -203,7 +202,7 @@ Result<> Departure::send_ahead(Streams streams, const std::atomic<Instant>& due,
   FERRY_TRY(send_message(stream, Stage(state_->early)));
   while (state_->precopy->another_round_pays()) {
     FERRY_TRY(send_message(stream, Stage(PrecopyRound{})));
-    FERRY_TRY(state_->precopy->send_round(streams, due));
+    FERRY_TRY(state_->precopy->send_round(streams, headway));
     FERRY_TRY(receive_message<bool>(stream));
   }
   state_->locks.observe(state_->process.kept->pid());

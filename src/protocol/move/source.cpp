@@ -53,6 +53,10 @@ void Source::on_precopied(Instant now) {
   if (step_ == Step::precopying) enter(Step::gathering, now);
 }
 
+void Source::keep_waiting(Instant now) {
+  if (step_ == Step::gathering) enter(Step::gathering, now);
+}
+
 void Source::proceed(Instant now) {
   if (step_ != Step::gathering) return;
   flush_began_ = now;

@@ -56,8 +56,10 @@ class Source {
 
   // A prepared move waits a while for proceed(), so that the ranks of a drain freeze together.
   bool preparing() const { return step_ < Step::gathering; }
+  bool precopying() const { return step_ == Step::precopying; }
   bool prepared() const { return step_ == Step::gathering; }
   void proceed(Instant now);
+  void keep_waiting(Instant now);  // that while begins anew
 
   // For any failure or change of mind. Once the vote has begun the move may commit all the same.
   void abort(std::string reason, Remedy remedy, Instant now);

@@ -55,14 +55,15 @@ struct Move {
 
   // `meanwhile` is called between the pre-copy and the freeze. Returns the bytes sent after it.
   std::uint64_t copy_ahead(const Route& route, Departure::Tracking tracking,
-                           const std::function<void()>& meanwhile, Instant due = never) {
+                           const std::function<void()>& meanwhile, bool cut_short = false) {
     must(prepare());
     auto received = std::async(std::launch::async, [&] {
       Result<> outcome = arrival->receive(route.receiving);
       if (!outcome) route.first().cancel();
       return outcome;
     });
-    Result<> sent = departure.send_ahead(route.sending, due, tracking);
+    Headway headway{.cut_short = cut_short};
+    Result<> sent = departure.send_ahead(route.sending, headway, tracking);
     const std::uint64_t ahead = route.first().written;
     if (sent) meanwhile();
     sent = sent.and_then([&] { return departure.freeze(); }).and_then([&] {

@@ -93,7 +93,7 @@ TEST_P(Precopy, MappingThatGrewIsOneMappingAfterwards) {
 
 TEST_P(Precopy, GivesWayToADeadline) {
   Move attempt(hosted);
-  EXPECT_GT(attempt.copy_ahead(Route(), GetParam(), [] {}, Clock::now()), 48 * mebibyte);
+  EXPECT_GT(attempt.copy_ahead(Route(), GetParam(), [] {}, /*cut_short=*/true), 48 * mebibyte);
   attempt.departure.thaw();
 }
 

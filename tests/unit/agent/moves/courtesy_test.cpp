@@ -4,24 +4,32 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 namespace ferry::agent {
 namespace {
 
 // A link whose queue holds 5 ms, with a pre-copy and the job's own traffic on it.
 struct Link {
+  // A write takes the time of a copy, and waits while the queue is full.
+  void write(std::uint64_t bytes, Duration stall = 0s) {
+    const auto size = static_cast<double>(bytes);
+    const auto allowed = static_cast<double>(courtesy.bytes_per_second(now));
+    const Instant next_turn = now + from_seconds(allowed > 0 ? size / allowed : 0);
+    courtesy.begin_write(now);
+    empty_at = std::max(empty_at, now) + from_seconds(size / (capacity - job_rate));
+    now = std::max(now + stall + from_seconds(size / 5e9), empty_at - 5ms);
+    courtesy.end_write(bytes, now);
+    now = std::max(now, next_turn);
+  }
+
   void run(Duration time) {
-    constexpr Duration tick = 200us;
     sent = 0;
     queued_share = 0;
-    for (const Instant end = now + time; now < end; now += tick) {
-      const auto allowed = static_cast<double>(courtesy.bytes_per_second(now));
-      const double most = queue < 5ms ? 2 * capacity : std::max(capacity - job_rate, capacity / 2);
-      const double rate = allowed == 0 ? most : std::min(allowed, most);
-      queue += from_seconds(to_seconds(tick) * ((rate + job_rate) / capacity - 1));
-      queue = std::clamp<Duration>(queue, 0s, 5ms);
-      courtesy.note(static_cast<std::uint64_t>(rate * to_seconds(tick)), queue, now);
-      sent += rate * to_seconds(tick);
-      if (queue > 500us) queued_share += to_seconds(tick) / to_seconds(time);
+    for (const Instant end = now + time; now < end; sent += 16 * kibibyte) {
+      const Instant before = now;
+      write(16 * kibibyte);
+      if (empty_at > now + 500us) queued_share += to_seconds(now - before) / to_seconds(time);
     }
   }
 
@@ -29,7 +37,7 @@ struct Link {
   double job_rate = 0;
   Courtesy courtesy;
   Instant now = Instant() + 1h;
-  Duration queue{};
+  Instant empty_at;
   double sent = 0;
   double queued_share = 0;
 };
@@ -44,27 +52,45 @@ TEST(Courtesy, UsesMostOfWhatIsFreeAndRarelyQueues) {
 }
 
 TEST(Courtesy, IsNotStarvedByAJobThatFillsTheLink) {
-  Link link{1250e6, 1250e6};
+  Link link{1250e6, 625e6};  // TCP gives each a half
   link.run(10s);
-  EXPECT_GT(link.sent / 10, link.capacity / 10);
+  EXPECT_GT(link.sent / 10, link.capacity / 3);
 }
 
-// On an overloaded node every round trip is slow, so the rate never rises by itself.
-TEST(Courtesy, RecoversFromAProbeDuringWhichTheAgentHardlyRan) {
-  Link link{1250e6, 1250e6};
-  link.courtesy.note(4'000'000, 1ms, link.now);
-  for (int writes = 0; writes < 3; ++writes) link.courtesy.note(16'000, 1ms, link.now += 1s);
-  link.queue = 5ms;
-  link.run(10s);
-  EXPECT_GT(link.sent / 10, link.capacity / 10);
-}
-
-TEST(Courtesy, DoesNotTakeATrickleOnARestlessNetworkForTheLinksSpeed) {
+TEST(Courtesy, FollowsALinkThatGetsBusier) {
   Link link{1250e6};
-  link.courtesy.note(4'000'000, 1ms, link.now);
-  for (int write = 0; write < 100; ++write) link.courtesy.note(4096, 1ms, link.now += 10ms);
+  link.run(3s);
+  link.job_rate = link.capacity / 2;
+  link.run(3s);
+  link.run(10s);
+  EXPECT_LT(link.queued_share, 0.1);
+}
+
+TEST(Courtesy, RecoversFromAProbeDuringWhichTheAgentHardlyRan) {
+  Link link{1250e6};
+  for (int writes = 0; writes < 2; ++writes) link.write(16'000, 1s);
+  link.run(10s);
+  EXPECT_GT(link.sent / 10, link.capacity / 2);
+}
+
+TEST(Courtesy, DoesNotTakeATrickleForTheLinksSpeed) {
+  Link link{1250e6};
+  for (int writes = 0; writes < 100; ++writes, link.now += 10ms) link.write(4096);
   link.run(1s);
   EXPECT_GT(link.sent, link.capacity / 2);
+}
+
+TEST(Courtesy, CountsTheTimeOfOverlappingWritesOnce) {
+  Link one{1250e6};
+  one.run(1s);
+  Courtesy eight;
+  Instant now = one.now;
+  for (int writers = 0; writers < 7; ++writers) eight.begin_write(now);
+  for (int writes = 0; writes < 1000; ++writes) {
+    eight.begin_write(now);
+    eight.end_write(1'250'000, now += 1ms);
+  }
+  EXPECT_NEAR(eight.bytes_per_second(now), one.courtesy.bytes_per_second(one.now), 20e6);
 }
 
 }  // namespace

@@ -56,6 +56,16 @@ TEST_F(MoveSource, WaitsForItsDrainButNotForEver) {
   EXPECT_TRUE(ran);
 }
 
+TEST_F(MoveSource, WaitsLongerWhenToldTo) {
+  pulse = true;
+  proceeds = false;
+  start();
+  pass(timing.gather - 50ms);
+  source->keep_waiting(now);
+  pass(timing.gather - 50ms);
+  EXPECT_TRUE(source->prepared());
+}
+
 TEST_F(MoveSource, GivesUpOnARankThatDoesNotFlush) {
   pulse = true;
   flushes = false;

@@ -1,0 +1,21 @@
+// Whether a node's pre-copies may go on although its ranks must be gone by some time.
+//
+// They share one link, and a rank that freezes stalls the whole job. So they are judged as one.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/time.h"
+
+namespace ferry::protocol::move {
+
+struct PrecopyState {
+  Instant began;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t unsent_bytes = 0;  // that a freeze would have to send now
+};
+
+bool has_time_to_precopy(std::span<const PrecopyState> precopies, Instant now, Instant due);
+
+}  // namespace ferry::protocol::move
