@@ -61,6 +61,7 @@ void SlowNodeWatch::take_vitals() {
   };
   const std::vector<Patient> patients = find_patients();
   carry_out();
+  tree_.note_waiting(watchman_.waiting());
   if (patients.empty() || moves_.is_busy()) {  // a move's own work is no sign of anything
     counters_.reset();
     return go_on();
@@ -82,7 +83,7 @@ void SlowNodeWatch::enter(Counters counters, double probe_rate) {
         context_.self, vitals.waiting, vitals.running, vitals.queued, vitals.busy_threads,
         vitals.cpus, vitals.strangers, vitals.stolen, vitals.busiest, vitals.io_pressure,
         vitals.io_bytes_per_second, vitals.probe_rate);
-  watchman_.on_vitals(vitals, Clock::now());
+  watchman_.on_vitals(vitals, tree_.least_waiting(), Clock::now());
   carry_out();
 }
 

@@ -30,6 +30,10 @@ void Tree::handed_over(Rank rank, Location to) {
   membership_.apply([&](Member& member, Instant now) { member.handed_over(rank, to, now); });
 }
 
+void Tree::note_waiting(double share) {
+  membership_.apply([=](Member& member, Instant) { member.note_waiting(share); });
+}
+
 void Tree::stop_job(protocol::Verdict verdict) {
   membership_.apply([&](Member& member, Instant now) { member.stop_job(verdict, now); });
 }

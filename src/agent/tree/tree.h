@@ -28,6 +28,10 @@ class Tree {
 
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
 
+  // Shares of time spent waiting for messages: this node's, and the job's least, seconds old.
+  void note_waiting(double share);
+  double least_waiting() const { return membership_->least_waiting(); }
+
   // After the verdict: it was this node's own, and the job may be going on elsewhere.
   bool has_given_up() const { return membership_->has_given_up(); }
 

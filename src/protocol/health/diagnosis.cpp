@@ -30,13 +30,12 @@ double rise_of(const Condition& node) {
   return node.waiting - node.waiting_before.value_or(node.waiting);
 }
 
-// Each is measured against its own past, as ranks with little work have always waited much. A node
-// that the job has come to wait for waits no more than it did; if it does, the phase has changed.
+// Each is measured against its own past, as ranks with little work have always waited much.
 bool made_others_wait(const Condition& own, std::span<const Condition> well) {
   const double least_rise = rise_of(std::ranges::min(well, {}, rise_of));
   const double usual_rise = median(well, rise_of);
   return own.waiting_before && least_rise > 0 && usual_rise >= rise_min &&
-         rise_of(own) < std::min(rise_min, usual_rise - rise_min);
+         rise_of(own) < usual_rise - rise_min;
 }
 
 bool sets_the_pace(const Condition& own, std::span<const Condition> well) {
@@ -72,7 +71,8 @@ std::string describe_waiting(const Condition& own, std::span<const Condition> we
 
 }  // namespace
 
-std::optional<std::string> diagnose(const Chart& chart, std::span<const Condition> peers) {
+std::optional<std::string> diagnose(const Chart& chart, std::span<const Condition> peers,
+                                    double least_waiting_in_job) {
   const std::optional<Ailment> ailment = chart.ailment();
   if (!ailment || peers.empty()) return std::nullopt;
   const Condition own = chart.condition(ailment->duration);
@@ -83,7 +83,9 @@ std::optional<std::string> diagnose(const Chart& chart, std::span<const Conditio
   if (1 - (1 - own.waiting) * ailment->loss > speed_ratio_max) return std::nullopt;
 
   // If another node waits less, the others may be waiting for that one, after a change of phase.
-  if (own.waiting > least_waiting(peers) + hardly_waits) return std::nullopt;
+  // That may be any one node of the job, though the peers' word is the fresher.
+  const double least = std::min(least_waiting_in_job, least_waiting(peers));
+  if (own.waiting > least + hardly_waits) return std::nullopt;
 
   std::vector<Condition> well;
   std::ranges::copy_if(peers, std::back_inserter(well), is_faster, &Condition::speed);

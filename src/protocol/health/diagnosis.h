@@ -13,7 +13,8 @@
 namespace ferry::protocol::health {
 
 // What was seen, in the user's words, if the node holds the job back.
-std::optional<std::string> diagnose(const Chart& chart, std::span<const Condition> peers);
+std::optional<std::string> diagnose(const Chart& chart, std::span<const Condition> peers,
+                                    double least_waiting_in_job);
 
 // The audition that stands for this node's ranks.
 Audition audition_for(const Chart& chart);

@@ -42,14 +42,14 @@ void Watchman::on_ranks_changed(std::uint32_t count, Instant now) {
   if (count == 0 && !std::exchange(suspicion_, {}).empty()) actions_.emplace_back(Suspect{});
 }
 
-void Watchman::on_vitals(const Vitals& vitals, Instant now) {
+void Watchman::on_vitals(const Vitals& vitals, double least_waiting, Instant now) {
   chart_.add(vitals);
   if (!chart_.is_long_enough()) return;
   std::vector<Condition> conditions;
   for (const auto& [node, condition] : peers_) {
     if (condition) conditions.push_back(*condition);
   }
-  const std::optional<std::string> finding = diagnose(chart_, conditions);
+  const std::optional<std::string> finding = diagnose(chart_, conditions, least_waiting);
   conclude(finding);
   consult();
   if (!spares_.empty() && now >= audition_ends_) handle(spares_.back(), Performance{}, now);

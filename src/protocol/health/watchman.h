@@ -36,7 +36,8 @@ class Watchman {
 
   Watchman(NodeId self, NodeId node_count, bool may_drain);
 
-  void on_vitals(const Vitals& vitals, Instant now);  // every sample_period, while it has ranks
+  // Every sample_period while it has ranks, with the least waiting() of all the job's nodes.
+  void on_vitals(const Vitals& vitals, double least_waiting, Instant now);
   void on_ranks_changed(std::uint32_t count, Instant now);  // and whenever one moves
   void on_cordon(bool is_open) { is_open_ = is_open; }
   void receive(NodeId from, const Message& message, Instant now);
@@ -45,6 +46,7 @@ class Watchman {
   void on_drain_failed(Instant now) { back_off(now); }
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  double waiting() const { return chart_.is_long_enough() ? chart_.recent().waiting : 1; }
   const std::string& suspicion() const { return suspicion_; }  // empty if none
 
  private:

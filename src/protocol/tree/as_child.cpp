@@ -45,6 +45,7 @@ void Member::beat() {
                                 .changes = table_.changes_after(parent_->acknowledged),
                                 .history_received = parent_->history_received,
                                 .roll_call = parent_->roll_call_answered,
+                                .least_waiting = least_waiting_in_subtree(),
                                 .facts = facts_,
                                 .dead = dead_,
                                 .gossip = annals_.tell(parent_->annals)});

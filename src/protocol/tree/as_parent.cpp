@@ -20,6 +20,7 @@ void Member::handle(NodeId from, const Heartbeat& heartbeat) {
            .received = child.received,
            .history_sent = std::min(heartbeat.history_received, table_.sequence()),
            .roll_call = heartbeat.roll_call,
+           .least_waiting = heartbeat.least_waiting,
            .retired = heartbeat.retired || from == launcher_node,
            .annals = std::move(child.annals)};
   merge(heartbeat.gossip, child.annals);
@@ -147,6 +148,12 @@ bool Member::roll_call_answered() const {
     const bool excused = node == launcher_node || (child.retired && !bulletin_.calls_retired);
     return excused || child.roll_call == bulletin_.roll_call;
   });
+}
+
+double Member::least_waiting_in_subtree() const {
+  double least = waiting_;
+  for (const auto& [node, child] : children_) least = std::min(least, child.least_waiting);
+  return least;
 }
 
 }  // namespace ferry::protocol::tree

@@ -30,6 +30,7 @@ void Member::publish() {
   const auto launcher = children_.find(launcher_node);
   Bulletin bulletin = bulletin_;
   bulletin.attended = launcher != children_.end() && !launcher->second.leaving;
+  bulletin.least_waiting = least_waiting_in_subtree();
   bulletin.ranks_accounted = judge_->ledger().accounted();
   if (judge_->ledger().complete()) bulletin.elders = judge_->elders();
   adopt(bulletin);

@@ -73,6 +73,7 @@ class Member {
   void report_now(Instant now);
   void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
   void record(Duration unix_time, history::Event::Content content);
+  void note_waiting(double share) { waiting_ = share; }  // goes with the next heartbeat
   void finish(Instant now);
   void retire(Instant now);
   void rejoin(Instant now);
@@ -87,6 +88,7 @@ class Member {
 
   bool has_given_up() const { return facts_.ending && !facts_.ending->binding; }
   bool sees_every_rank() const { return bulletin_.ranks_accounted == spec_.rank_count(); }
+  double least_waiting() const { return bulletin_.least_waiting; }
   // The next hop on the way to the launcher, while there is one.
   std::optional<NodeId> toward_launcher() const;
   std::optional<NodeId> parent() const;
@@ -114,6 +116,7 @@ class Member {
     std::uint64_t received = 0;
     std::uint64_t history_sent = 0;
     std::uint64_t roll_call = 0;
+    double least_waiting = 1;
     NodeId told_root = 0;
     bool told_attended = false;
     bool retired = false;
@@ -182,6 +185,7 @@ class Member {
   void tell_heirs();
   bool is_heir(NodeId node) const;
   bool roll_call_answered() const;
+  double least_waiting_in_subtree() const;
 
   // search.cpp
   void search();
@@ -229,6 +233,7 @@ class Member {
 
   Table table_;
   Record own_;
+  double waiting_ = 1;
   std::map<Rank, std::pair<Location, Instant>> handovers_;
   Facts facts_;
   history::Annals annals_;

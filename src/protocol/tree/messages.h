@@ -67,6 +67,7 @@ struct Bulletin {
   bool calls_retired = false;   // and those last known as retired are waited for too
   bool attended = false;        // a launcher hangs on the root
   bool dismissed = false;       // the job is over, and everyone may go
+  double least_waiting = 1;     // the share of its time that any node waits for messages
 };
 
 // From child to parent. The first one attaches the child.
@@ -77,6 +78,7 @@ struct Heartbeat {
   Changes changes;
   std::uint64_t history_received = 0;
   std::uint64_t roll_call = 0;  // the last that the whole subtree has answered
+  double least_waiting = 1;     // in the subtree
   Facts facts;
   std::vector<Identity> dead;  // from the launcher; incarnation 0 if it never heard of one
   history::Gossip gossip;

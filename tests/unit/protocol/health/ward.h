@@ -53,8 +53,10 @@ class Ward {
   // One period: a sample for each node that has one.
   void feed(std::span<const std::optional<Vitals>> samples) {
     now_ += sample_period;
+    const double least = std::ranges::min_element(watchmen, {}, &Watchman::waiting)->waiting();
     for (NodeId node = 0; node < samples.size(); ++node) {
-      if (samples[node] && nodes[node].work > 0) watchmen[node].on_vitals(*samples[node], now_);
+      if (samples[node] && nodes[node].work > 0)
+        watchmen[node].on_vitals(*samples[node], least, now_);
     }
     for (bool busy = true; std::exchange(busy, false);) {
       for (NodeId node = 0; node < nodes.size(); ++node) busy |= carry_out(node);

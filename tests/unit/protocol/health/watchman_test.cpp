@@ -156,12 +156,13 @@ TEST(Watchman, DoesNotBlameANodeThatMostlyWaitsItself) {
 }
 
 // As seen on real machines: the work falls on one node, which the ailing one happens not to ask.
-TEST(Watchman, DoesNotBlameANodeThatWaitsMoreThanItDidWhenWell) {
+TEST(Watchman, DoesNotBlameANodeWhileOneThatItHasNotAskedSetsThePace) {
   const Vitals before{.waiting = 0.4, .running = 0.9, .probe_rate = Ward::probe_rate};
   Ward ward(16, 1);
   std::vector<std::optional<Vitals>> samples(16, before);
   for (int sample = 0; sample < 30; ++sample) ward.feed(samples);
   samples.assign(16, Vitals{.waiting = 0.86, .running = 0.7, .probe_rate = Ward::probe_rate});
+  samples[15] = {.waiting = 0.02, .running = 0.9, .probe_rate = Ward::probe_rate};
   samples[7] = {.waiting = 0.6, .running = 0.2, .queued = 0.16, .probe_rate = Ward::probe_rate};
   for (int sample = 0; sample < 30; ++sample) ward.feed(samples);
   EXPECT_THAT(ward.suspected, testing::IsEmpty());

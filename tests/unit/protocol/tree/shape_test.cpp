@@ -198,5 +198,14 @@ TEST(TreeShape, AnHeirCanSpeakForASilentRoot) {
   EXPECT_TRUE(std::ranges::all_of(guess.ranks, &RankView::accounted));
 }
 
+TEST(TreeShape, EveryNodeLearnsTheLeastWaitingAndForgetsIt) {
+  World world({.nodes = 130});
+  for (const double share : {0.1, 0.7}) {
+    world.apply(129, [=](Member& member, Instant) { member.note_waiting(share); });
+    world.run_for(8s);
+    for (NodeId node = 0; node < 130; ++node) EXPECT_EQ(world[node].member->least_waiting(), share);
+  }
+}
+
 }  // namespace
 }  // namespace ferry::protocol::tree
