@@ -27,12 +27,10 @@ constexpr Duration prefault_time_max = 5s;
 constexpr Duration idle_credit_max = 20ms;
 constexpr std::uint32_t packing_backoff_max = 32;
 
-Result<> check_batch(const Ranges& runs) {
-  const auto fits = [](Range run) {
-    return run.size % page_bytes == 0 && run.size <= block_bytes_max;
-  };
-  if (runs.size() <= batch_pages_max && std::ranges::all_of(runs, fits) &&
-      size_of(runs) <= block_bytes_max) {
+Result<> check_pages(const Ranges& runs, std::uint64_t bytes_max) {
+  const auto fits = [&](Range run) { return run.size % page_bytes == 0 && run.size <= bytes_max; };
+  if (runs.size() <= bytes_max / page_bytes && std::ranges::all_of(runs, fits) &&
+      size_of(runs) <= bytes_max) {
     return {};
   }
   return fail("the image has an impossible list of pages");
@@ -53,7 +51,7 @@ class PageReceiver {
 
  private:
   Result<> store(const Pages& pages) {
-    FERRY_TRY(check_batch(pages.runs));
+    FERRY_TRY(check_pages(pages.runs, block_bytes_max));
     const std::size_t size = size_of(pages.runs);
     ByteView contents = FERRY_TRY(receive_block(stream_, buffer_));
     if (pages.unpacked_digest) {
@@ -67,18 +65,22 @@ class PageReceiver {
   }
 
   Result<> prefault(const Ranges& runs) {
-    FERRY_TRY(check_batch(runs));
+    FERRY_TRY(check_pages(runs, prefault_bytes_max));
     if (prefault_time_ > prefault_time_max) return {};
     const Instant began = Clock::now();
+    for (const Ranges& batch : cut_into_batches(runs, block_bytes_max)) FERRY_TRY(touch(batch));
+    prefault_time_ += Clock::now() - began;
+    return {};
+  }
+
+  Result<> touch(const Ranges& batch) const {
     static constexpr std::array<std::byte, batch_pages_max> zeros{};
     Ranges first_bytes;
-    for (const Range& run : runs) {
+    for (const Range& run : batch) {
       for (Address page = run.start; page < run.end(); page += page_bytes)
         first_bytes.push_back({page, 1});
     }
-    FERRY_TRY(memory_.scatter(first_bytes, std::span(zeros).first(first_bytes.size())));
-    prefault_time_ += Clock::now() - began;
-    return {};
+    return memory_.scatter(first_bytes, std::span(zeros).first(first_bytes.size()));
   }
 
   const RemoteMemory& memory_;

@@ -13,7 +13,10 @@ namespace ferry::image {
 
 constexpr std::size_t batch_pages_max = block_bytes_max / page_bytes;
 
-// One stream's end at the source. No call takes more than a batch.
+// Many small messages would pass for a slow link.
+constexpr std::uint64_t prefault_bytes_max = 16 * mebibyte;
+
+// One stream's end at the source. No call but prefault() takes more than a batch.
 class PageSender {
  public:
   // Packing is for a frozen process, whose cores are idle.

@@ -25,24 +25,6 @@ Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled) 
   return pages;
 }
 
-std::vector<Ranges> cut_into_batches(const Ranges& pages) {
-  std::vector<Ranges> batches;
-  std::uint64_t room = 0;
-  for (Range run : pages) {
-    while (run.size > 0) {
-      if (room == 0) {
-        batches.emplace_back();
-        room = block_bytes_max;
-      }
-      const std::uint64_t size = std::min(room, run.size);
-      batches.back().push_back({run.start, size});
-      run = {run.start + size, run.size - size};
-      room -= size;
-    }
-  }
-  return batches;
-}
-
 bool starts_as_zeros(const Layout& layout, Address page) {
   const auto end_of = [](const Mapping& mapping) { return mapping.range.end(); };
   const Mapping& mapping = *std::ranges::upper_bound(layout.mappings, page, {}, end_of);
@@ -56,7 +38,7 @@ Result<Ranges> send_pages(int pid, const RemoteMemory& memory, const Layout& lay
   const Ranges pages = FERRY_TRY(find_pages(pid, layout, settled));
   // A search of a process that has been killed finds no pages, rather than failing.
   FERRY_TRY(memory.load<std::byte>(stub::code));
-  std::vector<Ranges> batches = cut_into_batches(pages);
+  std::vector<Ranges> batches = cut_into_batches(pages, block_bytes_max);
   const std::size_t lane_size = (batches.size() + lanes - 1) / lanes;
   batches.resize(lanes * lane_size);
   const auto send = [&](PageSender& sender, std::size_t turn) -> Result<> {

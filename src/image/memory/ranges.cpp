@@ -45,6 +45,24 @@ Ranges difference(const Ranges& all, const Ranges& removed) {
   return rest;
 }
 
+std::vector<Ranges> cut_into_batches(const Ranges& pages, std::uint64_t bytes_max) {
+  std::vector<Ranges> batches;
+  std::uint64_t room = 0;
+  for (Range run : pages) {
+    while (run.size > 0) {
+      if (room == 0) {
+        batches.emplace_back();
+        room = bytes_max;
+      }
+      const std::uint64_t size = std::min(room, run.size);
+      batches.back().push_back({run.start, size});
+      run = {run.start + size, run.size - size};
+      room -= size;
+    }
+  }
+  return batches;
+}
+
 std::uint64_t size_of(const Ranges& ranges) {
   std::uint64_t size = 0;
   for (const Range& range : ranges) size += range.size;

@@ -5,6 +5,8 @@
 
 namespace ferry::image {
 
+constexpr std::uint64_t huge_page_bytes = 2 * mebibyte;
+
 using Ranges = std::vector<Range>;
 
 // Extends the last range if it can.
@@ -15,6 +17,7 @@ inline void append_page(Ranges& ranges, Address page) {
 
 Ranges intersection(const Ranges& first, const Ranges& second);
 Ranges difference(const Ranges& all, const Ranges& removed);
+std::vector<Ranges> cut_into_batches(const Ranges& pages, std::uint64_t bytes_max);
 std::uint64_t size_of(const Ranges& ranges);
 
 }  // namespace ferry::image

@@ -24,12 +24,22 @@ std::span<Ledger::Entry> Ledger::entries(Range range) {
           std::ranges::lower_bound(entries_, range.end(), {}, &Entry::page)};
 }
 
-Ranges Ledger::watched() const {
-  Ranges pages;
-  for (const Entry& entry : entries_) {
-    if (entry.watched) append_page(pages, entry.page);
+Ledger::Entries Ledger::entries_in(const Ranges& pages) {
+  Entries found;
+  for (const Range& run : pages) {
+    for (Entry& entry : entries(run)) found.push_back(&entry);
   }
-  return pages;
+  return found;
+}
+
+Ranges Ledger::unwatched_in(const Ranges& pages) {
+  Ranges unwatched;
+  for (const Range& run : pages) {
+    for (const Entry& entry : entries(run)) {
+      if (!entry.watched) append_page(unwatched, entry.page);
+    }
+  }
+  return unwatched;
 }
 
 bool Ledger::update(Entry& entry, ByteView contents) const {

@@ -23,13 +23,15 @@ class Ledger {
     bool watched = false;       // it was last read after the write tracker had protected it
   };
 
+  using Entries = std::vector<Entry*>;
+
   Ledger() = default;
   explicit Ledger(Ranges pages);
 
   const Ranges& pages() const { return pages_; }
-  std::span<Entry> entries() { return entries_; }
   std::span<Entry> entries(Range range);
-  Ranges watched() const;
+  Entries entries_in(const Ranges& pages);
+  Ranges unwatched_in(const Ranges& pages);
 
   // Whether the page must be sent. If so, it is taken to have been.
   bool update(Entry& entry, ByteView contents) const;

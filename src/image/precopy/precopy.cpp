@@ -1,133 +1,140 @@
 #include "image/precopy/precopy.h"
 
-#include <thread>
+#include <algorithm>
 
 namespace ferry::image {
 namespace {
 
-constexpr std::size_t glimpse_bytes = 64;
-constexpr Duration between_glimpses = 250ms;
-constexpr std::uint32_t rounds_max = 5;
-
 // So little takes less time in the freeze than the freeze's other steps.
 constexpr std::uint64_t negligible_bytes = mebibyte;
 
-// At another place in each page, so that no stride of the program's escapes all glimpses.
-Range glimpsed_part(Address page) {
-  return {page + page / page_bytes * 37 * glimpse_bytes % page_bytes, glimpse_bytes};
-}
+// If a closing round is in vain, the process's faults on so much cost it a few milliseconds.
+constexpr std::uint64_t closing_bytes_max = 32 * mebibyte;
 
-// Protecting a part of a huge page would split it, so a round takes memory in these pieces.
-Ranges pieces_around(const Ranges& pages) {
-  constexpr std::uint64_t huge_page_bytes = 2 * mebibyte;
-  Ranges pieces;
-  for (const Range& run : pages) {
-    for (Address at = run.start - run.start % huge_page_bytes; at < run.end();
-         at += huge_page_bytes) {
-      if (pieces.empty() || pieces.back().start != at) pieces.push_back({at, huge_page_bytes});
-    }
-  }
-  return pieces;
-}
+using Batch = std::span<Ledger::Entry* const>;
 
-std::vector<Precopy::Batch> batches_of(Precopy::Batch entries) {
-  std::vector<Precopy::Batch> batches;
+std::vector<Batch> batches_of(Batch entries) {
+  std::vector<Batch> batches;
   for (; !entries.empty(); entries = entries.subspan(batches.back().size()))
     batches.push_back(entries.first(std::min(entries.size(), batch_pages_max)));
   return batches;
 }
 
-Ranges pages_of(Precopy::Batch entries) {
+Ranges pages_of(Batch entries) {
   Ranges pages;
   for (const Ledger::Entry* entry : entries) append_page(pages, entry->page);
   return pages;
 }
 
+Range span_of(const Ranges& pages) {
+  return {pages.front().start, pages.back().end() - pages.front().start};
+}
+
+// All that a round for these pages may protect.
+Ranges spans_of_pieces(const Ranges& pages) {
+  Ranges spans;
+  for (const Ranges& piece : pieces_of(pages)) append(spans, span_of(piece));
+  return spans;
+}
+
 }  // namespace
 
 Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> tracker)
-    : memory_(std::move(memory)), ledger_(std::move(pages)), tracker_(std::move(tracker)) {}
+    : memory_(std::move(memory)),
+      ledger_(std::move(pages)),
+      tracker_(std::move(tracker)),
+      unsettled_(ledger_.pages()),
+      unwatched_(ledger_.pages()) {}
 
 Result<> Precopy::send_round(Streams streams, Headway& headway) {
-  const Ranges unsettled = find_unsettled();
-  const Ranges pieces = pieces_around(unsettled);
-  const Instant began = Clock::now();
-  headway.unsent_bytes = size_of(unsettled);
-  for (const Range& piece : pieces) take_glimpses(unsettled_in(piece, unsettled));
-  std::this_thread::sleep_until(began + between_glimpses);
-  FERRY_TRY(send_batches(streams, PageSender::Packing::never, pieces.size(),
-                         [&](PageSender& sender, std::size_t piece) {
-                           if (headway.cut_short) return Result<>();
-                           return send_steady(sender, unsettled_in(pieces[piece], unsettled),
-                                              headway);
-                         }));
-  watched_ = ledger_.watched();
-  const std::uint64_t left = size_of(find_unsettled());
-  if (tracker_) headway.unsent_bytes = left;
-  another_round_pays_ = ++rounds_ < rounds_max && !headway.cut_short && left > negligible_bytes &&
-                        left < size_of(unsettled) / 3;
+  headway.unsent_bytes = size_of(unsettled_);
+  if (!closing_ && !guess_) guess_.emplace(memory_, ledger_, unsettled_);
+  if (guess_ && guess_->needs_another_look() && !headway.cut_short) return look_again(streams);
+  FERRY_TRY(closing_ ? send_written(streams, headway) : send_steady(streams, headway));
+  guess_.reset();
+  ++passes_;
+  take_stock(headway);
   return {};
 }
 
-Ranges Precopy::find_unsettled() const {
-  return tracker_ ? difference(ledger_.pages(), tracker_->unwritten(watched_)) : ledger_.pages();
+Result<> Precopy::look_again(Streams streams) {
+  const std::vector<Ranges> restless = cut_into_batches(guess_->look_again(), prefault_bytes_max);
+  return send_batches(
+      streams, PageSender::Packing::never, restless.size(),
+      [&](PageSender& sender, std::size_t part) { return prefault(sender, restless[part]); });
+}
+
+Result<> Precopy::send_steady(Streams streams, Headway& headway) {
+  const auto send_piece = [&](PageSender& sender, std::size_t piece) -> Result<> {
+    if (headway.cut_short) return {};
+    const Ledger::Entries steady = guess_->steady_in(piece);
+    watch(steady);
+    FERRY_TRY(send(sender, steady));
+    headway.unsent_bytes -= steady.size() * page_bytes;
+    return prefault(sender, guess_->pages_in(piece));
+  };
+  return send_batches(streams, PageSender::Packing::never, guess_->piece_count(), send_piece);
+}
+
+Result<> Precopy::send_written(Streams streams, const Headway& headway) {
+  const std::vector<Ranges> pieces = pieces_of(unsettled_);
+  const auto send_piece = [&](PageSender& sender, std::size_t piece) -> Result<> {
+    if (headway.cut_short) return {};
+    Ledger::Entries entries = ledger_.entries_in({span_of(pieces[piece])});
+    watch(entries);
+    std::erase_if(entries, [](const Ledger::Entry* entry) { return entry->watched; });
+    return send(sender, entries);
+  };
+  return send_batches(streams, PageSender::Packing::never, pieces.size(), send_piece);
+}
+
+// A closing round looks no further than it has worked, or it would take longer to look than to
+// send.
+void Precopy::take_stock(Headway& headway) {
+  another_round_pays_ = false;
+  if (!tracker_) return;
+  const std::uint64_t before = size_of(unsettled_);
+  const Ranges worked_on = intersection(spans_of_pieces(unsettled_), ledger_.pages());
+  unwatched_ = ledger_.unwatched_in(worked_on);
+  const Ranges& scope = closing_ ? worked_on : ledger_.pages();
+  unsettled_ = difference(scope, tracker_->unwritten(difference(scope, unwatched_)));
+  const std::uint64_t left = size_of(unsettled_);
+  headway.unsent_bytes = left;
+  another_round_pays_ =
+      !headway.cut_short && left > negligible_bytes && left < (closing_ ? 2 : 1) * before / 3;
+  closing_ = left <= closing_bytes_max;
 }
 
 Ranges Precopy::settled() const {
   if (!tracker_ || tracker_->may_have_missed_writes()) return {};
-  return intersection(tracker_->unwritten(watched_), ledger_.pages());
-}
-
-Precopy::Entries Precopy::unsettled_in(Range piece, const Ranges& unsettled) {
-  Entries entries;
-  for (const Range& run : intersection({piece}, unsettled)) {
-    for (Ledger::Entry& entry : ledger_.entries(run)) entries.push_back(&entry);
-  }
-  return entries;
-}
-
-// Returns the entries whose glimpse has not changed. There are none if a page has been unmapped.
-Precopy::Entries Precopy::take_glimpses(const Entries& entries) const {
-  Ranges parts;
-  for (const Ledger::Entry* entry : entries) parts.push_back(glimpsed_part(entry->page));
-  Bytes bytes(entries.size() * glimpse_bytes);
-  if (!memory_.gather(parts, bytes)) return {};
-  Entries steady;
-  for (std::size_t i = 0; i < entries.size(); ++i) {
-    const auto glimpse =
-        static_cast<std::uint32_t>(digest_of({&bytes[i * glimpse_bytes], glimpse_bytes}));
-    if (std::exchange(entries[i]->glimpse, glimpse) == glimpse) steady.push_back(entries[i]);
-  }
-  return steady;
-}
-
-Result<> Precopy::send_steady(PageSender& sender, const Entries& entries, Headway& headway) {
-  const Entries steady = take_glimpses(entries);
-  watch(steady);
-  for (const Batch batch : batches_of(steady)) FERRY_TRY(send_batch(sender, batch));
-  headway.unsent_bytes -= steady.size() * page_bytes;
-  Entries empty;
-  std::ranges::copy_if(entries, std::back_inserter(empty),
-                       [&](const Ledger::Entry* entry) { return rounds_ == 0 && !entry->filled; });
-  for (const Batch batch : batches_of(empty)) FERRY_TRY(sender.prefault(pages_of(batch)));
-  return {};
+  return tracker_->unwritten(difference(ledger_.pages(), unwatched_));
 }
 
 // Leaves out a batch of which a page has just been unmapped.
-Result<> Precopy::send_batch(PageSender& sender, Batch batch) {
-  const Ranges pages = pages_of(batch);
-  if (!sender.read(memory_, pages)) return {};
-  auto next = batch.begin();
-  return sender.send(pages, [&](Address, ByteView contents) {
-    Ledger::Entry& entry = **next++;
-    entry.watched = true;
-    return ledger_.update(entry, contents);
-  });
+Result<> Precopy::send(PageSender& sender, const Ledger::Entries& entries) {
+  for (const Batch batch : batches_of(entries)) {
+    const Ranges pages = pages_of(batch);
+    if (!sender.read(memory_, pages)) continue;
+    auto next = batch.begin();
+    FERRY_TRY(sender.send(pages, [&](Address, ByteView contents) {
+      Ledger::Entry& entry = **next++;
+      entry.watched = true;
+      return ledger_.update(entry, contents);
+    }));
+  }
+  return {};
+}
+
+Result<> Precopy::prefault(PageSender& sender, const Ranges& pages) {
+  if (passes_ > 0) return {};
+  Ledger::Entries empty = ledger_.entries_in(pages);
+  std::erase_if(empty, [](const Ledger::Entry* entry) { return entry->filled; });
+  return sender.prefault(pages_of(empty));
 }
 
 // One call for their whole span, as each interrupts the process's cores. That hides earlier writes
 // to the pages in between, which therefore stop being watched.
-void Precopy::watch(const Entries& entries) {
+void Precopy::watch(const Ledger::Entries& entries) {
   if (!tracker_ || entries.empty()) return;
   const Address start = entries.front()->page;
   const Range span{start, entries.back()->page + page_bytes - start};

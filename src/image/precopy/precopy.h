@@ -1,12 +1,13 @@
 // Sending pages ahead, in rounds, while the process runs.
 //
-// A round glimpses a few bytes of each page, waits, and sends the pages whose glimpse is still the
-// same. The others would only have to go again, so they are neither read nor protected, and the
-// destination merely allocates them. A wrong guess costs time only: the Ledger has the last word.
+// A pass sends the pages that seem to rest. The others would only have to go again, so they are
+// neither read nor protected, and the destination merely allocates them, in rounds of their own
+// while the guess is still being made. Once little is left, closing rounds send all that has been
+// written, each sooner done than the last.
 #pragma once
 
 #include "image/memory/page_stream.h"
-#include "image/precopy/ledger.h"
+#include "image/precopy/guess.h"
 #include "image/precopy/write_tracker.h"
 #include "image/transfer.h"
 
@@ -14,8 +15,6 @@ namespace ferry::image {
 
 class Precopy {
  public:
-  using Batch = std::span<Ledger::Entry* const>;
-
   Precopy(RemoteMemory memory, Ranges pages, std::optional<WriteTracker> tracker);
 
   Result<> send_round(Streams streams, Headway& headway);
@@ -28,20 +27,23 @@ class Precopy {
   Ledger& ledger() { return ledger_; }
 
  private:
-  using Entries = std::vector<Ledger::Entry*>;
+  Result<> look_again(Streams streams);
+  Result<> send_steady(Streams streams, Headway& headway);
+  Result<> send_written(Streams streams, const Headway& headway);
+  void take_stock(Headway& headway);
 
-  Entries unsettled_in(Range piece, const Ranges& unsettled);
-  Entries take_glimpses(const Entries& entries) const;
-  Result<> send_steady(PageSender& sender, const Entries& entries, Headway& headway);
-  Result<> send_batch(PageSender& sender, Batch batch);
-  void watch(const Entries& entries);
-  Ranges find_unsettled() const;
+  Result<> send(PageSender& sender, const Ledger::Entries& entries);
+  Result<> prefault(PageSender& sender, const Ranges& pages);
+  void watch(const Ledger::Entries& entries);
 
   RemoteMemory memory_;
   Ledger ledger_;
   std::optional<WriteTracker> tracker_;
-  Ranges watched_;
-  std::uint32_t rounds_ = 0;
+  std::optional<Guess> guess_;
+  Ranges unsettled_;  // when last seen. They include all that are not watched
+  Ranges unwatched_;
+  std::uint32_t passes_ = 0;
+  bool closing_ = false;
   bool another_round_pays_ = true;
 };
 

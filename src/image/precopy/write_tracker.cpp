@@ -36,6 +36,16 @@ Result<Fd> make_userfaults(Tracee& tracee, int pidfd) {
   return userfaults;
 }
 
+// To scan a small gap takes less time than another call.
+Ranges bridging_gaps(const Ranges& pages) {
+  Ranges spans;
+  for (const Range& run : pages) {
+    if (spans.empty() || run.start - spans.back().end() > huge_page_bytes) spans.push_back(run);
+    spans.back().size = run.end() - spans.back().start;
+  }
+  return spans;
+}
+
 }  // namespace
 
 // Whole mappings, as they are now: a part would be split off, and mremap fails across such a seam.
@@ -61,10 +71,13 @@ Result<Ranges> WriteTracker::protect(Range range) const {
 }
 
 Ranges WriteTracker::unwritten(const Ranges& pages) const {
-  if (pages.empty()) return {};
-  const Range span{pages.front().start, pages.back().end() - pages.front().start};
   const PageQuery query{.all_of = page_is::tracked | page_is::present, .none_of = page_is::written};
-  return intersection(pages, scan_pages(pagemap_.get(), span, query).value_or(Ranges()));
+  Ranges found;
+  for (const Range& span : bridging_gaps(pages)) {
+    for (const Range& run : scan_pages(pagemap_.get(), span, query).value_or(Ranges()))
+      append(found, run);
+  }
+  return intersection(pages, found);
 }
 
 void WriteTracker::with_split_off(Range page, const std::function<void()>& work) const {

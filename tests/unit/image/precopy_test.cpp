@@ -81,6 +81,38 @@ TEST_P(Precopy, NoChangeIsMissed) {
   }
 }
 
+// Acts before every fourth write.
+class Meddler : public Tap {
+ public:
+  Meddler(std::unique_ptr<Stream> stream, std::function<void()> action)
+      : Tap(std::move(stream)), action_(std::move(action)) {}
+  Result<> write(ByteView bytes) override {
+    if (++writes_ % 4 == 0) action_();
+    return Tap::write(bytes);
+  }
+
+ private:
+  std::function<void()> action_;
+  int writes_ = 0;
+};
+
+// Single bytes, which escape the glimpses, and few enough for closing rounds.
+TEST_P(Precopy, NoChangeDuringTheRoundsIsMissed) {
+  run(hosted, "import random; " +
+                  with_handler("for _ in range(12): scribble(base + random.randrange(size), 1)"));
+  Route route;
+  std::string digest;
+  bool ahead = true;
+  route.sending.front() = std::make_unique<Meddler>(std::move(route.sending.front()), [&] {
+    if (ahead && kill(hosted.process->pid(), SIGUSR1) == 0) digest = hosted.read_line();
+  });
+  Move attempt(hosted);
+  attempt.copy_ahead(route, GetParam(), [&] { ahead = false; });
+  must(attempt.commit());
+  EXPECT_THAT(digest, testing::MatchesRegex("[0-9]+"));
+  EXPECT_EQ(run(hosted, "pass"), digest);
+}
+
 TEST_P(Precopy, AbortLeavesNothingThatMisleadsTheNextMove) {
   move_with("scribble(base, 9)", false);
   move_with("scribble(base + M, 9)");

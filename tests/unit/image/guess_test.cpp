@@ -1,0 +1,64 @@
+// The memory that is looked at is this program's own, so it changes just when the test says.
+#include "image/precopy/guess.h"
+
+#include <sys/mman.h>
+
+#include "unit/image/hosted.h"
+
+namespace ferry::image {
+namespace {
+
+class GuessAtMemory : public testing::Test {
+ protected:
+  static constexpr Range all{0x3000'0000'0000, 4 * huge_page_bytes};
+
+  GuessAtMemory() {
+    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
+    EXPECT_NE(mmap(pointer(all.start), all.size, PROT_READ | PROT_WRITE, flags, -1, 0), MAP_FAILED);
+  }
+  ~GuessAtMemory() override { munmap(pointer(all.start), all.size); }
+
+  static void* pointer(Address address) { return reinterpret_cast<void*>(address); }
+  static Address start_of(std::size_t piece) { return all.start + piece * huge_page_bytes; }
+
+  void rewrite(std::size_t piece, std::size_t stride_pages = 1) {
+    ++turn;
+    for (Address page = start_of(piece); page < start_of(piece + 1);
+         page += stride_pages * page_bytes)
+      std::memset(pointer(page), turn, page_bytes);
+  }
+
+  RemoteMemory memory = must(RemoteMemory::open(getpid()));
+  Ledger ledger{{all}};
+  int turn = 0;
+};
+
+TEST_F(GuessAtMemory, GivesUpPiecesAsTheyAreRewritten) {
+  Guess guess(memory, ledger, {all});
+  for (std::size_t piece = 0; piece < 4; ++piece) {
+    rewrite(piece);
+    const Ranges restless = guess.look_again();
+    ASSERT_EQ(size_of(restless), huge_page_bytes);
+    EXPECT_EQ(restless.front().start, start_of(piece));
+  }
+  EXPECT_EQ(guess.piece_count(), 0);
+  EXPECT_FALSE(guess.needs_another_look());
+}
+
+TEST_F(GuessAtMemory, TellsPagesApartWhereSomeRest) {
+  Guess guess(memory, ledger, {all});
+  do {
+    rewrite(1, 2);
+    EXPECT_TRUE(guess.look_again().empty());
+  } while (guess.needs_another_look());
+  rewrite(1, 2);
+  rewrite(3);
+  EXPECT_EQ(guess.steady_in(0).size(), 512);
+  const Ledger::Entries mixed = guess.steady_in(1);
+  EXPECT_EQ(mixed.size(), 256);
+  for (const Ledger::Entry* entry : mixed) EXPECT_EQ(entry->page / page_bytes % 2, 1);
+  EXPECT_TRUE(guess.steady_in(3).empty());
+}
+
+}  // namespace
+}  // namespace ferry::image
