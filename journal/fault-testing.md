@@ -109,6 +109,9 @@ carries the peer's count of frames, so the agent sees links that carry nothing. 
 towards that node at 536 bytes and warns. It does not stop the job: a false alarm then costs only speed. Each node finds
 this out for itself, in some 20 s. If it is not the MTU, the job hangs, but with that warning.
 
+With the root behind such a port, the ranks recovered and the output did not. Agents and the launcher have no counts
+to compare, but send little, so they use small packets towards any node to which a connection has once broken.
+
 ## Not covered
 
 - The matrix takes down one of a rank's three holders, never all.

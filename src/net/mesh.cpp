@@ -27,6 +27,7 @@ struct Mesh::Peer {
   std::shared_ptr<Connection> adopted;
   Connection* sender = nullptr;
   Pending dialing;
+  Pending small_packets;                         // during that dial
   std::vector<std::pair<Topic, Bytes>> backlog;  // until there is a sender
   std::size_t backlog_bytes = 0;
   Instant last_used = Clock::now();
@@ -76,9 +77,12 @@ Mesh::Peer& Mesh::use(NodeId node) {
 }
 
 void Mesh::dial(NodeId node, Peer& peer) {
+  // A wrong MTU would break each new connection like the last, and these carry little.
+  if (troubled_.contains(node)) peer.small_packets = use_small_packets(loop_, addresses_[node]);
   peer.dialing = call(loop_, addresses_[node], credentials_, {Introduction::Role::node, self_},
                       dial_timeout, [this, node, &peer](Result<TlsSocket> socket) {
                         peer.dialing.reset();
+                        peer.small_packets.reset();
                         if (!socket) return drop(node, nullptr, socket.error());
                         peer.dialed = std::make_shared<Connection>(loop_, std::move(*socket));
                         serve(node, peer, *peer.dialed);
@@ -130,6 +134,7 @@ void Mesh::drop(NodeId node, const Connection* connection, const Error& error) {
   if (peer.adopted.get() == connection) peer.adopted.reset();
   if (was_sender) peer.sender = peer.dialed ? peer.dialed.get() : peer.adopted.get();
   if (peer.sender == nullptr && !peer.dialing) peers_.erase(node);
+  if (connection != nullptr && was_in_use) troubled_.insert(node);
   if (was_sender && was_in_use) report_trouble(node, error);
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "net/connection.h"
 
@@ -66,6 +67,7 @@ class Mesh {
   std::map<NodeId, std::unique_ptr<Peer>> peers_;
   std::map<Topic, std::function<void(NodeId, ByteView)>> subscribers_;
   std::vector<std::function<void(NodeId, const Error&)>> trouble_handlers_;
+  std::set<NodeId> troubled_;  // a connection to them has broken while in use
   Instant heard_at_ = Clock::now();
   Timer sweep_;
   Timer thinning_;

@@ -58,6 +58,15 @@ def test_a_path_that_loses_large_packets_is_named_and_used_with_small_ones(stage
     scene.finish()
 
 
+def test_output_gets_through_a_path_that_loses_large_packets(ferry, cluster):
+    nodes = cluster(1)
+    job = nodes.start("-n", 1, "sh", "-c", "echo 0; until [ -e go ]; do sleep 0.1; done; seq 5000")
+    job.wait_for_output("0")
+    nodes.network.shrink_port("head", 1000)
+    (ferry.folder / "go").touch()
+    assert job.wait().ok().stdout.split() == list(map(str, range(5001)))
+
+
 def test_a_rank_that_stands_still_is_no_cut(stage):
     scene = stage(4, "-n 3 --spares 1", NODE_TIMEOUT)
     pid = scene.status()["ranks"][2]["pid"]
