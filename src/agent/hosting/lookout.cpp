@@ -13,11 +13,12 @@ constexpr std::size_t family_max = 256;
 
 using Strays = std::map<Rank, std::string>;
 
-// A preloaded library is mapped before any that the program needs.
+// A preloaded library is mapped before any that the program needs. The list breaks off if the
+// process ends meanwhile, and the stack comes after all libraries.
 bool has_mpi_without_ferry(int pid) {
   const std::string maps = image::read_proc(pid, "maps").value_or("");
   const auto has = [&](std::string_view name) { return maps.find(name) != maps.npos; };
-  return (has("/libmpi.so") || has("/libmpich")) && !has("/libferry.so");
+  return (has("/libmpi.so") || has("/libmpich")) && !has("/libferry.so") && has("[stack]");
 }
 
 void add_children(int pid, std::vector<int>& family) {
