@@ -6,9 +6,10 @@ namespace ferry::protocol::move {
 namespace {
 
 // The first moments say little about the link's speed, so this share of the time is always granted.
-constexpr double share_granted = 0.1;
+constexpr double share_granted = 0.2;
 
-constexpr double margin_for_bytes = 1.5;
+// On top of what the copy gains when it no longer yields.
+constexpr double margin_for_bytes = 1.25;
 constexpr Duration margin_for_other_phases = 1s;
 
 }  // namespace

@@ -14,9 +14,9 @@ bool has_time(const std::vector<PrecopyState>& precopies, Duration spent) {
   return has_time_to_precopy(precopies, start + spent, start + 100s);
 }
 
-TEST(PrecopyTime, ATenthIsGrantedWhateverItAchieves) {
-  EXPECT_TRUE(has_time({{start, 0, 1500 * megabyte}}, 9s));
-  EXPECT_FALSE(has_time({{start, 0, 1500 * megabyte}}, 11s));
+TEST(PrecopyTime, AFifthIsGrantedWhateverItAchieves) {
+  EXPECT_TRUE(has_time({{start, 0, 1500 * megabyte}}, 19s));
+  EXPECT_FALSE(has_time({{start, 0, 1500 * megabyte}}, 21s));
 }
 
 TEST(PrecopyTime, IsEndlessWithoutADeadline) {
@@ -27,13 +27,13 @@ TEST(PrecopyTime, IsEndlessWithoutADeadline) {
 TEST(PrecopyTime, ARankWithASmallShareOfTheLinkInheritsTheRest) {
   const PrecopyState slow{start, 100 * megabyte, 1400 * megabyte};
   const PrecopyState fast{start, 1400 * megabyte, 100 * megabyte};
-  EXPECT_FALSE(has_time({slow}, 20s));
-  EXPECT_TRUE(has_time({slow, fast}, 20s));
+  EXPECT_FALSE(has_time({slow}, 25s));
+  EXPECT_TRUE(has_time({slow, fast}, 25s));
 }
 
 TEST(PrecopyTime, EndsWhileTheRestStillFitsWithAMargin) {
-  EXPECT_TRUE(has_time({{start, 1000 * megabyte, 600 * megabyte}}, 50s));
-  EXPECT_FALSE(has_time({{start, 1000 * megabyte, 700 * megabyte}}, 50s));
+  EXPECT_TRUE(has_time({{start, 1000 * megabyte, 750 * megabyte}}, 50s));
+  EXPECT_FALSE(has_time({{start, 1000 * megabyte, 800 * megabyte}}, 50s));
 }
 
 }  // namespace
