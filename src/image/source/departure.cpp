@@ -147,10 +147,15 @@ struct Departure::State {
   // What the kernel takes long over goes on beside the rest, if there are threads to be had.
   Result<> freeze() {
     FERRY_TRY(stop_between_locks());
-    auto smaps = std::async([this] { return read_smaps(); });
-    if (precopy) settled = std::async([this] { return precopy->settled(); });
+    auto reading = std::async([this] { return read_smaps(); });
+    const auto smaps = [&] {
+      Result<std::string> text = reading.get();
+      // Not sooner: a mapping cannot be split during the search, and all else would wait with that.
+      if (precopy) settled = std::async([this] { return precopy->settled(); });
+      return text;
+    };
     Result<Image> begun = frozen->begin_image();
-    Survey found = FERRY_TRY(survey(process, true, [&] { return smaps.get(); }));
+    Survey found = FERRY_TRY(survey(process, true, smaps));
     image = FERRY_TRY(std::move(begun));
     FERRY_TRY(frozen->complete(*image, found.table));
     image->belongings = std::move(found.belongings);
