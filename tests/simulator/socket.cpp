@@ -68,10 +68,11 @@ struct Socket::Connection : std::enable_shared_from_this<Connection> {
     notify(1 - side);
   }
 
+  // A writer without room has bytes that its kernel keeps trying to send, which is a probe too.
   void give_up(int side) {
     ends[side].vanished = ends[side].hears_no_more = true;
     notify(side);
-    if (ends[1 - side].probes) reset();
+    if (ends[1 - side].probes || ends[1 - side].wants_room) reset();
   }
 
   // Each end finds out in its own time.
@@ -126,7 +127,7 @@ std::size_t Socket::write(ByteView bytes) {
       bytes.first(std::min(bytes.size(), connection_->network.socket_buffer_bytes - buffered));
   mine.wants_room |= taken.size() < bytes.size();
   mine.unsent.insert(mine.unsent.end(), taken.begin(), taken.end());
-  if (!taken.empty()) connection_->transmit(side_);
+  if (!taken.empty() || connection_->ends[1 - side_].vanished) connection_->transmit(side_);
   return taken.size();
 }
 
