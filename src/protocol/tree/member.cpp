@@ -35,6 +35,7 @@ Instant Member::next_tick() const {
 }
 
 void Member::tick(Instant now) {
+  is_behind_ = now - next_tick() > 2 * timing_.hurry;
   last_tick_ = now;
   if (released_) return;
   advance(now);

@@ -229,6 +229,7 @@ class Member {
   Instant clock_;
   Instant now_;
   Instant last_tick_;
+  bool is_behind_ = false;  // the last tick came late
   Instant last_heartbeat_;
 
   Table table_;

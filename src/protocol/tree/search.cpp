@@ -61,10 +61,11 @@ void Member::probe_at_random() {
 }
 
 // Goes round all the nodes twice in a node timeout, or as often as the bound on connections allows.
+// A node that is short of CPU calls on one at a time: its handshakes would make more orphans.
 void Member::sweep() {
   const auto rounds = std::max<std::int64_t>(timing_.timeout / timing_.heartbeat / 2, 1);
   const auto count = std::max<std::uint32_t>(spec_.node_count() / rounds + 1, sweep_probes_min);
-  const std::size_t enough = actions_.size() + count;
+  const std::size_t enough = actions_.size() + (is_behind_ ? 1 : count);
   const NodeId stride = stride_for(spec_.node_count());
   for (NodeId step = 0; step < spec_.node_count() && actions_.size() < enough; ++step) {
     // Orphans start at different nodes, so as not to call on the same ones together.

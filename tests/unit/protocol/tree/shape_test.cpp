@@ -191,6 +191,20 @@ TEST(TreeShape, QuestionsForRanksTakeTurnsAndDoNotPileUpAtASlowRoot) {
   EXPECT_EQ(world[3].answers, 128U);
 }
 
+TEST(TreeShape, AnOrphanThatIsShortOfCpuCallsOnFewNodes) {
+  World world({.nodes = 200, .node_timeout = 60s});
+  world.separate({150});
+  world[150].addressees.clear();
+  for (int turn = 0; turn < 10; ++turn) {
+    world.pause(150);
+    world.run_for(1500ms);
+    world.resume(150);
+  }
+  EXPECT_LT(world[150].addressees.size(), 30U);
+  world.run_for(10s);
+  EXPECT_GT(world[150].addressees.size(), 70U);
+}
+
 TEST(TreeShape, AnHeirCanSpeakForASilentRoot) {
   World world({.nodes = 40});
   world.pause(0);
