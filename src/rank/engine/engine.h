@@ -99,7 +99,9 @@ class Engine final : protocol::channel::Host {
   Bell service_bell_;
   Instant service_wakes_at_ = Instant::min();
   bool service_watches_links_ = false;
-  bool program_called_ = false;  // since the service thread last looked
+  bool program_called_ = false;    // since the service thread last looked
+  bool program_was_busy_ = false;  // likewise
+  bool service_dozes_ = false;     // until the program's long wait is over
   std::size_t unexpected_bytes_seen_ = 0;
   bool stopping_ = false;
   std::thread service_;

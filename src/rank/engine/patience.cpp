@@ -35,9 +35,10 @@ constexpr Duration sleep_max = 100ms;
 Patience::Advice Patience::advise(Instant now) {
   const bool first_round = rounds_++ == 0;
   const Duration round = now - std::exchange(round_began_, now);
-  const bool worked = round > idle_round_max;
+  // After a sleep the caches are cold and the core may be taken away, so that round proves nothing.
+  const bool worked = !std::exchange(just_woke_, false) && round > idle_round_max;
   if (first_round || worked) wait_began_ = now;
-  if (!first_round && !worked) idle_time_ += round;
+  if (!first_round && round <= idle_round_max) idle_time_ += round;
   if (first_round)
     waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;
   if (worked && !first_round) return Advice::spin;
@@ -57,6 +58,11 @@ Duration Patience::spin_limit() const {
   if (!shares_core()) return spin_for;
   const bool promising = waits_slept_in_a_row_ < 3 || waits_slept_in_a_row_ % 32 == 0;
   return promising ? shared_spin_for : Duration::zero();
+}
+
+void Patience::slept(Instant now) {
+  idle_time_ += now - std::exchange(round_began_, now);
+  just_woke_ = true;
 }
 
 void Patience::yielded(Instant now, bool another_ran) {

@@ -31,7 +31,7 @@ class Patience {
   // At the end of each round.
   Advice advise(Instant now);
   void yielded(Instant now, bool another_ran = false);
-  void slept(Instant now) { idle_time_ += now - std::exchange(round_began_, now); }
+  void slept(Instant now);
 
   // Spent spinning or asleep since the last call. Time that other threads took is not among it.
   Duration take_idle_time() { return std::exchange(idle_time_, {}); }
@@ -54,6 +54,7 @@ class Patience {
   std::uint64_t rounds_ = 0;
   std::uint64_t waits_slept_in_a_row_ = 0;
   bool slept_in_wait_ = false;
+  bool just_woke_ = false;
   Instant wait_began_;
   Instant round_began_;
   Instant core_shared_until_;

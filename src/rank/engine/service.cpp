@@ -80,7 +80,11 @@ void Engine::sleep_in_service(Lock& lock, bool program_is_here) {
   const Instant now = Clock::now();
   service_watches_links_ = !program_is_here;
   service_wakes_at_ = next_chore();
-  if (program_is_here) service_wakes_at_ = std::min(next_chore(), now + pause_in_service(now));
+  // A program that sleeps in MPI watches the links itself, and rings when its wait is over.
+  service_dozes_ = !std::exchange(program_was_busy_, false) && program_bell_.has_sleepers();
+  if (program_is_here && !service_dozes_) {
+    service_wakes_at_ = std::min(next_chore(), now + pause_in_service(now));
+  }
   if (service_watches_links_ && !links_.arm()) service_wakes_at_ = now;
   service_bell_.sleep(lock, service_wakes_at_, agent_.wait_entry(),
                       {.fd = service_watches_links_ ? links_.signal() : -1, .events = POLLIN});

@@ -76,6 +76,8 @@ void Engine::end_call() {
 void Engine::end_busy_call() {
   if (++calls_since_progress_ > calls_without_progress_max) progress();
   patience.reset();
+  program_was_busy_ = true;
+  if (service_dozes_) service_bell_.ring();
   program_bell_.ring();
   end_call();
 }

@@ -76,6 +76,15 @@ TEST_F(PatienceTest, ItTakesTurnsDespiteOneSlowYieldButSleepsOnceTheyPrevail) {
   EXPECT_EQ(polls_until_yield(5us, true), went_to_sleep);
 }
 
+TEST_F(PatienceTest, ASlowRoundAfterASleepDoesNotStartTheWaitAnew) {
+  poll_until_sleep(100ns, 1us);
+  for (int sleeps = 0; sleeps < 20; ++sleeps) {
+    patience.slept(now = patience.wake_at());
+    ASSERT_EQ(patience.advise(now += 1ms), Patience::Advice::sleep);
+  }
+  EXPECT_EQ(patience.wake_at(), now + 100ms);
+}
+
 TEST_F(PatienceTest, AThreadThatWorksBetweenPollsNeverSleeps) {
   EXPECT_GE(poll_until_sleep(50us, 3ms), 1s);
 }
