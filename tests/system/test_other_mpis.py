@@ -1,5 +1,6 @@
 """MPICH, Intel MPI and Open MPI 5 run and move as Debian's Open MPI does, with no flag."""
 
+import contextlib
 import re
 import signal
 from pathlib import Path
@@ -24,6 +25,12 @@ SUMS_THAT_IGNORE_NODES = {"MPIR_CVAR_DEVICE_COLLECTIVES": "none",
 @pytest.fixture(params=PACKAGES)
 def mpi(request, ferry):
     return OtherMpi(ferry, request.param)
+
+
+def links_in(folder):
+    for link in folder.iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            yield str(link.readlink())
 
 
 def test_the_corners_of_mpi_work(ferry, mpi):
@@ -90,6 +97,10 @@ def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi, name, s
         for rank, node in enumerate(trial.placement()):
             trial.job.move([rank], f"local{(int(node[-1]) + 1) % 3}")
         trial.wait_for_progress()
+    # Any other shared memory would have each move search all the processes of the machine.
+    process = Path(f"/proc/{trial.job.rank(0)['pid']}")
+    names = [*(process / "maps").read_text().splitlines(), *links_in(process / "fd")]
+    assert [name for name in names if name.endswith("(deleted)") and "memfd:ferry-" not in name] == []
     trial.job.drain("local0")
     trial.job.kill_node("local0")
     trial.wait_for_progress()

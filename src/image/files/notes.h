@@ -19,6 +19,9 @@ constexpr const char* notes_folder = "/var/local/ferry-tmp/.ferry-written";
 // Set on the scratch folder when a note could not be made. That needs no room on the disk.
 constexpr mode_t notes_lost_mode = S_ISVTX;
 
+// With a memfd of this name the process vouches that no other has it, so none is searched.
+constexpr const char* unshared_memfd_name = "ferry-unshared";
+
 // There are fewer kinds of local file system than of networked ones.
 inline bool is_local_file_system(long type) {
   constexpr long zfs = 0x2fc12fc1;

@@ -70,9 +70,12 @@ Result<> check_mappings(int other, const Files& ours) {
 }  // namespace
 
 Result<> check_unshared(int pid, const std::vector<File>& files) {
-  if (files.empty()) return {};
+  const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
-  for (const File& file : files) ours[{file.device, file.stamp.inode}] = &file;
+  for (const File& file : files) {
+    if (file.path != unshared) ours[{file.device, file.stamp.inode}] = &file;
+  }
+  if (ours.empty()) return {};
   // A keeper sees the same notes as its process.
   std::set notes_read{std::optional<Inode>(), inode_at(seen_by(pid, notes_folder))};
   for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {

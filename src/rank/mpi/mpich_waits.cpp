@@ -1,16 +1,19 @@
 #include "rank/mpi/mpich_waits.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <bit>
+#include <filesystem>
 #include <map>
 #include <mutex>
 #include <utility>
 
 #include "base/fd.h"
 #include "base/text.h"
+#include "image/files/notes.h"
 #include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/store.h"
@@ -29,14 +32,34 @@ std::map<std::string, std::span<std::uint64_t>>& segments() {
   return all;
 }
 
-// A second mapping, which stays when MPICH ends. `range` is as in /proc/self/maps.
-std::span<std::uint64_t> view_of(const std::string& range) {
+// `range` is as in /proc/self/maps.
+MutableByteView memory_at(const std::string& range) {
   char* rest = nullptr;
   const std::uintptr_t start = std::strtoull(range.c_str(), &rest, 16);
   const std::size_t bytes = std::strtoull(rest + 1, nullptr, 16) - start;
-  void* const view = mremap(std::bit_cast<void*>(start), 0, bytes, MREMAP_MAYMOVE);
+  return {std::bit_cast<std::byte*>(start), bytes};
+}
+
+// A second mapping, which stays when MPICH ends.
+std::span<std::uint64_t> view_of(MutableByteView segment) {
+  void* const view = mremap(segment.data(), 0, segment.size(), MREMAP_MAYMOVE);
   if (view == MAP_FAILED) return {};
-  return {static_cast<std::uint64_t*>(view), bytes / sizeof(std::uint64_t)};
+  return {static_cast<std::uint64_t*>(view), segment.size() / sizeof(std::uint64_t)};
+}
+
+// A rank is alone on its node as far as MPICH knows. But the segment has had a name, so each move
+// would search all the processes of the machine for another user of it.
+void make_unshared(MutableByteView segment, const std::string& name) {
+  const Fd memory(memfd_create(image::unshared_memfd_name, MFD_CLOEXEC));
+  if (!memory || !write_all(memory.get(), segment)) return;
+  const void* const mapped = mmap(segment.data(), segment.size(), PROT_READ | PROT_WRITE,
+                                  MAP_SHARED | MAP_FIXED, memory.get(), 0);
+  if (mapped == MAP_FAILED) return;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    if (std::filesystem::read_symlink(entry, error) != name + " (deleted)") continue;
+    dup3(memory.get(), std::atoi(entry.path().filename().c_str()), O_CLOEXEC);
+  }
 }
 
 void take_over_segments() {
@@ -47,8 +70,10 @@ void take_over_segments() {
     if (words.size() < 6 || !words[5].starts_with("/dev/shm/mpich_")) continue;
     const std::string name(words[5]);
     unlink(name.c_str());  // a move or a crash would leave it behind
-    if (!pmi::job_is_native() && !segments().contains(name))
-      segments()[name] = view_of(std::string(words[0]));
+    if (pmi::job_is_native()) continue;
+    const MutableByteView segment = memory_at(std::string(words[0]));
+    make_unshared(segment, name);
+    segments()[name] = view_of(segment);
   }
 }
 
