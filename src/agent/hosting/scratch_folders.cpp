@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <filesystem>
 
 #include "agent/contact.h"
@@ -16,26 +17,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view name_prefix = "ferry-rank-";
-
 std::string temporary_folder() {
   const char* chosen = std::getenv("TMPDIR");
   return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "/tmp";
 }
 
+bool has_scratch_name(const fs::path& path) {
+  const std::string name = path.filename();
+  int length = 0;
+  std::sscanf(name.c_str(), "ferry-rank-%*16[0-9a-f]-%*[0-9]-%*8[0-9a-f]%n", &length);
+  return length == std::ssize(name);
+}
+
+// Another agent may have removed it before the lock was had, and its rank made it anew.
 void remove_if_orphaned(const fs::path& path) {
   const Result<Fd> folder = open_file(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!folder || flock(folder->get(), LOCK_EX | LOCK_NB) != 0) return;
   struct stat status{};
-  if (!folder || fstat(folder->get(), &status) != 0 || status.st_uid != geteuid()) return;
-  if (std::error_code ignored; flock(folder->get(), LOCK_EX | LOCK_NB) == 0)
-    fs::remove_all(path, ignored);
+  if (fstat(folder->get(), &status) != 0 || status.st_uid != geteuid()) return;
+  if (std::error_code ignored; status.st_nlink > 0) fs::remove_all(path, ignored);
 }
 
 }  // namespace
 
 // The random part tells a rank's visits to one machine apart.
 std::string name_scratch_folder(JobId job, Rank rank) {
-  return fmt::format("{}/{}{}-{}-{:08x}", temporary_folder(), name_prefix, format_job_id(job), rank,
+  return fmt::format("{}/ferry-rank-{}-{}-{:08x}", temporary_folder(), format_job_id(job), rank,
                      random_number() >> 32);
 }
 
@@ -45,7 +52,7 @@ void remove_orphaned_scratch_folders() {
   std::error_code error;
   fs::directory_iterator entry(parent, error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    if (entry->path().filename().native().starts_with(name_prefix)) remove_if_orphaned(*entry);
+    if (has_scratch_name(*entry)) remove_if_orphaned(*entry);
   }
 }
 
