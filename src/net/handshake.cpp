@@ -8,13 +8,14 @@ namespace {
 class Call {
  public:
   Call(Loop& loop, const Address& address, const Credentials& credentials, const Introduction& own,
-       Duration timeout, std::function<void(Result<TlsSocket>)> done)
+       Duration timeout, std::function<void(Result<TlsSocket>)> done, Packets packets)
       : credentials_(credentials), done_(std::move(done)), timer_(loop) {
     const Instant deadline = Clock::now() + timeout;
-    connecting_ = connect_to(loop, address, timeout, [=, this, &loop](Result<Fd> socket) {
+    const auto on_connected = [=, this, &loop](Result<Fd> socket) {
       if (!socket) return finish(tl::unexpected(socket.error()));
       shake_hands(loop, std::move(*socket), own, to_string(address), deadline);
-    });
+    };
+    connecting_ = connect_to(loop, address, timeout, on_connected, packets);
   }
 
  private:
@@ -91,9 +92,9 @@ Result<Introduced> Handshake::conclude() {
 }
 
 Pending call(Loop& loop, const Address& address, const Credentials& credentials,
-             const Introduction& own, Duration timeout,
-             std::function<void(Result<TlsSocket>)> done) {
-  return std::make_shared<Call>(loop, address, credentials, own, timeout, std::move(done));
+             const Introduction& own, Duration timeout, std::function<void(Result<TlsSocket>)> done,
+             Packets packets) {
+  return std::make_shared<Call>(loop, address, credentials, own, timeout, std::move(done), packets);
 }
 
 }  // namespace ferry::net

@@ -1,6 +1,7 @@
 // How every TLS connection opens: both ends prove the key, then each says who it is.
 #pragma once
 
+#include "net/socket.h"
 #include "net/tls.h"
 #include "protocol/topic.h"
 
@@ -43,6 +44,7 @@ class Handshake {
 // Connects and shakes hands as the client.
 [[nodiscard]] Pending call(Loop& loop, const Address& address, const Credentials& credentials,
                            const Introduction& own, Duration timeout,
-                           std::function<void(Result<TlsSocket>)> done);
+                           std::function<void(Result<TlsSocket>)> done,
+                           Packets packets = Packets::usual);
 
 }  // namespace ferry::net

@@ -27,7 +27,6 @@ struct Mesh::Peer {
   std::shared_ptr<Connection> adopted;
   Connection* sender = nullptr;
   Pending dialing;
-  Pending small_packets;                         // during that dial
   std::vector<std::pair<Topic, Bytes>> backlog;  // until there is a sender
   std::size_t backlog_bytes = 0;
   Instant last_used = Clock::now();
@@ -77,16 +76,16 @@ Mesh::Peer& Mesh::use(NodeId node) {
 }
 
 void Mesh::dial(NodeId node, Peer& peer) {
+  const auto on_answer = [this, node, &peer](Result<TlsSocket> socket) {
+    peer.dialing.reset();
+    if (!socket) return drop(node, nullptr, socket.error());
+    peer.dialed = std::make_shared<Connection>(loop_, std::move(*socket));
+    serve(node, peer, *peer.dialed);
+  };
   // A wrong MTU would break each new connection like the last, and these carry little.
-  if (troubled_.contains(node)) peer.small_packets = use_small_packets(loop_, addresses_[node]);
+  const Packets packets = troubled_.contains(node) ? Packets::small : Packets::usual;
   peer.dialing = call(loop_, addresses_[node], credentials_, {Introduction::Role::node, self_},
-                      dial_timeout, [this, node, &peer](Result<TlsSocket> socket) {
-                        peer.dialing.reset();
-                        peer.small_packets.reset();
-                        if (!socket) return drop(node, nullptr, socket.error());
-                        peer.dialed = std::make_shared<Connection>(loop_, std::move(*socket));
-                        serve(node, peer, *peer.dialed);
-                      });
+                      dial_timeout, on_answer, packets);
 }
 
 void Mesh::adopt(NodeId caller, std::shared_ptr<Connection> connection) {

@@ -39,10 +39,19 @@ Result<Endpoint> choose(const Address& address, asio::error_code error,
   return (first_v4 != found.end() ? first_v4 : found.begin())->endpoint();
 }
 
+bool is_narrow(Loop& loop, const Address& address) {
+  const auto path = loop.state().narrow_paths.find(to_string(address));
+  return path != loop.state().narrow_paths.end() && !path->second.expired();
+}
+
 class Connecting : public std::enable_shared_from_this<Connecting> {
  public:
-  Connecting(Loop& loop, Address address, std::function<void(Result<Fd>)> done)
-      : loop_(loop), address_(std::move(address)), done_(std::move(done)), timer_(loop) {}
+  Connecting(Loop& loop, Address address, Packets packets, std::function<void(Result<Fd>)> done)
+      : loop_(loop),
+        address_(std::move(address)),
+        packets_(packets),
+        done_(std::move(done)),
+        timer_(loop) {}
 
   void start(Duration timeout) {
     timer_.after(timeout, [this] { finish(failure(ETIMEDOUT)); });
@@ -66,9 +75,7 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
 
   Result<> begin(const Endpoint& endpoint) {
     socket_ = FERRY_TRY(make_socket(endpoint));
-    const auto& narrow = loop_.state().narrow_paths;
-    if (const auto path = narrow.find(to_string(address_));
-        path != narrow.end() && !path->second.expired())
+    if (packets_ == Packets::small || is_narrow(loop_, address_))
       set_option(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, small_segment_bytes);
     if (connect(socket_.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       return failure(errno);
@@ -100,6 +107,7 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
 
   Loop& loop_;
   Address address_;
+  Packets packets_;
   std::function<void(Result<Fd>)> done_;
   Timer timer_;
   std::optional<Resolver> resolver_;
@@ -158,8 +166,8 @@ Result<Fd> accept_from(int listener) {
 }
 
 Pending connect_to(Loop& loop, const Address& address, Duration timeout,
-                   std::function<void(Result<Fd>)> done) {
-  auto connecting = std::make_shared<Connecting>(loop, address, std::move(done));
+                   std::function<void(Result<Fd>)> done, Packets packets) {
+  auto connecting = std::make_shared<Connecting>(loop, address, packets, std::move(done));
   connecting->start(timeout);
   return connecting;
 }

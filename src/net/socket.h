@@ -20,11 +20,14 @@ Result<Fd> listen_on(const Address& address);  // port 0 picks a free one
 std::uint16_t local_port(int socket);
 Result<Fd> accept_from(int listener);
 
-[[nodiscard]] Pending connect_to(Loop& loop, const Address& address, Duration timeout,
-                                 std::function<void(Result<Fd>)> done);
+// Small: in both directions only packets that every path must take.
+enum class Packets : bool { usual, small };
 
-// While the result is held, new connections to that address carry in both directions only packets
-// that every path must take.
+[[nodiscard]] Pending connect_to(Loop& loop, const Address& address, Duration timeout,
+                                 std::function<void(Result<Fd>)> done,
+                                 Packets packets = Packets::usual);
+
+// For all new connections to that address, while the result is held.
 [[nodiscard]] Pending use_small_packets(Loop& loop, const Address& address);
 
 // Makes the socket fail once its peer has acknowledged nothing for this long, even while idle.

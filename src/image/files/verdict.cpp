@@ -122,8 +122,7 @@ Result<> check_folders_and_links(const FileList& list) {
     if (lstat(link.path.c_str(), &here) == 0 && here.st_ino == link.inode) continue;
     return fail(
         "it has made the link or named pipe {}, which the destination cannot see; remove it, or "
-        "use a shared "
-        "file system",
+        "use a shared file system",
         link.path);
   }
   return {};

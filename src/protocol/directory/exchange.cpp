@@ -92,8 +92,8 @@ void Exchange::on_refusal(Attempt attempt, const Refusal& refusal, Instant now) 
   const std::optional<Call> call = dialer_.call_of(attempt);
   if (!call) return;
   if (refusal.reason == Refusal::Reason::exited) return dialer_.on_exit(call->callee.rank, now);
-  learn({call->callee.rank, refusal.location},
-        now);  // if that is news, it has replaced the attempt
+  // If that is news, it replaces the attempt.
+  learn({call->callee.rank, refusal.location}, now);
   if (refusal.reason == Refusal::Reason::try_again) return dialer_.on_busy(attempt, now);
   dialer_.on_miss(attempt, now);
 }

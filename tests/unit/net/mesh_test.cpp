@@ -1,3 +1,6 @@
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <list>
 
 #include "unit/net/test_node.h"
@@ -44,6 +47,25 @@ TEST_F(MeshTest, ReportsALostNodeAndFindsItAgain) {
   second->join(loop, key, 1, addresses);
   first.mesh->send(1, Topic::tree, std::string("after"));
   run_until(loop, [&] { return second->heard == std::vector<std::string>{"after"}; });
+}
+
+// As a rank's link is made when a cut heals.
+TEST_F(MeshTest, KeepsItsSmallPacketsToItself) {
+  first.mesh->send(1, Topic::tree, std::string("before"));
+  run_until(loop, [&] { return second->heard.size() == 1; });
+  second.reset();
+  run_until(loop, [&] { return !first.troubles.empty(); });
+  second.emplace(loop, key, addresses[1].port);
+  first.mesh->send(1, Topic::tree, std::string("after"));
+
+  Fd link;
+  const Pending connecting =
+      connect_to(loop, addresses[1], 60s, [&](Result<Fd> made) { link = std::move(made.value()); });
+  run_until(loop, [&] { return static_cast<bool>(link); });
+  int segment_bytes = 0;
+  socklen_t size = sizeof segment_bytes;
+  getsockopt(link.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &size);
+  EXPECT_GT(segment_bytes, 1000);
 }
 
 TEST_F(MeshTest, LetsGoOfACrowdButNotOfAFewFriends) {
