@@ -98,13 +98,15 @@ class Meddler : public Tap {
 
 // Single bytes, which escape the glimpses, and few enough for closing rounds.
 TEST_P(Precopy, NoChangeDuringTheRoundsIsMissed) {
-  run(hosted, "import random; " +
-                  with_handler("for _ in range(12): scribble(base + random.randrange(size), 1)"));
+  run(hosted,
+      "import random; "
+      "f = lambda: [scribble(base + random.randrange(size), 1) for _ in range(12)]");
   Route route;
   std::string digest;
   bool ahead = true;
+  // Python can miss a signal that follows closely on another. So short a line passes for no read.
   route.sending.front() = std::make_unique<Meddler>(std::move(route.sending.front()), [&] {
-    if (ahead && kill(hosted.process->pid(), SIGUSR1) == 0) digest = hosted.read_line();
+    if (ahead) digest = run(hosted, "f()");
   });
   Move attempt(hosted);
   attempt.copy_ahead(route, GetParam(), [&] { ahead = false; });
