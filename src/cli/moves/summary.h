@@ -13,6 +13,7 @@ class Summary {
 
   // Whether that node has carried out its order.
   bool add(const Contact& contact, NodeId node, const Result<move::Completion>& completion);
+  // Whether that node may have got its order though it did not answer.
   bool add_if_unanswered(const std::string& node, const Error& error);
   void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
   void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
