@@ -28,9 +28,6 @@ set_target_properties(ferry_rank ferry_link PROPERTIES
 
 file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp)
 ferry_module(ferry export.h ${guest_sources} ${channel_sources})
-foreach(target libferry ferry_rank ferry_link)
-  target_compile_options(${target} PRIVATE $<$<CONFIG:RelWithDebInfo>:-O3> -fno-plt)
-endforeach()
 # At link time GCC 12 sees an overflow in fmt that is not there.
 target_link_options(libferry PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
@@ -39,3 +36,12 @@ add_custom_command(TARGET libferry POST_BUILD
   COMMAND ${CMAKE_COMMAND} -E create_symlink libferry.so ${FERRY_LIB_DIR}/libferry-fi.so)
 
 add_subdirectory(mpi/open_mpi_4)
+
+# No function stands out on a message's path, and the calls between them are a good part of it.
+set(with_gcc --param=max-inline-insns-auto=100 --param=early-inlining-insns=40)
+foreach(target libferry libferry-open-mpi-4 ferry_rank ferry_link)
+  if(TARGET ${target})
+    target_compile_options(${target} PRIVATE -fno-plt
+      $<$<CONFIG:RelWithDebInfo>:-O3> "$<$<CXX_COMPILER_ID:GNU>:${with_gcc}>")
+  endif()
+endforeach()

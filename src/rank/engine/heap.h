@@ -24,7 +24,7 @@ class Heap final : public std::pmr::memory_resource {
   void* do_allocate(std::size_t bytes, std::size_t alignment) override;
   void do_deallocate(void* block, std::size_t bytes, std::size_t alignment) override;
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
-  [[gnu::cold]] void map_slab(Chain<Slab>& list, std::size_t block_bytes);
+  [[gnu::noinline]] void map_slab(Chain<Slab>& list, std::size_t block_bytes);
   [[gnu::cold]] void unmap_oldest_spare();
 
   std::array<Chain<Slab>, 256> with_room_;  // by size class
