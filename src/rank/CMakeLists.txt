@@ -28,8 +28,9 @@ set_target_properties(ferry_rank ferry_link PROPERTIES
 
 file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp)
 ferry_module(ferry export.h ${guest_sources} ${channel_sources})
-# At link time GCC 12 sees an overflow in fmt that is not there.
-target_link_options(libferry PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
+# At link time GCC 12 sees overflows in fmt and string_view that are not there.
+target_link_options(libferry PRIVATE
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-stringop-overread>")
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD

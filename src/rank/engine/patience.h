@@ -36,13 +36,13 @@ class Patience {
   // Spent spinning or asleep since the last call. Time that other threads took is not among it.
   Duration take_idle_time() { return std::exchange(idle_time_, {}); }
 
+  bool takes_turns() const { return lone_yields_left_ > 0; }
   bool shares_core() const { return round_began_ < core_shared_until_; }
 
   // MPI may be waiting for something that does not come through ferry, so no sleep is for good.
   Instant wake_at() const;
 
  private:
-  bool takes_turns() const { return lone_yields_left_ > 0; }
   Duration spin_limit() const;
   void note_quick_yield(bool was_turn);
   void note_slow_yield(Instant began, Instant now);

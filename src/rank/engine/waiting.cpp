@@ -32,13 +32,20 @@ bool must_stay_awake() {
   return true;
 }
 
-// Returns whether another thread has had the core since the last time.
-bool yield_core() {
-  constinit thread_local long switches = 0;
-  sched_yield();
+long times_displaced() {
   rusage usage{};
   syscall(SYS_getrusage, RUSAGE_THREAD, &usage);  // the preloaded wrapper would add three calls
-  return std::exchange(switches, usage.ru_nivcsw) != usage.ru_nivcsw;
+  return usage.ru_nivcsw;
+}
+
+// Returns whether another thread took the core. The last count will do only if it is recent: the
+// service thread's visits would otherwise pass for turns.
+bool yield_core() {
+  constinit thread_local long count = 0;
+  const long before = patience.takes_turns() ? count : times_displaced();
+  sched_yield();
+  count = times_displaced();
+  return count != before;
 }
 
 }  // namespace
