@@ -41,7 +41,7 @@ class Links {
 
  private:
   // The sockets of rings say nothing that is urgent to a rank that is awake.
-  static constexpr unsigned polls_without_epoll_max = 256;
+  static constexpr unsigned polls_without_epoll_max = 4096;
 
   // To ask a lone socket directly saves a system call for each message.
   bool reads_blindly() const { return tcp_links_ <= 1; }

@@ -29,7 +29,7 @@ void Engine::serve() {
     const bool program_is_here = std::exchange(program_called_, false);
     if (program_is_here) relieve_senders();
     const bool called = answer_agent();
-    if (service_watches_links_) links_.look_at_all_sockets_next();
+    links_.look_at_all_sockets_next();
     if (progress() || called) program_bell_.ring();
     carry_out();
     sleep_in_service(lock, program_is_here || program_bell_.has_sleepers());
