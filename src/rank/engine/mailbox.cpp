@@ -146,8 +146,8 @@ void Mailbox::deliver(Unexpected& message, Receive& receive) {
 
 void Mailbox::complete(Receive& receive, Completion::Kind kind) {
   queues_of(receive.lane)
-      .completions.emplace_back(
-          receive.context, kind, receive.label, receive.message_bytes, receive.buffer);
+      .completions.emplace_back(receive.context, kind, receive.label, receive.message_bytes,
+                                receive.buffer);
   memory_.deallocate(&receive, sizeof receive);
 }
 

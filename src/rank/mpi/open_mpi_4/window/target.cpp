@@ -163,7 +163,7 @@ Bytes Target::gather() const {
 void Target::scatter(ByteView bytes) const {
   for (const Run& run : runs_) {
     const ByteView part = bytes.first(std::min<std::size_t>(run.bytes, bytes.size()));
-    std::ranges::copy(part, place_of(run).begin());
+    copy_bytes(part, place_of(run).data());
     bytes = bytes.subspan(part.size());
   }
 }
