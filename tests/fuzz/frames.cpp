@@ -37,10 +37,10 @@ class Victim final : public Host {
                              input_.below(2),
                              number(),
                              number(),
-                             number(),
+                             low_half(number()),
                              0,
                              200 * input_.draw<std::uint32_t>(),
-                             number()};
+                             low_half(number())};
     Bytes frame(bytes_of(header).begin(), bytes_of(header).end());
     frame.resize(frame.size() + std::min<std::size_t>(header.payload_bytes(), input_.below(9)));
     return frame;

@@ -20,19 +20,24 @@ constexpr std::uint8_t lane_count = 2;
 constexpr std::size_t eager_bytes_max = 256 * kibibyte;
 constexpr std::size_t chunk_bytes_max = 512 * kibibyte;
 
-// Small enough that a message of 16 bytes crosses a ring in one cache line.
+constexpr std::uint32_t low_half(std::uint64_t count) {
+  return static_cast<std::uint32_t>(count);
+}
+
+// Small enough that a message of 24 bytes crosses a ring in one cache line; Open MPI 5 makes 22 of
+// 8. So the counts are modulo 2^32, which is far more than can be under way.
 struct FrameHeader {
   FrameKind kind : 8 = FrameKind::message;
   std::uint64_t lane : 7 = 0;
   std::uint64_t urgent : 1 = 0;  // the sender is waiting for the acknowledgement
   std::uint64_t bytes : 48 = 0;
-  std::uint64_t sequence = 0;
   std::uint64_t tag = 0;
+  std::uint32_t sequence = 0;
   std::uint32_t data = 0;
 
   // Every frame also speaks for the opposite direction.
-  std::uint32_t credit = 0;    // all that was granted on this link, modulo 2^32
-  std::uint64_t received = 0;  // the sequence number expected next
+  std::uint32_t credit = 0;    // all that was granted on this link
+  std::uint32_t received = 0;  // the sequence number expected next
 
   bool numbered() const { return kind <= FrameKind::chunk; }
 
@@ -47,7 +52,7 @@ struct FrameHeader {
     return bookkeeping_bytes + static_cast<std::uint32_t>(payload_bytes());
   }
 };
-static_assert(sizeof(FrameHeader) == 40);
+static_assert(sizeof(FrameHeader) == 32);
 
 inline ByteView bytes_of(const FrameHeader& header) {
   return std::as_bytes(std::span(&header, 1));

@@ -59,7 +59,7 @@ void Outbox::push_copy(const FrameHeader& header, ByteView payload) {
 }
 
 void Outbox::append(Frame& frame) {
-  frame.header.sequence = pushed_++;
+  frame.header.sequence = low_half(pushed_++);
   (empty() ? oldest_ : newest_->next) = &frame;
   newest_ = &frame;
   if (cursor_ == nullptr) cursor_ = &frame;
@@ -113,7 +113,12 @@ void Outbox::drop_oldest() {
   ++acknowledged_;
 }
 
-bool Outbox::acknowledge(Stamp stamp) {
+bool Outbox::acknowledge(const FrameHeader& header) {
+  return acknowledge_stamp(
+      {acknowledged_ + low_half(header.received - acknowledged_), header.credit});
+}
+
+bool Outbox::acknowledge_stamp(Stamp stamp) {
   if (stamp.received < acknowledged_ || stamp.received > written_) return false;
   while (acknowledged_ < stamp.received) drop_oldest();
   credit_granted_ = stamp.credit;
@@ -122,7 +127,7 @@ bool Outbox::acknowledge(Stamp stamp) {
 
 bool Outbox::restart_link(std::uint64_t received) {
   written_ever_ = written_ = std::max(written_ever_, written_);
-  if (!acknowledge({received, commons_.limits.window_bytes})) return false;
+  if (!acknowledge_stamp({received, commons_.limits.window_bytes})) return false;
   written_ = received;
   cursor_ = oldest_;
   cursor_offset_ = 0;
@@ -148,7 +153,7 @@ std::size_t Outbox::gather(Stamp stamp, std::span<ByteView> pieces) {
     // The last frame may overdraw, so that no message is too large for the window.
     if (credit_left <= 0 && frame->header.credit_cost() > 0) break;
     credit_left -= frame->header.credit_cost();
-    frame->header.received = stamp.received;
+    frame->header.received = low_half(stamp.received);
     frame->header.credit = stamp.credit;
     count += frame->list_from(0, pieces.subspan(count));
   }

@@ -40,7 +40,7 @@ class Outbox {
   bool copy_oldest_lent();
 
   // False if the peer claims what was never sent, or takes back what it claimed.
-  [[nodiscard]] bool acknowledge(Stamp stamp);
+  [[nodiscard]] bool acknowledge(const FrameHeader& header);
   [[nodiscard]] bool restart_link(std::uint64_t received);
   void discard_all();
 
@@ -54,6 +54,7 @@ class Outbox {
  private:
   struct Frame;
   std::int32_t credit() const { return static_cast<std::int32_t>(credit_granted_ - credit_spent_); }
+  bool acknowledge_stamp(Stamp stamp);
   void append(Frame& frame);
   void copy(Frame& frame);
   void count_copy(Frame& frame);

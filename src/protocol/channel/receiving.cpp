@@ -72,8 +72,8 @@ ByteView Channels::read_header(Channel& channel, ByteView bytes) {
 bool Channels::begin_frame(Channel& channel) {
   const FrameHeader& header = channel.link.incoming;
   if (channel.link.marker_read || header.lane >= lane_count) return false;
-  if (header.numbered() && header.sequence != channel.received) return false;
-  if (!channel.outbox.acknowledge({header.received, header.credit})) return false;
+  if (header.numbered() && header.sequence != low_half(channel.received)) return false;
+  if (!channel.outbox.acknowledge(header)) return false;
   channel.backoff = {};
   channel.link.heard = true;
   channel.link.probe_at = never;
@@ -84,7 +84,7 @@ bool Channels::begin_frame(Channel& channel) {
       channel.landing = commons_.host.arriving(envelope_of(channel, header), header.bytes);
       return true;
     case FrameKind::offer:
-      commons_.host.offered(envelope_of(channel, header), header.bytes, header.sequence);
+      commons_.host.offered(envelope_of(channel, header), header.bytes, channel.received);
       return true;
     case FrameKind::request:
       return serve_request(channel, header);

@@ -63,9 +63,9 @@ void Channels::send_and_copy(Channel& channel, FrameHeader& header, ByteView mes
     outbox.push_copy(header, message);
     return post(channel);
   }
-  header.sequence = outbox.next_sequence();
+  header.sequence = low_half(outbox.next_sequence());
   header.credit = channel.link.credit_granted;
-  header.received = channel.received;
+  header.received = low_half(channel.received);
   const std::array pieces{bytes_of(header), message};
   const std::size_t written = commons_.host.write(channel.peer, pieces);
   outbox.push_copy(header, message);
@@ -135,7 +135,7 @@ bool Channels::begin_signal(Channel& channel) {
   if (!link.marker_due && !link.acknowledge_now) return false;
   link.signal = {.kind = link.marker_due ? FrameKind::marker : FrameKind::acknowledgement,
                  .credit = link.credit_granted,
-                 .received = channel.received};
+                 .received = low_half(channel.received)};
   link.signal_bytes_left = sizeof link.signal;
   note_announced(channel);
   return true;
