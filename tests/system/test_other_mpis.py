@@ -10,7 +10,7 @@ import pytest
 from harness import Trial
 from harness.other_mpis import PACKAGES, OtherMpi
 from harness.processes import family_of, send_signal
-from test_launch_errors import check_error
+from test_launch_errors import STATIC_WRAPPER, check_error
 from test_applications import rounds_in
 from test_mpi_corners import CORNERS
 
@@ -84,6 +84,13 @@ def test_a_native_job_keeps_no_file_that_an_abort_would_leave(ferry, mpi):
 def test_a_wrapper_that_empties_the_environment_is_an_error(ferry, mpi):
     run = ferry.run("--local", 2, "-n", 4, "env", "-i", mpi.program("defects/communicators"))
     check_error(run, 125, "cannot find ferry", "env -i")
+
+
+def test_a_wrapper_that_drops_even_the_preload_is_an_error(ferry, mpi):
+    # The loop outlives an MPI that gives up for want of its environment.
+    run = ferry.run("--local", 2, "-n", 2, STATIC_WRAPPER, "/bin/sh", "-c",
+                    'while :; do TMPDIR=$PWD "$0" never; done', mpi.program("launch/ends"))
+    assert run.status == 125 and "has loaded MPI without ferry" in run.stderr
 
 
 @pytest.mark.parametrize("name, settings", [("traffic", ["--large", "1M", "--wildcard"]),
