@@ -111,6 +111,8 @@ this out for itself, in some 20 s. If it is not the MTU, the job hangs, but with
 
 With the root behind such a port, the ranks recovered and the output did not. Agents and the launcher have no counts
 to compare, but send little, so they use small packets towards any node to which a connection has once broken.
+A spare has no links, so a copy finds out for itself: its stream times out after 60 s while its pulse goes on.
+That minute was not shortened, since a destination with a slow disk also takes nothing for long.
 
 ## Not covered
 

@@ -58,6 +58,17 @@ def test_a_path_that_loses_large_packets_is_named_and_used_with_small_ones(stage
     scene.finish()
 
 
+def test_a_node_behind_a_path_that_loses_large_packets_can_be_drained(stage):
+    """No rank talks to the spare, so only the copy can find that out."""
+    scene = stage(2, "-n 2 --spares 1", 60)
+    scene.network.shrink_port("host1", 1000)
+    # Until the agents' own connection has broken and been made anew, the spare seems silent.
+    wait_until(lambda: scene.command("drain", "host0", "--dry-run").status == 0, "an answer")
+    moves = scene.command("drain", "host0").ok().json()["moves"]
+    assert any("MTU" in move["reason"] for move in moves)
+    scene.finish()
+
+
 def test_output_gets_through_a_path_that_loses_large_packets(ferry, cluster):
     nodes = cluster(1)
     job = nodes.start("-n", 1, "sh", "-c", "echo 0; until [ -e go ]; do sleep 0.1; done; seq 5000")

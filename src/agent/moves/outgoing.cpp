@@ -83,6 +83,7 @@ void Outgoing::act(Source::OpenPulse open) {
 }
 
 void Outgoing::act(Source::OpenStreams) {
+  has_small_packets_ = site_.switchboard.is_narrow(report().destination);
   for (std::uint64_t index = 0; index < state_streams; ++index) {
     open_stream(index, [this, index](std::unique_ptr<Stream> stream) {
       cargo_->streams[index] = metered(std::move(stream), meter_, site_.throttle);
@@ -170,6 +171,12 @@ void Outgoing::act(Source::Copy) {
 // A destination that has failed breaks the streams first and says why afterwards. If it has died
 // instead, the pulse shows that at once.
 void Outgoing::await_explanation(const Error& error) {
+  // The pulse's small packets have passed all that time, or the move would be over.
+  if (error.error_number == ETIMEDOUT && !has_small_packets_ &&
+      machine().outcome().reason.empty()) {
+    site_.switchboard.take_for_narrow(report().destination);
+    return abort("the copy timed out while small packets passed; check the MTU", Remedy::try_later);
+  }
   if (pulse_) pulse_->beat_now();
   copy_timer_.after(explanation_patience, [this, error] {
     abort("the copy failed: " + error.message, Remedy::try_elsewhere);

@@ -78,6 +78,7 @@ class Outgoing final : public Driver<move::Source> {
   std::vector<net::Pending> dials_;
   std::optional<Pulse> pulse_;
   net::Timer copy_timer_;
+  bool has_small_packets_ = false;
   bool flush_sent_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;

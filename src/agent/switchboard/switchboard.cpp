@@ -79,6 +79,11 @@ std::uint32_t Switchboard::arrived(Rank rank, std::span<const Sighting> peers) {
   return messages;
 }
 
+void Switchboard::take_for_narrow(NodeId node) {
+  exchange_.stall_watch().take_for_narrow(node, "the copy of a rank does not get there");
+  act();
+}
+
 void Switchboard::retire() {
   exchange_.retire();
   act();

@@ -50,6 +50,7 @@ class Exchange {
   void on_trouble(NodeId node, Instant now) { directory_.on_trouble(node, now); }
   void on_root_answer(Rank rank, const tree::RankView& view, Instant now);
 
+  StallWatch& stall_watch() { return stall_watch_; }
   Location location_of(Rank rank) const { return locations_.of(rank); }
 
  private:

@@ -25,13 +25,19 @@ void StallWatch::on_welcome(const Call& call, std::uint64_t received, Instant no
   } else if (life >= link_life_min) {
     ++stall.barren_links;
   }
-  if (stall.barren_links < barren_links_max || !narrow_.insert(there.node).second) return;
-  actions_.emplace_back(UseSmallPackets{there.node});
+  if (stall.barren_links < barren_links_max) return;
+  take_for_narrow(there.node, fmt::format("nothing gets from rank {} to rank {}", call.caller.rank,
+                                          call.callee.rank));
+}
+
+void StallWatch::take_for_narrow(NodeId node, std::string_view symptom) {
+  if (!narrow_.insert(node).second) return;
+  actions_.emplace_back(UseSmallPackets{node});
   actions_.emplace_back(history::Note{
       history::Note::Kind::stalled,
-      fmt::format("{}, but nothing gets from rank {} to rank {}; check the MTU between the two, "
-                  "while ferry tries small packets for the rest of the job",
-                  spec_.nodes[there.node].name, call.caller.rank, call.callee.rank),
+      fmt::format("{}, but {}; check the MTU between the two, while ferry tries small packets for "
+                  "the rest of the job",
+                  spec_.nodes[node].name, symptom),
       true});
 }
 

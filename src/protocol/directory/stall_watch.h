@@ -21,6 +21,8 @@ class StallWatch {
 
   void on_welcome(const Call& call, std::uint64_t received, Instant now);
   void forget(Rank caller);  // it is in a move, and will greet
+  void take_for_narrow(NodeId node, std::string_view symptom);
+  bool is_narrow(NodeId node) const { return narrow_.contains(node); }
 
  private:
   struct Stall {
