@@ -114,6 +114,14 @@ to compare, but send little, so they use small packets towards any node to which
 A spare has no links, so a copy finds out for itself: its stream times out after 60 s while its pulse goes on.
 That minute was not shortened, since a destination with a slow disk also takes nothing for long.
 
+## The thousand moves
+
+That test failed once on a busy machine, and its output was lost. 30 more runs, three or four at a time on two
+cores beside 12 spinning processes or bursts of 150 to 500, all passed, so it stays unexplained. Growth is unlikely:
+where it was noted it was under 1 MB of the 4 allowed, with no thread or descriptor. Three things could have done it. The slowest run
+took 847 s of the 900 that any test has; one stall of 2.5 s aborts a move, which that test does not allow; and an order
+that was given twice listed no moves. The test is unchanged.
+
 ## Not covered
 
 - The matrix takes down one of a rank's three holders, never all.

@@ -94,7 +94,7 @@ clears the environment, MPI ran each rank as a job of its own, with status 0. On
 | Trace every `exec` | A traced process cannot be frozen by the agent, and loses setuid |
 | Look at the mappings of the rank's descendants until `MPI_Init` | Chosen. The pause is a quarter of the rank's age, from 5 ms to 1 s |
 
-It caught 20 of 20 runs of an Open MPI program that only starts and ends.
+It caught 20 of 20 runs of a program that only starts and ends, under each of the four MPIs.
 
 ## Manuals
 
