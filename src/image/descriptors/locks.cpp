@@ -145,17 +145,21 @@ void LockWatch::observe(int pid) {
   }
 }
 
-Result<Locking> LockWatch::locking_of(int pid) const {
+Locking LockWatch::locking_of(int pid) const {
   const std::vector<Held> held = locks_held_by(pid);
   if (held.empty()) return Locking::none;
-  const std::string all = FERRY_TRY(read_file("/proc/locks"));
-  for (const std::string_view line : lines_of(all)) {
-    const auto words = words_of(line);  // a waiter's has "->" for its second
-    if (words.size() > 6 && words[1] == "->" && std::ranges::count(held, words[6], &Held::file) > 0)
-      return Locking::disputed;
-  }
   const auto lasts = [this](const Held& lock) { return std::ranges::count(lasting_, lock) > 0; };
   return std::ranges::all_of(held, lasts) ? Locking::lasting : Locking::passing;
+}
+
+Result<bool> has_disputed_lock(int pid) {
+  const std::vector<LockWatch::Held> held = locks_held_by(pid);
+  const std::string all = FERRY_TRY(read_file("/proc/locks"));
+  return std::ranges::any_of(lines_of(all), [&](std::string_view line) {
+    const auto words = words_of(line);  // a waiter's has "->" for its second
+    return words.size() > 6 && words[1] == "->" &&
+           std::ranges::count(held, words[6], &LockWatch::Held::file) > 0;
+  });
 }
 
 Result<> take_locks(Tracee& blank, const std::vector<Descriptor>& descriptors) {

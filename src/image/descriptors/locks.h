@@ -10,7 +10,7 @@ namespace ferry::image {
 
 Result<std::vector<Lock>> capture_locks(const Sighting& seen, bool frozen);
 
-enum class Locking { none, lasting, passing, disputed };
+enum class Locking { none, lasting, passing };
 
 // Tells the locks that a process keeps, as HDF5 does, from those of a critical section.
 class LockWatch {
@@ -18,8 +18,7 @@ class LockWatch {
   // While the process runs. Takes some milliseconds if it holds a lock.
   void observe(int pid);
 
-  // Disputed: some process on this machine waits for a lock on one of the files.
-  Result<Locking> locking_of(int pid) const;
+  Locking locking_of(int pid) const;
 
   struct Held {
     std::string file;
@@ -34,5 +33,8 @@ class LockWatch {
 
 // Waits for the source's copy of the process to let go of them.
 Result<> take_locks(Tracee& blank, const std::vector<Descriptor>& descriptors);
+
+// Whether some process on this machine waits for a lock on one of its files. Asking can take 0.1 s.
+Result<bool> has_disputed_lock(int pid);
 
 }  // namespace ferry::image

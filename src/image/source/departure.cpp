@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -27,6 +28,7 @@ constexpr Duration between_looks = 10ms;
 
 // Even a lock that seems to last gets a few chances to go. One that outlives the patience lasts.
 constexpr int stops_for_lasting_locks = 4;
+constexpr int stops_for_passing_locks = 48;
 constexpr Duration lock_patience = 1s;
 
 // A smaller process is not worth the wait.
@@ -75,16 +77,18 @@ struct Departure::State {
   Result<> stop_between_locks() {
     const Instant deadline = Clock::now() + lock_patience;
     for (int stops = 1;; ++stops) {
+      const Instant began = Clock::now();
       FERRY_TRY(stop());
-      const Locking locking = FERRY_TRY(locks.locking_of(process.kept->pid()));
+      const Duration stopping_time = Clock::now() - began;
+      const Locking locking = locks.locking_of(process.kept->pid());
       if (locking == Locking::none) return {};
-      if (locking == Locking::lasting && stops >= stops_for_lasting_locks) return {};
-      if (Clock::now() > deadline && stops >= stops_for_lasting_locks) {
-        if (locking != Locking::disputed) return {};
-        return fail("it holds a file lock that another process waits for");
-      }
+      const bool lasting = locking == Locking::lasting && stops >= stops_for_lasting_locks;
+      const bool overdue = Clock::now() > deadline && (lasting || stops >= stops_for_passing_locks);
+      if ((lasting || overdue) && !FERRY_TRY(has_disputed_lock(process.kept->pid()))) return {};
+      if (overdue) return fail("it holds a file lock that another process waits for");
       frozen->thaw();
-      std::this_thread::sleep_for(1ms);
+      // On a crowded node it needs as long to get a CPU again.
+      std::this_thread::sleep_for(std::clamp<Duration>(stopping_time, 1ms, 100ms));
     }
   }
 
