@@ -31,6 +31,7 @@ static const Option table[] = {
     {"--wander", flag, &options.wander, NULL, "rewrite another part each step"},
     {"--smooth", flag, &options.smooth, NULL, "a smooth field instead of incompressible state"},
     {"--huge-pages", flag, &options.huge_pages, NULL, "ask for huge pages for the state"},
+    {"--divisions", count, &options.divisions, "0", "in a chain, amid the rewriting of a step"},
     {"--neighbours", count, &options.neighbours, "6", "even; they repeat if the job is too small"},
     {"--fewest", count, &options.fewest_neighbours, NULL, "vary the neighbours down to N"},
     {"--messages", count, &options.messages, "1", "messages to each neighbour in a step"},

@@ -16,6 +16,7 @@ typedef struct {
   bool wander;
   bool smooth;
   bool huge_pages;
+  uint64_t divisions;
 
   uint64_t neighbours;
   uint64_t fewest_neighbours;

@@ -6,6 +6,8 @@
 #include "job.h"
 #include "options.h"
 
+enum { line_words = 8, prefetch_words = 1024 };
+
 static uint64_t* words;
 static size_t word_count;
 static size_t next_word;
@@ -45,11 +47,34 @@ static void rewrite(uint64_t* part, size_t count, uint64_t key) {
   }
 }
 
+// Each division waits for the last, and memory is fetched meanwhile. So the core's clock sets the
+// pace, and not whoever else uses the memory bus.
+static void rewrite_amid_divisions(uint64_t* part, size_t count, uint64_t key, size_t share) {
+  static volatile double kept = 7;
+  const uint64_t divisions_per_line = (options.divisions * line_words + share / 2) / share;
+  double quotient = kept;
+  for (; count >= line_words; part += line_words, count -= line_words) {
+    if (count > prefetch_words) __builtin_prefetch(part + prefetch_words, 1);
+    for (uint64_t i = 0; i < divisions_per_line; i++) quotient = 3 / quotient;
+    rewrite(part, line_words, key);
+  }
+  rewrite(part, count, key);
+  kept = quotient;
+}
+
+static void rewrite_part(uint64_t* part, size_t count, uint64_t key, size_t share) {
+  if (options.divisions > 0 && count > 0) {
+    rewrite_amid_divisions(part, count, key, share);
+  } else {
+    rewrite(part, count, key);
+  }
+}
+
 uint64_t state_advance(uint64_t key) {
   const size_t share = (size_t)(options.rewritten_share * (double)word_count);
   const size_t before_end = share < word_count - next_word ? share : word_count - next_word;
-  rewrite(words + next_word, before_end, key);
-  rewrite(words, share - before_end, key);
+  rewrite_part(words + next_word, before_end, key, share);
+  rewrite_part(words, share - before_end, key, share);
   if (options.wander) next_word = (next_word + share) % word_count;
   return words[key % word_count];
 }

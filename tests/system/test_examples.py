@@ -34,6 +34,7 @@ def test_generator_digest_covers_state_and_messages_but_not_timing(ferry):
         return value(ferry.mpirun("-n", 3, example("traffic"), *settings).ok(), "digest")
     plain = digest()
     assert digest("--wildcard", "--window", 4, "--rate", "10K", "--compute", 0.0001) == plain
+    assert digest("--divisions", "100K") == plain
     assert digest("--rewrite", 0.999) != plain
     assert digest("--max-size", 5000) != plain
 
