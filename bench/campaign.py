@@ -1,49 +1,77 @@
-"""Runs the chosen rows on each link. Results are saved after every row."""
+"""Runs the chosen rows on each link, and later checks and presents what they recorded."""
 
-import json
+import concurrent.futures
+import contextlib
 import os
 import subprocess
 import sys
+from functools import partial
 
 import drains
+import moved
 import plots
+import records
 import standing
 import tables
-from harness import SOURCE
+from harness import SOURCE, Ferry
+from records import Series
 from testbed import Testbed
+from watched_job import LAYOUT
 
 
 def describe_setting(settings):
     commit = subprocess.run(["git", "-C", SOURCE, "describe", "--always", "--dirty"], text=True,
                             capture_output=True).stdout.strip()
-    return {"commit": commit, "cores": len(os.sched_getaffinity(0)), "kernel": os.uname().release,
-            "load_at_start": os.getloadavg()[0], "state_mb": settings.state_mb}
+    return [commit or "unknown", len(os.sched_getaffinity(0)), round(os.getloadavg()[0], 1),
+            os.uname().release, settings.state_mb]
 
 
-def measure_row(row, link, settings):
-    """A row that fails is shown as failed, and the others go on."""
-    print(f"bench: {row} at {link} Gbit/s", file=sys.stderr)
-    part = drains if row in drains.ROWS else standing
+def measure_row(row, link, settings, writer):
+    """A row that fails is recorded as failed, and the others go on."""
+    def recorder(name, contestant):
+        return partial(writer.write, Series(name, link, contestant))
+
+    # An agent serves one job at a time, so each of these needs nodes of its own.
+    builds = {"ferry": settings.build, "baseline": settings.baseline,
+              "native": "native" in settings.also and row not in drains.ROWS and settings.build}
     try:
-        with Testbed(float(link), settings.mpi) as testbed:
-            results = part.measure(row, testbed, settings)
+        with contextlib.ExitStack() as stack:
+            testbeds = {name: stack.enter_context(Testbed(float(link), build.resolve(), settings.mpi))
+                        for name, build in builds.items() if build}
+            part = drains if row in drains.ROWS else moved if row == "moved" else standing
+            part.measure(row, testbeds, settings, recorder)
     except AssertionError as error:
         print(f"bench: {row} FAILED: {error}", file=sys.stderr)
-        results = [{"kind": "failure", "title": row, "error": str(error)}]
-    return [{"row": row, "link_gbit": link, **result} for result in results]
+        recorder(row, "ferry")("failed", str(error).partition("\n")[0])
 
 
-def run(settings):
-    settings.out.mkdir(parents=True, exist_ok=True)
-    baseline = json.loads(settings.baseline.read_text())["results"] if settings.baseline else []
-    results = []
-    report = {"setting": describe_setting(settings), "results": results}
+def measure(settings, path):
+    writer = records.Writer(path)
+    writer.write(Series("-", "-", "-"), "setting", *describe_setting(settings))
     for link in settings.links:
         for row in settings.rows:
-            results += measure_row(row, link, settings)
-            (settings.out / "results.json").write_text(json.dumps(report) + "\n")
-    text = tables.render(report, baseline)
-    (settings.out / "tables.md").write_text(text)
-    plots.draw(results, settings.out)
-    print(f"{text}\nTables, plots and results.json are in {settings.out}")
-    return any(result["kind"] == "failure" for result in results)
+            measure_row(row, link, settings, writer)
+
+
+def check_answers(results):
+    """Only after all timing, so that several can run at once."""
+    def check(series, answer):
+        with Ferry(privileged=True) as ferry:
+            if not drains.is_right(series.row, answer, ferry):
+                results[series]["failed"].append([f"the digest of seed {answer.seed} is wrong"])
+
+    answers = [(series, answer) for series, kinds in results.items() for answer in kinds["answer"]]
+    at_once = max(1, len(os.sched_getaffinity(0)) // LAYOUT.ranks)
+    with concurrent.futures.ThreadPoolExecutor(at_once) as pool:
+        list(pool.map(lambda pair: check(*pair), answers))
+
+
+def report(paths, folder):
+    """Returns whether any row failed."""
+    results = records.read(paths)
+    check_answers(results)
+    text = tables.render(results)
+    (folder / "tables.md").write_text(text)
+    plots.draw(results, folder)
+    print(f"\n{text}\nTables and plots are in {folder}")
+    return any(kinds["failed"] for kinds in results.values())

@@ -1,119 +1,189 @@
-"""What a drain costs. Each row alternates raw copies with jobs on fresh data."""
+"""What a drain costs. Each job has fresh data, and follows a raw copy."""
 
 import concurrent.futures
-import contextlib
 import math
 import random
 import signal
 import time
+from bisect import bisect
+from dataclasses import dataclass
+from typing import Callable
 
 import progress
 from harness import example
-from testbed import HALOS
+from harness.processes import send_signal
+from testbed import HALOS, LONGEST_RUN_SECONDS, reported
 from watched_job import LAYOUT, RANKS_PER_NODE, WatchedJob
 
 ATTEMPTS = 3
-SHAM_SECONDS = 2  # that the job of the main row runs for during a drain
 OCEAN_TRACERS = 166
 OCEAN_OTHER_FIELDS = 14
+# A step of 0.4 s for 1.5 GB. journal/measuring.md says why memory must not set the pace.
+BYTES_PER_DIVISION = 16
+PLANTED_PAUSE_SECONDS = 0.025
+TRACE_BAR_SECONDS = 0.35
 
 
 def generator(*settings):
-    def command(state_bytes):
-        return [example("traffic"), "--state", state_bytes, "--seed", random.getrandbits(32),
-                *HALOS, "--reduce-every", 2, *settings]
+    def command(state_bytes, seed):
+        return [example("traffic"), "--state", state_bytes, "--seed", seed, *HALOS,
+                "--reduce-every", 2, *settings]
     return command
 
 
-def ocean(state_bytes):
+def steady(share):
+    """The ranks that stay put divide as much as the others, but keep off the memory bus."""
+    def command(state_bytes, seed):
+        return generator("--rewrite", share, "--heavy-ranks", RANKS_PER_NODE, "--heavy-state", "1M",
+                         "--divisions", share * state_bytes / BYTES_PER_DIVISION)(state_bytes, seed)
+    return command
+
+
+def ocean(state_bytes, _):
     cells = LAYOUT.ranks * state_bytes / 8 / (OCEAN_TRACERS + OCEAN_OTHER_FIELDS)
     return [example("ocean"), "--grid", math.isqrt(int(cells)), "--tracers", OCEAN_TRACERS,
             "--check-every", 1]
-
-
-def rewriting(share):
-    return generator("--rewrite", share)
 
 
 # Steps short enough to time a resumption by, which still leave no page unchanged for long.
 PEAK_TRAFFIC = generator("--rewrite", 0.002, "--wander", "--rate", "40K")
 
 
-def trace(ends, commanded, returned, watched_until):
-    """The steps round one drain, with its command at time 0."""
-    margin = min(returned - commanded, watched_until - returned)
-    return {"returned": returned - commanded,
-            "ends": [round(end - commanded, 5) for end in ends
-                     if commanded - margin <= end <= returned + margin]}
+class Trial:
+    """One job, what is done to it, and the records of that."""
+
+    def __init__(self, testbed, command, settings, record):
+        self.testbed, self.settings, self.record = testbed, settings, record
+        self.watched = WatchedJob(testbed, command, settings.seconds)
+        record("job", self.watched.first_step)
+
+    def measure(self, disturb, is_sham=False):
+        """Returns the fields of a loss, and when the disturbance began and ended."""
+        watched = self.watched
+        usual, commanded = watched.undisturbed_step(), time.time()
+        returned = disturb()
+        until = watched.watch_until_back(returned, usual, was_disturbed=not is_sham)
+        ends = watched.ends()
+        (lost, back), (lost_against_start, _) = (
+            progress.lost_progress(ends, commanded, returned, until, step)
+            for step in (usual, watched.first_step))
+        loss = [round(lost, 3), round(lost_against_start, 3),
+                round(progress.longest_step(ends, commanded, returned) - usual, 3),
+                progress.mean_step(ends, returned, until) / usual, int(back)]
+        return loss, commanded, returned
+
+    def drain(self):
+        """Records it, and returns its loss, the seconds that the job ran in it, and its trace."""
+        watched, answers = self.watched, []
+
+        def until_it_succeeds():
+            while not (answers and answers[-1].status == 0):
+                assert len(answers) < ATTEMPTS, f"{ATTEMPTS} drains failed: {answers[-1]}"
+                answers.append(watched.operate("drain", watched.source))
+            return time.time()
+
+        loss, commanded, returned = self.measure(until_it_succeeds)
+        moves = [move for answer in answers for move in answer.json()["moves"]]
+        self.record("drain", *loss, returned - commanded,
+                    sum(move["outcome"] != "committed" for move in moves),
+                    round(sum(move["bytes"] for move in moves) / 1e9, 2))
+        watched.job.ferry("undrain", watched.source).ok()
+        watched.turn_round()
+        lost, _, stall, *_ = loss
+        return lost, max(0, returned - commanded - stall), trace(watched.ends(), commanded, returned)
+
+    def sham(self, seconds):
+        """Whatever seems to be lost is the machine's own drift."""
+        def do_nothing():
+            time.sleep(seconds)
+            return time.time()
+        self.record("sham", *self.measure(do_nothing, is_sham=True)[0])
 
 
-def drain_once(watched, slowed=contextlib.nullcontext()):
-    with slowed:
-        commanded = time.time()
-        answers = []
-        while not (answers and answers[-1].status == 0):
-            assert len(answers) < ATTEMPTS, f"the drain failed {ATTEMPTS} times: {answers[-1]}"
-            answers.append(watched.operate("drain", watched.source))
+def trace(ends, commanded, returned):
+    """In ms after the command: its return, the first bar's start, and each bar's steps and length."""
+    part = ends[max(0, bisect(ends, commanded - 2) - 1):bisect(ends, returned + 2) + 1]
+    bars, first = [], 0
+    for last in range(1, len(part)):
+        if last + 1 == len(part) or part[last + 1] - part[first] > TRACE_BAR_SECONDS:
+            bars += [last - first, round(1e3 * (part[last] - part[first]))]
+            first = last
+    return [round(1e3 * (returned - commanded)), round(1e3 * (part[0] - commanded)), *bars]
+
+
+def drain_to_and_fro(trial, count):
+    """A sham lasts as long as the job ran during the drain before it."""
+    drains = []
+    for number in range(1, count + 1):
+        lost, running_seconds, steps = trial.drain()
+        drains.append((lost, steps))
+        if number % trial.settings.sham_every == 0:
+            trial.sham(running_seconds)
+    lost, steps = max(drains)
+    trial.record("trace", lost, *steps)
+
+
+def plant_losses(trial, count):
+    """No drain, but pauses of 0.1 s in all before the command "returns", and of 0.2 s after."""
+    def pause(times, gap_seconds):
+        for _ in range(times):
+            send_signal(ranks, signal.SIGSTOP)
+            time.sleep(PLANTED_PAUSE_SECONDS)
+            send_signal(ranks, signal.SIGCONT)
+            time.sleep(gap_seconds)
+
+    def disturb():
+        pause(4, gap_seconds=0.4)
         returned = time.time()
-    moves = [move for answer in answers for move in answer.json()["moves"]]
-    sample = judge(watched, commanded, returned, moves)
-    watched.job.ferry("undrain", watched.source).ok()
-    watched.turn_round()
-    return sample
+        pause(8, gap_seconds=0.1)
+        return returned
+
+    ranks = trial.testbed.processes_named("traffic")
+    for _ in range(count):
+        trial.record("sham", *trial.measure(disturb)[0])
 
 
-def do_nothing(watched):
-    """Whatever seems to be lost is the machine's own drift."""
-    commanded = time.time()
-    time.sleep(SHAM_SECONDS)
-    return judge(watched, commanded, time.time(), moves=[])
-
-
-def judge(watched, commanded, returned, moves):
-    watched_until = watched.watch()
-    ends, undisturbed = watched.ends(), watched.undisturbed_step
-    lost, back = progress.lost_progress(ends, commanded, returned, watched_until, undisturbed)
-    return {"seconds": lost, "rate_came_back": back, "command_seconds": returned - commanded,
-            "longest_step_seconds": progress.longest_step(ends, commanded, returned),
-            "undisturbed_step_seconds": undisturbed,
-            "step_ratio": progress.mean_step(ends, returned, watched_until) / undisturbed,
-            "aborted": sum(move["outcome"] != "committed" for move in moves),
-            "bytes": sum(move["bytes"] for move in moves),
-            "trace": trace(ends, commanded, returned, watched_until)}
-
-
-def drain_slow_node(watched, testbed):
-    drain = drain_once(watched, testbed.at_quarter_speed(watched.source))
-    return {"seconds": drain["command_seconds"]}
-
-
-def move_one_rank(watched, _):
-    """The freeze as the rest of the job feels it, beside the freeze that ferry reports."""
-    commanded = time.time()
-    move, = watched.operate("move", LAYOUT.ranks - 1).ok().json()["moves"]
-    returned = time.time()
-    watched.job.wait_for(lambda: watched.ends()[-1] > returned, "the next step")
-    watched.turn_round()
-    return {"seconds": progress.longest_step(watched.ends(), commanded, returned),
-            "reported_freeze_seconds": move["freeze_seconds"]}
-
-
-def fail_destination(watched, testbed, fault, drained_bytes):
-    """The time from a fault in mid-copy to the end of the job's next step."""
-    threshold = testbed.received_bytes(watched.destination) + drained_bytes / 4
-
-    def is_in_mid_copy():
-        assert not drain.done(), f"the drain ended before the fault: {drain.result()}"
-        is_stalled = time.time() - watched.ends()[-1] > 0.1
-        return is_stalled and testbed.received_bytes(watched.destination) > threshold
-
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        drain = pool.submit(watched.operate, "drain", watched.source)
-        watched.job.wait_for(is_in_mid_copy, "the copy")
-        failed_at = fault(testbed, watched.destination)
-        assert drain.result().status != 0, "the fault came too late for the drain"
+def drain_slow_node(trial, _):
+    watched = trial.watched
+    with trial.testbed.at_quarter_speed(watched.source):
+        commanded = time.time()
+        watched.operate("drain", watched.source).ok()
+        trial.record("delay", time.time() - commanded)
     watched.watch()
-    return {"seconds": next(end for end in watched.ends() if end > failed_at) - failed_at}
+
+
+def move_one_rank(trial, count):
+    """The freeze as the rest of the job feels it, beside the freeze that ferry reports."""
+    watched = trial.watched
+    for _ in range(count):
+        commanded = time.time()
+        move, = watched.operate("move", LAYOUT.ranks - 1).ok().json()["moves"]
+        returned = time.time()
+        watched.job.wait_for(lambda: watched.ends()[-1] > returned, "the next step")
+        watched.turn_round()
+        trial.record("freeze", round(progress.longest_step(watched.ends(), commanded, returned), 4),
+                     round(float(move["freeze_seconds"]), 4))
+
+
+def fail_destination(fault):
+    """The time from a fault in mid-copy to the end of the job's next step."""
+    def disturb(trial, _):
+        watched, testbed = trial.watched, trial.testbed
+        threshold = testbed.received_bytes(watched.destination) + trial.settings.state_mb * 10**6
+
+        def is_in_mid_copy():
+            assert not drain.done(), f"the drain ended before the fault: {drain.result()}"
+            is_stalled = time.time() - watched.ends()[-1] > 0.1
+            return is_stalled and testbed.received_bytes(watched.destination) > threshold
+
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            drain = pool.submit(watched.operate, "drain", watched.source)
+            watched.job.wait_for(is_in_mid_copy, "the copy")
+            failed_at = fault(testbed, watched.destination)
+            assert drain.result().status != 0, "the fault came too late for the drain"
+        watched.watch()
+        trial.record("delay", next(end for end in watched.ends() if end > failed_at) - failed_at)
+    return disturb
 
 
 def kill(testbed, name):
@@ -126,67 +196,65 @@ def silence(testbed, name):
     return time.time()
 
 
-def measure_series(testbed, settings, command, sample, count, moved_ranks=RANKS_PER_NODE):
-    """Up to `count` samples, spread over the repeats, each repeat after a raw copy."""
-    state_bytes = settings.state_mb * 10**6
-    affordable = settings.wire_seconds // testbed.wire_seconds(moved_ranks * state_bytes)
-    per_job = max(1, math.ceil(min(count, affordable) / settings.repeats))
-    copies, samples = [], []
-    for _ in range(settings.repeats):
-        copies.append(testbed.raw_copy_seconds(moved_ranks * state_bytes, "host1", "host2"))
-        watched = WatchedJob(testbed, command(state_bytes), settings.seconds)
-        samples += [sample(watched, testbed) for _ in range(per_job)]
-        watched.finish()
-        testbed.network.heal()
-        testbed.cluster.restart("host2")
-    return {"raw_copy_seconds": copies, "samples": samples}
-
-
-def loss_row(title, must, command, disturb=drain_once):
-    def measure_loss(testbed, settings):
-        series = measure_series(testbed, settings, command, lambda watched, _: disturb(watched),
-                                settings.drains)
-        worst = max(series["samples"], key=lambda sample: sample["seconds"])
-        traces = [sample.pop("trace") for sample in series["samples"]]
-        return {"kind": "loss", "title": title, "must": must, **series,
-                "trace": traces[series["samples"].index(worst)]}
-    return measure_loss
-
-
-def freeze_row(testbed, settings):
-    return {"kind": "delay", "title": "Longest step while a rank that writes almost nothing moves",
-            "must": "0.010 s at the 99th percentile",
-            **measure_series(testbed, settings, generator("--rewrite", 0.00001, "--rate", "40K"),
-                             move_one_rank, settings.moves, moved_ranks=1)}
-
-
-def slow_node_row(testbed, settings):
-    return {"kind": "delay", "title": "Command to empty node, at a quarter of its speed",
-            "must": "120 s", **measure_series(testbed, settings, rewriting(1), drain_slow_node, 1)}
-
-
-def fault_row(what, must, fault):
-    def measure_fault(testbed, settings):
-        def sample(watched, _):
-            return fail_destination(watched, testbed, fault,
-                                    RANKS_PER_NODE * settings.state_mb * 10**6)
-        return {"kind": "delay", "title": f"Destination {what} in mid-copy, until the job runs",
-                "must": must, **measure_series(testbed, settings, PEAK_TRAFFIC, sample, 1)}
-    return measure_fault
+@dataclass
+class Row:
+    title: str
+    must: str
+    command: Callable  # of the bytes of state and a seed
+    disturb: Callable = drain_to_and_fro  # of a Trial and a count
 
 
 ROWS = {
-    "main": loss_row("Incompressible, all rewritten", "1.05 T + 0.1 s", rewriting(1)),
-    "sham": loss_row("The same job, but no drain", "0", rewriting(1), do_nothing),
-    "half": loss_row("Half rewritten", "0.6 T", rewriting(0.5)),
-    "tenth": loss_row("A tenth rewritten", "0.15 T", rewriting(0.1)),
-    "smooth": loss_row("Ocean model, all rewritten", "0.8 T", ocean),
-    "freeze": freeze_row,
-    "slow-node": slow_node_row,
-    "dies": fault_row("dies", "0.1 s", kill),
-    "goes-silent": fault_row("goes silent", "3 s", silence),
+    "main": Row("All rewritten", "1.05 T + 0.1 s", steady(1)),
+    "half": Row("Half rewritten", "0.6 T", steady(0.5)),
+    "tenth": Row("A tenth rewritten", "0.15 T", steady(0.1)),
+    "smooth": Row("Ocean model", "0.8 T", ocean),
+    "streaming": Row("All rewritten, at the pace of memory", "1.05 T + 0.1 s",
+                     generator("--rewrite", 1)),
+    "planted": Row("No drain, but pauses of 0.3 s in all", "0.3 s", steady(1), plant_losses),
+    "freeze": Row("Longest step while a rank that writes almost nothing moves",
+                  "0.010 s at the 99th percentile",
+                  generator("--rewrite", 0.00001, "--rate", "40K"), move_one_rank),
+    "slow-node": Row("Command to empty node, at a quarter of its speed", "120 s", steady(1),
+                     drain_slow_node),
+    "dies": Row("Destination dies in mid-copy, until the job runs", "0.1 s", PEAK_TRAFFIC,
+                fail_destination(kill)),
+    "goes-silent": Row("Destination goes silent in mid-copy, until the job runs", "3 s",
+                       PEAK_TRAFFIC, fail_destination(silence)),
 }
 
 
-def measure(row, testbed, settings):
-    return [ROWS[row](testbed, settings)]
+def samples_per_job(name, contestant, testbed, settings):
+    moved_ranks = 1 if name == "freeze" else RANKS_PER_NODE
+    wanted = (settings.baseline_drains if contestant == "baseline"
+              else settings.moves if name == "freeze" else settings.drains)
+    affordable = settings.wire_seconds // testbed.wire_seconds(moved_ranks * settings.state_mb * 1e6)
+    return max(1, math.ceil(min(wanted, affordable) / settings.repeats))
+
+
+def run_job(name, testbed, count, settings, record):
+    row, state_bytes, seed = ROWS[name], settings.state_mb * 10**6, random.getrandbits(32)
+    if row.disturb is drain_to_and_fro:
+        record("copy", testbed.raw_copy_seconds(RANKS_PER_NODE * state_bytes, "host1", "host2"))
+    trial = Trial(testbed, row.command(state_bytes, seed), settings, record)
+    row.disturb(trial, count)
+    run = trial.watched.finish()
+    record("answer", settings.state_mb, seed, reported(run, "steps"), reported(run, "digest"))
+    testbed.network.heal()
+    testbed.cluster.restart("host2")
+
+
+def measure(name, testbeds, settings, recorder):
+    for _ in range(settings.repeats):
+        for contestant, testbed in testbeds.items():
+            run_job(name, testbed, samples_per_job(name, contestant, testbed, settings), settings,
+                    recorder(name, contestant))
+
+
+def is_right(name, answer, ferry):
+    """Whether an undisturbed run on plain mpirun has that digest."""
+    command = ROWS[name].command(int(answer.state_mb) * 10**6, answer.seed)
+    hurry = ["--divisions", 0] if "--divisions" in command else []
+    run = ferry.mpirun("-n", LAYOUT.ranks, *command, *hurry, "--steps", answer.steps,
+                       timeout=LONGEST_RUN_SECONDS).ok()
+    return reported(run, "digest") == answer.digest

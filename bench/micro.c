@@ -1,19 +1,19 @@
-// micro PATTERN STEPS SEED: times one small MPI pattern, and checks every answer.
-// It reports as the examples do: a digest on standard output, the mean step on standard error.
+// micro PATTERN STEPS SEED FILE: repeats one small MPI pattern, and checks every answer.
+// It writes to the file when steps ended, as the examples do with --step-times.
 #include <inttypes.h>
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 enum { window = 64, large_window = 8, large_words = (1 << 20) / 8, page_words = 512 };
+enum { most_times = 1000, first_times = 10 };
 
 static int rank;
 static int size;
-static uint64_t digest;
 
 static void expect(uint64_t found, uint64_t due) {
-  digest += found;
   if (found == due) return;
   fprintf(stderr, "micro: rank %d got %" PRIu64 " instead of %" PRIu64 "\n", rank, found, due);
   MPI_Abort(MPI_COMM_WORLD, 1);
@@ -76,28 +76,31 @@ static Pattern* pattern_named(const char* name) {
   return strcmp(name, "rate") == 0 ? rate : NULL;
 }
 
-static double time_steps(Pattern* pattern, uint64_t first, uint64_t count) {
-  MPI_Barrier(MPI_COMM_WORLD);
-  const double start = MPI_Wtime();
-  for (uint64_t step = first; step < first + count; step++) pattern(step);
-  return (MPI_Wtime() - start) / (double)count;
+// A look at the clock costs as much as a step may, so only some steps have one.
+static void take_steps(Pattern* pattern, uint64_t first, uint64_t count, FILE* times) {
+  const uint64_t stride = count / most_times + 1;
+  for (uint64_t step = 0; step < count;) {
+    for (const uint64_t end = step + stride; step < end; step++) pattern(first + step);
+    if (!times) continue;
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    fprintf(times, "%" PRIu64 " %ld.%09ld\n", step, now.tv_sec, now.tv_nsec);
+    if (step / stride == first_times) fflush(times);
+  }
 }
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  Pattern* pattern = argc == 4 ? pattern_named(argv[1]) : NULL;
-  if (!pattern) {
-    fputs("usage: micro allreduce STEPS SEED, or on two ranks latency, bandwidth, rate\n", stderr);
+  Pattern* pattern = argc == 5 ? pattern_named(argv[1]) : NULL;
+  FILE* times = pattern && rank == 0 ? fopen(argv[4], "w") : NULL;
+  if (!pattern || (rank == 0 && !times)) {
+    fputs("usage: micro allreduce STEPS SEED FILE, or on two ranks latency, bandwidth, rate\n",
+          stderr);
     return 2;
   }
-  const uint64_t steps = strtoull(argv[2], NULL, 10);
-  const uint64_t first = strtoull(argv[3], NULL, 10) << 32;
-  const uint64_t warm_up = steps / 10 + 2;
-  time_steps(pattern, first, warm_up);
-  const double seconds = time_steps(pattern, first + warm_up, steps);
-  if (rank == 0) fprintf(stderr, "micro: mean step %.7f ms\n", 1e3 * seconds);
-  if (rank == 0) printf("digest %016" PRIx64 "\n", digest);
+  take_steps(pattern, strtoull(argv[3], NULL, 10) << 32, strtoull(argv[2], NULL, 10), times);
   MPI_Finalize();
+  return times && fclose(times) != 0;
 }

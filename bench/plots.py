@@ -1,44 +1,68 @@
 """Pictures of the results, as SVG files."""
 
-from statistics import median
+from itertools import accumulate
 
 from matplotlib import rcParams
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullLocator
 
-from tables import costs, of_samples
+from tables import WORKLOADS, copy_seconds, ratios, title
 
 rcParams["svg.fonttype"] = "none"  # Text as text, not as outlines, keeps the files small.
 
 
-def label(result):
-    return f"{result['title']}, {result['link_gbit']} Gbit/s"
+def label(series):
+    return f"{title(series)}, {series.link} Gbit/s"
 
 
-def draw_steps(axes, result):
-    ends = result["trace"]["ends"]
-    axes.axvspan(0, result["trace"]["returned"], color="0.9", label="ferry drain")
-    axes.stairs([later - earlier for earlier, later in zip(ends, ends[1:])], ends, baseline=None)
-    axes.axhline(median(result["raw_copy_seconds"]), color="C3", linestyle=":", label="raw copy")
+def plain_log_ticks(axis):
+    axis.set(major_locator=LogLocator(subs=(1, 2, 5)), major_formatter="{x:g}",
+             minor_locator=NullLocator())
+
+
+def draw_steps(axes, series, kinds):
+    _, returned_ms, start_ms, *bars = max(kinds["trace"])
+    steps, lengths = bars[::2], [length_ms / 1e3 for length_ms in bars[1::2]]
+    axes.axvspan(0, returned_ms / 1e3, color="0.9", label="ferry drain")
+    axes.stairs([length / count for count, length in zip(steps, lengths)],
+                list(accumulate(lengths, initial=start_ms / 1e3)), baseline=None)
+    axes.axhline(copy_seconds(kinds), color="C3", linestyle=":", label="raw copy")
     axes.set(yscale="log", xlabel="seconds since the command", ylabel="step time, s",
-             title=f"The worst drain: {label(result)}")
-    axes.yaxis.set(major_locator=LogLocator(subs=(1, 2, 5)), major_formatter="{x:g}",
-                   minor_locator=NullLocator())
+             title=f"The worst drain: {label(series)}")
+    plain_log_ticks(axes.yaxis)
     axes.legend(loc="center left")
 
 
-def draw_ratios(axes, results, ratios_of, meaning):
-    """A line of dots for each result, one dot for each run."""
-    for line, result in enumerate(results):
-        ratios = ratios_of(result)
-        axes.plot(ratios, [line] * len(ratios), "o", color="C0", alpha=0.5)
+def draw_dots(axes, lines, color, name=None):
+    """A line of dots for each series."""
+    dots = [(value, line) for line, values in enumerate(lines.values()) for value in values]
+    if dots:
+        axes.plot(*zip(*dots), "o", color=color, alpha=0.4, markersize=5, label=name)
+    axes.set_yticks(range(len(lines)), map(label, lines))
+    axes.set(ylim=(len(lines) - 0.5, -0.5))
+
+
+def draw_losses(axes, drained):
+    for kind, color, name in [("sham", "0.5", "no drain"), ("drain", "C0", "a drain")]:
+        draw_dots(axes, {series: [loss.lost / copy_seconds(kinds) for loss in kinds[kind]]
+                         for series, kinds in drained.items()}, color, name)
     axes.axvline(1, color="C3", linestyle=":")
-    axes.set_yticks(range(len(results)), map(label, results))
-    axes.set(xlabel=meaning, ylim=(len(results) - 0.5, -0.5))
+    axes.set(xlabel="progress lost over the raw copy's time")
+    axes.figure.legend(loc="lower left", ncols=2, frameon=False)
 
 
-def losses(result):
-    return [lost / median(result["raw_copy_seconds"]) for lost in of_samples(result)]
+def draw_costs(axes, costs):
+    draw_dots(axes, costs, "C0")
+    axes.axvline(1, color="C3", linestyle=":")
+    axes.set(xscale="log", xlabel="ferry's time over mpirun's")
+    plain_log_ticks(axes.xaxis)
+
+
+def costs_of(results):
+    workloads = {series: WORKLOADS.get(series.row.partition("/")[0]) for series in results}
+    return {series: [1 / ratio if workload.is_rate else ratio for ratio in ratios(results, series)]
+            for series, workload in workloads.items()
+            if workload and series.contestant == "ferry" and results[series]["figures"]}
 
 
 def save(path, height_inches, draw_on, *arguments):
@@ -48,13 +72,11 @@ def save(path, height_inches, draw_on, *arguments):
 
 
 def draw(results, folder):
-    drains, standing = ([result for result in results if result["kind"] == kind]
-                        for kind in ("loss", "standing"))
-    for result in drains:
-        save(folder / f"steps-{result['row']}-{result['link_gbit']}gbit.svg", 3, draw_steps, result)
-    if drains:
-        save(folder / "progress-lost.svg", 1 + 0.3 * len(drains), draw_ratios, drains, losses,
-             "progress lost over the raw copy's time")
-    if standing:
-        save(folder / "standing-cost.svg", 1 + 0.3 * len(standing), draw_ratios, standing, costs,
-             "ferry's time over mpirun's")
+    drained = {series: kinds for series, kinds in results.items() if kinds["drain"]}
+    for series, kinds in drained.items():
+        if kinds["trace"] and series.contestant == "ferry":
+            save(folder / f"steps-{series.row}-{series.link}gbit.svg", 3, draw_steps, series, kinds)
+    if drained:
+        save(folder / "progress-lost.svg", 1 + 0.3 * len(drained), draw_losses, drained)
+    if costs := costs_of(results):
+        save(folder / "standing-cost.svg", 1 + 0.25 * len(costs), draw_costs, costs)

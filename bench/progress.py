@@ -6,11 +6,18 @@ that time times the undisturbed mean step time.
 
 from bisect import bisect_left, bisect_right
 
-# The rate is back at the first step, after the command has returned, that begins a stretch this
-# long whose mean step is within this factor of the undisturbed one.
-STRETCH_STEPS = 5
-STRETCH_SECONDS = 0.25
+# The rate is back at the first step, after the command has returned, that begins a stretch whose
+# mean step is within this factor of the undisturbed one. So must be that of its first fifth, or a
+# slow start could hide in the rest.
 TOLERANCE = 1.05
+STRETCH_STEPS = 5
+SHORTEST_STRETCH_SECONDS = 0.25
+LONGEST_STRETCH_SECONDS = 5
+
+
+def stretch_steps(step_seconds):
+    steps = min(STRETCH_STEPS, max(2, round(LONGEST_STRETCH_SECONDS / step_seconds)))
+    return max(steps, round(SHORTEST_STRETCH_SECONDS / step_seconds))
 
 
 def mean_step(ends, start, stop):
@@ -24,12 +31,19 @@ def longest_step(ends, start, stop):
     return max(later - earlier for earlier, later in zip(part, part[1:]))
 
 
+def step_when_back(ends, returned, watched_until, undisturbed_step):
+    """An index into `ends`, or None."""
+    def keeps_pace(first, steps):
+        return ends[first + steps] - ends[first] <= TOLERANCE * steps * undisturbed_step
+    stretch = stretch_steps(undisturbed_step)
+    candidates = range(bisect_left(ends, returned), bisect_right(ends, watched_until) - stretch)
+    return next((step for step in candidates if keeps_pace(step, stretch)
+                 and keeps_pace(step, max(1, stretch // STRETCH_STEPS))), None)
+
+
 def lost_progress(ends, commanded, returned, watched_until, undisturbed_step):
     """Returns the seconds lost, and whether the rate came back. If not, the whole watch counts."""
     before, last = bisect_right(ends, commanded) - 1, bisect_right(ends, watched_until) - 1
-    stretch = max(STRETCH_STEPS, round(STRETCH_SECONDS / undisturbed_step))
-    back = next((step for step in range(bisect_left(ends, returned), last - stretch + 1)
-                 if ends[step + stretch] - ends[step] <= TOLERANCE * stretch * undisturbed_step),
-                None)
+    back = step_when_back(ends, returned, watched_until, undisturbed_step)
     end = last if back is None else back
     return ends[end] - ends[before] - (end - before) * undisturbed_step, back is not None

@@ -3,13 +3,19 @@
 import random
 import re
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Callable
 
+import turns
 from harness import example
-from testbed import CONTESTANTS, HALOS, Layout, reported
+from testbed import HALOS, SINGLE_COPY, Layout, reported
 
 MEMORY_LAYOUT = Layout(ranks=27, nodes=2)
+# A job must outlast its slices, though it starts before them and may be faster than expected.
+SPARE_SECONDS = 0.2
+SIZING_SECONDS = 0.2
+FEWEST_STEPS = 8
 
 
 @dataclass
@@ -17,134 +23,155 @@ class Workload:
     title: str
     must: str
     unit: str
-    command: Callable  # of the testbed, the steps and a seed
+    command: Callable  # of the testbed, the steps, a seed and the file for step times
     trial_steps: int
     scale: float  # a figure is this times the step time in seconds, or this over it if it is a rate
     is_rate: bool = False
     is_for_a_pair: bool = False
+    fills_link: bool = False
+    has_digest: bool = True  # if not, it checks each answer itself
 
 
-def step_times(testbed):
-    return testbed.ferry.folder / "step-times"
-
-
-def ocean(testbed, steps, seed):
+def ocean(_, steps, seed, times):
     return [example("ocean"), "--grid", 512 + seed % 8, "--tracers", 8, "--steps", steps,
-            "--step-times", step_times(testbed)]
+            "--step-times", times]
 
 
-def generator(testbed, steps, seed):
+def generator(testbed, steps, seed, times):
     """26 messages in a step of 0.65 ms are 40,000 a second. Half of that time is for computing."""
     return [testbed.traffic, *HALOS, "--compute", 0.000325, "--state", "100K",
-            "--steps", steps, "--seed", seed, "--step-times", step_times(testbed)]
+            "--steps", steps, "--seed", seed, "--step-times", times]
 
 
-def lammps(_, steps, seed):
+def lammps(_, steps, seed, times):
     return ["lmp", "-in", Path(__file__).resolve().with_name("melt.lammps"), "-log", "none",
-            "-var", "cells", 20, "-var", "steps", steps, "-var", "seed", seed]
+            "-var", "cells", 20, "-var", "steps", steps, "-var", "seed", seed, "-var", "times", times]
 
 
-def micro(pattern):
-    return lambda testbed, steps, seed: [testbed.micro, pattern, steps, seed]
+def micro(title, must, unit, pattern, trial_steps, scale, is_for_a_pair=True, **traits):
+    return Workload(title, must, unit, lambda testbed, *words: [testbed.micro, pattern, *words],
+                    trial_steps, scale, is_for_a_pair=is_for_a_pair, has_digest=False, **traits)
 
 
 WORKLOADS = {
-    "ocean": Workload("Ocean model, step", "1.03", "ms", ocean, 50, 1e3),
+    "ocean": Workload("Ocean model, step", "1.03", "ms", ocean, 30, 1e3),
     "generator": Workload("Generator, step of 26 messages", "1.03", "ms", generator, 30, 1e3),
     "lammps": Workload("LAMMPS, step", "1.03", "ms", lammps, 30, 1e3),
-    "latency": Workload("8-byte latency", "1.10", "µs", micro("latency"), 5000, 1e6,
-                        is_for_a_pair=True),
-    "allreduce": Workload("8-byte allreduce", "1.10", "µs", micro("allreduce"), 2000, 1e6),
-    "bandwidth": Workload("Bandwidth at 1 MiB", "≥ 0.95", "MB/s", micro("bandwidth"), 5,
-                          8 * 2**20 / 1e6, is_rate=True, is_for_a_pair=True),
-    "rate": Workload("8-byte messages", "≥ 1.00", "k/s", micro("rate"), 200, 64 / 1e3,
-                     is_rate=True, is_for_a_pair=True),
+    "latency": micro("8-byte latency", "1.10", "µs", "latency", 5000, 1e6),
+    "allreduce": micro("8-byte allreduce", "1.10", "µs", "allreduce", 2000, 1e6, False),
+    "bandwidth": micro("Bandwidth at 1 MiB", "≥ 0.95", "MB/s", "bandwidth", FEWEST_STEPS,
+                       8 * 2**20 / 1e6, is_rate=True, fills_link=True),
+    "rate": micro("8-byte messages", "≥ 1.00", "k/s", "rate", 200, 64 / 1e3, is_rate=True),
 }
 
 
-def step_seconds(run, testbed):
-    """Without the first steps, in which ranks connect. LAMMPS and micro leave them out themselves."""
-    if (file := step_times(testbed)).exists():
-        ends = [float(line.split()[1]) for line in file.read_text().splitlines()]
-        file.unlink()
-        steady = ends[len(ends) // 10:]
-        return (steady[-1] - steady[0]) / (len(steady) - 1)
-    if loop := re.search(r"Loop time of (\S+) on \d+ procs for (\d+) steps", run.stdout):
-        return float(loop[1]) / int(loop[2])
-    return float(re.search(r"mean step (\S+) ms", run.stderr)[1]) / 1e3
+def launchers(testbeds, settings):
+    """For each contestant, its testbed and what starts its jobs there."""
+    ours = testbeds["ferry"]
+    found = {name: (testbed, "native" if name == "native" else "ferry")
+             for name, testbed in testbeds.items()}
+    return found | {name: (ours, "mpirun") for name in ("mpirun", "twin")
+                    if name in ("mpirun", *settings.also)}
 
 
-def take_turns(repeats, measure_one):
-    """measure_one(contestant, seed) gives a figure and an answer. Each round has another opener."""
-    figures = {contestant: [] for contestant in CONTESTANTS}
-    for turn in range(repeats):
+def in_order(contestants, turn):
+    """Each round has another opener."""
+    names = list(contestants)
+    return names[turn % len(names):] + names[:turn % len(names)]
+
+
+class Contest:
+    def __init__(self, workload, layout, contestants):
+        self._workload, self._layout, self._contestants = workload, layout, contestants
+        testbed, _ = contestants["mpirun"]
+        # A full link would go on sending for a stopped job. Nor does its speed drift.
+        self._is_sliced = layout.nodes == 1 or (testbed.link_gbit >= 10 and not workload.fills_link)
+        trial = dict.fromkeys(contestants, workload.trial_steps)
+        self._step_seconds = self._run(contestants, trial, turns.one_after_another)
+        if layout.ranks > layout.nodes and not testbed.mpi:
+            self._tune_mpirun(testbed)
+
+    def _tune_mpirun(self, testbed):
+        rivals = {name: (testbed, name) for name in SINGLE_COPY}
+        self._step_seconds |= dict.fromkeys(rivals, self._step_seconds["mpirun"])
+        seconds = self.round(rivals, SIZING_SECONDS)
+        best = rivals[min(seconds, key=seconds.get)]
+        self._contestants |= {name: best for name in ("mpirun", "twin") if name in self._contestants}
+
+    def _run(self, contestants, steps, take_turns):
+        seed = random.randrange(1, 10**6)
+        starters = [partial(self._start, name, *launcher, steps[name], seed)
+                    for name, launcher in contestants.items()]
+        runs, seconds = zip(*take_turns(starters))
+        if self._workload.has_digest:
+            answers = {name: reported(run, "digest") for name, run in zip(contestants, runs)}
+            assert len(set(answers.values())) == 1, f"the answers differ: {answers}"
+        return dict(zip(contestants, seconds))
+
+    def _start(self, name, testbed, launcher, steps, seed):
+        times = testbed.ferry.folder / f"times-{name}"
+        command = self._workload.command(testbed, steps, seed, times)
+        job = testbed.start(launcher, self._layout, *testbed.pinned(self._layout, command))
+        return turns.Runner(job, times), partial(testbed.processes_named, Path(command[0]).name)
+
+    def _steps_for(self, names, seconds):
+        steps = {name: max(FEWEST_STEPS, round(seconds / self._step_seconds[name])) for name in names}
+        return dict.fromkeys(names, max(steps.values())) if self._workload.has_digest else steps
+
+    def round(self, contestants, seconds):
+        """The step time of each."""
+        take_turns, length = turns.one_after_another, seconds
+        if self._is_sliced:
+            take_turns, length = partial(turns.in_slices, seconds=seconds), seconds + SPARE_SECONDS
+        while None in (found := self._run(contestants, self._steps_for(contestants, length),
+                                          take_turns)).values():
+            length *= 2
+        self._step_seconds |= found
+        return found
+
+
+def measure_workload(workload, layout, contestants, settings, recorder):
+    contest = Contest(workload, layout, contestants)
+    rounds = [contest.round({name: contestants[name] for name in in_order(contestants, turn)},
+                            settings.turn_seconds) for turn in range(settings.turns)]
+    for name in contestants:
+        recorder(name)("figures", *(workload.scale / each[name] if workload.is_rate
+                                    else workload.scale * each[name] for each in rounds))
+
+
+def peak_megabytes(testbed, launcher, steps, seed):
+    """Of any rank. Returns an answer too."""
+    stop = testbed.ferry.folder / "stop"
+    stop.unlink(missing_ok=True)
+    job = testbed.start(launcher, MEMORY_LAYOUT, testbed.traffic, *HALOS, "--seed", seed,
+                        "--progress", steps, "--until", stop)
+    job.wait_for_output(f"step {steps} ")
+    statuses = (Path(f"/proc/{pid}/status").read_text() for pid in testbed.processes_named("traffic"))
+    peak = max(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 / 1e6 for status in statuses)
+    stop.touch()
+    return peak, reported(job.wait().ok(), f"rank 0 step {steps}")
+
+
+def measure_memory(contestants, link_gbit, settings, recorder):
+    steps = max(10, round(5 * settings.seconds * link_gbit))
+    for _ in range(settings.repeats):
         seed, answers = random.randrange(1, 10**6), {}
-        opener = turn % len(CONTESTANTS)
-        for contestant in CONTESTANTS[opener:] + CONTESTANTS[:opener]:
-            figure, answers[contestant] = measure_one(contestant, seed)
-            figures[contestant].append(figure)
+        for name, launcher in contestants.items():
+            peak, answers[name] = peak_megabytes(*launcher, steps, seed)
+            recorder(name)("figures", peak)
         assert len(set(answers.values())) == 1, f"the answers differ: {answers}"
-    return figures
 
 
-def tune_mpirun(testbed, layout, run_mpirun):
-    """Which way of sharing memory is Open MPI's best depends on the kernel and on the messages."""
-    def seconds_with(mechanism):
-        testbed.single_copy_mechanism = mechanism
-        return step_seconds(run_mpirun(), testbed)
-    if layout.ranks > layout.nodes and not testbed.mpi:
-        testbed.single_copy_mechanism = min(["cma", "none"], key=seconds_with)
-
-
-def measure_workload(workload, layout, testbed, settings):
-    def run_steps(contestant, steps, seed=1):
-        command = testbed.pinned(layout, workload.command(testbed, steps, seed))
-        return testbed.run(contestant, layout, *command)
-
-    trial_seconds = step_seconds(run_steps("mpirun", workload.trial_steps), testbed)
-    steps = max(workload.trial_steps, round(settings.turn_seconds / trial_seconds))
-    tune_mpirun(testbed, layout, lambda: run_steps("mpirun", steps))
-
-    def measure_one(contestant, seed):
-        run = run_steps(contestant, steps, seed)
-        seconds = step_seconds(run, testbed)
-        figure = workload.scale / seconds if workload.is_rate else workload.scale * seconds
-        return figure, reported(run, "digest")
-
-    where = "within a node" if layout.nodes == 1 else "across nodes"
-    return {"kind": "standing", "title": f"{workload.title}, {layout.ranks} ranks {where}",
-            "must": workload.must, "unit": workload.unit, "is_rate": workload.is_rate,
-            "steps": steps, "mpirun_single_copy": testbed.single_copy_mechanism,
-            "figures": take_turns(settings.turns, measure_one)}
-
-
-def peak_megabytes_of_ranks(testbed):
-    statuses = (Path(f"/proc/{pid}/status").read_text() for pid in testbed.ferry.processes())
-    return [int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 / 1e6
-            for status in statuses if status.startswith("Name:\ttraffic\n")]
-
-
-def measure_memory(testbed, settings):
-    steps = max(10, round(5 * settings.seconds * testbed.link_gbit))
-
-    def measure_one(contestant, seed):
-        job = testbed.start(contestant, MEMORY_LAYOUT, testbed.traffic, *HALOS, "--seed", seed,
-                            "--progress", steps, "--until", f"stop-{contestant}-{seed}")
-        job.wait_for_output(f"step {steps} ")
-        peak = max(peak_megabytes_of_ranks(testbed))
-        (testbed.ferry.folder / f"stop-{contestant}-{seed}").touch()
-        return peak, reported(job.wait().ok(), f"rank 0 step {steps}")
-
-    return {"kind": "memory", "title": "Peak memory of a rank with 26 busy neighbours",
-            "must": "+32 MB", "unit": "MB", "figures": take_turns(settings.repeats, measure_one)}
-
-
-def measure(row, testbed, settings):
+def measure(row, testbeds, settings, recorder):
+    testbed = testbeds["ferry"]
     if row == "memory":
-        return [measure_memory(testbed, settings)]
-    workload = WORKLOADS[row]
-    share = 1 if workload.is_for_a_pair else testbed.ranks_per_node()
-    layouts = [Layout(2 * share, nodes=2)]
-    if testbed.link_gbit == float(settings.links[0]):  # No link matters within a node.
-        layouts.insert(0, Layout(max(2, share), nodes=1))
-    return [measure_workload(workload, layout, testbed, settings) for layout in layouts]
+        measure_memory(launchers(testbeds, settings), testbed.link_gbit, settings,
+                       partial(recorder, row))
+        return
+    share = 1 if WORKLOADS[row].is_for_a_pair else testbed.ranks_per_node()
+    layouts = {"within": Layout(max(2, share), nodes=1), "across": Layout(2 * share, nodes=2)}
+    if testbed.link_gbit < 10:  # No link matters within a node.
+        del layouts["within"]
+    for where, layout in layouts.items():
+        measure_workload(WORKLOADS[row], layout, launchers(testbeds, settings), settings,
+                         partial(recorder, f"{row}/{where}"))

@@ -3,89 +3,125 @@
 import math
 from statistics import median
 
-from testbed import CONTESTANTS
+import moved
+import standing
+from drains import ROWS
+
+WORKLOADS = standing.WORKLOADS | moved.WORKLOADS
 
 
 def number(value):
     return f"{value:.0f}" if abs(value) >= 100 else f"{value:#.3g}"
 
 
-def spread(values):
-    if len(values) == 1:
-        return number(values[0])
-    return f"{number(median(values))} ({number(min(values))}-{number(max(values))})"
+def spread(values, show=number):
+    if len(values) <= 1:
+        return "".join(map(show, values))
+    return f"{show(median(values))} ({show(min(values))} to {show(max(values))})"
 
 
-def of_samples(result, name="seconds"):
-    return [sample[name] for sample in result["samples"]]
+def spread_of(records, field):
+    return spread([getattr(record, field) for record in records], "{:.2f}".format)
+
+
+def median_interval(values):
+    """It holds the true median in 95 cases of 100, whatever the distribution; all, if too few."""
+    count, ordered = len(values), sorted(values)
+    outside = 0
+    while sum(math.comb(count, k) for k in range(outside + 2)) <= 0.025 * 2**count:
+        outside += 1
+    return ordered[outside], ordered[-1 - outside]
+
+
+def median_with_interval(values):
+    return "{:.3f} [{:.3f}, {:.3f}]".format(median(values), *median_interval(values))
 
 
 def percentile_99(values):
     return sorted(values)[math.ceil(0.99 * len(values)) - 1]
 
 
-def costs(result):
-    """Ferry's time over mpirun's, in each round."""
-    pairs = zip(result["figures"]["ferry"], result["figures"]["mpirun"])
-    return [theirs / ours if result["is_rate"] else ours / theirs for ours, theirs in pairs]
+def title(series):
+    row, _, where = series.row.partition("/")
+    place = {"": "", "within": ", within a node", "across": ", across nodes"}[where]
+    name = (ROWS | WORKLOADS)[row].title if row != "memory" else "Peak memory of a busy rank"
+    return name + place + ("" if series.contestant == "ferry" else f" ({series.contestant})")
 
 
-def loss_cells(result):
-    lost, copy = of_samples(result), median(result["raw_copy_seconds"])
-    return {"Drains": len(lost), "T, s": spread(result["raw_copy_seconds"]),
-            "Worst lost": f"{number(max(lost))} s = {max(lost) / copy:.2f} T",
-            "Median lost": f"{number(median(lost))} s = {median(lost) / copy:.2f} T",
-            "Must": result["must"],
-            "Longest step, s": spread(of_samples(result, "longest_step_seconds")),
-            "Usual step, s": spread(of_samples(result, "undisturbed_step_seconds")),
-            "Node empty, s": spread(of_samples(result, "command_seconds")),
-            "Step after/before": spread(of_samples(result, "step_ratio")),
-            "Rate not back": of_samples(result, "rate_came_back").count(False),
-            "Aborted moves": sum(of_samples(result, "aborted"))}
+def copy_seconds(kinds):
+    """The fastest, since a slow copy would flatter ferry."""
+    return min(copy.seconds for copy in kinds["copy"])
 
 
-def delay_cells(result):
-    seconds = of_samples(result)
-    return {"Samples": len(seconds), "Seconds": spread(seconds),
-            "99th percentile": number(percentile_99(seconds)), "Must": result["must"]}
+def figures(results, series, contestant):
+    rounds = results.get(series._replace(contestant=contestant), {}).get("figures", [])
+    return [figure for some in rounds for figure in some]
 
 
-def contestant_cells(result):
-    figures = {name: spread(result["figures"][name]) for name in CONTESTANTS}
-    return {"Unit": result["unit"], **figures}
+def ratios(results, series):
+    """The contestant's figure over mpirun's, in each round."""
+    return [ours / theirs for ours, theirs in zip(figures(results, series, series.contestant),
+                                                  figures(results, series, "mpirun"))]
 
 
-def standing_cells(result):
-    ours = result["figures"]["ferry"]
-    ratios = {f"ferry/{name}": spread([a / b for a, b in zip(ours, result["figures"][name])])
-              for name in ("native", "mpirun")}
-    return {**contestant_cells(result), **ratios, "Must": result["must"]}
+def loss_cells(losses):
+    return {"Samples": len(losses), "Lost, s": spread_of(losses, "lost"),
+            "Against the job's start": spread_of(losses, "lost_against_start"),
+            "Stall, s": spread_of(losses, "stall"),
+            "Step after/before": spread_of(losses, "step_ratio"),
+            "Rate not back": sum(not loss.rate_came_back for loss in losses)}
 
 
-def memory_cells(result):
-    added = [a - b for a, b in zip(result["figures"]["ferry"], result["figures"]["mpirun"])]
-    return {**contestant_cells(result), "Added": spread(added), "Must": result["must"]}
+def drain_cells(results, series):
+    kinds = results[series]
+    drains, copy = kinds["drain"], copy_seconds(kinds)
+    return {"Must": ROWS[series.row].must, "T, s": spread_of(kinds["copy"], "seconds"),
+            "Worst": f"{max(drain.lost for drain in drains) / copy:.3f} T", **loss_cells(drains),
+            "Node empty, s": spread_of(drains, "command"), "Sent, GB": spread_of(drains, "sent_gb"),
+            "Aborted moves": int(sum(drain.aborted for drain in drains))}
 
 
-# For each kind of result: a heading, its cells, and the cost whose fall is the gain.
-KINDS = {
-    "standing": ("Standing cost", standing_cells, lambda result: median(costs(result))),
-    "memory": ("Memory", memory_cells, lambda result: median(result["figures"]["ferry"])),
-    "delay": ("Delays", delay_cells, lambda result: max(of_samples(result))),
-    "loss": ("Job progress lost per drain", loss_cells,
-             lambda result: max(of_samples(result)) / median(result["raw_copy_seconds"])),
-    "failure": ("FAILED", lambda result: {"Error": result["error"].partition("\n")[0]}, None),
+def sham_cells(results, series):
+    return {"Step, s": spread([job.step for job in results[series]["job"]]),
+            **loss_cells(results[series]["sham"])}
+
+
+def delay_cells(results, series, seconds=None):
+    seconds = seconds or [delay.seconds for delay in results[series]["delay"]]
+    return {"Must": ROWS[series.row].must, "Samples": len(seconds), "Seconds": spread(seconds),
+            "99th percentile": number(percentile_99(seconds))}
+
+
+def freeze_cells(results, series):
+    steps, reported = map(list, zip(*results[series]["freeze"]))
+    return {**delay_cells(results, series, steps), "Freeze that ferry reports": spread(reported),
+            "Its 99th percentile": number(percentile_99(reported))}
+
+
+def standing_cells(results, series):
+    if series.contestant == "mpirun":
+        return None
+    workload, each = WORKLOADS.get(series.row.partition("/")[0]), ratios(results, series)
+    return {"Must": workload.must if workload else "+32 MB",
+            "Unit": workload.unit if workload else "MB",
+            "Its median": number(median(figures(results, series, series.contestant))),
+            "mpirun's": number(median(figures(results, series, "mpirun"))), "Rounds": len(each),
+            "Ratio [95% interval]": median_with_interval(each),
+            "Least to most": f"{min(each):.2f} to {max(each):.2f}"}
+
+
+def failure_cells(results, series):
+    return {"Error": "; ".join(" ".join(words) for words in results[series]["failed"])}
+
+
+SECTIONS = {
+    "figures": ("Standing cost", standing_cells),
+    "delay": ("Delays", delay_cells),
+    "freeze": ("Freezes", freeze_cells),
+    "sham": ("Job progress lost with no drain", sham_cells),
+    "drain": ("Job progress lost per drain", drain_cells),
+    "failed": ("FAILED", failure_cells),
 }
-
-
-def cells(result, baseline):
-    _, own_cells, cost = KINDS[result["kind"]]
-    row = {"Measure": result["title"], "Gbit/s": result["link_gbit"], **own_cells(result)}
-    if baseline and cost:
-        gains = [f"{cost(earlier) / cost(result):.2f}x" for earlier in baseline
-                 if all(earlier[key] == result[key] for key in ("title", "link_gbit"))]
-        row["Gain over baseline"] = "".join(gains)
-    return row
 
 
 def table(rows):
@@ -96,19 +132,22 @@ def table(rows):
 
 
 def main_numbers(results):
-    for result in results:
-        if result["row"] == "main" and result["kind"] == "loss":
-            lost = of_samples(result)
-            yield (f"**Progress lost per drain at {result['link_gbit']} Gbit/s: worst "
-                   f"{max(lost):.3f} s, median {median(lost):.3f} s of {len(lost)} drains; "
-                   f"raw copy {median(result['raw_copy_seconds']):.3f} s.**\n")
+    for series, kinds in results.items():
+        if (series.row, series.contestant) == ("main", "ferry") and kinds["drain"]:
+            lost = [drain.lost for drain in kinds["drain"]]
+            yield (f"**Progress lost per drain at {series.link} Gbit/s: worst {max(lost):.3f} s, "
+                   f"median {median(lost):.3f} s of {len(lost)} drains; "
+                   f"raw copy {copy_seconds(kinds):.3f} s.**\n")
 
 
-def render(report, baseline):
-    parts = ["Commit {commit}; {cores} cores with a load of {load_at_start:.1f} at the start; "
-             "Linux {kernel}.\nA drain moves 4 ranks of {state_mb} MB; T is the raw copy of those "
-             "bytes. Figures are median (least-most).\n".format(**report["setting"])]
-    for kind, (heading, _, _) in KINDS.items():
-        if rows := [cells(each, baseline) for each in report["results"] if each["kind"] == kind]:
-            parts += [f"### {heading}\n", table(rows)]
-    return "\n".join([*parts, *main_numbers(report["results"])])
+def render(results):
+    parts = [f"Commit {each.commit}; {each.cores} cores with a load of {each.load} at the start; "
+             f"Linux {each.kernel}; ranks of {each.state_mb} MB."
+             for kinds in results.values() for each in kinds["setting"]]
+    parts.append("T is the raw copy of 4 ranks' state. Figures are median (least to most).\n")
+    for kind, (heading, cells_of) in SECTIONS.items():
+        rows = [{"Measure": title(series), "Gbit/s": series.link, **cells}
+                for series, kinds in results.items()
+                if kinds[kind] and (cells := cells_of(results, series))]
+        parts += [f"### {heading}\n", table(rows)] if rows else []
+    return "\n".join([*parts, *main_numbers(results)])

@@ -5,13 +5,13 @@ import json
 import os
 import re
 from dataclasses import dataclass
+from pathlib import Path
 
 from harness import BUILD, SOURCE, Cluster, Ferry, example
 from harness.other_mpis import OtherMpi
 from harness.slowness import busy_loops
 
 NODES = ["host0", "host1", "host2"]
-CONTESTANTS = ["ferry", "native", "mpirun"]
 # Small messages prevail, as in ocean models. An even mix at 40,000 a second would fill 10 Gbit/s.
 HALOS = ["--neighbours", 26, "--min-size", "1K", "--max-size", "130K", "--mostly-small",
          "--busy-ranks", 1, "--busy-factor", 2]
@@ -19,6 +19,8 @@ HALOS = ["--neighbours", 26, "--min-size", "1K", "--max-size", "130K", "--mostly
 OVER_THE_LINK = {"mpich": {"MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp"},
                  "intel": {"FI_PROVIDER": "tcp", "I_MPI_PIN": "0"},
                  "openmpi5": {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}}
+# Open MPI has two ways to share memory. Which is better depends on the kernel and the messages.
+SINGLE_COPY = {"mpirun": "cma", "mpirun-two-copies": "none"}
 MOST_CORES_PER_NODE = 8
 LONGEST_RUN_SECONDS = 3600
 
@@ -51,13 +53,12 @@ def reported(run, name):
 
 
 class Testbed(contextlib.ExitStack):
-    def __init__(self, link_gbit, mpi_name=None):
+    def __init__(self, link_gbit, build, mpi_name=None):
         super().__init__()
         self.link_gbit = link_gbit
-        self.single_copy_mechanism = "cma"
         self.cores = share_out_cores()
         # mpirun's stand-in for ssh must be allowed to enter the nodes.
-        self.ferry = self.enter_context(Ferry(privileged=True))
+        self.ferry = self.enter_context(Ferry(privileged=True, program=build / "bin/ferry"))
         self.mpi = mpi_name and OtherMpi(self.ferry, mpi_name)
         self.traffic, self.micro = self._programs()
         pinning = {name: ["taskset", "--cpu-list", ",".join(map(str, cores))]
@@ -95,10 +96,10 @@ class Testbed(contextlib.ExitStack):
     def start(self, contestant, layout, *command):
         """No launcher binds ranks, since mpirun would pick another node's cores."""
         common = ["-n", layout.ranks, "--bind-to", "none"]
-        if contestant == "mpirun" and self.mpi:
+        if contestant in SINGLE_COPY and self.mpi:
             return self._start_other_mpiexec(layout, *command)
-        if contestant == "mpirun":
-            return self._start_mpirun(layout, *common, *command)
+        if contestant in SINGLE_COPY:
+            return self._start_mpirun(layout, SINGLE_COPY[contestant], *common, *command)
         native = ["--native"] if contestant == "native" else []
         return self.cluster.start(*native, "--spares", len(NODES) - layout.nodes, *common, *command,
                                   env=OVER_THE_LINK[self.mpi.name] if native and self.mpi else {})
@@ -116,19 +117,22 @@ class Testbed(contextlib.ExitStack):
             env={"PATH": f"{self.mpi.prefix}/bin:/usr/bin:/bin", **OVER_THE_LINK[self.mpi.name]},
             inside=self.network.inside("head"))
 
-    def _start_mpirun(self, layout, *arguments):
+    def _start_mpirun(self, layout, single_copy, *arguments):
         cores = set().union(*(self.cores[name] for name in NODES[:layout.nodes]))
         return self.ferry.spawn(
             "mpirun.openmpi", "--allow-run-as-root",
             "--host", layout.hosts,
             "--mca", "plm_rsh_agent", self._remote_shell, "--mca", "plm_rsh_no_tree_spawn", 1,
             "--mca", "pml", "ob1", "--mca", "btl", "self,vader,tcp",
-            "--mca", "btl_vader_single_copy_mechanism", self.single_copy_mechanism,
+            "--mca", "btl_vader_single_copy_mechanism", single_copy,
             "--mca", "mpi_yield_when_idle", int(layout.ranks > len(cores)),
             *arguments, inside=self.network.inside("head"))
 
-    def run(self, contestant, layout, *command):
-        return self.start(contestant, layout, *command).wait(LONGEST_RUN_SECONDS).ok()
+    def processes_named(self, name):
+        def is_named(pid):
+            with contextlib.suppress(OSError):
+                return Path(f"/proc/{pid}/comm").read_text() == f"{name}\n"
+        return list(filter(is_named, self.ferry.processes()))
 
     def wire_seconds(self, byte_count):
         return 8 * byte_count / (self.link_gbit * 1e9)

@@ -33,3 +33,7 @@ def test_slow_steps_after_the_command_has_returned_count():
 
 def test_rate_that_never_comes_back_is_flagged():
     assert measure([STEP + 1], 1, after=[1.2 * STEP] * 50) == (pytest.approx(2), False)
+
+
+def test_slow_start_does_not_hide_in_the_steps_that_follow_it():
+    assert measure([STEP + 1, 1.2 * STEP], 1) == (pytest.approx(1.02), True)

@@ -4,7 +4,6 @@ import secrets
 import signal
 
 from .network import Network
-from .paths import FERRY
 from .processes import is_alive, send_signal, wait_until
 
 PORT = 7600
@@ -34,8 +33,8 @@ class Cluster:
 
     def start_agent(self, name):
         self.agents[name] = self.ferry.spawn(
-            "env", f"HOSTNAME={name}", FERRY, "agent", "--listen", f"0.0.0.0:{PORT}", "--key", self._key,
-            inside=self.network.inside(name), env=self._agent_env)
+            "env", f"HOSTNAME={name}", self.ferry.program, "agent", "--listen", f"0.0.0.0:{PORT}",
+            "--key", self._key, inside=self.network.inside(name), env=self._agent_env)
         self.agents[name].wait_for(
             lambda: self.network.hosts[name].shell(f"ss -Hltn sport = {PORT}"), f"{name} to listen")
 

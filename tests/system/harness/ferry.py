@@ -60,7 +60,8 @@ class Job(Running):
 class Ferry:
     """Root's tests run ferry as the user nobody, unless `privileged`: ferry must need no rights."""
 
-    def __init__(self, privileged=False):
+    def __init__(self, privileged=False, program=FERRY):
+        self.program = program
         self.unprivileged = not privileged and _can_become_nobody()
         self.root = self.give(Path(tempfile.mkdtemp(prefix="ferry-test-")))
         self.home, self.temporary, self.folder, self._logs = (
@@ -107,14 +108,14 @@ class Ferry:
             return self.spawn(*command, stdin=stdin, **options).wait(timeout)
 
     def command(self, *arguments, **options):
-        return self.execute(FERRY, *arguments, **options)
+        return self.execute(self.program, *arguments, **options)
 
     def run(self, *arguments, **options):
         return self.command("run", *arguments, **options)
 
     def start(self, *arguments, subcommand="run", inside=(), **options):
         kind = functools.partial(Job, self.command, inside)
-        return self.spawn(FERRY, subcommand, *arguments, inside=inside, kind=kind, **options)
+        return self.spawn(self.program, subcommand, *arguments, inside=inside, kind=kind, **options)
 
     def mpirun(self, *arguments, **options):
         """Open MPI's own launcher, for the results to compare with."""
