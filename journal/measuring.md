@@ -1,7 +1,6 @@
 # Measuring fairly
 
-All figures here come from a machine that was busy with other work. They shaped the method and are
-not results.
+The figures here shaped the method. [The results](../docs/benchmarks.md) are elsewhere.
 
 ## What to compare with
 
@@ -18,31 +17,68 @@ step of 26 messages on `mpirun`: 7,000 messages a second, not 40,000. The row me
 link. With each octave half as likely as the one below, the step took 1.1 ms. Ocean models are like
 that too: their small two-dimensional halos prevail by count.
 
+## Cores
+
+Namespaces share all cores, so `mpirun` would bind the first rank of every node to core 0. Each node
+gets cores of its own by `taskset`, and within them no launcher binds. In the standing rows `bench/pin`
+then gives each rank one core, as launchers do by default: left alone, the kernel at times kept two
+of `mpirun`'s spinning ranks on one core of a busy machine, and a step of 0.6 ms took 16.
+
+## An idle machine is not a quiet one
+
+On a virtual machine that ran nothing else, nine shams "lost" from -0.70 to 3.34 s, where the margin in
+1.05 T + 0.1 s is 0.35. We suspected fresh pages, huge pages, a warm-up and other tenants, and could not rule
+ferry out.
+
+Eight plain threads, with no MPI and no ferry, that each rewrite 1.5 GB showed the same: 0.29 to 0.58 s a
+sweep, changing every second or so. Pinning them, huge pages and pauses made no difference. The threads' own
+times told more:
+
+| Threads that were slow together | Their sweep | The others' | The slow ones in all |
+|---|---|---|---|
+| 8 | 0.52 s | | 23 GB/s |
+| 7 | 0.46 s | 0.12 to 0.23 s | 23 GB/s |
+| 6 | 0.41 s | 0.19 to 0.22 s | 22 GB/s |
+| 5 | 0.37 s | 0.19 to 0.26 s | 20 GB/s |
+
+So a changing group shares one fixed bandwidth. We infer that it is a chiplet's link to memory, and that the
+host moves virtual CPUs between chiplets; a guest cannot see that. A chain of multiplications meanwhile kept
+its pace within 4%. Real nodes do not share that link, so this is a flaw of the stand-ins.
+
+| Option | Worst sham | |
+|---|---|---|
+| The step before the job's first drain as the undisturbed one | 6.6 s of 3 | The first definition. Still reported |
+| The steps just before each drain | 1.5 s of 3 | Kept, but not enough: the pace changes within a drain |
+| An undrained twin job as control | | Not tried: it would compete for the same link |
+| Steps padded to a fixed time | | Not tried: the padding would swallow page faults and other real costs |
+| Only the movers large, and a loop of multiplications after each 512 bytes | | Plain threads still varied by 4 to 13%, since the loop does not overlap the fetching |
+| Only the movers large, and four chained divisions for each cache line | 0.007 s of 6; with a tenth rewritten 0.07 of 5 | Kept, as `traffic --divisions` |
+
+The step still takes 0.4 s, every word is still rewritten, and no rank has slack. Pauses of 0.30 s in all,
+planted during and after a sham, read as 0.24 to 0.38 s. The price is that such a step feels pre-copy's memory
+traffic, and a worse layout of its pages, less than one that memory paces. So the row `streaming` keeps the
+first workload, and the row `moved` looks at the pages. The ocean model cannot be steadied in this way.
+
+**A wrong guess: that all beyond the stall was drift.** The steady job at once showed 0.1 to 0.6 s more than
+the stall with a tenth rewritten, where shams showed 0.07 at most. That is pre-copy's own cost.
+
 ## When the step rate is back
 
 These were only reasoned about.
 
 - The longest step alone would miss a pre-copy that slows the job, and slow steps after the resume.
 - A fixed window after the command adds the noise of every quiet step in it.
-- An undisturbed step time taken just before each drain would forgive what earlier drains left behind.
+- A step time taken just before each drain forgives what earlier drains left behind, so the loss by the
+  job's first steps stands beside it.
+- A stretch of five steps within 5% could hide a first step that is 25% slow. So that one must keep pace too.
 
-So the window ends at the first stretch that is within 5% of the step time before the job's first
-drain, and drains after which there is none are counted in the table. The price is that a machine
-whose load drifts spoils the figure: under a load of 100, steps after a drain took from 0.76 to 1.18
-times the undisturbed mean, and the rate was "not back" in 2 drains of 12. Measure on a quiet machine.
+## Standing cost in slices
 
-## Cores
+Seven rounds of 0.3 s, one job after another, gave ratios from 0.88 to 1.49 for a margin of 3%. More rounds
+would not do, at over a second to start each. Now the jobs all start, and signals let them run in turn for 40 ms.
+`mpirun` against itself then gave 0.97 to 1.03 for latency in 12 rounds, while the latency itself moved by
+a fifth. For the ocean model 9 of 12 rounds lay within 3%, and the worst was 0.87: how a job's pages happen
+to lie still differs from start to start. Hence the interval for the median.
 
-Namespaces share all cores, so `mpirun` would bind the first rank of every node to core 0. Each node
-gets cores of its own by `taskset`, and within them no launcher binds. In the standing rows `bench/pin`
-then gives each rank one core, as launchers do by default: left alone, the kernel at times kept two
-of `mpirun`'s spinning ranks on one core of a busy machine, and a step of 0.6 ms took 16. Those rows
-have seven rounds of 0.3 s, where they had three of 3 s. Connecting takes every contestant some 10 ms,
-which would show in so short a run, so the first tenth of the steps is not counted.
-
-## An idle machine is not a quiet one
-
-On a virtual machine that ran nothing else, nine shams "lost" from -0.70 to 3.34 s, and the undisturbed step
-of that workload was 0.23 to 0.51 s. The worst sham is nine times the margin in 1.05 T + 0.1 s. We kept the
-definition, and [report](../docs/benchmarks.md) the shams and the stall beside it. Settling the main number
-needs a host without other tenants.
+A full link goes on sending for a job that is stopped, which would reward large socket buffers. So rows that
+the link paces are not sliced.
