@@ -66,13 +66,15 @@ libc.syscall(execve, path, (ctypes.c_char_p * 2)(path), ctypes.c_void_p.in_dll(l
     (["env", "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", program("defects/cancel")],
      "did not load ferry's provider"),
     (["env", "-u", "FLUX_JOB_ID", program("defects/cancel")], "removed FLUX_JOB_ID"),
-    ([*WITHOUT_PRELOAD, program("defects/cancel")], "did not load ferry's provider"),
+    # The agent and MPI's own start-up race to notice this one.
+    ([*WITHOUT_PRELOAD, program("defects/cancel")],
+     "has loaded MPI without ferry's library|did not load ferry's provider"),
 ])
 def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
     run = ferry.run("--local", 2, "-n", 4, *command)
     assert (run.status, run.stdout) == (125, "")
     (complaint,) = re.findall("^ferry: .*", run.stderr, re.MULTILINE)
-    assert words in complaint
+    assert re.search(words, complaint)
 
 
 def test_scripts_written_for_mpirun_find_their_rank(ferry):
@@ -95,7 +97,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         "fi_prov_ini", "clock", "clock_gettime", "getrusage", "times",
         *(name.format(size) for name in opening for size in ("", 64)),
         *"mkdir mkdirat mkdtemp symlink symlinkat link linkat rename renameat renameat2".split(),
-        *"unlink unlinkat remove rmdir".split(),
+        *"mkfifo mkfifoat unlink unlinkat remove rmdir".split(),
         *"execl execle execlp execv execve execvp execvpe posix_spawn posix_spawnp".split()}
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []
