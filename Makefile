@@ -92,7 +92,7 @@ audit: everything
 	FERRY_BUILD=$(BUILD) tests/audit/run $(AUDIT)
 
 audit-short: everything
-	FERRY_BUILD=$(BUILD) tests/audit/run --each 1 --seconds 4
+	FERRY_BUILD=$(BUILD) tests/audit/run --quick --each 1 --seconds 4
 
 asan: everything
 	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link

@@ -77,6 +77,18 @@ def _moved(words, **changes):
     return _add_commands(_status("a", 0), _result(words, 0, True, **changes), _status("b", 1))
 
 
+def _moved_again(words):
+    (_, _, first), (_, _, again) = _result(words, 0, True), _result(words, 0, True, epoch=3)
+    return _add_commands((words, 0, {**first, "moves": first["moves"] + again["moves"]}))
+
+
+def _untold(words, **answer):
+    """Rank 0 went from a to b, says the history, but the only command lists no move."""
+    history = {"forgotten": 0, "moves": _result(words, 0, True)[2]["moves"]}
+    return _add_commands((words, 1, {"ok": False, "seconds": 1, "moves": [], **answer}),
+                         ("history", 0, history))
+
+
 GOT, LINE = r"^got 0 1 [^\n]*\n", r"^0 step [^\n]*\n"
 # The name of each, words that the finding must hold, and the forgery.
 FORGERIES = [
@@ -94,6 +106,7 @@ FORGERIES = [
     ("false end of input", "input", _edit_diary(r"^end\n", r"hangup\nend\n")),
     ("closed file left behind", "files", _edit_diary(r"^ledger 16 17", "ledger 16 1")),
     ("removed file back", "files", _edit_diary(r"^end\n", r"ghost 0\nend\n")),
+    ("advice lost", "advice", _edit_diary(r"^end\n", r"advice 1111 0111\nend\n")),
     ("signal twice", "signals", _edit_stream("stderr", r"\A", r"0 signal 0\n")),
     ("wrong digit", "bit-for-bit", _edit_stream("stdout", r"^(0 result )", r"\g<1>1")),
     ("wrong file", "bit-for-bit", _set(shared_file="other")),
@@ -112,6 +125,8 @@ FORGERIES = [
      _stop_saying("ferry: rank 1 on a1 is stuck\n", kind="lasting cut", target="a1 a2")),
     ("lost rank unnamed", "clear-error",
      _stop_saying("ferry: a1 was lost with ranks 0-1\n", kind="kill node", target="a1", ranks=[0, 1, 2])),
+    ("narrow path unnamed", "clear-error",
+     _set(faults=[{"kind": "large packets lost", "target": "a1", "began": 0}])),
     ("hang", "no-hang", _set(mishaps=["waited"])),
     ("orphan", "nothing-left", _set(leftovers=["process 1"])),
     ("crashed command", "exit-status", _add_commands(("status", -11, {}))),
@@ -123,6 +138,11 @@ FORGERIES = [
     ("stale status", "misses rank 0", _add_commands(_result("move 0", 0, True), _status("a", 0))),
     ("move forgotten", "history",
      _add_commands(_result("move 0", 0, True), ("history", 0, {"forgotten": 0, "moves": []}))),
+    ("move made again", "whole-answer", _moved_again("move 0 --to b")),
+    ("drain made again", "whole-answer", _moved_again("drain a")),
+    ("move untold", "whole-answer", _untold("move 0 --to b")),
+    ("wrong node unanswered", "whole-answer", _untold("drain a", unanswered=["b"])),
+    ("other move unanswered", "whole-answer", _untold("move 1-2 --to b", unanswered=["a"])),
     ("abort moved it", "abort-resumes", _moved("move 0 --to b", outcome="aborted")),
     ("drained with a rank", "drained", _add_commands(_status("a", 0, "drained"))),
     ("drain not done", "drained", _moved("drain a")),

@@ -94,6 +94,18 @@ class Weather:
         self._network.hosts[name].shell("ss -Kt state established >/dev/null 2>&1 || true")
         time.sleep(dice.uniform(0.5, 4))
 
+    def hang_up_on_commands(self, session, dice):
+        """Resets their connections to one node, and often keeps them from making new ones for a while."""
+        name = dice.choice(session.nodes)
+        session.note_fault("commands hung up on", name)
+        if dice.random() < 0.3:
+            self._network.cut([name], ["head"])
+            time.sleep(_outage(dice))
+        self._network.hosts["head"].shell(
+            f"ss -Kt dst {self._network.addresses[name]} >/dev/null 2>&1 || true")
+        self._network.heal()
+        time.sleep(dice.uniform(0, 0.3))
+
     def reboot_drained_node(self, session, dice):
         name = dice.choice(session.nodes)
         with session.locks[name]:

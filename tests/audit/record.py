@@ -12,6 +12,8 @@ class Record:
     megabytes: int
     shares_a_file: bool
     mpi: str = ""  # one of the harness's other MPIs, in place of Debian's Open MPI
+    habits: tuple = ()  # the diarist's
+    descriptors: int = 0  # each rank's limit, if it is given one
     # "finish"; or "stop", if a fault must end the job; or "either", if that depends on the instant.
     fate: str = "finish"
     # One command at a time and no faults, so that every effect has a known cause.

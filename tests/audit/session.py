@@ -25,7 +25,8 @@ def _digest_of(path):
 
 
 def _arguments(record, steps, pause=0, linger=0):
-    return [record.seed, steps, record.megabytes, pause, linger, int(record.shares_a_file)]
+    return [record.seed, steps, record.megabytes, pause, linger, *record.habits,
+            *["shared-file"] * record.shares_a_file]
 
 
 def _diarist(ferry, record):
@@ -100,8 +101,9 @@ class Session:
 
     def start(self, *options, steps=0, pause=PAUSE_MICROSECONDS, linger=0):
         self._inside = self.cluster.network.inside("head") if self.cluster else ()
+        limit = ["prlimit", f"--nofile={self.record.descriptors}"] if self.record.descriptors else []
         self._launchers.append((self.cluster or self.ferry).start(
-            *options, "-n", self.record.ranks, _diarist(self.ferry, self.record),
+            *options, "-n", self.record.ranks, *limit, _diarist(self.ferry, self.record),
             *_arguments(self.record, steps, pause, linger), stdin=self.keyboard.outlet))
         self.launcher = self._launchers[0]
 

@@ -2,14 +2,15 @@
 
 from collections import Counter
 
-from . import answers, diaries, outcome
+from . import answers, diaries, orders, outcome
 
 
 def judge(record):
     """Returns the broken promises, and how much evidence was weighed."""
     tally = Counter(jobs=1)
     tally.update(f"fault: {fault['kind']}" for fault in record.faults)
-    broken = [finding for part in (outcome, diaries, answers) for finding in part.check(record, tally)]
+    broken = [finding for part in (outcome, diaries, answers, orders)
+              for finding in part.check(record, tally)]
     return broken, tally
 
 

@@ -62,7 +62,16 @@ def _books(rank, diary, tally):
         yield "files", f"rank {rank} found pages that it had removed: {diary['ghost'][:8]}"
 
 
+def _advice(rank, diary, tally):
+    tally["readings of memory advice"] += len(diary["advice"])
+    for step, (given, found) in enumerate(map(str.split, diary["advice"])):
+        if given != found:
+            yield "advice", f"rank {rank} had given {given} by step {step}, and found {found}"
+            return
+
+
 def _one_rank(record, rank, diary, tally):
+    yield from _advice(rank, diary, tally)
     yield from _books(rank, diary, tally)
     yield from _pulses(rank, diary, tally)
     longest = max(record.diaries[rank], key=len, default="")

@@ -93,12 +93,20 @@ def _ending(record, tally):
         yield "clear-error", ending
 
 
+def _narrow_paths(record):
+    for fault in record.faults:
+        if fault["kind"] == "large packets lost" and not any(
+                fault["target"] in line and "MTU" in line for line in _words_of_ferry(record.launchers[0])):
+            yield "clear-error", f"no word of the large packets that {fault['target']} loses"
+
+
 def check(record, tally):
     tally["signals"] += record.signals_sent
     yield from _ending(record, tally)
     yield from (("no-hang", mishap) for mishap in record.mishaps)
     yield from (("nothing-left", leftover) for leftover in record.leftovers)
     yield from _nothing_foreign(record)
+    yield from _narrow_paths(record)
     for rank in range(record.ranks):
         yield from _standard_output(record, rank, tally)
         yield from _standard_error(record, rank)

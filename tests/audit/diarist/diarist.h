@@ -12,6 +12,9 @@ enum { most_ranks = 64 };
 extern int rank, size;
 extern uint64_t seed;
 
+// main.c. Whether the command line names that habit.
+bool has_habit(const char* name);
+
 // common.c
 uint64_t mix(uint64_t left, uint64_t right);
 // The same on every rank that asks the same question.
@@ -22,6 +25,11 @@ void need(bool holds, const char* what);
 void nap(long microseconds);
 
 // diary.c
+struct home {
+  char text[64];
+};
+// Each incarnation has a pid namespace of its own, which tells them apart.
+struct home find_home(void);
 void open_diary(void);
 void note(const char* format, ...) __attribute__((format(printf, 1, 2)));
 void flush_diary(void);
@@ -37,6 +45,12 @@ struct lane {
   uint64_t sent[most_ranks];
 };
 uint64_t exchange_letters(struct lane* lane, long step, uint64_t digest);
+
+// postcards.c
+uint64_t exchange_postcards(long step, uint64_t digest);
+
+// advice.c
+uint64_t give_advice(long step, uint64_t digest);
 
 // collectives.c
 uint64_t act_together(long step, uint64_t digest);

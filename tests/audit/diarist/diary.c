@@ -49,15 +49,19 @@ static void note_input(void) {
   }
 }
 
-// Each incarnation has a pid namespace of its own, which tells them apart.
+struct home find_home(void) {
+  struct home home = {""};
+  need(readlink("/proc/self/ns/pid", home.text, sizeof home.text - 1) > 0, "readlink");
+  return home;
+}
+
 static void note_pulse(long number) {
-  char home[64] = "", host[64] = "";
+  char host[64] = "";
   struct timespec now;
-  need(readlink("/proc/self/ns/pid", home, sizeof home - 1) > 0, "readlink");
   gethostname(host, sizeof host - 1);
   clock_gettime(CLOCK_MONOTONIC, &now);
   note("pulse %ld %ld %s/%d %s\n", number, now.tv_sec * 1000000 + now.tv_nsec / 1000, host,
-       getpid(), home);
+       getpid(), find_home().text);
 }
 
 static void* beat(void* unused) {

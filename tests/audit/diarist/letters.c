@@ -30,6 +30,7 @@ static int count_letters(struct round round, int from, int to) {
   int distance = (to - from + size) % size;
   if (die % 6000 == 0) return burst;
   if (distance == 1 || distance == size - 1) return 1 + die % 4;
+  if (round.step % 4 == 2 && has_habit("every-pair")) return 1;
   return die % 400 == 1 ? 3 : 0;
 }
 

@@ -1,19 +1,28 @@
-// diarist SEED STEPS MEGABYTES PAUSE_MICROSECONDS LINGER_MICROSECONDS SHARE_A_FILE
+// diarist SEED STEPS MEGABYTES PAUSE_MICROSECONDS LINGER_MICROSECONDS [HABIT...]
+// The habits are shared-file, every-pair, postcards, advice and one-thread.
 // With 0 steps it runs until rank 0 gets SIGUSR1. Pausing and lingering alter no result.
 #include <inttypes.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 
 #include "diarist.h"
 
 static long steps, pause_microseconds, linger_microseconds;
+static char** habits;
 static struct lane lanes[2] = {{.number = 0}, {.number = 1}};
 
 struct errand {
   long step;
   uint64_t digest;
 };
+
+bool has_habit(const char* name) {
+  for (char** habit = habits; *habit; habit++)
+    if (strcmp(*habit, name) == 0) return true;
+  return false;
+}
 
 static void note_refusal(MPI_Comm* ranks, int* code, ...) {
   note("refused %d\n", *code);
@@ -22,12 +31,12 @@ static void note_refusal(MPI_Comm* ranks, int* code, ...) {
 }
 
 static void join_job(void) {
-  int provided;
+  int provided, wanted = has_habit("one-thread") ? MPI_THREAD_FUNNELED : MPI_THREAD_MULTIPLE;
   MPI_Errhandler handler;
-  MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &provided);
+  MPI_Init_thread(NULL, NULL, wanted, &provided);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
-  need(provided == MPI_THREAD_MULTIPLE && size <= most_ranks, "MPI_Init_thread");
+  need(provided >= wanted && size <= most_ranks, "MPI_Init_thread");
   open_diary();
   MPI_Comm_create_errhandler(note_refusal, &handler);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, handler);
@@ -38,7 +47,7 @@ static void join_job(void) {
 static void* run_errand(void* argument) {
   struct errand* errand = argument;
   errand->digest = churn_memory(errand->step, errand->digest);
-  if (errand->step % 4 == 0)
+  if (errand->step % 4 == 0 && !has_habit("one-thread"))
     errand->digest ^= exchange_letters(&lanes[1], errand->step, errand->digest);
   return NULL;
 }
@@ -51,6 +60,8 @@ static uint64_t take_step(long step, uint64_t digest) {
   digest = mix(digest, exchange_letters(&lanes[0], step, digest));
   pthread_join(helper, NULL);
   digest = mix(digest, errand.digest);
+  if (has_habit("postcards")) digest = mix(digest, exchange_postcards(step, digest));
+  if (has_habit("advice")) digest = mix(digest, give_advice(step, digest));
   digest = mix(digest, act_together(step, digest));
   digest = mix(digest, reach_into_windows(step, digest));
   digest = mix(digest, keep_books(step, digest));
@@ -80,7 +91,8 @@ static uint64_t take_all_steps(void) {
 }
 
 int main(int count, char** arguments) {
-  need(count == 7, "reading six arguments");
+  need(count >= 6, "reading five arguments");
+  habits = arguments + 6;
   seed = strtoull(arguments[1], NULL, 10);
   steps = atol(arguments[2]);
   pause_microseconds = atol(arguments[4]);
@@ -88,7 +100,7 @@ int main(int count, char** arguments) {
   join_job();
   claim_memory((size_t)atol(arguments[3]) << 20);
   open_windows();
-  open_files(atoi(arguments[6]));
+  open_files(has_habit("shared-file"));
   open_books();
   uint64_t digest = take_all_steps();
   digest = mix(digest, close_windows());

@@ -1,48 +1,30 @@
-"""Each scenario starts a job, troubles it for about so many seconds, and sees that it will end."""
+"""Jobs on stand-in nodes, which need no rights."""
 
 import signal
 import threading
 import time
 
 import nemesis
-from harness import Cluster, is_alive
+from harness import is_alive
 from harness.processes import send_signal
 from operators import (change_mind, drain_and_undrain, move, signal_ranks, suspend_job,
                        take_over_input, type_input, wait_for_input, watch, work_in_order)
 from session import DIARIST
 
-
-def _visit_every_node(session):
-    """Once the trouble is over each node has room for the whole job: no slot stays booked."""
-    everyone = f"0-{session.record.ranks - 1}"
-    for node in session.nodes:
-        session.launcher.wait_for(
-            lambda: session.ask("undrain", node) and session.ask("move", everyone, "--to", node),
-            f"{node} to take ranks again")
-
-
-def _endure(session, seconds, *actions):
-    session.wait_under_way()
-    session.keep(*actions, signal_ranks, type_input)
-    time.sleep(seconds)
-    session.dismiss_actors()
-    if not session.record.orderly:
-        _visit_every_node(session)
-    wait_for_input(session)
-    session.stop()
+from .endurance import endure
 
 
 def orderly(session, seconds):
     """One command at a time, each between two statuses."""
     session.record.orderly = True
     session.start_local(session.dice.choice((2, 4)))
-    _endure(session, seconds, work_in_order)
+    endure(session, seconds, work_in_order)
 
 
 def races(session, seconds):
     """Operators who know nothing of each other."""
     session.start_local(5, spares=1)
-    _endure(session, seconds, move, move, drain_and_undrain, change_mind, watch)
+    endure(session, seconds, move, move, drain_and_undrain, change_mind, watch)
 
 
 def _move_one(session, dice):
@@ -53,20 +35,27 @@ def shuttle(session, seconds):
     """As many moves as will go, of ranks that are small or large."""
     session.record.ranks, session.record.megabytes = 3, (2, 32, 400)[session.record.seed % 3]
     session.start_local(4)
-    _endure(session, seconds, _move_one, _move_one)
+    endure(session, seconds, _move_one, _move_one)
+
+
+def advice(session, seconds):
+    """Memory advice changes between any two instants of a move, whether that commits or not."""
+    session.record.ranks, session.record.megabytes, session.record.habits = 3, 2, ["advice"]
+    session.start_local(4)
+    endure(session, seconds, _move_one, _move_one, move)
 
 
 def pauses(session, seconds):
     """Agents, ranks and whole nodes are stopped and continued under moves."""
     session.start_local(4, spares=1)
-    _endure(session, seconds, move, drain_and_undrain, nemesis.pause_something)
+    endure(session, seconds, move, drain_and_undrain, nemesis.pause_something)
 
 
 def throng(session, seconds):
     """Four ranks on each node, which never pause, while operators race and nodes stand still."""
     session.record.ranks, session.record.megabytes = 24, 8
     session.start_local(7, spares=1, pause=0)
-    _endure(session, seconds, move, move, drain_and_undrain, nemesis.pause_something)
+    endure(session, seconds, move, move, drain_and_undrain, nemesis.pause_something)
 
 
 def reclaim(session, seconds):
@@ -96,6 +85,7 @@ def notices(session, seconds):
     pids = nemesis.agent_pids(session)
     session.keep(move, move, watch, signal_ranks)
     sick, *reclaimed = session.dice.sample(session.nodes, 4)
+    session.note_fault("health check failed", sick)
     (session.ferry.folder / f"sick.{sick}").touch()
     for name in reclaimed:
         time.sleep(session.dice.choice((0, seconds / 3)) * session.dice.random())
@@ -206,71 +196,6 @@ def interrupts(session, seconds):
     session.launcher.process.send_signal(number)
 
 
-def _start_on_cluster(session, *options, count=5):
-    session.cluster = cluster = session.ferry.own(Cluster(session.ferry, count))
-    session.nodes = cluster.names
-    session.record.shares_a_file = session.dice.random() < 0.5
-    if not session.record.shares_a_file:
-        for name in cluster.names:
-            cluster.network.make_private(name, session.ferry.folder)
-    session.start("--spares", 1, *options)
-
-
-def weather(session, seconds):
-    """Hosts in namespaces, often with no shared files: cuts, resets, pauses and reboots."""
-    _start_on_cluster(session, count=session.dice.choice((2, 3, 5, 5)))
-    faults = nemesis.Weather(session.cluster)
-    _endure(session, 2 * seconds, move, drain_and_undrain, watch, faults.break_network,
-            faults.pause_node, faults.reset_connections, faults.reboot_drained_node)
-
-
-def blackout(session, _):
-    """The source of a move loses power in silence."""
-    session.record.fate = "stop"
-    _start_on_cluster(session, "--node-timeout", 5)
-    session.wait_under_way()
-    victim = session.dice.choice(session.ask("status")["ranks"])["node"]
-    session.ask("drain", victim, "--no-wait", "--bandwidth", "0.2MB/s", due=0)
-    time.sleep(session.dice.uniform(0, 1))
-    session.note_loss(victim)
-    session.cluster.power_off(victim)
-
-
-def exile(session, _):
-    """A node is cut off for good while ranks move. It must tidy up unasked."""
-    session.record.fate = "either"
-    _start_on_cluster(session, "--node-timeout", 5)
-    session.wait_under_way()
-    session.keep(move, move, drain_and_undrain)
-    time.sleep(session.dice.uniform(0.3, 2))
-    victim = session.dice.choice(session.nodes)
-    session.note_fault("lose touch", victim)
-    session.cluster.network.isolate(victim, hearing=session.dice.random() < 0.3)
-    session.stop()
-
-
-def _move_bystander(session, dice):
-    session.ask("move", dice.randrange(2, session.record.ranks), "--to", dice.choice(session.nodes))
-
-
-def rift(session, _):
-    """Two nodes whose ranks talk are cut apart for good, in or between the moves of others."""
-    session.record.fate = "stop"
-    _start_on_cluster(session, "--node-timeout", 5)
-    session.wait_under_way()
-    one, other = pair = session.dice.sample(session.nodes, 2)
-    for rank, node in enumerate(pair):
-        session.ask("move", rank, "--to", node, due=0)
-    session.keep(_move_bystander, watch)
-    time.sleep(session.dice.uniform(0, 1))
-    session.note_fault("lasting cut", f"{one} {other}")
-    session.cluster.network.cut([one], [other])
-    if session.dice.random() < 0.5:
-        session.cluster.network.cut([other], [one])
-    time.sleep(session.dice.uniform(0, 1))
-    session.dismiss_actors()
-
-
 def usage(session, _):
     """The exit statuses that scripts depend on."""
     for due, *words in ((7, "sh", "-c", "exit 7"), (128 + 11, "sh", "-c", "kill -SEGV $$"),
@@ -289,10 +214,3 @@ def usage(session, _):
                         (0, "undrain", "local0", "local1"), (0, "move", 0, 1, "--to", "local0")):
         session.ask(*words, due=due)
     session.stop()
-
-
-# How many jobs of each make one round.
-ROUND = {weather: 2, blackout: 1, exile: 1, rift: 1, throng: 1, interrupts: 1, pauses: 2, races: 1,
-         shuttle: 2, orderly: 1, reclaim: 1, notices: 1, launchers: 1, handovers: 1,
-         lost_destinations: 1, crash: 4, edges: 6, usage: 1}
-NEED_ROOT = (weather, blackout, exile, rift)
