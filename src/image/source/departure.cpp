@@ -1,7 +1,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <future>
 #include <thread>
 
 #include "base/catching.h"
@@ -59,7 +58,6 @@ struct Departure::State {
   Layout early;
   std::optional<Precopy> precopy;
   Bookmarks bookmarks;
-  std::future<Ranges> settled;  // from `precopy`
   std::optional<Frozen> frozen;
   std::optional<FileTable> files;
   std::optional<Image> image;
@@ -135,33 +133,18 @@ struct Departure::State {
   // Returns the pages that went ahead, and that the process has since given up.
   Result<Ranges> send_memory(Streams streams) {
     const Layout& layout = image->belongings.layout;
-    const Ranges unchanged = precopy ? settled.get() : Ranges();
     Ledger blank;
     Ledger& ledger = precopy ? precopy->ledger() : blank;
     ledger.keep_only(still_mapped(early, layout));
-    return send_pages(process.kept->pid(), frozen->memory(), layout, ledger,
-                      intersection(unchanged, ledger.pages()), streams);
+    const Ranges settled = precopy ? precopy->settled() : Ranges();
+    return send_pages(process.kept->pid(), frozen->memory(), layout, ledger, settled, streams);
   }
 
-  Result<std::string> read_smaps() {
-    auto smaps = tracks_writes() ? bookmarks.read_smaps(*precopy->tracker()) : std::nullopt;
-    return smaps ? std::move(*smaps) : read_proc(process.kept->pid(), "smaps");
-  }
-
-  // What the kernel takes long over goes on beside the rest, if there are threads to be had.
   Result<> freeze() {
     FERRY_TRY(stop_between_locks());
-    auto reading = std::async([this] { return read_smaps(); });
-    const auto smaps = [&] {
-      Result<std::string> text = reading.get();
-      // Not sooner: a mapping cannot be split during the search, and all else would wait with that.
-      if (precopy) settled = std::async([this] { return precopy->settled(); });
-      return text;
-    };
-    Result<Image> begun = frozen->begin_image();
-    Survey found = FERRY_TRY(survey(process, true, smaps));
-    image = FERRY_TRY(std::move(begun));
-    FERRY_TRY(frozen->complete(*image, found.table));
+    auto smaps = tracks_writes() ? bookmarks.read_smaps(*precopy->tracker()) : std::nullopt;
+    Survey found = FERRY_TRY(survey(process, true, std::move(smaps)));
+    image = FERRY_TRY(frozen->capture(found.table));
     image->belongings = std::move(found.belongings);
     files = std::move(found.table);
     return {};
@@ -175,11 +158,10 @@ Departure::~Departure() = default;
 Result<Manifest> Departure::inspect() {
   const Process::State& process = state_->process;
   const keeper::Identity identity = FERRY_TRY(process.identity);
-  const auto look = [&] { return survey(process, false, [this] { return state_->read_smaps(); }); };
-  Result<Survey> found = look();
+  Result<Survey> found = survey(process, false);
   for (int looks = 1; !found && looks < looks_max; ++looks) {
     std::this_thread::sleep_for(between_looks);
-    found = look();
+    found = survey(process, false);
   }
   const Belongings belongings = FERRY_TRY(std::move(found)).belongings;
   state_->early = early_part_of(belongings.layout);
@@ -241,7 +223,6 @@ Result<> Departure::send(Streams streams) {
 
 void Departure::thaw() {
   state_->thaw();
-  state_->settled = {};
   state_->precopy.reset();
   state_->image.reset();
 }

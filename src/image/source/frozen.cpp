@@ -96,19 +96,15 @@ Result<CpuTimes> Frozen::capture_cpu_times(const std::vector<Thread>& threads) {
   return times;
 }
 
-Result<Image> Frozen::begin_image() {
+Result<Image> Frozen::capture(const FileTable& files) {
   Image image;
   image.threads = FERRY_TRY(capture_threads());
+  image.landmarks = FERRY_TRY(capture_landmarks(tracee_, files));
   image.signal_actions = FERRY_TRY(capture_signal_actions(tracee_));
   image.attributes = FERRY_TRY(capture_attributes(tracee_));
   image.cpu_times = FERRY_TRY(capture_cpu_times(image.threads));
+  FERRY_TRY(capture_timers_and_signals(image));
   return image;
-}
-
-// The time of the freeze is taken last, or a timerfd that was read after it would expire early.
-Result<> Frozen::complete(Image& image, const FileTable& files) {
-  image.landmarks = FERRY_TRY(capture_landmarks(tracee_, files));
-  return capture_timers_and_signals(image);
 }
 
 }  // namespace ferry::image

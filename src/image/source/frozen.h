@@ -16,9 +16,8 @@ class Frozen {
   Result<> stop(const SleepWatch& sleepers);
   void thaw();
 
-  // All but the belongings, which are surveyed between the two and give `files`.
-  Result<Image> begin_image();
-  Result<> complete(Image& image, const FileTable& files);
+  // All but the belongings, from which `files` comes.
+  Result<Image> capture(const FileTable& files);
 
   Tracee& tracee() { return tracee_; }
   const RemoteMemory& memory() const { return tracee_.memory(); }

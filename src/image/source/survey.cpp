@@ -6,15 +6,15 @@
 namespace ferry::image {
 
 Result<Survey> survey(const Process::State& process, bool frozen,
-                      const std::function<Result<std::string>()>& smaps) {
+                      std::optional<std::string> smaps) {
   const int pid = process.kept->pid();
   FERRY_TRY(check_unattached(pid));
   FileTable table(pid, process.identity->scratch_path);
   Belongings belongings;
   belongings.descriptors =
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
-  const std::string mappings = FERRY_TRY(smaps());
-  belongings.layout = FERRY_TRY(survey_mappings(mappings, table, frozen));
+  if (!smaps) smaps = FERRY_TRY(read_proc(pid, "smaps"));
+  belongings.layout = FERRY_TRY(survey_mappings(*smaps, table, frozen));
   FERRY_TRY(table.check_separable());
   belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};
   FERRY_TRY(table.add_closed(belongings.files));

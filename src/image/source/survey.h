@@ -1,8 +1,6 @@
 // Finding all that a process holds, and whether it can move.
 #pragma once
 
-#include <functional>
-
 #include "image/image.h"
 
 namespace ferry::image {
@@ -12,8 +10,9 @@ struct Survey {
   FileTable table;
 };
 
-// An error names what cannot move. `smaps` gives the text of that file.
+// An error names what cannot move. `smaps` is that file's text, if the caller has a faster way to
+// it.
 Result<Survey> survey(const Process::State& process, bool frozen,
-                      const std::function<Result<std::string>()>& smaps);
+                      std::optional<std::string> smaps = {});
 
 }  // namespace ferry::image
