@@ -38,5 +38,17 @@ TEST_P(ChangedPages, AreThoseWrittenAndNotThoseRead) {
   munmap(reinterpret_cast<void*>(start), pages * page_bytes);
 }
 
+TEST_P(ChangedPages, ComeAsOneRunWhereThatTakesSeveralCalls) {
+  constexpr std::size_t bytes = 130 * mebibyte;
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  const Fd pagemap = must(open_file("/proc/self/pagemap", O_RDONLY));
+  const auto runs = GetParam()(pagemap.get(), {reinterpret_cast<Address>(memory), bytes});
+  munmap(memory, bytes);
+  if (!runs && runs.error().error_number == ENOTTY) GTEST_SKIP() << "this kernel cannot scan";
+  ASSERT_EQ(must(runs).size(), 1);
+  EXPECT_EQ(runs->front().size, bytes);
+}
+
 }  // namespace
 }  // namespace ferry::image
