@@ -14,9 +14,10 @@ Trusting the tracker alone was only reasoned about. It leaves older kernels with
 each gap in the tracking a wrong bit. One such gap is a read into pinned pages, as with `O_DIRECT`,
 which writes without a fault; so a rank that has read from files meanwhile is compared in full.
 
-Do page hashes give pre-copy's gain? In bytes they do: with 4 MB of 48 changed, the freeze sends under
-12 MB either way, the interpreter's own pages included. The price is to read all memory in the freeze,
-which is mixed in with the sending. That was not timed at full size.
+Do page hashes give pre-copy's gain? Most of it. The same bytes go, but the freeze must read all memory,
+which is mixed in with the sending. One rank of 1.5 GB with a tenth rewritten, on its quarter of 10 Gbit/s
+(T = 4.8 s), three moves each in turns, froze for 0.55 to 0.56 s with tracking and 0.66 to 0.68 s without:
+0.14 T, still within the target. A rank that writes almost nothing froze for 0.32 to 0.67 s without.
 
 The destination maps the plain memory early. In the freeze it keeps what is still mapped in the same
 way, unmaps the rest, and drops the pages that the rank has given up.
@@ -29,10 +30,26 @@ part at their seam, only the larger now keeps its pages.
 ## What goes ahead
 
 Protecting 1.5 GB would cost a rank that rewrites it 0.2 s in faults (the prototype's 0.6 µs a page).
-So a round looks twice at 64 bytes of each page, 0.25 s or more apart, and protects and sends only the
-pages that look the same. The destination just allocates the others. Another round follows only if this
-one settled two thirds of what was left. Ranks that rewrite all of 6 GB sent at most 10 MB more than
-with stop-and-copy. A rank under 16 MB has no pre-copy.
+So a pass protects and sends only pages of which 64 bytes have looked the same for 0.25 s or more. The
+destination just allocates the others. Another pass follows only if this one settled two thirds of what was
+left. Ranks that rewrite all of 6 GB sent at most 10 MB more than with stop-and-copy. A rank under 16 MB has
+no pre-copy.
+
+At first every page was looked at twice, and the allocating came afterwards. Now 16 pages speak for each
+2 MB, all are looked at only where those disagree, and what has changed is allocated while the looking goes on
+(`precopy/guess.h`).
+
+**A wrong guess: that the looking was what delayed a drain of rewritten memory.** One rank's pre-copy took 0.9 to
+1.7 s before and 1.1 to 1.5 s after, in turns on a busy machine. The allocating takes that long by itself. Four ranks at
+10 Gbit/s on an idle one:
+
+| | Command, s | Freeze, s | Sent, MB |
+|---|---|---|---|
+| Allocating ahead | 9.38 (the machine's first), 6.35, 6.19, 6.29 | 5.08 to 5.09 | 6,033 to 6,042 |
+| Not | 5.75, 5.85, 5.94 | 5.04 to 5.08 | 6,072 to 6,179 |
+
+It stays: on a link that is faster than page faults it shortened the prototype's freeze from 325 to 183 ms, and the
+job loses nothing while the command waits.
 
 ## Pacing
 
@@ -83,21 +100,64 @@ The other two runs of the last row were cut off by a time limit.
 
 ## The freeze of an idle rank
 
-A rank of 1.5 GB that writes almost nothing stands still for 45 to 62 ms, and 10 were asked for. Marks
-in the code gave 46 ms for reading `smaps`, whose kernel side visits every page, 2 for the rest of the
-capture, 2 for the search for written pages, 6 for the destination and 2 to 6 for flush, vote and resume.
+A rank of 1.5 GB that writes almost nothing stood still for 65 ms in the median, and 10 were asked for.
+Reading `smaps` took 30 to 78 of them: only that file has a mapping's flags, and the kernel first visits every page.
 
 | Option | |
 |---|---|
-| Read `maps`, and take the flags from before the freeze | Would leave about 15 ms. But an `madvise` in between, such as `MADV_WIPEONFORK`, would be lost in silence. Not built |
-| Read `smaps` beside the other steps | Saves a fifth at most. Not built |
+| Take the flags from before the freeze | An `madvise` in between is lost in silence. Planted, this fails `changing_advice.c` |
+| The same, with every system call stopped by ptrace meanwhile | Exact, but a rank that polls its sockets would crawl for as long as the walk takes, and the move needs a new phase. Not built |
+| A seccomp filter that reports such calls | It would have to catch `mmap` too, for the whole life of the job. Not built |
+| Give the advice that should change nothing, and see whether the mapping splits | No advice is neutral about huge pages. Not built |
+| Leave copies of `smaps` open beyond each large mapping, and split off its first page in the freeze | Kept (`precopy/bookmarks.h`). 2.6 ms, and all that is used is read while frozen. It needs write tracking, and serves the eight fullest mappings |
 | Protect whole huge pages | Kept. Pieces of 512 KiB had split them all. A rank on huge pages went from 34 to 39 ms down to 13 to 26, six moves each on a busy machine |
+
+**A wrong guess: that about 12 ms would be left.** It was 35. The benchmark's idle rank has message buffers, and
+in the quarter of a second of the last pass it wrote 10 MB of them. So once under 32 MB are left, closing rounds
+send all that was written, with no looking, for as long as each leaves a third less. If the first is in vain it
+costs the rank up to 5 ms in faults. Eight ranks on an idle machine, five moves of each kind in turns:
+
+| | Read in the freeze | Longest step, ms |
+|---|---|---|
+| No closing rounds | 9.8 MB | 33, 33, 35, 44, 52 |
+| Closing rounds | 4.2 MB | 21, 21, 24, 26, 42 |
+| The same, with no packing | 3.7 MB | 23, 24, 26, 26, 30 |
+| The same, with `smaps`, search and capture one after another | 3.0 MB | 23, 24, 24, 30, 32 |
+
+**A wrong guess: that those three could run at once.** The rank's own system calls waited for whichever was running,
+for a lock or for their core. In a second arrangement 18 moves took 21 to 77 ms, 26 in the median. So they take turns again.
+
+**The target is missed.** What is left is spread thin: about 2 ms to flush and stop, 2.6 for `smaps`, 3 for the
+rest of the capture, 3 for the search, 6 for 3 to 4 MB of pages, 2 to rebuild, and 3 to vote, resume and dial.
+Mapping the libraries ahead and sending their changed pages would save perhaps 3 more, and was not built.
 
 [The benchmarks](../docs/benchmarks.md) have the latest figures for all rows.
 
+## What the job pays beside the stall
+
+Step times drift too much here to show 2%, so we compared what the kernel counts, for one rank of 1.5 GB.
+
+| | Before | After a move | After an abort |
+|---|---|---|---|
+| In huge pages, with `MADV_HUGEPAGE` | 1,430 MiB | 1,430 | 1,428, or **918** if it slowly sweeps its memory |
+| Page tables | 2.98 MB | 3.01 | 3.01 |
+| Pages still protected | 0 | 0 | 0 |
+| Cores that it is bound to | 1 | 1 | 1 |
+| Faults | | 70 in the first half second | as before |
+
+- **Pages arrived on the wrong NUMA node.** The kernel places a page by the thread that first touches it, and
+  that was the agent's. Its threads now take the nodes of the rank's cores (`memory/near_memory.h`). We saw that the
+  writer's policy decides, for 102,400 pages of 102,400, but had no machine with two nodes. An unbound rank
+  is not helped, and one that spans nodes gets them interleaved.
+- **A huge page that is written after it was protected is split,** and after an abort stays so until the kernel
+  joins it again. Only root may do that for another process, and inside the rank it would hold up the resume
+  by 0.3 s a GB. Not mended.
+- **Pre-copy needs a free core.** It takes the agent 3.9 to 5.5 s of CPU for 1.5 GB, three quarters of it in the
+  kernel, with the emulated network. With a core to spare, the rank waited for its CPU no longer than usual. With none it waited for
+  3.6 to 3.8 s, so a tenth rewritten would lose about 0.9 T and not 0.11. No function had much over a tenth of that time. Not mended.
+- Faults on protected pages were 1,400 to 2,400 a move with a tenth rewritten, and 170,000 for the slow sweeper.
+
 ## Side effects
 
-- A huge page that is protected in part, or written afterwards, is split. After an abort it stays so until
-  the kernel joins it again.
 - The test of a thousand moves failed with the new buffers, and an agent held 18 MB. It passes since the
   agent has `malloc` map large blocks and give them back.
