@@ -142,11 +142,59 @@ Between two engines in one thread a message costs 140 ns, and no line has more t
 lock (12%) and the fence. `gnu::flatten` on the four entry points saved about 20 ns there. In libferry.so
 the link had not ended after ten minutes, so it was dropped.
 
+## Small messages, a second time
+
+A bare ring between far cores takes 230 to 310 ns one way, and Open MPI 440. ferry took 550, so the
+gap lay in its own code: a small allreduce ran about 3,800 instructions, 3,000 of them ferry's. It uses the
+same algorithm as under `mpirun`.
+
+Runs one after the other could not resolve 5% on the busy machine. So the contestants stayed alive and took
+turns of milliseconds on the same cores, or one job switched between variants. Shares are from different
+hours and do not add up.
+
+| Found | Done | Gain |
+|---|---|---|
+| Two allocations and a walk of the outbox came before the write, and each receive went into two hash tables | A message with nothing ahead of it is written first, and its frame and copy share a block. Receives are hashed only after a search has passed 32 | Together, 10% of latency and of an allreduce |
+| In a stream each record waited for its line to leave the reader's cache | The writer prefetches the next record's lines for writing, and the reader the rest of a record | Stream 255 to 158 ns; exchange of 1 KiB 1,137 to 878 |
+| The fence after a write waited for that line too | The writer looks for a sleeper without one, and again with one at its next poll. A reader that falls asleep in just that moment waits for that poll, or up to 40 ms for the service thread | 4% of an allreduce |
+| Calls between short functions | Higher limits for inlining | 3% |
+| Each visit of the service thread counted as a turn on a shared core, and cost 256 yields | Only a switch during the yield counts | Allreduce of 4 ranks 1.51 to 1.38 µs |
+| epoll was asked about the sockets of rings every 256 polls | Every 4,096, and at each visit of the service thread | 3% by the count of calls; lost in the noise |
+| With Open MPI 5's own header, 8 bytes needed two lines | The counts in a frame's header have 32 bits | 22 bytes: 515 to 454 ns |
+
+Two far ranks, time over Open MPI 4's: median (least-most) of 7 sets of 100 turns. Before is c581a64, after ffaf322.
+
+| Test | Open MPI, ns | Before | After |
+|---|---|---|---|
+| One way, 8 bytes | 500 | 1.21 (1.18-1.26) | 1.04 (1.00-1.07) |
+| Allreduce, 8 bytes | 712 | 1.27 (1.24-1.49) | 1.03 (0.98-1.08) |
+| Stream, 8 bytes | 169 | 1.79 (1.65-1.84) | 1.11 (1.03-1.15) |
+| Exchange, 1 KiB | 1,567 | 1.17 (1.13-1.32) | 0.97 (0.94-1.03) |
+| Exchange, 16 KiB | 6,220 | 0.86 (0.81-0.94) | 0.84 (0.80-0.91) |
+| Stream, 1 MiB, against two copies | 185,000 | 0.93 (0.85-1.00) | 0.95 (0.87-0.96) |
+
+That was the best hour for the allreduce: a little before ffaf322 it gave 1.17 to 1.20 with two ranks, and
+1.25 to 1.38 with four (1.75 before). On an idle machine, 108 runs of 8 bytes one way gave about 430 against
+420 ns between far cores, and 186 against 165 between near ones.
+
+| Tried and dropped | Outcome |
+|---|---|
+| A lock biased to the main thread, which others revoke by `membarrier` | Built, in 110 lines. With the atomic exchange put back, an allreduce took 639 ns against 646 |
+| `pause` in a vain poll | The bare ring went from 310 to 230 ns, but ferry from 563 to 611 |
+| Ending a poll at the first link that has something | No change with 4 ranks |
+| `std::ranges::copy` into the ring | GCC 12 makes a loop of it, and 16 KiB took 6.0 µs for 3.6 |
+| Blaming the limit of 1.2 ms for all that 256 ranks on 2 cores had lost | 200 µs gives 86 to 90 ms a step, against 90 to 106. The rest of the profile is flat, so the limit stays |
+
+## The ocean model
+
+OCEAN
+
 ## What is still missed
 
-- **8 bytes within a node.** About 0.1 µs more than Open MPI each way, spread thinly over the numbering,
-  the copy for a resend, the lock and the fence. A lock biased to one thread and `membarrier` in place of
-  the fence were only reasoned about: they interrupt the program's cores whenever the service thread looks.
+- **A small allreduce within a node,** and 8 bytes between near cores. The profile is flat: no function of
+  ferry's has more than 6%. A receive's request and its posting, before the send, are the largest part.
+- **40,000 messages a second across nodes.** By arithmetic, a step of the generator puts 0.49 MB on the link each way,
+  which is 0.40 ms at 10 Gbit/s, and then computes for 0.33 ms. That allows 36,000 a second unless the two overlap.
 - **1 MiB between far cores.** Open MPI copies once, with `process_vm_readv`. Ranks are in separate pid
   namespaces and cannot name each other, so ferry copies twice. Stores that bypass the cache were not tried.
 - **Ranks that share a core** still sleep for up to 0.5 s after a spell of long computing, start-up
