@@ -187,7 +187,24 @@ That was the best hour for the allreduce: a little before ffaf322 it gave 1.17 t
 
 ## The ocean model
 
-OCEAN
+Within a node its step took 1.07 of `mpirun`'s, under `ferry run --native` too. We first took that for noise, and
+then for ranks that the host had drawn onto one chiplet. It is neither: on an idle machine, in random order, 109 rounds
+gave 1.05 for ferry, 1.09 for `--native` and 1.01 for `mpirun` against itself, and a single rank shows it as well.
+
+One rank, `--grid 257 --tracers 8`, over the time under `mpirun`. Each figure is the median of 17 or 18 rounds.
+
+| Started by | As it is | With its fields on a heap that never shrinks |
+|---|---|---|
+| `mpirun` | 1 | 0.72, 0.71, 0.72 |
+| No launcher, and nothing of ferry's | 1.11, 1.10, 1.10 | |
+| `ferry run --native` | 1.14, 1.14, 1.16 | |
+| `ferry run` | 1.08, 1.11, 1.15 | 0.71, 0.72, 0.71 |
+
+The last column has `MALLOC_MMAP_THRESHOLD_=30000000 MALLOC_TRIM_THRESHOLD_=99000000 MALLOC_TOP_PAD_=8000000`.
+So the model's pace hangs on how malloc serves its fields and temporaries, and start-up under `mpirun` happens to
+leave that a little better. Whether fields that share their page offset or pages that are faulted in again cost the
+time was not separated. ferry sets none of these variables: they would keep a program's freed memory, and
+they help `mpirun` just as much.
 
 ## What is still missed
 
