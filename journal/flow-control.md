@@ -51,7 +51,7 @@ messages Open MPI's all-to-all talks to few peers, and 2,048 ranks took 37 s. Wi
 forced, they had not finished after 7 minutes on 8 cores, and 40% of the time went into going through
 the waiting channels on a timer. They now wait in a queue that events move on. With 1,024 descriptors,
 512 ranks take 30 s and 1,024 take 109 s: about 1.6 ms of CPU for each pair, half of it in the kernel.
-2,048 were not run again.
+2,048 then [failed for other reasons](scale.md#every-pair).
 
 ## Against Open MPI 4.1.4
 

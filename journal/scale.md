@@ -118,3 +118,63 @@ of the hour that we had, so the job of 16,000 ranks was not repeated.
   of sockets levelled off at 3.4 million, agents went unheard for the node timeout, and the job was stopped. The
   error was clear, but the job was healthy. An agent's one thread has both the calls and the heartbeats; whether
   the calls crowded those out, or the shared kernel did, was not found out.
+
+## Every pair
+
+2,048 ranks need 2.1 million connections. Runs are on 12 cores with 1,024 descriptors, in a network
+namespace of their own for the sake of its counters.
+
+We had suspected the agent's one thread, and links that were closed before their use. But the rate of
+connections fell from 25,000 a second to 4,000 as links piled up, and the kernel sent 350,000 keepalive
+probes a second: one for each end of each idle link every 2 s. Interrupts took 38% of the CPU. The 3.4
+million sockets of the earlier run were most likely just its links, under a limit of 20,000 descriptors.
+That limit was not tried again.
+
+| For a peer that vanishes without a word | |
+|---|---|
+| Probe more slowly | Still grows with the links, and a dead link is noticed late |
+| Keep fewer links | A program that repeats its all-to-all would dial anew each time |
+| **The channel writes to a link that is silent for 2 s while it waits for something** | Kept. A link that rests may be dead at no cost. It may take 2.5 s longer to notice one that does not |
+
+The simulator had told both ends of a dead link for free. Now an end finds out only by writing, and without
+the probe a seed hangs. Seed 68485 hung with it, through a fault of the new model: a writer with a full
+buffer stayed quiet, where TCP keeps trying. A million seeds pass.
+
+Four more things grew with the load:
+
+- A poll visited every link: 12% of the CPU. It now visits rings, and sockets that have something.
+- A call that was slow for 10 ms, or 500 once connected, was looked up at three holders over TLS. Patience now
+  grows with the calls under way, to 0.6 s and 18 s at 128. A budget of lookups was the other way, but one that is
+  small enough for 512 busy agents would keep 128 stuck calls waiting for over a minute.
+- Questions to the root share their way with the heartbeats. A node now has 8 open at most.
+- Calls for a slow rank waited in its agent without a useful bound. Beyond 16 they are told to try again.
+
+The rate now holds, at 19,000 a second on free cores, and 10% more connections are made than there are pairs. Three runs got through
+in 122, 191 and 229 s, and their undisturbed twins finished too; other jobs shared the cores in the last two. **In
+the second the drain that followed was refused**, for 2.5 s of silence from the spare's agent. That is safe, and was left: an
+agent there has the share of one process in 2,560. In one earlier run `ferry status` got no answer from the root in time, and
+its guess called every node lost. 1,024 ranks that all call rank 0 first, then rank 1 and so on, took 47 s.
+
+## Sharers
+
+MPICH's segment has had a name, so a move searched every process for another user of it: 3 s in the
+prepare and again in the freeze with 2,048 ranks, and 0.1 s on a quiet machine. Searching only the job's own
+processes would let a stranger's shared memory become two copies in silence. The rank knows that this segment is its
+own, so it puts a memfd in its place whose name says so. That drain went from 6.7 s to 0.17 s.
+
+A program with nameless or travelling files of its own still pays for the search.
+
+## The launch
+
+With Open MPI a rank costs 51 ms of CPU from start to end in a job of 512 and 78 ms in one of 4,096, keeper and
+agent included. The profile shows no work that grows with the job; what grows is the time for which ranks
+wait, and waiting cost 0.21% of a core for each. The service thread now dozes while the program sleeps in MPI,
+and a slow round of polls after a sleep no longer starts the wait anew: 0.09%. That saved 5% of the CPU
+of a launch of 2,048 and none of its 9.5 s. The job of 15,968 ranks was not repeated.
+
+Beyond that, launches collapsed. Starved agents lost their parents, and each orphan began 32 handshakes a
+second. 2,048 ranks of MPICH were stopped for lost nodes twice of twice, and 2,994 of Open MPI on 998 nodes had taken
+no step after 8 minutes. An agent whose ticks come late now calls on one node a tick, and with all of the above both start.
+
+MPICH still takes 130 s. Each rank fetches every other's address, and MPICH yields the core in every
+poll. On a crowded core that looks like work between polls, so its ranks do not sleep. No setting turns it off.
