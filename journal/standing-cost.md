@@ -177,6 +177,9 @@ That was the best hour for the allreduce: a little before ffaf322 it gave 1.17 t
 1.25 to 1.38 with four (1.75 before). On an idle machine, 108 runs of 8 bytes one way gave about 430 against
 420 ns between far cores, and 186 against 165 between near ones.
 
+Over loopback TCP, taking turns, one way, allreduce and exchanges took 0.97 to 0.98 of the time before (0.92-1.02).
+Five runs one after the other had given 1.23 for one way, with times from 6 to 13 µs.
+
 | Tried and dropped | Outcome |
 |---|---|
 | A lock biased to the main thread, which others revoke by `membarrier` | Built, in 110 lines. With the atomic exchange put back, an allreduce took 639 ns against 646 |
