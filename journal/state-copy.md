@@ -127,6 +127,10 @@ costs the rank up to 5 ms in faults. Eight ranks on an idle machine, five moves 
 **A wrong guess: that those three could run at once.** The rank's own system calls waited for whichever was running,
 for a lock or for their core. In a second arrangement 18 moves took 21 to 77 ms, 26 in the median. So they take turns again.
 
+On a busy machine with two cores a node, in turns, 6 moves of the old code took 105 to 272 ms, and 34 of the final code
+30 to 460, 44 in the median. Under more load it was 157 to 291 (10 moves) against 37 to 758, median 77 (34 moves,
+second arrangement). The outliers that we traced were in passing and closing descriptors, beside a job of 2,048 ranks.
+
 **The target is missed.** What is left is spread thin: about 2 ms to flush and stop, 2.6 for `smaps`, 3 for the
 rest of the capture, 3 for the search, 6 for 3 to 4 MB of pages, 2 to rebuild, and 3 to vote, resume and dial.
 Mapping the libraries ahead and sending their changed pages would save perhaps 3 more, and was not built.
