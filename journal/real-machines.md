@@ -51,4 +51,7 @@ drain that lost 51.5 s one rank's copy took 15 s and the others' about 50; we do
 **The pacing.** The 83.5 s were mostly a pre-copy of 9 MB a rank. Few pages were steady, so the probe
 of the link saw a trickle, and round trips here always vary by more than the 300 µs that we take for a
 queue. The rate stayed at some 100 KB/s, in seven of eight more tries. A shaped link on one machine has
-no such jitter. The probe now ends only at over 25 MB/s.
+no such jitter. That rule has since been [replaced](state-copy.md#pacing).
+
+With the new one, on three other machines where T was 14.3 s, four such drains lost 16.5, 14.8, 17.6 and 17.6 s:
+1.03 to 1.23 T, so three **still miss**. Their commands took 22 to 23 s.

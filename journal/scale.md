@@ -108,7 +108,7 @@ of the hour that we had, so the job of 16,000 ranks was not repeated.
 - **Ranks of one drain do not give up pre-copy together.** Each judges `--timeout` alone, and waits only
   5 s for the others. In 10 of 18 drains some froze after 7 s while the rest still yielded to a job that
   stood still. That lost no more than a plain copy, but a decision for the whole node would be better.
-  It is not built.
+  [It is built now](state-copy.md#a-timeout).
 - **Every pair of 2,048 ranks.** From 512 ranks, at 3.6 ms of CPU for each end of a connection, we expected
   90 s. It shared the cores with the campaign's undisturbed run, and was stopped after 390 s so that this
   could finish. One machine had by then opened or accepted 36,000 connections in all its runs, where this
@@ -178,3 +178,15 @@ no step after 8 minutes. An agent whose ticks come late now calls on one node a 
 
 MPICH still takes 130 s. Each rank fetches every other's address, and MPICH yields the core in every
 poll. On a crowded core that looks like work between polls, so its ranks do not sleep. No setting turns it off.
+
+## 512 machines
+
+The third request was granted. We had reckoned on 7 minutes for the start, and it took 20, which was 255 of
+our 468 core-hours. So, before it began, the campaign was cut from 18 single drains to 10. The jobs of three sizes, the
+all-to-all and the 16,000 ranks were dropped, though all had been rehearsed on 18 machines.
+
+- Drains took 47 s in the median where the three machines of the pacing trials had taken 24. Those had been used before,
+  and these were fresh, but we timed no raw copy here and so do not know the cause.
+- The undisturbed run needed about a second more than we had. On 12 cores of one machine it would have taken over an hour.
+  But the generator's digest follows from each message's header, so a loop of 25 lines computes it in a minute of CPU time.
+  That loop could have saved every large run its undisturbed twin, which was a quarter of this one's running time.

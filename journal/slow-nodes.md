@@ -69,12 +69,39 @@ suspected in 46 minutes, when we stopped the run.
 | Excuse a node that waits over half the time | Would miss a hog in a job that mostly communicates |
 | **Weigh the loss by the time in which the node has work, and ask for 15%** | Kept |
 
-With that, a second run suspected nobody, but **lasted only 15 minutes**, so the hour is still not shown.
+With that, a second run suspected nobody, but lasted only 15 minutes.
 Its root ailed in 87 of 434 samples, with a weighed loss of 11% at most. The worst single sample of any
 node was 13%, and a finding takes the mean of eight.
 
+## The hour, on other machines
+
+One of these 16 was really ill: its hypervisor took 15% of its time, and in spells 30 to 58%. We kept it in.
+
+**Two tries failed**, in their 7th and 4th minutes. That node was drained in the phase where one rank has most
+of the work, and steps gained 4% and nothing. It waited 60% of the time, the six that it asked 85%, and the
+busy rank, which it had not asked, 2%.
+
+| Option | |
+|---|---|
+| Excuse a node that waits more than it did before it ailed | Mended the first try's trace. In the second it had ailed through two phases, so its past meant nothing. Taken back |
+| Ask more nodes | Any fixed number misses one busy rank in a large job |
+| **The tree's heartbeats carry the least waiting of all nodes** | Kept. It costs no message, and both traces lose their false finding |
+
+The price: a rank that never waits in MPI, such as one that sleeps or only writes output, now excuses every node that waits over
+a tenth of the time. Before, it did so only when asked. Hogged nodes with one rank waited 1 to 8%, but one whose
+ranks share cores, or have little work, can be missed.
+
+**The third try ran its hour, and drained that node once**, in minute 51. This time it did hold the job back: all ranks had
+the same work, its hypervisor took 35%, and it waited least. Steps went from 26 ms to 21 with the drain, and were 20 to
+24 in the other such phases. So the letter of "no drain" is not shown, but no healthy node was suspected in the hour, and the ill one
+not in the 50 minutes before. For the last 10 there was no spare, but a suspect would still have been named.
+
+The busy loop was tried again with this rule. Four of four jobs drained the right node once, were back within 5%
+after 20.3 to 20.6 s, and ended at 0.99 to 1.00 of their step time. On five machines with 1 ms of work in a step of 4, a
+busy loop cost 13% and was left alone: a rank that mostly sleeps gets ahead of it.
+
 ## Not shown
 
-Heavy steal, a slower clock and stalled storage have been tried only on made-up traces. Ranks that outnumber
+A slower clock and stalled storage have been tried only on made-up traces. Ranks that outnumber
 their cores are judged by what strangers take of those cores, and a stranger that only fills idle time
 makes a healthy peer look slow, which can hide a real hog. A slow link or memory bus gives no sign.

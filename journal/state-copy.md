@@ -63,8 +63,37 @@ Now there is one rule (`agent/moves/courtesy.h`): every 2 s go at full speed for
 four fifths of what that reached. The probe's clock runs only during writes, so a trickle looks like a fast link,
 and a bad probe lasts 2 s.
 
-Under `--timeout` the node judges all its pre-copies as one (`protocol/move/precopy_time.h`), and no rank
-freezes while another's goes on.
+On three real machines, 4 x 1.5 GB at rest went back and forth under a job whose 3 ms steps are all latency.
+Steps differ by up to a third with where the ranks are, which blurs the loss.
+
+| Cores | Pace | T, s | Command, s | Progress lost, s |
+|---|---|---|---|---|
+| 4 | The first rule | 18.6 | 33.3, 34.2 | 7.4, 5.3 |
+| 4 | None | 18.6 | 18.6, 21.8, 18.0 | 9.7, 2.6, 9.8 |
+| 4 | Three fifths | 18.6 | 30.9, 35.2, 27.9 | 4.2, 7.3, 12.4 |
+| 4 | **Four fifths** | 18.6 | 21.9, 23.0 | 6.2, 4.8 |
+| 4 | The same, half an hour later | 14.3 | 24.6, 21.7, 24.1, 25.3 | 6.0, 7.2, 8.2, 5.6 |
+| 2 | The first rule | 32.2 | 109.5, 87.9 | 29.1, 9.9 |
+| 2 | None | 32.2 | 54.1, 58.5 | 17.6, 12.8 |
+| 2 | **Four fifths** | 32.2 | 107.7, 70.2 | 25.8, 15.9 |
+
+So with a core for each rank a command takes 1.2 to 1.8 T and loses 0.3 to 0.6 T. With two ranks to a core the
+new rule **gains nothing clear**. There the senders, we think, wake too late for their turns. Letting them make up 10 ms in place
+of 2 gave 69 to 77 s, but means bursts of 10 MB on a fast link, and was not kept. On this network, which the cores themselves
+carry, no pacing at all does about as well; it was not tried on a link with a real queue.
+
+At 10 Gbit/s, with a tenth rewritten and nine drains each, the first rule lost 0.68 to 1.11 s (median 0.81) and the
+new one 0.57 to 1.01 s (0.76). **The command got slower**, from 6.7 to 8.4 s: the first rule crept up to the link's speed.
+
+## A timeout
+
+Each rank used to judge `--timeout` alone, by its own first 32 MB, and to wait 5 s for the others. Now the node
+judges all its pre-copies as one (`protocol/move/precopy_time.h`), and no rank freezes while another's goes on.
+
+We first let it decide after a tenth of the time, with a margin of 1.5. One of two drains with 45 s for a copy of
+15 s then gave up after 4.5 s. But going on costs only the fifth of the link that is left free. With a fifth of
+the time and a margin of 1.25, four of four such drains saw pre-copy through. Two with 25 s gave it up after 5.2 s,
+all ranks together, stalled the job once, and were done in 19 s.
 
 ## Packing
 
