@@ -10,7 +10,8 @@ namespace {
 
 class GuessAtMemory : public testing::Test {
  protected:
-  static constexpr Range all{0x3000'0000'0000, 4 * huge_page_bytes};
+  // Fixed, since the sample depends on it, and below every sanitizer's shadow.
+  static constexpr Range all{0x4000'0000, 4 * huge_page_bytes};
 
   GuessAtMemory() {
     const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
