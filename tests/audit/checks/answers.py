@@ -200,10 +200,13 @@ def check(record, tally):
             continue
         answers.append(answer)
         yield from _attempts(answer)
-        tally.update(f"moves {move['outcome']}" for move in answer.moves())
+        tally.update(f"moves {move['outcome']}" for move in answer.moves("planned", "aborted", "refused"))
         tally["drains done"] += answer.verb == "drain" and bool(answer.moves("committed")) and not answer.status
         if answer.json.get("state") == "running":
             yield from _table(record, answer)
+    # A drain that joins another lists its moves too.
+    tally["moves committed"] += len({(move["rank"], move["epoch"]) for answer in answers
+                                     for move in answer.moves("committed")})
     yield from _one_history(answers)
     if record.finished:
         yield from _history(record, answers, tally)
