@@ -85,7 +85,11 @@ After the speed work both ran once more, on 32 busy cores. The matrix passed who
 The soak passed at 6f12ae8, in 15: 1,500 drains, of which 152 were struck amid pre-copy and 9 given again,
 2,098 moves committed, 342 aborted and 11 refused, and 625,653,040 messages.
 
-The three failures:
+At e17b88a, after the shorter freeze and the new pacing, the matrix passed whole on 8 cores in 21 minutes. The soak
+passed in 30: 1,500 drains, 159 of them struck amid pre-copy and 14 given again, 2,075 moves committed, 450 aborted
+and 10 refused, and 896,570,410 messages.
+
+The three failures of the runs on 12 cores:
 
 - A drain in the soak did not end in 180 s. Its logs were lost. The [pace of pre-copy](state-copy.md) turned
   out to be able to do that, and was mended.

@@ -41,6 +41,11 @@ Beside a CPU hog, one way went from 13-26 µs to 1.5-3.7 µs, and the 256 ranks 
 A few ranks that share a core have since come to take turns by yielding, and a yield counts as slow
 from 1.2 ms: see [standing cost](standing-cost.md).
 
+**One failure is unexplained.** With each system test confined to 2 cores, and the soak on the same cores, an MPICH rank
+once used more than 0.25 s of CPU in a wait of 2 s (`test_other_mpis.py -k mpich-waiting`); 610 other tests passed.
+A round of polls that is interrupted for over 160 µs passes for work and starts the spin anew, so we suspected that.
+But 8 runs beside a process that woke every 3 ms did not fail, nor did 8 without. The test is unchanged.
+
 ## The service thread
 
 If it always watched the links, every message would wake it on the program's own core. It watches them
