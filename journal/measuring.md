@@ -62,6 +62,9 @@ first workload, and the row `moved` looks at the pages. The ocean model cannot b
 **A wrong guess: that all beyond the stall was drift.** The steady job at once showed 0.1 to 0.6 s more than
 the stall with a tenth rewritten, where shams showed 0.07 at most. That is pre-copy's own cost.
 
+T has a bias that we saw too late: a job's raw copy is the first thing on a new network, and took from 5.02 to
+5.43 s. The least of a row's three counts, and the results also hold the main row against the least of all.
+
 ## When the step rate is back
 
 These were only reasoned about.
