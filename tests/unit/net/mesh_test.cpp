@@ -56,6 +56,7 @@ TEST_F(MeshTest, KeepsItsSmallPacketsToItself) {
   second.reset();
   run_until(loop, [&] { return !first.troubles.empty(); });
   second.emplace(loop, key, addresses[1].port);
+  second->join(loop, key, 1, addresses);
   first.mesh->send(1, Topic::tree, std::string("after"));
 
   Fd link;
