@@ -37,7 +37,8 @@ void Member::detach() {
 
 void Member::beat() {
   sample();
-  if (roll_call_answered()) parent_->roll_call_answered = bulletin_.roll_call;
+  // An answer vouches for all rows that go with it, so a child that joins later takes it back.
+  parent_->roll_call_answered = roll_call_answered() ? bulletin_.roll_call : 0;
   parent_->reply_due = true;
   send(parent_->node, Heartbeat{.incarnation = self_.incarnation,
                                 .retired = retired_,
