@@ -97,3 +97,10 @@ parent, since the first paths that it was offered still named itself.
 
 `ferry status` calls the roll down the whole tree. Reading the root's table would be cheaper, but could
 show a rank at its old node just after `ferry move` has returned.
+
+## An answer that outlived its subtree
+
+Seed 110312, in which four nodes restart and are handed old heartbeats, stopped a healthy job. The first guess was that
+the root took the ranks' host for dead. Its table showed the opposite: that node was in touch and empty, by an old row
+from a child that had joined after its parent had answered the roll call. The answer is now worked out for each
+heartbeat, so it covers the rows that go with it. The simulator's drain at 512 ranks still takes 587 control messages.
