@@ -41,10 +41,23 @@ Beside a CPU hog, one way went from 13-26 µs to 1.5-3.7 µs, and the 256 ranks 
 A few ranks that share a core have since come to take turns by yielding, and a yield counts as slow
 from 1.2 ms: see [standing cost](standing-cost.md).
 
-**One failure is unexplained.** With each system test confined to 2 cores, and the soak on the same cores, an MPICH rank
-once used more than 0.25 s of CPU in a wait of 2 s (`test_other_mpis.py -k mpich-waiting`); 610 other tests passed.
-A round of polls that is interrupted for over 160 µs passes for work and starts the spin anew, so we suspected that.
-But 8 runs beside a process that woke every 3 ms did not fail, nor did 8 without. The test is unchanged.
+## Interruptions that pass for work
+
+Beside the soak, an MPICH rank once used more than 0.25 s of CPU in a wait of 2 s, which failed a test. A round of
+polls that takes over 160 µs counts as work, and that started the spin of 10 ms anew. A round that another process
+interrupts takes as long, so a neighbour that woke often enough could keep the rank from ever sleeping.
+
+We suspected this at once, and then wrongly doubted it, as 8 runs beside a process that woke every 3 ms passed.
+It shows when the neighbour shares the rank's one core and runs for 170 to 800 µs every 0.5 to 8 ms:
+
+| | Waits | Most CPU in a wait of 2 s | Over 0.25 s |
+|---|---|---|---|
+| Open MPI 4 | 24 | 0.03 s | 0 |
+| MPICH | 72 | 0.60 s | 6 |
+| MPICH; work cancels only as much of the wait as it lasted (built) | 48 | 0.05 s | 0 |
+
+Open MPI's polls are quicker, so presumably the neighbour mostly gets the core during a yield. Asking `getrusage`
+whether the round was interrupted was not tried: it cannot see interrupts, or time that a hypervisor takes.
 
 ## The service thread
 

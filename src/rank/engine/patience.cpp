@@ -37,7 +37,9 @@ Patience::Advice Patience::advise(Instant now) {
   const Duration round = now - std::exchange(round_began_, now);
   // After a sleep the caches are cold and the core may be taken away, so that round proves nothing.
   const bool worked = !std::exchange(just_woke_, false) && round > idle_round_max;
-  if (first_round || worked) wait_began_ = now;
+  if (first_round) wait_began_ = now;
+  // An interruption looks just like work, so work only cancels as much of the wait as it lasted.
+  if (worked) wait_began_ = std::min(wait_began_ + 2 * round, now);
   if (!first_round && round <= idle_round_max) idle_time_ += round;
   if (first_round)
     waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;

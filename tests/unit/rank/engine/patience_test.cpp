@@ -85,6 +85,20 @@ TEST_F(PatienceTest, ASlowRoundAfterASleepDoesNotStartTheWaitAnew) {
   EXPECT_EQ(patience.wake_at(), now + 100ms);
 }
 
+TEST_F(PatienceTest, InterruptionsDoNotKeepAThreadSpinning) {
+  const Instant began = now;
+  for (int round = 1; patience.advise(now) != Patience::Advice::sleep; ++round) {
+    now += round % 100 == 0 ? 200us : 10us;
+    ASSERT_LT(now - began, 2 * Patience::spin_for);
+  }
+}
+
+TEST_F(PatienceTest, LongWorkStartsTheWaitAnew) {
+  poll_until_sleep(100ns, 1us);
+  EXPECT_EQ(patience.advise(now += 2 * Patience::spin_for), Patience::Advice::spin);
+  EXPECT_EQ(patience.advise(now += 10us), Patience::Advice::spin);
+}
+
 TEST_F(PatienceTest, AThreadThatWorksBetweenPollsNeverSleeps) {
   EXPECT_GE(poll_until_sleep(50us, 3ms), 1s);
 }
