@@ -17,6 +17,7 @@ constexpr std::uint32_t barren_links_max = 3;
 void StallWatch::on_welcome(const Call& call, std::uint64_t received, Instant now) {
   const Location there = call.callee.location;
   if (there.node == self_) return;
+  forget_old_links(now);
   const Stall fresh{there, received, now};
   Stall& stall = stalls_.try_emplace({call.caller.rank, call.callee.rank}, fresh).first->second;
   const Duration life = now - std::exchange(stall.last_welcome, now);
@@ -28,6 +29,15 @@ void StallWatch::on_welcome(const Call& call, std::uint64_t received, Instant no
   if (stall.barren_links < barren_links_max) return;
   take_for_narrow(there.node, fmt::format("nothing gets from rank {} to rank {}", call.caller.rank,
                                           call.callee.rank));
+}
+
+// Or there would be an entry for each pair that has ever talked.
+void StallWatch::forget_old_links(Instant now) {
+  if (now < next_sweep_) return;
+  next_sweep_ = now + link_life_max;
+  std::erase_if(stalls_, [now](const auto& entry) {
+    return now - entry.second.last_welcome > link_life_max;
+  });
 }
 
 void StallWatch::take_for_narrow(NodeId node, std::string_view symptom) {

@@ -23,6 +23,7 @@ class StallWatch {
   void forget(Rank caller);  // it is in a move, and will greet
   void take_for_narrow(NodeId node, std::string_view symptom);
   bool is_narrow(NodeId node) const { return narrow_.contains(node); }
+  std::size_t watched_pairs() const { return stalls_.size(); }
 
  private:
   struct Stall {
@@ -32,10 +33,13 @@ class StallWatch {
     std::uint32_t barren_links = 0;
   };
 
+  void forget_old_links(Instant now);
+
   const JobSpec& spec_;
   NodeId self_;
   Actions& actions_;
   std::map<std::pair<Rank, Rank>, Stall> stalls_;  // by caller and callee
+  Instant next_sweep_;
   std::set<NodeId> narrow_;
 };
 

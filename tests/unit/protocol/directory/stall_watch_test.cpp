@@ -37,5 +37,15 @@ TEST_F(Stalls, GreetingsAfterMovesThatFailedAreNone) {
   }
 }
 
+TEST_F(Stalls, OnlyPairsThatHaveDialledLatelyAreKept) {
+  StallWatch& watch = exchange.stall_watch();
+  constexpr Location elsewhere{.node = 1000};
+  for (Rank peer = 0; peer < 1000; ++peer, now += 1s) {
+    watch.on_welcome({.caller = {local_rank, {}}, .callee = {peer, elsewhere}}, 0, now);
+  }
+  EXPECT_GE(watch.watched_pairs(), 30U);
+  EXPECT_LE(watch.watched_pairs(), 61U);
+}
+
 }  // namespace
 }  // namespace ferry::protocol::directory
