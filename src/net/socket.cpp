@@ -173,9 +173,8 @@ Pending connect_to(Loop& loop, const Address& address, Duration timeout,
 }
 
 Pending use_small_packets(Loop& loop, const Address& address) {
-  std::weak_ptr<void>& known = loop.state().narrow_paths[to_string(address)];
-  Pending token = known.expired() ? std::make_shared<bool>() : known.lock();
-  known = token;
+  Pending token = std::make_shared<bool>();
+  loop.state().narrow_paths[to_string(address)] = token;
   return token;
 }
 

@@ -27,7 +27,7 @@ enum class Packets : bool { usual, small };
                                  std::function<void(Result<Fd>)> done,
                                  Packets packets = Packets::usual);
 
-// For all new connections to that address, while the result is held.
+// For all new connections to that address, while the latest result for it is held.
 [[nodiscard]] Pending use_small_packets(Loop& loop, const Address& address);
 
 // Makes the socket fail once its peer has acknowledged nothing for this long, even while idle.

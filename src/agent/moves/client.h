@@ -17,6 +17,7 @@ struct Client {
   protocol::move::OrderId order_id = 0;
   std::vector<Caller> callers;
   std::optional<protocol::move::Completion> completion;
+  bool can_come_back = false;  // while the agent remembers the order's id
 
   void tell(const protocol::move::Answer& news) {
     if (const auto* last = std::get_if<protocol::move::Completion>(&news)) completion = *last;

@@ -57,8 +57,7 @@ Errand::Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* han
 }
 
 void Errand::add_client(std::shared_ptr<Client> client) {
-  // One that the agent has forgotten cannot come back.
-  std::erase_if(clients_, [](const auto& old) { return old.use_count() == 1 && old->is_gone(); });
+  std::erase_if(clients_, [](const auto& old) { return old->is_gone() && !old->can_come_back; });
   clients_.push_back(std::move(client));
 }
 

@@ -98,8 +98,12 @@ std::shared_ptr<Client> Moves::find_client(move::OrderId id) const {
 }
 
 std::shared_ptr<Client> Moves::add_client(move::OrderId id, const Caller& caller) {
-  if (clients_.size() == clients_max) clients_.pop_front();
-  return clients_.emplace_back(std::make_shared<Client>(Client{id, {caller}}));
+  if (clients_.size() == clients_max) {
+    clients_.front()->can_come_back = false;
+    clients_.pop_front();
+  }
+  return clients_.emplace_back(
+      std::make_shared<Client>(Client{.order_id = id, .callers = {caller}, .can_come_back = true}));
 }
 
 void Moves::obey(Caller caller, const move::DrainOrder& order) {
