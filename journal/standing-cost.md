@@ -209,6 +209,55 @@ leave that a little better. Whether fields that share their page offset or pages
 time was not separated. ferry sets none of these variables: they would keep a program's freed memory, and
 they help `mpirun` just as much.
 
+## Large messages within a node: nothing was gained
+
+**Problem.** At 1 MiB ferry had 0.69 of `mpirun`'s bandwidth. It copies twice and no more: for 800 MiB
+of messages, `memcpy` moved 800.1 MiB in each rank.
+
+A throw-away pair of processes tried other ways, in 160 rounds of shuffled order on a busy machine with Linux 7.3.
+A ping-pong around each turn told near from far; about 137 rounds were far and 19 near. *Stream* is the benchmark's
+pattern. In *warm* the sender rewrites one buffer, in *cold* both walk through 256 MiB, and in both the receiver
+reads every line. Figures are medians of the speed over that of today's ring in the same round.
+
+| Way | Far: stream, 1 MiB | Warm, 64 KiB | Warm, 1 MiB | Cold, 64 KiB | Cold, 1 MiB | Near: stream | Warm, 1 MiB |
+|---|---|---|---|---|---|---|---|
+| Today's ring, in GB/s | 6.0 | 4.8 | 5.5 | 3.4 | 3.9 | 9.2 | 10.0 |
+| The same again, for the noise | 1.00 | 1.03 | 1.01 | 0.97 | 1.02 | 1.00 | 1.06 |
+| Records of 4 KiB for 16 | 0.82 | 0.95 | 0.87 | 1.02 | 0.94 | 0.81 | 0.90 |
+| Of 32 KiB | 1.00 | 1.02 | 0.99 | 0.88 | 1.03 | 1.03 | 1.00 |
+| Of 64 KiB | 1.05 | 0.85 | 1.01 | 0.73 | 1.01 | 1.03 | 1.02 |
+| A ring of 1 MiB for 256 KiB | 0.98 | 0.94 | 0.96 | 0.96 | 0.98 | 0.69 | 0.86 |
+| Payload that starts on a line | 0.99 | 1.02 | 1.01 | 0.98 | 0.99 | 1.00 | 0.99 |
+| `rep movsb` for `memcpy` | 0.97 | 1.01 | 0.99 | 0.97 | 1.00 | 1.01 | 0.99 |
+| A loop of SSE2 | 0.55 | 0.58 | 0.59 | 0.73 | 0.66 | 0.68 | 0.88 |
+| A loop of AVX-512 | 0.59 | 0.60 | 0.61 | 0.78 | 0.70 | 0.85 | 0.92 |
+| The reader prefetches the whole record | 0.97 | 1.02 | 0.99 | 0.99 | 0.98 | 1.05 | 0.99 |
+| Or the start of the next | 0.96 | 1.01 | 0.97 | 0.99 | 1.02 | 0.90 | 1.06 |
+| The writer prefetches the whole record | 0.76 | 0.94 | 0.89 | 0.87 | 0.86 | 0.65 | 0.88 |
+| Stores into the ring that bypass the cache | 0.93 | 0.90 | 0.90 | 1.05 | 1.01 | 0.54 | 0.53 |
+| For every third record only | 1.00 | 1.01 | 0.95 | 1.00 | 0.99 | 0.77 | 0.77 |
+| One copy: `vmsplice` into a pipe, and `read` | 0.35 | 0.40 | 0.39 | 0.53 | 0.50 | 0.33 | 0.65 |
+| One copy: `process_vm_readv` | 0.34 | 0.41 | 0.40 | 0.52 | 0.48 | 0.24 | 0.46 |
+
+At 256 KiB and 8 MiB no way gained more than 9% between far cores. Shorter trials also lost or changed nothing: the
+writer prefetching its source (0.92 to 0.97), and the reader flushing the ring's lines (0.60) or bypassing the cache itself
+(about 1.0 in the stream, and 0.6 once it reads what it got).
+
+**Choice.** The ring stays as it is. The only gain in the stream, 5%, costs halos 15 to 27%.
+
+Wrong guesses:
+
+- **That the writer only waits for the reader's cache.** It is in `memcpy` 88% of the time, and stores that bypass the cache
+  cut that to 52%. But the reader then fetches from memory, and goes from 76% to 92%.
+- **That one copy beats two.** Here Open MPI itself made 1.7 to 3.4 GB/s with one, and 3.9 to 24 with two, in 11 runs each.
+  So on this machine the same ferry had 1.22 (0.90-1.76, 8 rounds) and 1.10 (1.00-1.74, 10 rounds) of `mpirun`'s
+  better way. That is a slower rival and no gain: the 0.69 of the idle machine with Linux 6.18 stands. Why one
+  copy is so slow here was not found out.
+
+`vmsplice` needs no pid, and kept pace with `process_vm_readv` throughout. So it might close the gap where one copy
+is fast, which could not be measured. It would cost a pipe for each direction of a link, a second path whose pages
+a move must drain, and a choice at run time, since here it loses more than half.
+
 ## What is still missed
 
 - **A small allreduce within a node,** and 8 bytes between near cores. The profile is flat: no function of
@@ -216,7 +265,8 @@ they help `mpirun` just as much.
 - **40,000 messages a second across nodes.** By arithmetic, a step of the generator puts 0.49 MB on the link each way,
   which is 0.40 ms at 10 Gbit/s, and then computes for 0.33 ms. That allows 36,000 a second unless the two overlap.
 - **1 MiB between far cores.** Open MPI copies once, with `process_vm_readv`. Ranks are in separate pid
-  namespaces and cannot name each other, so ferry copies twice. Stores that bypass the cache were not tried.
+  namespaces and cannot name each other, so ferry copies twice. No other way of copying
+  [was faster](#large-messages-within-a-node-nothing-was-gained).
 - **Ranks that share a core** still sleep for up to 0.5 s after a spell of long computing, start-up
   included, and a small allreduce then takes about 200 µs. Once they take turns it takes 8.
 - **Programs with one message for each neighbour**, like the ocean model and LAMMPS, give holding nothing
