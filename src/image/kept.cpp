@@ -1,7 +1,6 @@
 #include "image/kept.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -14,9 +13,9 @@
 
 #include "base/catching.h"
 #include "base/codec.h"
-#include "base/folders.h"
 #include "base/installation.h"
 #include "base/packet.h"
+#include "base/random.h"
 #include "base/spawn.h"
 
 namespace ferry::image {
@@ -25,20 +24,10 @@ namespace {
 // How long dropping a process may hold up the host. A large or stuck one ends in the background.
 constexpr Duration patience = 50ms;
 
-// A folder of its own inside the berth's, since the last keeper there may still be cleaning up.
-Result<std::string> make_scratch_folder(const std::string& parent, Fd& lock) {
-  for (int attempt = 0; attempt < 3; ++attempt) {
-    FERRY_TRY(make_private_folders(parent));
-    struct stat status{};
-    if (lstat(parent.c_str(), &status) == 0 && status.st_uid != geteuid()) {
-      return fail("{} belongs to user {}", parent, status.st_uid);
-    }
-    lock.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    flock(lock.get(), LOCK_SH);
-    std::string path = std::filesystem::absolute(parent) / "XXXXXX";
-    if (mkdtemp(path.data()) != nullptr) return path;
-  }
-  return fail_errno("cannot make a scratch folder in {}", parent);
+// One of its own inside the berth's, since the last keeper there may still be cleaning up.
+std::string name_scratch_folder(const Berth& berth) {
+  return std::filesystem::absolute(berth.scratch_folder) /
+         fmt::format("{:08x}", random_number() >> 32);
 }
 
 void reap(int pid) {
@@ -83,7 +72,7 @@ std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers) {
 
 Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& berth) {
   auto kept = std::make_unique<Kept>();
-  kept->scratch_folder_ = FERRY_TRY(make_scratch_folder(berth.scratch_folder, kept->scratch_lock_));
+  kept->scratch_folder_ = name_scratch_folder(berth);
   orders.scratch_folder = kept->scratch_folder_;
   orders.cpus = berth.cpus;
   for (const Tether& tether : berth.tethers) orders.tether_numbers.push_back(tether.number);

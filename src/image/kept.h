@@ -39,7 +39,6 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   std::string scratch_folder_;
-  Fd scratch_lock_;  // on the berth's folder: tells it from one that a loss of power has left
 };
 
 // The error number of a start that failed only for want of namespaces. No system call has it.

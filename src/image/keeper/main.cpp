@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,6 +15,7 @@
 #include <sstream>
 
 #include "base/codec.h"
+#include "base/folders.h"
 #include "base/overloaded.h"
 #include "base/packet.h"
 #include "image/keeper/child.h"
@@ -31,6 +34,7 @@ class Keeper {
  public:
   Result<> run() {
     std::vector<Fd> tethers = FERRY_TRY(take_orders());
+    FERRY_TRY(make_scratch_folder());
     if (!orders_.identity) {
       prctl(PR_SET_CHILD_SUBREAPER, 1);
     } else if (auto isolated = isolate(); !isolated) {
@@ -49,7 +53,7 @@ class Keeper {
     do kill_children();
     while (wait(nullptr) > 0);
     for (const std::string& path : litter_) unlink(path.c_str());
-    if (orders_.scratch_folder.empty()) return;
+    if (!scratch_lock_) return;
     const std::filesystem::path folder = orders_.scratch_folder;
     std::error_code ignored;
     std::filesystem::remove_all(folder, ignored);
@@ -65,6 +69,22 @@ class Keeper {
     orders_ = FERRY_TRY(decode<Orders>(as_bytes(text)));
     descriptors.erase(descriptors.begin());
     return std::move(descriptors);
+  }
+
+  // The last keeper there may remove the parent at any moment, as it cleans up.
+  Result<> make_scratch_folder() {
+    const std::string parent = std::filesystem::path(orders_.scratch_folder).parent_path();
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      FERRY_TRY(make_private_folders(parent));
+      struct stat status{};
+      if (lstat(parent.c_str(), &status) == 0 && status.st_uid != geteuid()) {
+        return fail("{} belongs to user {}", parent, status.st_uid);
+      }
+      scratch_lock_.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+      flock(scratch_lock_.get(), LOCK_SH);
+      if (scratch_lock_ && mkdir(orders_.scratch_folder.c_str(), S_IRWXU) == 0) return {};
+    }
+    return fail_errno("cannot make a scratch folder in {}", parent);
   }
 
   // Goes on in a new process: the namespaces' init, and like this one a child of the host.
@@ -129,6 +149,7 @@ class Keeper {
   }
 
   Orders orders_;
+  Fd scratch_lock_;  // on its parent: tells that from one that a loss of power has left
   int child_ = 0;
   std::vector<std::string> litter_;
 };

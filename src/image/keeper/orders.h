@@ -35,7 +35,7 @@ struct Orders {
   std::vector<std::string> arguments;  // none: a blank process, which sleeps until it is traced
   std::vector<std::string> environment;
   std::string working_directory;
-  std::string scratch_folder;
+  std::string scratch_folder;  // made by the keeper, so that no end of the host can leave it behind
   std::vector<std::int32_t> tether_numbers;
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;  // for a program

@@ -1,3 +1,4 @@
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <thread>
@@ -37,6 +38,22 @@ TEST(Process, PidsFollowTheIndex) {
   const Hosted first = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 0});
   const Hosted last = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 900});
   EXPECT_EQ(std::stoi(last.read_line()) - std::stoi(first.read_line()), 900);
+}
+
+// The limit kills the host as it writes the keeper's orders.
+void start_and_die(const std::string& scratch_folder) {
+  const rlimit nothing{};
+  setrlimit(RLIMIT_CORE, &nothing);
+  setrlimit(RLIMIT_FSIZE, &nothing);
+  std::ignore = Process::start({{"true"}}, {.scratch_folder = scratch_folder});
+}
+
+TEST(Process, HostThatDiesWhileItStartsOneLeavesNoScratchFolder) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // which runs all this again in a new process
+  setenv("FERRY_TEST_FOLDER", Hosted().scratch_folder.c_str(), 0);
+  const std::string folder = getenv("FERRY_TEST_FOLDER");
+  EXPECT_EXIT(start_and_die(folder), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_TRUE(vanishes(folder));
 }
 
 class EitherWay : public testing::TestWithParam<bool> {};
