@@ -3,10 +3,13 @@
 import json
 import os
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
 
 from harness import BUILD, FERRY, Trial, program
+from harness.processes import send_signal
 
 NEVER_ENDS = [program("launch/ends"), "never"]
 PROMTOOL = shutil.which("promtool", path=f"{BUILD}/tools:{os.defpath}")
@@ -90,6 +93,25 @@ def test_watch_shows_a_change_and_ends_with_the_job(ferry):
     watch.wait().ok()
     ended = job.wait()
     assert ended.status == 143 and "stopped by `ferry stop`" in ended.stderr
+
+
+def test_status_does_not_call_ranks_lost_when_their_job_ends_meanwhile(ferry):
+    job = ferry.start("--local", 2, "--spares", 1, "-n", 1, *NEVER_ENDS).wait_running()
+    root, spare = (job.node(name)["pid"] for name in ("local0", "local1"))
+    # A home of its own, in which no agent restores the contact file.
+    home = ferry.root / "other-home"
+    ferry.execute("cp", "--archive", ferry.home, home).ok()
+    send_signal([root, spare], signal.SIGSTOP)
+    status = ferry.spawn(FERRY, "status", env={"FERRY_HOME": str(home)})
+    entry = Path(f"/proc/{status.process.pid}")
+    status.wait_for(lambda: (entry / "comm").read_text() == "ferry\n", "the command to start")
+    status.wait_for(lambda: any(map(Path.is_socket, (entry / "fd").iterdir())), "its first call")
+    shutil.rmtree(home / "jobs")
+    send_signal([spare], signal.SIGCONT)
+    answer = status.wait()
+    send_signal([root], signal.SIGCONT)
+    assert (answer.status, answer.stdout) == (1, "") and "not running any more" in answer.stderr
+    job.ferry("stop").ok()
 
 
 def test_stop_ends_a_detached_job_and_prints_what_it_had_kept(ferry):

@@ -18,6 +18,11 @@ std::size_t ranks_accounted(const StatusReply& reply) {
   return std::ranges::count_if(reply.overview.ranks, &protocol::tree::RankView::accounted);
 }
 
+// No other part of the job can then see more.
+bool sees_most_ranks(const StatusReply& reply) {
+  return 2 * ranks_accounted(reply) > reply.overview.ranks.size();
+}
+
 // An agent that sees no host for some rank may itself be the one that is cut off, so others are
 // asked too, and the one that sees most is believed.
 class Inquiry {
@@ -32,6 +37,7 @@ class Inquiry {
       deadline_.after(give_up_after, [this] { loop_.stop(); });
     });
     loop_.run();
+    if (best_ && is_left_over(*best_)) return tl::unexpected(job_ended());
     if (best_) return std::move(best_->overview);
     if (error_) return tl::unexpected(*error_);
     return fail("job {} gave no answer in {:g} s", contact_.name, to_seconds(give_up_after));
@@ -69,9 +75,17 @@ class Inquiry {
       };
       if (!best_ || merit(*reply) > merit(*best_)) best_ = std::move(*reply);
     } else {
-      error_ = Error{fmt::format("job {} is not running any more", contact_.name)};
+      error_ = job_ended();
     }
     go_on();
+  }
+
+  Error job_ended() const { return {fmt::format("job {} is not running any more", contact_.name)}; }
+
+  // To the last agent of a job that has just ended, the others seem lost.
+  bool is_left_over(const StatusReply& reply) const {
+    if (reply.from_root && sees_most_ranks(reply)) return false;
+    return running_jobs(agent::format_job_id(contact_.credentials.job)).empty();
   }
 
   bool is_sound(const StatusReply& reply) const {
@@ -82,9 +96,7 @@ class Inquiry {
   }
 
   void go_on() {
-    // No other part of the job can see more ranks than one that sees most of them.
-    const bool suffices =
-        best_ && (in_haste_ || 2 * ranks_accounted(*best_) > best_->overview.ranks.size());
+    const bool suffices = best_ && (in_haste_ || sees_most_ranks(*best_));
     if (!suffices) ask_another();
     if (suffices || (!search_ && waiting_.empty())) loop_.stop();
   }
