@@ -1,6 +1,7 @@
 """The faults. They strike at random instants, and know of ferry only what `status` tells."""
 
 import signal
+import subprocess
 import threading
 import time
 
@@ -91,7 +92,12 @@ class Weather:
     def reset_connections(self, session, dice):
         name = dice.choice(session.nodes)
         session.note_fault("connections reset", name)
-        self._network.hosts[name].shell("ss -Kt state established >/dev/null 2>&1 || true")
+        try:
+            self._network.hosts[name].shell("ss -Kt state established >/dev/null 2>&1 || true")
+        except subprocess.CalledProcessError as error:
+            # If the node is switched off just then, this shell goes with it.
+            if error.returncode != -signal.SIGKILL:
+                raise
         time.sleep(dice.uniform(0.5, 4))
 
     def hang_up_on_commands(self, session, dice):
