@@ -14,6 +14,7 @@ from pathlib import Path
 
 from checks.answers import GOSSIP_SECONDS, Answer, missing_from
 from harness import BUILD, FERRY, Ferry, wait_until
+from harness.processes import keepers_in
 from record import Record, read_diaries
 
 DIARIST = BUILD / "tests/audit/bin/diarist"
@@ -200,7 +201,10 @@ class Session:
                 for host in self.cluster.network.hosts.values()]
 
     def _find_leftovers(self):
-        processes = self.cluster.guests if self.cluster else self.ferry.processes
+        def processes():
+            if self.cluster:
+                return self.cluster.guests()
+            return self.ferry.processes() + keepers_in(self.ferry.temporary)
         try:
             wait_until(lambda: not processes(), "", timeout=60)
         except AssertionError:

@@ -50,6 +50,18 @@ def processes_with(variable, value):
     return [pid for pid, text in _read_of_each_process("environ") if entry in text.split(b"\0")]
 
 
+def keepers_in(folder):
+    """A keeper has no environment to know it by, but holds its rank's TMPDIR open."""
+    def holds(pid):
+        try:
+            return any(os.readlink(link).startswith(f"{folder}/")
+                       for link in Path(f"/proc/{pid}/fd").iterdir())
+        except OSError:
+            return False
+    return [pid for pid, name in _read_of_each_process("comm")
+            if name == b"ferry-keeper\n" and holds(pid)]
+
+
 def family_of(pid):
     """The process and all its descendants."""
     children = {}
