@@ -118,6 +118,13 @@ Signals::Signals(Loop& loop, std::initializer_list<int> numbers, std::function<v
   State::wait(state_);
 }
 
-Signals::~Signals() = default;
+// Asio now brings back the default action, which is death. The process is about to exit, and a
+// signal that was meant for its job must not take the place of its status.
+Signals::~Signals() {
+  sigset_t meant_for_job{};
+  sigaddset(&meant_for_job, SIGUSR1);
+  sigaddset(&meant_for_job, SIGUSR2);
+  pthread_sigmask(SIG_BLOCK, &meant_for_job, nullptr);
+}
 
 }  // namespace ferry::net

@@ -62,6 +62,7 @@ class Watch {
   std::shared_ptr<State> state_;
 };
 
+// Its end blocks SIGUSR1 and SIGUSR2 for good, so it should last until the process ends.
 class Signals {
  public:
   Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle);

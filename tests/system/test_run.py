@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 import stat
 from pathlib import Path
 
@@ -109,6 +110,17 @@ def test_user_signals_reach_every_rank_once(ferry):
         os.kill(job.pid, number)
         job.wait_for_output(word, 3)
     assert finish(ferry, job).lines() == 3 * ["one"] + 3 * ["ready"] + 3 * ["two"]
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGUSR2])
+def test_a_user_signal_at_the_very_end_does_not_replace_the_exit_status(ferry, number):
+    job = ferry.start("--local", 2, "sh", "-c", f"trap '' USR1 USR2; {UNTIL_STOPPED}")
+    job.wait_for_output("ready", 2)
+    (ferry.folder / "stop").touch()
+    while job.is_running():
+        os.kill(job.pid, number)
+        time.sleep(0.0001)
+    job.wait().ok()
 
 
 def test_the_job_can_be_suspended_and_continued(ferry):
