@@ -33,7 +33,6 @@ void Source::on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instan
 
 void Source::on_streams_open(Instant now) {
   if (step_ != Step::opening) return;
-  heard_at_ = now;
   enter(Step::seating, now);
   precopy_if_seated(now);
 }
@@ -144,8 +143,8 @@ void Source::invite_next_witness(Instant now) {
 }
 
 void Source::tick(Instant now) {
-  if (expects_pulse() && now >= heard_at_ + silence_max()) {
-    abort(fmt::format("the destination was silent for {:g} s", to_seconds(silence_max())),
+  if (expects_pulse() && now >= heard_at_ + timing_.silence) {
+    abort(fmt::format("the destination was silent for {:g} s", to_seconds(timing_.silence)),
           Remedy::try_elsewhere, now);
   }
   if (now >= invitation_ends_) invite_next_witness(now);
@@ -154,14 +153,8 @@ void Source::tick(Instant now) {
 }
 
 Instant Source::deadline() const {
-  const Instant silent = expects_pulse() ? heard_at_ + silence_max() : never;
+  const Instant silent = expects_pulse() ? heard_at_ + timing_.silence : never;
   return std::min({silent, invitation_ends_, patience_ends(), retry_.due()});
-}
-
-// Before there is a pulse come handshakes, in which each turn may wait for a core. The rank runs
-// meanwhile, so patience costs the job nothing.
-Duration Source::silence_max() const {
-  return step_ < Step::seating ? timing_.first_contact : timing_.silence;
 }
 
 Instant Source::patience_ends() const {

@@ -105,7 +105,6 @@ class Source {
   void finish(Instant now);
   void ask();
   void give_up_waiting(Instant now);
-  Duration silence_max() const;
   Instant patience_ends() const;
   bool in_doubt() const { return step_ == Step::voting || step_ == Step::withdrawing; }
   bool expects_pulse() const { return step_ >= Step::booking && step_ <= Step::copying; }

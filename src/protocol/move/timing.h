@@ -10,7 +10,6 @@ namespace ferry::protocol::move {
 struct Timing {
   Duration retry = 500ms;       // before a message is first repeated
   Duration silence = 2500ms;    // of the destination, before the source withdraws
-  Duration first_contact = 8s;  // the same, while the move is only being prepared
   Duration invitation = 1s;     // for one witness to answer
   Duration gather = 5s;         // that a prepared move waits for the others of its drain
   Duration flush = 5s;          // for the rank to close its channels

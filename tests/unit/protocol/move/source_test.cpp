@@ -38,24 +38,6 @@ TEST_F(MoveSource, AbortsAloneWhenThePulseStops) {
   EXPECT_EQ(source->outcome().remedy, Remedy::try_elsewhere);
 }
 
-TEST_F(MoveSource, WaitsForADestinationThatIsSlowToAnswerAtFirst) {
-  lose = [](const Letter&) { return true; };
-  start();
-  pass(2 * timing.silence);
-  lose = [](const Letter&) { return false; };
-  pass(timing.silence);
-  EXPECT_TRUE(ran);
-}
-
-TEST_F(MoveSource, GivesUpOnADestinationThatNeverAnswers) {
-  lose = [](const Letter&) { return true; };
-  start();
-  pass(timing.first_contact);
-  ASSERT_TRUE(source->done());
-  EXPECT_EQ(source->outcome().ending, Ending::refused);
-  EXPECT_EQ(source->outcome().remedy, Remedy::try_elsewhere);
-}
-
 TEST_F(MoveSource, PassesOnARefusal) {
   refusal = {"no room"};
   start();
