@@ -101,6 +101,29 @@ The three failures of the runs on 12 cores:
 - In one lookup case the output differed, and it was mpirun that had torn two lines. The ranks of the
   reference now write to a file themselves.
 
+### A crowded machine
+
+Matrix and soak passed whole at 39de37e and at e259ea4, beside the audit, with a load of 200 to 300. At 996c280 we ran
+them both at once, with two audits. The load neared 500, and the soak's records filled the disk.
+
+| Run at 996c280 | Failed | Why |
+|---|---|---|
+| That matrix | 78 of 1,073 | 67 met a move refused for silence, and in two of those a node then starved past its timeout of 12 s. 9 ran as the disk filled, when a launcher that cannot write exits with 125. In one a command got no answer in 10 s. In one the user's quota of pipe buffers was spent, and the move aborted |
+| That soak | All 30 | 2 waited for a move that had been refused for silence. 23 failed as the disk filled, or timed out 180 s later. We killed the last 5 |
+| The soak again, beside three audits and `make test` | 3 of 30 | One such refusal. Two were killed or lost their folder in the second in which an audit was cleared away, so presumably by that |
+| That `make test` | 6 of 618 | Five such refusals, and a reference run under `mpirun` that timed out |
+| The matrix alone | None, when it was stopped past 94% | |
+
+None of these failures was a wrong answer. We first blamed the overload alone. But the refusals that we read all came in the phase
+*prepare*, where the rank still runs and haste gains nothing. Presumably the TLS handshakes before the first pulse are
+what takes so long, as each of their turns waits for a core. The same refusal had been
+[seen at scale](scale.md), and left.
+
+**A failed attempt.** af75295 allowed 8 s until the streams are open. With the destination's agent stopped for 4.5 s, a
+move that had been refused then committed. But each dead spare now cost a drain 8 s, and in seed 495 of the simulator the job
+had not ended 25 s after the last fault. So it was reverted, and **the refusal stands**. The source should probably wait long
+only while something speaks for the destination, such as an accepted connection or the root's word.
+
 ## Faults that only looked like others
 
 **An order given twice.** A command repeats its order on a new connection, and the agent took that for a new one.
