@@ -124,6 +124,11 @@ move that had been refused then committed. But each dead spare now cost a drain 
 had not ended 25 s after the last fault. So it was reverted, and **the refusal stands**. The source should probably wait long
 only while something speaks for the destination, such as an accepted connection or the root's word.
 
+On the reverted tree, at a moderate load, `make test` failed one system test of 618, which had passed in the three runs before. A mapping
+that two ranks share on a FUSE mount was rightly refused, but the kernel had put " (deleted)" after its name, which the test does not
+expect. Why is not known, and the test is unchanged. It should be checked whether such a mapping would be taken for
+the rank's own if its other user were on another node.
+
 ## Faults that only looked like others
 
 **An order given twice.** A command repeats its order on a new connection, and the agent took that for a new one.
