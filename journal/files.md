@@ -79,6 +79,20 @@ freeze, and the destination names what it lacks. The price is noise: a neighbour
 may be on its way. Walking subfolders has no bound, and was left. So was refusing a rank that has emptied its
 `TMPDIR`, which would tie it to its node for good.
 
+## Deleted, but not gone
+
+A shared mapping whose name in `/proc` ends in " (deleted)" was copied as memory. But the mark is on the kernel's entry for the name,
+and not on the file. A file server's client sets it whenever it has doubted the name, and never clears it. We saw it once in a test in which two ranks make one file
+at the same time, presumably for that reason. Renaming the file away and back on the server makes it every time: the move
+then committed, and the file stopped at step 1,063 of 1,099.
+
+- `stat` of `/proc/PID/map_files` would give the count of names, but needs a capability of the host's.
+- Refusing every such mapping would pin a rank for good after one doubt, and all that map a temporary file and close it.
+- Chosen: if the name still leads to the same device and inode, the mark is ignored, for descriptors too. Otherwise a mapping that is
+  written and has no descriptor is refused if it is from a file server, or if the rank's notes show another name for it.
+
+Still unseen: a second name that a stranger gave to a local file, and users of a nameless file on other nodes.
+
 ## Locks
 
 No kernel hands a lock from one process to another. The destination takes it when the source's copy

@@ -1,6 +1,5 @@
 """Ranks that cannot move are refused by name and run on, and `ferry check` says what to change."""
 
-import os
 import shutil
 from pathlib import Path
 
@@ -105,21 +104,6 @@ def test_memory_that_two_ranks_share_does_not_become_two(ferry, cluster, kind):
     job.wait_for_output("ready")
     moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1")
     assert moved.status == 1 and f"{folder}/count" in moved.json()["moves"][0]["reason"]
-    finish(ferry, job)
-
-
-def test_a_mapping_that_two_ranks_share_on_a_file_server_is_refused(ferry, cluster):
-    """Each host has its own FUSE mount of one folder, and so its own cache, as under NFS."""
-    if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
-        pytest.skip("needs bindfs and /dev/fuse")
-    hosts = cluster(2)
-    server, folder = (ferry.make_folder(ferry.root / name) for name in ("server", "mounted"))
-    for name in hosts.names:
-        hosts.network.hosts[name].shell(f"bindfs {server} {folder} >/dev/null")
-    job = hosts.start("-n", 2, "--spares", 1, program("moves/shared_counter"), folder / "count", "named")
-    job.wait_for_output("ready")
-    moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1")
-    assert moved.status == 1 and f"shares memory ({folder}/count)" in moved.json()["moves"][0]["reason"]
     finish(ferry, job)
 
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "image/files/closed.h"
 #include "image/files/contents.h"
@@ -17,9 +18,34 @@ namespace {
 // Larger data files are compared by size and time: reading them would take longer than the move.
 constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
+constexpr std::string_view deleted_mark = " (deleted)";
+
 // NFS keeps an unlinked file under a hidden name until this machine closes it.
+bool is_hidden_by_nfs(const std::string& path) {
+  return path.find("/.nfs0") != path.npos;
+}
+
 bool is_unlinked(const std::string& path) {
-  return path.ends_with(" (deleted)") || path.find("/.nfs0") != path.npos;
+  return path.ends_with(deleted_mark) || is_hidden_by_nfs(path);
+}
+
+// The kernel also marks a name that a file server has only made it doubt, and never unmarks it.
+std::string present_name(int pid, const std::string& path, dev_t device, ino_t inode) {
+  if (!path.ends_with(deleted_mark)) return path;
+  std::string name = path.substr(0, path.size() - deleted_mark.size());
+  struct stat status{};
+  const bool same = stat(seen_by(pid, name).c_str(), &status) == 0 && status.st_dev == device &&
+                    status.st_ino == inode;
+  return same ? name : path;
+}
+
+bool was_on_file_server(int pid, std::filesystem::path path, dev_t device) {
+  for (struct stat status{}; path.has_relative_path();) {
+    path = path.parent_path();
+    const std::string folder = seen_by(pid, path.native());
+    if (stat(folder.c_str(), &status) == 0 && status.st_dev == device) return is_networked(folder);
+  }
+  return false;
 }
 
 std::vector<std::string> parents_of(const std::set<std::string>& paths) {
@@ -67,12 +93,13 @@ std::optional<FileIndex> FileTable::add_by_path(const std::string& path) {
   return add(path, kind_at(path), status, source);
 }
 
-Result<FileIndex> FileTable::add_open(int number, const std::string& path,
-                                      const struct stat& status, bool written) {
+Result<FileIndex> FileTable::add_open(int number, std::string path, const struct stat& status,
+                                      bool written) {
+  path = present_name(pid_, path, status.st_dev, status.st_ino);
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
-  if (!reachable && written && status.st_nlink > 0 && path.find("/.nfs0") == path.npos) {
+  if (!reachable && written && status.st_nlink > 0 && !is_hidden_by_nfs(path)) {
     return fail("it writes to {}, which now has another name", path);
   }
   const FileKind kind = reachable                     ? kind_at(path)
@@ -88,16 +115,24 @@ Result<FileIndex> FileTable::add_open(int number, const std::string& path,
   return index;
 }
 
-Result<std::optional<FileIndex>> FileTable::add_mapped(const Mapped& mapped) {
-  if (is_unlinked(mapped.path) || !mapped.path.starts_with('/')) {
-    for (FileIndex index = 0; index < files_.size(); ++index) {
-      if (files_[index].path != mapped.path || files_[index].stamp.inode != mapped.inode) continue;
-      if (files_[index].kind == FileKind::shared_memory) break;
-      files_[index].written |= mapped.written;
-      return index;
-    }
-    return std::nullopt;
+Result<std::optional<FileIndex>> FileTable::add_nameless(const Mapped& mapped) {
+  for (FileIndex index = 0; index < files_.size(); ++index) {
+    if (files_[index].path != mapped.path || files_[index].stamp.inode != mapped.inode) continue;
+    if (files_[index].kind == FileKind::shared_memory) break;
+    files_[index].written |= mapped.written;
+    return index;
   }
+  // Without a descriptor there is no telling whether another machine has removed it or renamed it.
+  if (mapped.written && !is_hidden_by_nfs(mapped.path) &&
+      was_on_file_server(pid_, mapped.path, mapped.device)) {
+    return fail("it writes to a mapping of {}, which may have another name by now", mapped.path);
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<FileIndex>> FileTable::add_mapped(Mapped mapped) {
+  mapped.path = present_name(pid_, mapped.path, mapped.device, mapped.inode);
+  if (is_unlinked(mapped.path) || !mapped.path.starts_with('/')) return add_nameless(mapped);
   const std::optional<FileIndex> index = add_by_path(mapped.path);
   // Another machine may have replaced or removed it, unknown to this kernel.
   if (!index || (files_[*index].networked && files_[*index].stamp.inode != mapped.inode)) {
@@ -141,6 +176,8 @@ Result<> FileTable::add_closed(FileList& list) {
       list.links.push_back({path, status.st_ino});
     } else if (S_ISREG(status.st_mode)) {
       File& file = files_[add(path, FileKind::named, status, source)];
+      if (file.kind == FileKind::shared_memory && file.written)
+        return fail("it writes to a mapping of {}, which is now {}", file.path, path);
       file.written |= !file.executed;  // a program that a script has staged is still a program
       if (file.path != path) list.links.push_back({path, status.st_ino});
     }

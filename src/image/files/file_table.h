@@ -15,8 +15,7 @@ class FileTable {
 
   // `path` is as /proc shows it. Descriptors come before mappings, for only through a descriptor
   // can an unlinked file be read.
-  Result<FileIndex> add_open(int number, const std::string& path, const struct stat& status,
-                             bool written);
+  Result<FileIndex> add_open(int number, std::string path, const struct stat& status, bool written);
 
   struct Mapped {
     std::string path;
@@ -27,7 +26,7 @@ class FileTable {
     bool executed = false;
   };
   // Nothing if the file cannot be reached any more.
-  Result<std::optional<FileIndex>> add_mapped(const Mapped& mapped);
+  Result<std::optional<FileIndex>> add_mapped(Mapped mapped);
   FileIndex add_shared_memory(const Mapped& mapped, std::uint64_t size);
 
   // A file that has travelled once stays with the process, open or not.
@@ -54,6 +53,7 @@ class FileTable {
   FileIndex add(const std::string& path, FileKind kind, const struct stat& status,
                 std::string source);
   std::optional<FileIndex> add_by_path(const std::string& path);
+  Result<std::optional<FileIndex>> add_nameless(const Mapped& mapped);
   FileKind kind_at(const std::string& path) const;
 
   int pid_;
