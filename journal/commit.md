@@ -71,8 +71,8 @@ and concedes. The model and the simulator needed no change: there a destination 
 
 ## Telling slow from silent
 
-The source must give up on a silent destination in 2.5 s, yet a copy may take minutes. The same limit
-holds before the rank is frozen, and there it is [too hasty for a crowded machine](fault-testing.md#a-crowded-machine).
+The source must give up on a silent destination in 2.5 s, yet a copy may take minutes. Before the rank is
+stopped that was [too hasty for a crowded machine](fault-testing.md#a-crowded-machine).
 
 - Heartbeats as control messages: at two a second each way, a 5 s copy alone would take 20 of the 32
   messages that a move may cost beyond its channels.

@@ -121,13 +121,16 @@ what takes so long, as each of their turns waits for a core. The same refusal ha
 
 **A failed attempt.** af75295 allowed 8 s until the streams are open. With the destination's agent stopped for 4.5 s, a
 move that had been refused then committed. But each dead spare now cost a drain 8 s, and in seed 495 of the simulator the job
-had not ended 25 s after the last fault. So it was reverted, and **the refusal stands**. The source should probably wait long
-only while something speaks for the destination, such as an accepted connection or the root's word.
+had not ended 25 s after the last fault. So it was reverted.
+
+**The knock.** A kernel takes a connection for a process that gets no core, and a machine that is off or cut off takes none. So after
+1 s of silence the source opens one to the destination's port. If it is taken, the source waits 8 s, unless the rank has been told to flush;
+if not, 2.5 s as before. A healthy move never knocks. The root's word was the other candidate, but the root takes a starved
+node for silent just as the source does. The price is that a paused destination holds up a drain for 8 s, with the ranks running.
 
 On the reverted tree, at a moderate load, `make test` failed one system test of 618, which had passed in the three runs before. A mapping
 that two ranks share on a FUSE mount was rightly refused, but the kernel had put " (deleted)" after its name, which the test does not
-expect. Why is not known, and the test is unchanged. It should be checked whether such a mapping would be taken for
-the rank's own if its other user were on another node.
+expect. That looked like a flaw of the test, and was [a bug that lost data](files.md#deleted-but-not-gone).
 
 ## Faults that only looked like others
 

@@ -18,6 +18,7 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                    move.pulse = Pulse{id, open.destination};
                    beat(id, true);
                  },
+                 [&](Source::Knock) { knock(id, move.machine.plan().destination); },
                  [&](Source::OpenStreams) {
                    move.pulse->streams_open = true;
                    beat(id, false);
@@ -52,6 +53,17 @@ void Moves::beat(MoveId id, bool again) {
   if (found == outgoing_.end()) return;
   cluster_.post(agent_.self, found->second.machine.plan().destination, *found->second.pulse);
   if (again) agent_.later(250ms, [this, id] { beat(id, true); });
+}
+
+// The kernel answers for a paused agent, and for a stranger on its port.
+void Moves::knock(MoveId id, NodeId node) {
+  Network& network = cluster_.network;
+  if (network.power[node] == Power::killed) return;
+  if (!network.passes(agent_.self, node) || !network.passes(node, agent_.self)) return;
+  agent_.later(network.latency(), [this, id] {
+    const auto found = outgoing_.find(id);
+    if (found != outgoing_.end()) found->second.machine.on_knock_answered();
+  });
 }
 
 void Moves::receive(NodeId, const Echo& echo) {

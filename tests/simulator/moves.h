@@ -65,6 +65,7 @@ class Moves {
   void perform(Outgoing& move, const Source::Action& action);
   void work(Outgoing& move, std::function<void(Outgoing&)> finish);
   void beat(MoveId id, bool again);
+  void knock(MoveId id, NodeId node);
   void flush(Outgoing& move);
   void copy(Outgoing& move);
   void reinstate(Outgoing& move);

@@ -227,6 +227,20 @@ def test_destination_that_wakes_long_after_the_abort_does_nothing(ferry, point):
     trial.finish()
 
 
+def test_move_waits_for_a_destination_that_gets_no_core_for_a_while(ferry):
+    trial = Trial(ferry, "-n 2 --local 2 --spares 1", "ocean", ["--grid", 48])
+    agent = [trial.job.node("local1")["pid"]]
+    trial.holds.arm("source.prepare")
+    command = trial.begin("move", 0, "--to", "local1")
+    trial.holds.wait("source.prepare")
+    send_signal(agent, signal.SIGSTOP)
+    trial.holds.release("source.prepare")
+    time.sleep(3.5)  # longer than a machine that is gone would be waited for
+    send_signal(agent, signal.SIGCONT)
+    assert outcomes(command.wait()) == ["committed"]
+    trial.finish()
+
+
 def test_move_completes_when_its_source_dies_after_consenting(ferry):
     trial = Trial(ferry, "-n 3 --local 4 --spares 1")
     trial.holds.arm("destination.request")

@@ -82,6 +82,15 @@ void Outgoing::act(Source::OpenPulse open) {
   });
 }
 
+void Outgoing::act(Source::Knock) {
+  const Context& context = site_.context;
+  knock_ = net::connect_to(context.loop, context.spec.nodes[report().destination].address,
+                           site_.timing.silence, [this](const Result<Fd>& socket) {
+                             if (socket)
+                               feed([](Source& source, Instant) { source.on_knock_answered(); });
+                           });
+}
+
 void Outgoing::act(Source::OpenStreams) {
   has_small_packets_ = site_.switchboard.is_narrow(report().destination);
   for (std::uint64_t index = 0; index < state_streams; ++index) {

@@ -52,6 +52,7 @@ class Outgoing final : public Driver<move::Source> {
   void act(const move::Send& send);
   void act(Source::Inspect);
   void act(Source::OpenPulse open);
+  void act(Source::Knock);
   void act(Source::OpenStreams);
   void act(Source::Precopy);
   void act(Source::Flush);
@@ -76,6 +77,7 @@ class Outgoing final : public Driver<move::Source> {
   std::uint32_t tree_messages_ = 0;
   move::Seat destination_seat_;
   std::vector<net::Pending> dials_;
+  net::Pending knock_;
   std::optional<Pulse> pulse_;
   net::Timer copy_timer_;
   bool has_small_packets_ = false;

@@ -12,7 +12,7 @@ Source::Source(Plan plan, Timing timing, Instant now)
       timing_(timing),
       step_began_(now),
       phase_began_(now),
-      heard_at_(now),
+      silence_{now},
       retry_(timing.retry),
       outcome_{.rank = plan_.rank,
                .source = plan_.from.node,
@@ -24,7 +24,7 @@ Source::Source(Plan plan, Timing timing, Instant now)
 void Source::on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now) {
   if (step_ != Step::inspecting) return;
   request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory_bytes, std::move(requirements)};
-  heard_at_ = now;
+  silence_ = {now};
   enter(Step::booking, now);
   ask();
   retry_.start(now);
@@ -33,6 +33,7 @@ void Source::on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instan
 
 void Source::on_streams_open(Instant now) {
   if (step_ != Step::opening) return;
+  silence_ = {now};
   enter(Step::seating, now);
   precopy_if_seated(now);
 }
@@ -101,7 +102,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
     }
   }
   if (message.seat != destination_) return;
-  heard_at_ = now;
+  silence_ = {now};
   std::visit(Overloaded{
                  [](const Booked&) {},
                  [&](const Prepared& prepared) {
@@ -143,9 +144,13 @@ void Source::invite_next_witness(Instant now) {
 }
 
 void Source::tick(Instant now) {
-  if (expects_pulse() && now >= heard_at_ + timing_.silence) {
-    abort(fmt::format("the destination was silent for {:g} s", to_seconds(timing_.silence)),
+  if (expects_pulse() && now >= silence_.began + silence_max()) {
+    abort(fmt::format("the destination was silent for {:g} s", to_seconds(silence_max())),
           Remedy::try_elsewhere, now);
+  }
+  if (now >= knock_due()) {
+    silence_.knocked = true;
+    actions_.emplace_back(Knock{});
   }
   if (now >= invitation_ends_) invite_next_witness(now);
   if (now >= patience_ends()) give_up_waiting(now);
@@ -153,8 +158,19 @@ void Source::tick(Instant now) {
 }
 
 Instant Source::deadline() const {
-  const Instant silent = expects_pulse() ? heard_at_ + timing_.silence : never;
-  return std::min({silent, invitation_ends_, patience_ends(), retry_.due()});
+  const Instant silent = expects_pulse() ? silence_.began + silence_max() : never;
+  return std::min({silent, knock_due(), invitation_ends_, patience_ends(), retry_.due()});
+}
+
+Instant Source::knock_due() const {
+  const bool wanted = expects_pulse() && step_ < Step::flushing && !silence_.knocked;
+  return wanted ? silence_.began + timing_.knock : never;
+}
+
+// A kernel takes connections for an agent that is waiting for a core. Such an agent is worth
+// waiting for, but only as long as that does not keep the rank from running.
+Duration Source::silence_max() const {
+  return silence_.answered && step_ < Step::flushing ? timing_.starvation : timing_.silence;
 }
 
 Instant Source::patience_ends() const {
@@ -164,7 +180,7 @@ Instant Source::patience_ends() const {
     case Step::flushing:
       return step_began_ + timing_.flush;
     case Step::voting:
-      return std::min(heard_at_ + timing_.silence, step_began_ + timing_.vote);
+      return std::min(silence_.began + timing_.silence, step_began_ + timing_.vote);
     case Step::confirming:
       return step_began_ + timing_.node_timeout;
     default:

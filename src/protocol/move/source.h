@@ -29,6 +29,7 @@ class Source {
   struct OpenPulse {  // on_pulse(), several times a second for as long as the destination lives
     Seat destination;
   };
+  struct Knock {};        // on_knock_answered(), if the destination's port takes a connection
   struct OpenStreams {};  // on_streams_open()
   struct Precopy {};      // on_precopied()
   struct Flush {};        // on_flushed()
@@ -37,13 +38,14 @@ class Source {
   struct Reinstate {};    // on_reinstated(): stop all of the above, and let the rank run on here
   struct Relinquish {};   // kill the copy here
   struct Locate {};       // on_located(), if the root of the tree can be reached
-  using Action = std::variant<Send, Inspect, OpenPulse, OpenStreams, Precopy, Flush, Freeze, Copy,
-                              Reinstate, Relinquish, Locate>;
+  using Action = std::variant<Send, Inspect, OpenPulse, Knock, OpenStreams, Precopy, Flush, Freeze,
+                              Copy, Reinstate, Relinquish, Locate>;
 
   Source(Plan plan, Timing timing, Instant now);
 
   void on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now);
-  void on_pulse(Instant now) { heard_at_ = now; }
+  void on_pulse(Instant now) { silence_ = {now}; }
+  void on_knock_answered() { silence_.answered = silence_.knocked; }
   void on_streams_open(Instant now);
   void on_precopied(Instant now);
   void on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now);
@@ -92,6 +94,12 @@ class Source {
     done,
   };
 
+  struct Silence {  // of the destination
+    Instant began;
+    bool knocked = false;
+    bool answered = false;
+  };
+
   void hear_destination(const FromDestination& message, Instant now);
   void hear_witness(NodeId from, const FromWitness& message, Instant now);
   void invite_next_witness(Instant now);
@@ -106,6 +114,8 @@ class Source {
   void ask();
   void give_up_waiting(Instant now);
   Instant patience_ends() const;
+  Instant knock_due() const;
+  Duration silence_max() const;
   bool in_doubt() const { return step_ == Step::voting || step_ == Step::withdrawing; }
   bool expects_pulse() const { return step_ >= Step::booking && step_ <= Step::copying; }
   void enter(Step step, Instant now);
@@ -120,7 +130,7 @@ class Source {
   Instant step_began_;
   MovePhase phase_ = MovePhase::prepare;
   Instant phase_began_;
-  Instant heard_at_;
+  Silence silence_;
   std::optional<Instant> flush_began_;
   Retry retry_;
   std::optional<Prepare> request_;

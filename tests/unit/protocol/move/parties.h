@@ -104,6 +104,7 @@ class Parties : public testing::Test {
   std::optional<Conceded> refusal;
   std::uint64_t seats = 0;
   bool pulse = false;
+  bool kernel_answers = false;
   bool proceeds = true;
   bool flushes = true;
   bool copies = true;
@@ -141,6 +142,9 @@ class Parties : public testing::Test {
                    [&](const Send& send) { post(source_node, send); },
                    [&](Source::Inspect) { source->on_inspected(1000, {}, now); },
                    [&](Source::OpenPulse) {},
+                   [&](Source::Knock) {
+                     if (kernel_answers) source->on_knock_answered();
+                   },
                    [&](Source::OpenStreams) {
                      source->on_streams_open(now);
                      destination->on_streams_open(now);

@@ -38,6 +38,43 @@ TEST_F(MoveSource, AbortsAloneWhenThePulseStops) {
   EXPECT_EQ(source->outcome().remedy, Remedy::try_elsewhere);
 }
 
+TEST_F(MoveSource, WaitsForAStarvedDestinationWhoseKernelAnswers) {
+  kernel_answers = true;
+  lose = [](const Letter&) { return true; };
+  start();
+  pass(2 * timing.silence);
+  heal();
+  pass(timing.silence);
+  EXPECT_TRUE(ran);
+}
+
+TEST_F(MoveSource, GivesUpOnAStarvedDestinationInTheEnd) {
+  kernel_answers = true;
+  lose = [](const Letter&) { return true; };
+  start();
+  pass(timing.starvation);
+  EXPECT_EQ(source->outcome().reason, "the destination was silent for 8 s");
+  EXPECT_EQ(source->outcome().remedy, Remedy::try_elsewhere);
+}
+
+TEST_F(MoveSource, GivesUpSoonOnAMachineThatIsGone) {
+  lose = [](const Letter&) { return true; };
+  start();
+  pass(timing.silence);
+  EXPECT_TRUE(reinstated);
+}
+
+TEST_F(MoveSource, KeepsNoFrozenRankWaitingForAStarvedDestination) {
+  kernel_answers = true;
+  proceeds = copies = false;
+  start();
+  pass(timing.knock);
+  proceeds = true;
+  pass(timing.silence - timing.knock);
+  EXPECT_TRUE(reinstated);
+  EXPECT_EQ(source->outcome().last_phase, MovePhase::copy);
+}
+
 TEST_F(MoveSource, PassesOnARefusal) {
   refusal = {"no room"};
   start();
