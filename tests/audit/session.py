@@ -14,7 +14,6 @@ from pathlib import Path
 
 from checks.answers import GOSSIP_SECONDS, Answer, missing_from
 from harness import BUILD, FERRY, Ferry, wait_until
-from harness.processes import keepers_in
 from record import Record, read_diaries
 
 DIARIST = BUILD / "tests/audit/bin/diarist"
@@ -202,9 +201,7 @@ class Session:
 
     def _find_leftovers(self):
         def processes():
-            if self.cluster:
-                return self.cluster.guests()
-            return self.ferry.processes() + keepers_in(self.ferry.temporary)
+            return self.cluster.guests() if self.cluster else self.ferry.processes()
         try:
             wait_until(lambda: not processes(), "", timeout=60)
         except AssertionError:

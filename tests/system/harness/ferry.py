@@ -11,8 +11,8 @@ import tempfile
 from pathlib import Path
 
 from .paths import FERRY
-from .processes import (PATIENCE_SECONDS, Running, family_of, processes_with, send_signal,
-                        wait_until)
+from .processes import (PATIENCE_SECONDS, Running, family_of, keepers_in, processes_with,
+                        send_signal, wait_until)
 
 NOBODY = 65534
 AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
@@ -124,7 +124,7 @@ class Ferry:
                             *arguments, **options)
 
     def processes(self):
-        return processes_with("FERRY_TEST", self.root)
+        return processes_with("FERRY_TEST", self.root) + keepers_in(self.temporary)
 
     def wait_all_gone(self, timeout=60):
         wait_until(lambda: not self.processes(), "every process of the job to end", timeout)
