@@ -110,21 +110,22 @@ struct Signals::State {
 
   asio::signal_set set;
   std::function<void(int)> handle;
+  sigset_t meant_for_job{};
 };
 
 Signals::Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle)
     : state_(new State{asio::signal_set(loop.state().context), std::move(handle)}) {
-  for (const int number : numbers) state_->set.add(number);
+  for (const int number : numbers) {
+    state_->set.add(number);
+    if (number == SIGUSR1 || number == SIGUSR2) sigaddset(&state_->meant_for_job, number);
+  }
   State::wait(state_);
 }
 
 // Asio now brings back the default action, which is death. The process is about to exit, and a
 // signal that was meant for its job must not take the place of its status.
 Signals::~Signals() {
-  sigset_t meant_for_job{};
-  sigaddset(&meant_for_job, SIGUSR1);
-  sigaddset(&meant_for_job, SIGUSR2);
-  pthread_sigmask(SIG_BLOCK, &meant_for_job, nullptr);
+  pthread_sigmask(SIG_BLOCK, &state_->meant_for_job, nullptr);
 }
 
 }  // namespace ferry::net
