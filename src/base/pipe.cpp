@@ -8,7 +8,8 @@ namespace ferry {
 Result<Pipe> make_pipe_of(int capacity_bytes) {
   Pipe pipe = FERRY_TRY(make_pipe());
   if (fcntl(pipe.write_end.get(), F_SETPIPE_SZ, capacity_bytes) < 0) {
-    return fail_errno("cannot make a pipe of {} bytes", capacity_bytes);
+    return fail_errno("cannot make a pipe of {} bytes (see sysctl fs.pipe-user-pages-soft)",
+                      capacity_bytes);
   }
   return pipe;
 }
