@@ -91,7 +91,16 @@ then committed, and the file stopped at step 1,063 of 1,099.
 - Chosen: if the name still leads to the same device and inode, the mark is ignored, for descriptors too. Otherwise a mapping that is
   written and has no descriptor is refused if it is from a file server, or if the rank's notes show another name for it.
 
-Still unseen: a second name that a stranger gave to a local file, and users of a nameless file on other nodes.
+A search for the bug's siblings found three more, each with a run that lost data:
+
+- A reader of a file with another name got a copy, on the thought that a reader can lose nothing. But it misses later writes, and a
+  writer of the other name was merged into its entry. Readers are now refused too.
+- Any path with `/.nfs0` in it passed for NFS's hidden name. That has exactly 24 hexadecimal digits, and the file may have other names.
+- bindfs looks a file up by its path even for `fstat`. Once another machine has replaced the file, ferry's own first look gave the old one the
+  new one's inode number, and the second look passed it. The number is now read from `/proc` first, and a difference is kept with the process.
+
+The last is half a cure: an `ls` on that node destroys the evidence just as well, and we found no call that asks such a file system about
+an open file and not its name. [operating.md](../docs/operating.md#files-that-lose-their-names) lists what stays unseen.
 
 ## Locks
 

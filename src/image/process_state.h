@@ -1,6 +1,8 @@
 // What a host knows about a process beyond what the kernel can tell it.
 #pragma once
 
+#include <set>
+
 #include "image/cpu/features.h"
 #include "image/files/file.h"
 #include "image/kept.h"
@@ -19,6 +21,7 @@ struct Process::State {
   std::vector<int> cpus;
   CpuNeeds cpu;
   std::vector<LeftCopy> left_copies;
+  std::set<Inode> replacements;  // of files that it has in use, by other machines
 };
 
 }  // namespace ferry::image

@@ -11,6 +11,7 @@
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
 #include "image/files/devices.h"
+#include "image/files/names.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -23,6 +24,7 @@ Result<Sighting> sight(const Kept& process, int number) {
   seen.info = FERRY_TRY(read_proc(seen.pid, fmt::format("fdinfo/{}", number)));
   seen.flags = static_cast<int>(leading_number(value_after(seen.info, "flags"), 8));
   if (stat(seen.link.c_str(), &seen.status) != 0) return fail_errno("cannot reach {}", seen.name);
+  seen.name = present_name(seen.pid, seen.name, seen.status.st_dev, seen.status.st_ino);
   return seen;
 }
 
@@ -93,15 +95,19 @@ class Surveyor {
     const mode_t mode = seen.status.st_mode;
     const bool of_kernel = seen.name.starts_with("/proc/") || seen.name.starts_with("/sys/");
     if (S_ISREG(mode) && !of_kernel) {
-      const bool written = (seen.flags & O_ACCMODE) != O_RDONLY;
-      return OpenFile{FERRY_TRY(files_.add_open(seen.number, seen.name, seen.status, written)),
-                      offset};
+      const FileTable::Opened opened{
+          .number = seen.number,
+          .path = seen.name,
+          .status = seen.status,
+          .inode_before_look = leading_number(value_after(seen.info, "ino")),
+          .written = (seen.flags & O_ACCMODE) != O_RDONLY};
+      return OpenFile{FERRY_TRY(files_.add_open(opened)), offset};
     }
     if (!of_kernel && !S_ISDIR(mode) &&
         !(S_ISCHR(mode) && is_stateless_device(seen.status.st_rdev))) {
       return fail("it has {} open", describe_device(seen.name));
     }
-    if (seen.name.ends_with(" (deleted)")) return fail("it has {} open", seen.name);
+    if (is_unlinked(seen.name)) return fail("it has {} open", seen.name);
     return OpenPath{seen.name, offset, S_ISDIR(mode) && !of_kernel ? seen.status.st_ino : 0};
   }
 

@@ -67,6 +67,11 @@ bool is_networked(const std::string& path) {
   return statfs(path.c_str(), &status) == 0 && !is_local_file_system(status.f_type);
 }
 
+bool is_on_fuse(const std::string& path) {
+  struct statfs status{};
+  return statfs(path.c_str(), &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+}
+
 Result<std::uint64_t> file_digest(const std::string& path) {
   static DigestCache cache;
   struct stat status{};

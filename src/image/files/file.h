@@ -12,6 +12,7 @@
 namespace ferry::image {
 
 using FileIndex = std::uint32_t;
+using Inode = std::pair<std::uint64_t, std::uint64_t>;  // with its device
 
 enum class FileKind : std::uint8_t {
   named,
@@ -72,6 +73,7 @@ struct Link {
 
 // Whether other machines may see the file system that `path` is on.
 bool is_networked(const std::string& path);
+bool is_on_fuse(const std::string& path);
 
 // Of the contents. Remembered, so that a host reads each library once.
 Result<std::uint64_t> file_digest(const std::string& path);

@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "image/files/closed.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
+#include "image/files/names.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
 
@@ -17,36 +17,6 @@ namespace {
 
 // Larger data files are compared by size and time: reading them would take longer than the move.
 constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
-
-constexpr std::string_view deleted_mark = " (deleted)";
-
-// NFS keeps an unlinked file under a hidden name until this machine closes it.
-bool is_hidden_by_nfs(const std::string& path) {
-  return path.find("/.nfs0") != path.npos;
-}
-
-bool is_unlinked(const std::string& path) {
-  return path.ends_with(deleted_mark) || is_hidden_by_nfs(path);
-}
-
-// The kernel also marks a name that a file server has only made it doubt, and never unmarks it.
-std::string present_name(int pid, const std::string& path, dev_t device, ino_t inode) {
-  if (!path.ends_with(deleted_mark)) return path;
-  std::string name = path.substr(0, path.size() - deleted_mark.size());
-  struct stat status{};
-  const bool same = stat(seen_by(pid, name).c_str(), &status) == 0 && status.st_dev == device &&
-                    status.st_ino == inode;
-  return same ? name : path;
-}
-
-bool was_on_file_server(int pid, std::filesystem::path path, dev_t device) {
-  for (struct stat status{}; path.has_relative_path();) {
-    path = path.parent_path();
-    const std::string folder = seen_by(pid, path.native());
-    if (stat(folder.c_str(), &status) == 0 && status.st_dev == device) return is_networked(folder);
-  }
-  return false;
-}
 
 std::vector<std::string> parents_of(const std::set<std::string>& paths) {
   std::set<std::string> parents;
@@ -93,20 +63,32 @@ std::optional<FileIndex> FileTable::add_by_path(const std::string& path) {
   return add(path, kind_at(path), status, source);
 }
 
-Result<FileIndex> FileTable::add_open(int number, std::string path, const struct stat& status,
-                                      bool written) {
-  path = present_name(pid_, path, status.st_dev, status.st_ino);
+// A FUSE file system that goes by paths gives the old file the number of its replacement at the
+// first look. A second would see nothing amiss, so what the first has seen is kept.
+bool FileTable::is_replacement(FileIndex index, std::uint64_t inode_before_look) {
+  const File& file = files_[index];
+  const Inode inode{file.device, file.stamp.inode};
+  if (!file.networked) return false;
+  if (inode_before_look == file.stamp.inode) return replacements_->contains(inode);
+  if (is_on_fuse(sources_[index])) replacements_->insert(inode);
+  return true;
+}
+
+Result<FileIndex> FileTable::add_open(const Opened& opened) {
+  const auto& [number, path, status, inode_before_look, written] = opened;
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
-  if (!reachable && written && status.st_nlink > 0 && !is_hidden_by_nfs(path)) {
-    return fail("it writes to {}, which now has another name", path);
+  if (!reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0)) {
+    return fail("it has {} open, which now has another name", path);
   }
   const FileKind kind = reachable                     ? kind_at(path)
                         : path.starts_with("/memfd:") ? FileKind::memfd
                                                       : FileKind::unlinked;
   const std::string source = proc_path(pid_, fmt::format("fd/{}", number));
   const FileIndex index = add(path, kind, status, reachable ? seen_by(pid_, path) : source);
+  if (inode_before_look != 0 && is_replacement(index, inode_before_look) && is_on_fuse(source))
+    return fail("it has {} open, which another machine has replaced", path);
   files_[index].written |= written;
   if (kind == FileKind::memfd) {
     files_[index].seals =
@@ -122,9 +104,7 @@ Result<std::optional<FileIndex>> FileTable::add_nameless(const Mapped& mapped) {
     files_[index].written |= mapped.written;
     return index;
   }
-  // Without a descriptor there is no telling whether another machine has removed it or renamed it.
-  if (mapped.written && !is_hidden_by_nfs(mapped.path) &&
-      was_on_file_server(pid_, mapped.path, mapped.device)) {
+  if (mapped.written && may_have_another_name(pid_, mapped.path, mapped.device)) {
     return fail("it writes to a mapping of {}, which may have another name by now", mapped.path);
   }
   return std::nullopt;
@@ -135,7 +115,7 @@ Result<std::optional<FileIndex>> FileTable::add_mapped(Mapped mapped) {
   if (is_unlinked(mapped.path) || !mapped.path.starts_with('/')) return add_nameless(mapped);
   const std::optional<FileIndex> index = add_by_path(mapped.path);
   // Another machine may have replaced or removed it, unknown to this kernel.
-  if (!index || (files_[*index].networked && files_[*index].stamp.inode != mapped.inode)) {
+  if (!index || is_replacement(*index, mapped.inode)) {
     if (!mapped.shared) return std::nullopt;
     if (mapped.path.starts_with("/dev/"))
       return fail("it has mapped {}", describe_device(mapped.path));

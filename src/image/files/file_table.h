@@ -1,6 +1,7 @@
 // The source's list of a process's files, each once however often it is open or mapped.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/stream.h"
@@ -10,12 +11,19 @@ namespace ferry::image {
 
 class FileTable {
  public:
-  FileTable(int pid, std::string scratch_path)
-      : pid_(pid), scratch_path_(std::move(scratch_path)) {}
+  // `replacements` is kept from one table of a process to the next.
+  FileTable(int pid, std::string scratch_path, std::set<Inode>& replacements)
+      : pid_(pid), scratch_path_(std::move(scratch_path)), replacements_(&replacements) {}
 
-  // `path` is as /proc shows it. Descriptors come before mappings, for only through a descriptor
-  // can an unlinked file be read.
-  Result<FileIndex> add_open(int number, std::string path, const struct stat& status, bool written);
+  struct Opened {
+    int number = 0;
+    std::string path;
+    struct stat status{};
+    std::uint64_t inode_before_look = 0;  // if the kernel tells
+    bool written = false;
+  };
+  // Descriptors come before mappings, for only through a descriptor can an unlinked file be read.
+  Result<FileIndex> add_open(const Opened& opened);
 
   struct Mapped {
     std::string path;
@@ -54,10 +62,12 @@ class FileTable {
                 std::string source);
   std::optional<FileIndex> add_by_path(const std::string& path);
   Result<std::optional<FileIndex>> add_nameless(const Mapped& mapped);
+  bool is_replacement(FileIndex index, std::uint64_t inode_before_look);
   FileKind kind_at(const std::string& path) const;
 
   int pid_;
   std::string scratch_path_;
+  std::set<Inode>* replacements_;
   std::vector<File> files_;
   std::vector<std::string> sources_;  // for each file, where the host can open it
 };

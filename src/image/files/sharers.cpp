@@ -5,14 +5,13 @@
 #include <map>
 
 #include "image/files/closed.h"
+#include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/memory/mappings.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
-
-using Inode = std::pair<std::uint64_t, std::uint64_t>;  // with its device
 
 std::optional<Inode> inode_at(const std::string& path) {
   struct stat status{};
@@ -31,7 +30,7 @@ Ways open_for_writing(int pid) {
     const std::string link = proc_path(pid, fmt::format("fd/{}", number));
     struct stat status{};
     if (lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0)
-      ways.emplace(read_link(link).value_or(""), link);
+      ways.emplace(read_name(pid, link).value_or(""), link);
   }
   return ways;
 }

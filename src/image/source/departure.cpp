@@ -52,7 +52,7 @@ std::vector<std::string> needed_paths(const Belongings& belongings,
 }  // namespace
 
 struct Departure::State {
-  const Process::State& process;
+  Process::State& process;
   SleepWatch sleepers;
   LockWatch locks;
   Layout early;
@@ -156,7 +156,7 @@ Departure::Departure(Process& process) : state_(new State{process.state()}) {}
 Departure::~Departure() = default;
 
 Result<Manifest> Departure::inspect() {
-  const Process::State& process = state_->process;
+  Process::State& process = state_->process;
   const keeper::Identity identity = FERRY_TRY(process.identity);
   Result<Survey> found = survey(process, false);
   for (int looks = 1; !found && looks < looks_max; ++looks) {

@@ -1,15 +1,15 @@
 #include "image/source/survey.h"
 
 #include "image/descriptors/table.h"
+#include "image/files/names.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 
-Result<Survey> survey(const Process::State& process, bool frozen,
-                      std::optional<std::string> smaps) {
+Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::string> smaps) {
   const int pid = process.kept->pid();
   FERRY_TRY(check_unattached(pid));
-  FileTable table(pid, process.identity->scratch_path);
+  FileTable table(pid, process.identity->scratch_path, process.replacements);
   Belongings belongings;
   belongings.descriptors =
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
@@ -20,8 +20,8 @@ Result<Survey> survey(const Process::State& process, bool frozen,
   FERRY_TRY(table.add_closed(belongings.files));
   table.add_travelled(process.left_copies);
   belongings.files.files = FERRY_TRY(table.describe());
-  belongings.working_directory = FERRY_TRY(read_link(proc_path(pid, "cwd")));
-  if (belongings.working_directory.ends_with(" (deleted)"))
+  belongings.working_directory = FERRY_TRY(read_name(pid, proc_path(pid, "cwd")));
+  if (is_unlinked(belongings.working_directory))
     return fail("its working directory has been removed");
   belongings.files.owners = owners_of(belongings.files.files, belongings.working_directory);
   return Survey{std::move(belongings), std::move(table)};

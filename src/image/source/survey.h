@@ -12,7 +12,6 @@ struct Survey {
 
 // An error names what cannot move. `smaps` is that file's text, if the caller has a faster way to
 // it.
-Result<Survey> survey(const Process::State& process, bool frozen,
-                      std::optional<std::string> smaps = {});
+Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::string> smaps = {});
 
 }  // namespace ferry::image

@@ -1,0 +1,60 @@
+#include "image/files/names.h"
+
+#include <filesystem>
+
+#include "image/files/file.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr std::string_view deleted_mark = " (deleted)";
+
+bool was_on_file_server(int pid, std::filesystem::path path, dev_t device) {
+  for (struct stat status{}; path.has_relative_path();) {
+    path = path.parent_path();
+    const std::string folder = seen_by(pid, path.native());
+    if (stat(folder.c_str(), &status) == 0 && status.st_dev == device) return is_networked(folder);
+  }
+  return false;
+}
+
+}  // namespace
+
+bool is_hidden_by_nfs(const std::string& path) {
+  constexpr std::string_view prefix = ".nfs";
+  constexpr std::size_t digits = 24;
+  std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+  if (name.ends_with(deleted_mark)) name.remove_suffix(deleted_mark.size());
+  return name.starts_with(prefix) && name.size() == prefix.size() + digits &&
+         name.find_first_not_of("0123456789abcdef", prefix.size()) == name.npos;
+}
+
+bool is_unlinked(const std::string& path) {
+  return path.ends_with(deleted_mark) || is_hidden_by_nfs(path);
+}
+
+std::string present_name(int pid, const std::string& path, dev_t device, ino_t inode) {
+  if (!path.ends_with(deleted_mark)) return path;
+  const std::string name = path.substr(0, path.size() - deleted_mark.size());
+  struct stat status{};
+  const bool same = stat(seen_by(pid, name).c_str(), &status) == 0 && status.st_dev == device &&
+                    status.st_ino == inode;
+  return same ? name : path;
+}
+
+Result<std::string> read_name(int pid, const std::string& link) {
+  std::string path = FERRY_TRY(read_link(link));
+  struct stat status{};
+  if (!path.ends_with(deleted_mark) || stat(link.c_str(), &status) != 0) return path;
+  return present_name(pid, path, status.st_dev, status.st_ino);
+}
+
+// What another machine has removed looks just like what it has renamed.
+bool may_have_another_name(int pid, const std::string& path, dev_t device) {
+  if (!is_hidden_by_nfs(path)) return was_on_file_server(pid, path, device);
+  struct stat status{};
+  return stat(seen_by(pid, path).c_str(), &status) == 0 && status.st_nlink > 1;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,26 @@
+// What the name that /proc gives a file does and does not say about it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "base/result.h"
+
+namespace ferry::image {
+
+// NFS keeps an unlinked file under a hidden name until this machine closes it.
+bool is_hidden_by_nfs(const std::string& path);
+
+// The name is gone, though the file may have others.
+bool is_unlinked(const std::string& path);
+
+// The kernel also calls a name deleted that a file server has only made it doubt, and never takes
+// that back. These two drop the mark where the name still leads to the file.
+std::string present_name(int pid, const std::string& path, dev_t device, ino_t inode);
+Result<std::string> read_name(int pid, const std::string& link);
+
+// For an unlinked file to which no descriptor leads.
+bool may_have_another_name(int pid, const std::string& path, dev_t device);
+
+}  // namespace ferry::image
