@@ -64,7 +64,9 @@ verify: everything
 	spec/check spec/commit.pml
 	spec/check spec/flush.pml
 	$(simulate) seeds 0 10000
+	$(simulate) seeds 34964 1
 	$(simulate) seeds 110312 1
+	$(simulate) seeds 278660 1
 	$(simulate) cuts 0 400
 	$(simulate) scale 512 129
 

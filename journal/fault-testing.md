@@ -128,6 +128,10 @@ had not ended 25 s after the last fault. So it was reverted.
 if not, 2.5 s as before. A healthy move never knocks. The root's word was the other candidate, but the root takes a starved
 node for silent just as the source does. The price is that a paused destination holds up a drain for 8 s, with the ranks running.
 
+Seed 34964 then hung as 495 had: a stranger on a dead agent's port takes connections too, and three attempts in a row each waited 8 s.
+Waiting long only in a rank's first attempt mended that seed, and seed 278660 hung instead: an order to move and then a drain each had a first attempt.
+So the memory is the node's. After a long wait in vain it knocks nowhere for a minute.
+
 On the reverted tree, at a moderate load, `make test` failed one system test of 618, which had passed in the three runs before. A mapping
 that two ranks share on a FUSE mount was rightly refused, but the kernel had put " (deleted)" after its name, which the test does not
 expect. That looked like a flaw of the test, and was [a bug that lost data](files.md#deleted-but-not-gone).

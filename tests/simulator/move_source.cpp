@@ -19,6 +19,7 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                    beat(id, true);
                  },
                  [&](Source::Knock) { knock(id, move.machine.plan().destination); },
+                 [&](Source::Impatience impatience) { impatient_until_ = impatience.until; },
                  [&](Source::OpenStreams) {
                    move.pulse->streams_open = true;
                    beat(id, false);

@@ -45,6 +45,7 @@ void Moves::start(Rank rank, NodeId destination) {
   if (report.stage == RankStage::started || cluster_.process(rank).exited()) return;
 
   Source::Plan plan{issue_seat(), rank, {agent_.self, report.epoch}, destination};
+  plan.impatient_until = impatient_until_;
   for (int tries = 0; tries < 3; ++tries) {
     const NodeId node = stage_.dice.below(cluster_.scenario.spec.node_count());
     const bool is_new = std::ranges::count(plan.witnesses, node) == 0;

@@ -85,6 +85,7 @@ class Moves {
   protocol::move::Timing timing_;
   protocol::move::Witness witness_;
   std::uint64_t seats_issued_ = 0;
+  Instant impatient_until_;
   std::map<MoveId, Outgoing> outgoing_;
   std::map<MoveId, Incoming> incoming_;
 

@@ -213,8 +213,9 @@ void Errand::start_move(Rank rank, NodeId destination, std::span<const protocol:
   // A node that has just failed as a destination may be dead, though the survey still lists it.
   std::ranges::partition(witnesses,
                          [&](NodeId node) { return !records_[rank].shunned.contains(node); });
-  moves_.emplace_back(site_, move::Source::Plan{site_.issue_seat(), rank, here, destination,
-                                                std::move(witnesses), terms_.dry_run});
+  moves_.emplace_back(
+      site_, move::Source::Plan{site_.issue_seat(), rank, here, destination, std::move(witnesses),
+                                terms_.dry_run, site_.impatient_until});
 }
 
 // A node that the user named is asked even if the survey speaks against it, and gives its reason.

@@ -53,6 +53,7 @@ class Outgoing final : public Driver<move::Source> {
   void act(Source::Inspect);
   void act(Source::OpenPulse open);
   void act(Source::Knock);
+  void act(Source::Impatience impatience) { site_.impatient_until = impatience.until; }
   void act(Source::OpenStreams);
   void act(Source::Precopy);
   void act(Source::Flush);

@@ -36,6 +36,7 @@ struct Site {
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
   protocol::Cordon cordon = protocol::Cordon::open;
   std::uint64_t seats_issued = 0;
+  Instant impatient_until;
 
   std::map<Rank, Outgoing*> leaving;
 

@@ -144,10 +144,7 @@ void Source::invite_next_witness(Instant now) {
 }
 
 void Source::tick(Instant now) {
-  if (expects_pulse() && now >= silence_.began + silence_max()) {
-    abort(fmt::format("the destination was silent for {:g} s", to_seconds(silence_max())),
-          Remedy::try_elsewhere, now);
-  }
+  if (expects_pulse() && now >= silence_.began + silence_max()) give_up_on_silence(now);
   if (now >= knock_due()) {
     silence_.knocked = true;
     actions_.emplace_back(Knock{});
@@ -164,13 +161,20 @@ Instant Source::deadline() const {
 
 Instant Source::knock_due() const {
   const bool wanted = expects_pulse() && step_ < Step::flushing && !silence_.knocked;
-  return wanted ? silence_.began + timing_.knock : never;
+  return wanted && silence_.began >= plan_.impatient_until ? silence_.began + timing_.knock : never;
 }
 
 // A kernel takes connections for an agent that is waiting for a core. Such an agent is worth
 // waiting for, but only as long as that does not keep the rank from running.
 Duration Source::silence_max() const {
   return silence_.answered && step_ < Step::flushing ? timing_.starvation : timing_.silence;
+}
+
+// Ports that take connections and say nothing must not cost a drain one long wait each.
+void Source::give_up_on_silence(Instant now) {
+  if (silence_max() > timing_.silence) actions_.emplace_back(Impatience{now + timing_.impatience});
+  abort(fmt::format("the destination was silent for {:g} s", to_seconds(silence_max())),
+        Remedy::try_elsewhere, now);
 }
 
 Instant Source::patience_ends() const {

@@ -22,6 +22,7 @@ class Source {
     NodeId destination = 0;
     std::vector<NodeId> witnesses;  // invited one after another, until one accepts
     bool dry_run = false;           // stop when it is prepared
+    Instant impatient_until;        // from the node's last Impatience
   };
 
   // Each action names the event that answers it. Those up to Copy may end in abort() instead.
@@ -29,7 +30,10 @@ class Source {
   struct OpenPulse {  // on_pulse(), several times a second for as long as the destination lives
     Seat destination;
   };
-  struct Knock {};        // on_knock_answered(), if the destination's port takes a connection
+  struct Knock {};     // on_knock_answered(), if the destination's port takes a connection
+  struct Impatience {  // for the plans of this node's later moves
+    Instant until;
+  };
   struct OpenStreams {};  // on_streams_open()
   struct Precopy {};      // on_precopied()
   struct Flush {};        // on_flushed()
@@ -38,8 +42,8 @@ class Source {
   struct Reinstate {};    // on_reinstated(): stop all of the above, and let the rank run on here
   struct Relinquish {};   // kill the copy here
   struct Locate {};       // on_located(), if the root of the tree can be reached
-  using Action = std::variant<Send, Inspect, OpenPulse, Knock, OpenStreams, Precopy, Flush, Freeze,
-                              Copy, Reinstate, Relinquish, Locate>;
+  using Action = std::variant<Send, Inspect, OpenPulse, Knock, Impatience, OpenStreams, Precopy,
+                              Flush, Freeze, Copy, Reinstate, Relinquish, Locate>;
 
   Source(Plan plan, Timing timing, Instant now);
 
@@ -112,6 +116,7 @@ class Source {
   void confirm(Instant now);
   void finish(Instant now);
   void ask();
+  void give_up_on_silence(Instant now);
   void give_up_waiting(Instant now);
   Instant patience_ends() const;
   Instant knock_due() const;

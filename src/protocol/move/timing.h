@@ -12,6 +12,7 @@ struct Timing {
   Duration silence = 2500ms;    // of the destination, before the source withdraws
   Duration knock = 1s;          // of such silence, before the source asks that machine's kernel
   Duration starvation = 8s;     // in place of `silence`, if the kernel answers and the rank runs
+  Duration impatience = 60s;    // without a knock, after such a wait has been in vain
   Duration invitation = 1s;     // for one witness to answer
   Duration gather = 5s;         // that a prepared move waits for the others of its drain
   Duration flush = 5s;          // for the rank to close its channels

@@ -40,8 +40,10 @@ struct Letter {
 class Parties : public testing::Test {
  protected:
   void start(std::vector<NodeId> witnesses = {witness_node}, bool dry_run = false) {
-    source.emplace(Source::Plan{move_id, 7, {source_node, 3}, destination_node, witnesses, dry_run},
-                   timing, now);
+    source.emplace(
+        Source::Plan{
+            move_id, 7, {source_node, 3}, destination_node, witnesses, dry_run, impatient_until},
+        timing, now);
     settle();
   }
 
@@ -92,6 +94,7 @@ class Parties : public testing::Test {
   }
 
   Instant now;
+  Instant impatient_until;
   Timing timing;
   std::optional<Source> source;
   std::optional<Destination> destination;
@@ -145,6 +148,7 @@ class Parties : public testing::Test {
                    [&](Source::Knock) {
                      if (kernel_answers) source->on_knock_answered();
                    },
+                   [&](Source::Impatience impatience) { impatient_until = impatience.until; },
                    [&](Source::OpenStreams) {
                      source->on_streams_open(now);
                      destination->on_streams_open(now);

@@ -57,6 +57,20 @@ TEST_F(MoveSource, GivesUpOnAStarvedDestinationInTheEnd) {
   EXPECT_EQ(source->outcome().remedy, Remedy::try_elsewhere);
 }
 
+TEST_F(MoveSource, DoesNotWaitLongAgainSoonAfterDoingSoInVain) {
+  kernel_answers = true;
+  lose = [](const Letter&) { return true; };
+  start();
+  pass(timing.starvation);
+  start();
+  pass(timing.silence);
+  EXPECT_TRUE(source->done());
+  pass(timing.impatience);
+  start();
+  pass(timing.silence);
+  EXPECT_FALSE(source->done());
+}
+
 TEST_F(MoveSource, GivesUpSoonOnAMachineThatIsGone) {
   lose = [](const Letter&) { return true; };
   start();
