@@ -64,9 +64,7 @@ verify: everything
 	spec/check spec/commit.pml
 	spec/check spec/flush.pml
 	$(simulate) seeds 0 10000
-	$(simulate) seeds 34964 1
-	$(simulate) seeds 110312 1
-	$(simulate) seeds 278660 1
+	for seed in 34964 110312 278660 3569277; do $(simulate) seeds $$seed 1 || exit; done
 	$(simulate) cuts 0 400
 	$(simulate) scale 512 129
 

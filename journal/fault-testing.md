@@ -136,6 +136,13 @@ On the reverted tree, at a moderate load, `make test` failed one system test of 
 that two ranks share on a FUSE mount was rightly refused, but the kernel had put " (deleted)" after its name, which the test does not
 expect. That looked like a flaw of the test, and was [a bug that lost data](files.md#deleted-but-not-gone).
 
+### Beyond the first million seeds
+
+Seed 3569277 lost a rank just after its commit, and the error had not come 145 s later. Three roots in a row were being drained. The first
+waited 60 s for its move, the second 125 s for a vote, and each retired a few seconds short of the 63 s after which it would have stopped the
+job. An heir counts anew. Handing the clock on was rejected: an heir starts with no rank in sight, and a wrong stop is worse than a late one. Instead a
+root that has missed a rank for half that time does not retire until the rank is back or the job is stopped. Its drain can take half a timeout longer.
+
 ## Faults that only looked like others
 
 **An order given twice.** A command repeats its order on a new connection, and the agent took that for a new one.

@@ -84,6 +84,7 @@ void Moves::advance_drain() {
     start(rank, choose_destination_());
   }
   if (!agent_.residents.empty() || !has_no_part_in_a_move()) return;
+  if (agent_.tree.is_close_to_verdict()) return;
   cordon_ = Cordon::drained;
   agent_.switchboard.exchange.retire();
   agent_.tree.retire(stage_.now());

@@ -36,6 +36,7 @@ std::string Handover::find_duty() {
                        incoming.rank());
   }
   if (!witness_.idle()) return "the votes that it witnesses to end";
+  if (site_.tree.is_close_to_verdict()) return "ranks that have long been out of touch";
   const std::vector<protocol::RankReport> exited = site_.ranks.reports();
   if (exited.empty()) return "";
   bequeath(exited.front().rank);

@@ -27,6 +27,7 @@ class Tree {
   void stop_job(protocol::Verdict verdict);
 
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
+  bool is_close_to_verdict() const { return membership_->is_close_to_verdict(); }
 
   // Shares of time spent waiting for messages: this node's, and the job's least, seconds old.
   void note_waiting(double share);

@@ -70,6 +70,11 @@ std::optional<Ending> Member::judge_loss() {
   return Ending{judge_->verdict_on_loss(), false};
 }
 
+bool Member::is_close_to_verdict() const {
+  return is_root() && !facts_.ending && judge_->time_with_ranks() &&
+         judge_->longest_missing(facts_.launched) > timing_.loss / 2;
+}
+
 // The dead node may have handed its ranks on just before it died. So everyone else must have
 // reported after a short grace, and still nobody has them.
 bool Member::death_is_proved() {

@@ -76,6 +76,7 @@ class Member {
   void note_waiting(double share) { waiting_ = share; }  // goes with the next heartbeat
   void finish(Instant now);
   void retire(Instant now);
+  bool is_close_to_verdict() const;  // and so should not retire, as its heir would count anew
   void rejoin(Instant now);
   std::uint64_t ask(const Question::Subject& subject, Instant now);
   void withdraw(std::uint64_t question) { asked_.erase(question); }

@@ -70,6 +70,19 @@ TEST(TreeVerdict, NamesASilentHostNoSoonerThanTheTimeout) {
   }
 }
 
+TEST(TreeVerdict, ARootIsCloseToItOnlyWhileAHostHasLongBeenSilent) {
+  World world({});
+  world.pause(2);
+  world.run_for(world.timing.loss / 2);
+  EXPECT_FALSE(world[0].member->is_close_to_verdict());
+  world.run_for(world.timing.silence + 2 * world.timing.heartbeat);
+  EXPECT_TRUE(world[0].member->is_close_to_verdict());
+  EXPECT_FALSE(world[1].member->is_close_to_verdict());
+  world.resume(2);
+  EXPECT_TRUE(world.run_until([&] { return !world[0].member->is_close_to_verdict(); }, 2s));
+  EXPECT_FALSE(world.anyone_ended());
+}
+
 TEST(TreeVerdict, ANewRootNamesTheRanksThatHadMovedToTheOldOne) {
   World world({});
   world.move_ranks(3, 0);
