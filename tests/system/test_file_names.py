@@ -47,9 +47,10 @@ def start_locally(ferry, *actions):
     return ready(ferry.start("--local", 2, "--spares", 1, FILE_USER, *actions))
 
 
-def start_served(served, action):
+def start_served(served, actions):
     write_count(served.server / "count")
-    return ready(served.hosts.start("-n", 1, "--spares", 1, FILE_USER, action, served.folder / "count"))
+    words = [word for action in actions.split() for word in (action, served.folder / "count")]
+    return ready(served.hosts.start("-n", 1, "--spares", 1, FILE_USER, *words))
 
 
 def reason_to_stay(job, node):
@@ -86,9 +87,9 @@ def test_a_mapping_that_two_ranks_share_on_a_file_server_is_refused(ferry, serve
     finish(ferry, job)
 
 
-@pytest.mark.parametrize("action", ["write", "map"])
-def test_a_file_that_only_looks_deleted(ferry, served, action):
-    job = start_served(served, action)
+@pytest.mark.parametrize("actions", ["write", "map", "map hold"])
+def test_a_file_that_only_looks_deleted(ferry, served, actions):
+    job = start_served(served, actions)
     rename_on_server(served, job, "away")
     (served.server / "away").rename(served.server / "count")
     job.move([0], "host1")
@@ -113,14 +114,14 @@ def test_a_file_that_another_machine_has_replaced(ferry, served, action):
     check_written(ferry, job, served.server / "kept")
 
 
-@pytest.mark.parametrize("actions", [
-    "map first link first second unlink first",
-    "read first link first second unlink first write second",
-    f"write first link first second rename first {HIDDEN_BY_NFS}",
-    f"map first link first second rename first {HIDDEN_BY_NFS}"])
-def test_a_written_file_that_has_only_its_second_name_left(ferry, actions):
+@pytest.mark.parametrize("actions, reason", [
+    ("map first link first second unlink first", "is now {}/second"),
+    ("read first link first second unlink first write second", "{}/first (deleted) open, which now has another"),
+    (f"write first link first second rename first {HIDDEN_BY_NFS}", "open, which now has another name"),
+    (f"map first link first second rename first {HIDDEN_BY_NFS}", "may have another name")])
+def test_a_written_file_that_has_only_its_second_name_left(ferry, actions, reason):
     job = start_locally(ferry, *actions.split())
-    assert str(ferry.folder) in reason_to_stay(job, "local1")
+    assert reason.format(ferry.folder) in reason_to_stay(job, "local1")
     check_written(ferry, job, ferry.folder / "second")
 
 

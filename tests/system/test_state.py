@@ -90,6 +90,14 @@ def test_state_survives_between_hosts_that_share_nothing(ferry, strangers, name)
     Traveller(ferry, name, strangers).finish()
 
 
+def test_a_listing_does_not_go_on_in_another_folder_of_the_same_number(ferry, strangers):
+    traveller = Traveller(ferry, "listing", strangers)
+    assert traveller.asks()
+    assert "it is listing" in traveller.try_move().json()["moves"][0]["reason"]
+    traveller.request.unlink()
+    traveller.job.wait().ok()
+
+
 def test_file_of_someone_else_at_the_destination_is_left_alone(ferry, strangers):
     theirs = ferry.folder / "digits"
     destination = strangers.network.hosts["host1"]

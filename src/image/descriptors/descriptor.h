@@ -27,7 +27,7 @@ struct OpenFile {
 struct OpenPath {
   std::string path;
   std::int64_t offset = 0;
-  std::uint64_t folder_inode = 0;  // an offset in a folder means nothing in another
+  std::string folder_identity;  // an offset in a folder means nothing in another
 };
 
 struct PipeEnd {

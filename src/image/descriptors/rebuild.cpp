@@ -49,11 +49,13 @@ class Opener {
   }
 
   Result<Fd> open_target(const OpenPath& named) const {
-    Fd file(::open(seen_by(pid_, named.path).c_str(), flags_ | O_CLOEXEC));
+    const std::string path = seen_by(pid_, named.path);
+    Fd file(::open(path.c_str(), flags_ | O_CLOEXEC));
     struct stat status{};
     if (!file || fstat(file.get(), &status) != 0)
       return fail_errno("the destination cannot open {}", named.path);
-    if (named.offset != 0 && named.folder_inode != 0 && named.folder_inode != status.st_ino) {
+    if (named.offset != 0 && !named.folder_identity.empty() &&
+        named.folder_identity != identity_of(path, status)) {
       return fail("it is listing {}, which is another folder at the destination", named.path);
     }
     return at_offset(std::move(file), named.offset);

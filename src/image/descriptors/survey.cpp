@@ -108,7 +108,8 @@ class Surveyor {
       return fail("it has {} open", describe_device(seen.name));
     }
     if (is_unlinked(seen.name)) return fail("it has {} open", seen.name);
-    return OpenPath{seen.name, offset, S_ISDIR(mode) && !of_kernel ? seen.status.st_ino : 0};
+    return OpenPath{seen.name, offset,
+                    S_ISDIR(mode) && !of_kernel ? identity_of(seen.link, seen.status) : ""};
   }
 
   const std::vector<Sighting> all_;

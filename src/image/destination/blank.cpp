@@ -44,7 +44,7 @@ Result<> Blank::finish(const Image& image, const Landing& files,
                        const std::vector<Tether>& tethers) {
   FERRY_TRY(place_vdso(tracee_, image.belongings.layout, image.landmarks.vdso, parked_vdso_));
   Calls calls(tracee_);
-  seal_layout(calls, image.belongings.layout);
+  FERRY_TRY(seal_layout(calls, image.belongings.layout, files, lender_));
   FERRY_TRY(restore_landmarks(calls, image.landmarks, files, lender_));
   restore_signal_actions(calls, image.signal_actions);
   std::set<int> numbers;

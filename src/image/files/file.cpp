@@ -10,6 +10,7 @@
 
 #include "base/fd.h"
 #include "image/files/notes.h"
+#include "image/proc.h"
 #include "image/threads/clocks.h"
 #include "image/wire.h"
 
@@ -70,6 +71,11 @@ bool is_networked(const std::string& path) {
 bool is_on_fuse(const std::string& path) {
   struct statfs status{};
   return statfs(path.c_str(), &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+}
+
+std::string identity_of(const std::string& path, const struct stat& status) {
+  if (is_networked(path)) return std::to_string(status.st_ino);
+  return fmt::format("{} {} {}", boot_id(), status.st_dev, status.st_ino);
 }
 
 Result<std::uint64_t> file_digest(const std::string& path) {

@@ -20,6 +20,7 @@ enum class FileKind : std::uint8_t {
   unlinked,       // always travels
   memfd,          // likewise
   shared_memory,  // only mapped, so its contents travel as pages
+  stand_in,       // likewise, but for a private mapping
 };
 
 // Changes whenever the file does.
@@ -50,7 +51,11 @@ struct File {
 // keeps their reads and writes in step, but not the pages that they have mapped.
 inline bool is_shared_only_within_host(const File& file) {
   if (file.kind == FileKind::named) return file.networked && file.mapped_shared;
-  return file.kind != FileKind::scratch;
+  return file.kind != FileKind::scratch && file.kind != FileKind::stand_in;
+}
+
+inline bool travels_as_pages(const File& file) {
+  return file.kind == FileKind::shared_memory || file.kind == FileKind::stand_in;
 }
 
 // What a file that travelled has left on an earlier host. Only this may be replaced on its return.
@@ -74,6 +79,9 @@ struct Link {
 // Whether other machines may see the file system that `path` is on.
 bool is_networked(const std::string& path);
 bool is_on_fuse(const std::string& path);
+
+// Equal on two hosts only if both see the very same file there.
+std::string identity_of(const std::string& path, const struct stat& status);
 
 // Of the contents. Remembered, so that a host reads each library once.
 Result<std::uint64_t> file_digest(const std::string& path);

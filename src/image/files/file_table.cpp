@@ -138,6 +138,14 @@ FileIndex FileTable::add_shared_memory(const Mapped& mapped, std::uint64_t size)
   return index;
 }
 
+FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
+  const std::string path =
+      mapped.path.starts_with("/memfd:") ? mapped.path : "/memfd:" + mapped.path;
+  files_.push_back({.path = path, .kind = FileKind::stand_in, .stamp = {.size = size}});
+  sources_.emplace_back();
+  return files_.size() - 1;
+}
+
 void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
   for (const LeftCopy& copy : copies) add_by_path(copy.path);
 }

@@ -37,6 +37,9 @@ class FileTable {
   Result<std::optional<FileIndex>> add_mapped(Mapped mapped);
   FileIndex add_shared_memory(const Mapped& mapped, std::uint64_t size);
 
+  // Behind a private mapping, so that pages which the process discards come back and are not zeros.
+  FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
+
   // A file that has travelled once stays with the process, open or not.
   void add_travelled(const std::vector<LeftCopy>& copies);
 

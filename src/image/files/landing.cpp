@@ -70,7 +70,7 @@ Result<> Landing::receive(Stream& stream, const FileList& list) {
   std::vector<FileIndex> wanted;
   for (const File& file : list.files) {
     places_.push_back(FERRY_TRY(place(file, list)));
-    if (places_.back().reservation || (places_.back().made && file.kind != FileKind::shared_memory))
+    if (places_.back().reservation || (places_.back().made && !travels_as_pages(file)))
       wanted.push_back(places_.size() - 1);
   }
   FERRY_TRY(send_message(stream, wanted));

@@ -30,15 +30,22 @@ Address parking_place() {
   return stub::parking + vdso_signature(host_vdso()) % places * place_bytes + place_bytes / 2;
 }
 
-// Unlike a private one, a shared mapping cannot be filled from outside unless it is writable.
-bool opened_for_filling(const Mapping& mapping) {
-  return (mapping.flags & MAP_SHARED) != 0 && mapping.contents == Contents::all_pages;
+bool fills_its_file(const Mapping& mapping) {
+  return mapping.file && mapping.contents == Contents::all_pages;
+}
+
+// Pages that are written from outside reach a file only through a shared and writable mapping.
+Mapping opened_for_filling(Mapping mapping) {
+  if (!fills_its_file(mapping)) return mapping;
+  mapping.flags = (mapping.flags & ~MAP_PRIVATE) | MAP_SHARED;
+  mapping.protection = PROT_READ | PROT_WRITE;
+  return mapping;
 }
 
 void map(Calls& calls, const Mapping& mapping, int descriptor) {
   const auto [start, size] = mapping.range;
-  const int protection = opened_for_filling(mapping) ? PROT_READ | PROT_WRITE : mapping.protection;
-  calls.add(fmt::format("map {} bytes at {:#x}", size, start), SYS_mmap, start, size, protection,
+  calls.add(fmt::format("map {} bytes at {:#x}", size, start), SYS_mmap, start, size,
+            mapping.protection,
             mapping.flags | MAP_FIXED_NOREPLACE | (mapping.file ? 0 : MAP_ANONYMOUS), descriptor,
             mapping.file ? mapping.offset : 0);
   for (const int advice : mapping.advice) calls.attempt(SYS_madvise, start, size, advice);
@@ -87,14 +94,14 @@ Result<> lay_out(Tracee& blank, const Layout& layout, const Ranges& kept, const 
   int descriptor = -1;
   for (const Mapping& mapping : layout.mappings) {
     if (has_kept_part(mapping)) continue;
-    const int mode = mapping.file_writable || opened_for_filling(mapping) ? O_RDWR : O_RDONLY;
+    const int mode = mapping.file_writable || fills_its_file(mapping) ? O_RDWR : O_RDONLY;
     if (mapping.file && (descriptor < 0 || lent != std::pair(*mapping.file, mode))) {
       if (descriptor >= 0) lender.close(calls, descriptor);
       lent = {*mapping.file, mode};
       const Fd file = FERRY_TRY(files.open(*mapping.file, mode));
       descriptor = FERRY_TRY(lender.lend(calls, file.get()));
     }
-    map(calls, mapping, mapping.file ? descriptor : -1);
+    map(calls, opened_for_filling(mapping), mapping.file ? descriptor : -1);
   }
   if (descriptor >= 0) lender.close(calls, descriptor);
   FERRY_TRY(calls.run());
@@ -119,14 +126,21 @@ Result<> place_vdso(Tracee& blank, const Layout& layout, const FirstVdso& first,
   return blank.memory().write(first.address, gateway);
 }
 
-void seal_layout(Calls& calls, const Layout& layout) {
+Result<> seal_layout(Calls& calls, const Layout& layout, const Landing& files, Lender& lender) {
   for (const Mapping& mapping : layout.mappings) {
     const auto [start, size] = mapping.range;
-    if (opened_for_filling(mapping)) {
+    if (fills_its_file(mapping) && (mapping.flags & MAP_SHARED) != 0) {
       calls.add("protect shared memory", SYS_mprotect, start, size, mapping.protection);
+    } else if (fills_its_file(mapping)) {
+      const Fd file = FERRY_TRY(files.open(*mapping.file, O_RDONLY));
+      const int descriptor = FERRY_TRY(lender.lend(calls, file.get()));
+      calls.add("unmap memory", SYS_munmap, start, size);
+      map(calls, mapping, descriptor);
+      lender.close(calls, descriptor);
     }
     if (mapping.locked) calls.attempt(SYS_mlock2, start, size, MLOCK_ONFAULT);
   }
+  return {};
 }
 
 Result<> restore_landmarks(Calls& calls, const Landmarks& landmarks, const Landing& files,

@@ -118,11 +118,14 @@ Result<Mapping> describe(const Entry& entry, FileTable& files) {
                                  .executed = (mapping.protection & PROT_EXEC) != 0};
   mapping.file = FERRY_TRY(files.add_mapped(mapped));
   if (mapping.file) return mapping;
-  // Its file is gone, as a library is after an upgrade, or it never had one. The inaccessible gaps
-  // in a library may reach past the file's end.
-  if (entry.shared() || mapping.protection != PROT_NONE) mapping.contents = Contents::all_pages;
-  if (entry.shared())
-    mapping.file = files.add_shared_memory(mapped, entry.offset + entry.range.size);
+  // Its file is gone, as a library is after an upgrade, or it never had one.
+  mapping.contents = Contents::all_pages;
+  const std::uint64_t file_size = entry.offset + entry.range.size;
+  if (entry.shared()) {
+    mapping.file = files.add_shared_memory(mapped, file_size);
+  } else if (entry.private_bytes == 0 && !entry.has("ht")) {
+    mapping.file = files.add_stand_in(mapped, file_size);
+  }
   return mapping;
 }
 

@@ -1,6 +1,7 @@
 #include "image/memory/pages.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "image/memory/changed_pages.h"
 #include "image/memory/page_stream.h"
@@ -13,11 +14,29 @@ namespace {
 // then mix with pages that go, and the link stays busy.
 constexpr std::size_t lanes = 16;
 
-Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled) {
+// An inaccessible mapping, such as a gap in a library, may reach past the end of its file.
+Range within_file(const RemoteMemory& memory, const Mapping& mapping) {
+  if (mapping.protection != PROT_NONE) return mapping.range;
+  std::uint64_t inside = 0;
+  for (std::uint64_t beyond = mapping.range.size / page_bytes; inside < beyond;) {
+    const std::uint64_t middle = inside + (beyond - inside) / 2;
+    if (memory.load<std::byte>(mapping.range.start + middle * page_bytes)) {
+      inside = middle + 1;
+    } else {
+      beyond = middle;
+    }
+  }
+  return {mapping.range.start, inside * page_bytes};
+}
+
+Result<Ranges> find_pages(int pid, const RemoteMemory& memory, const Layout& layout,
+                          const Ranges& settled) {
   const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
   Ranges pages;
   for (const Mapping& mapping : layout.mappings) {
-    if (mapping.contents == Contents::all_pages) append(pages, mapping.range);
+    if (mapping.contents == Contents::all_pages) {
+      if (const Range range = within_file(memory, mapping); range.size > 0) append(pages, range);
+    }
     if (mapping.contents != Contents::changed_pages) continue;
     const Ranges unknown = difference({mapping.range}, settled);
     for (const Range& run : FERRY_TRY(changed_pages(pagemap.get(), unknown))) append(pages, run);
@@ -35,7 +54,7 @@ bool starts_as_zeros(const Layout& layout, Address page) {
 
 Result<Ranges> send_pages(int pid, const RemoteMemory& memory, const Layout& layout, Ledger& ledger,
                           const Ranges& settled, Streams streams) {
-  const Ranges pages = FERRY_TRY(find_pages(pid, layout, settled));
+  const Ranges pages = FERRY_TRY(find_pages(pid, memory, layout, settled));
   // A search of a process that has been killed finds no pages, rather than failing.
   FERRY_TRY(memory.load<std::byte>(stub::code));
   std::vector<Ranges> batches = cut_into_batches(pages, block_bytes_max);

@@ -1,6 +1,6 @@
 // file_user ACTION PATH [PATH]...: does each action, and then counts its steps in the file that it
 // writes or maps until "stop" appears. Prints what it then finds in the file that it reads, and the
-// count. The actions are read, write, map and unlink of one path, and link and rename of two.
+// count. The actions are read, write, hold, map and unlink of one path, and link and rename of two.
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -28,6 +28,7 @@ static char** act(char** words) {
   const char* path = *words++;
   if (strcmp(action, "read") == 0) reader = checked(open(path, O_RDONLY));
   if (strcmp(action, "write") == 0) writer = checked(open(path, O_WRONLY));
+  if (strcmp(action, "hold") == 0) checked(open(path, O_RDWR));
   if (strcmp(action, "map") == 0) map_and_close(path);
   if (strcmp(action, "unlink") == 0) checked(unlink(path));
   if (strcmp(action, "link") == 0) checked(link(path, *words++));
