@@ -101,6 +101,13 @@ A search for the bug's siblings found three more, each with a run that lost data
 
 The last is half a cure: an `ls` on that node destroys the evidence just as well, and we found no call that asks such a file system about
 an open file and not its name. [operating.md](../docs/operating.md#files-that-lose-their-names) lists what stays unseen.
+It also errs on the safe side. A rank that has reopened the name looks the same, and stays refused; so can one that replaces and maps a file
+in the instant of the look. Holding on to the old descriptor would tell them apart, but would also hold its locks.
+
+A half-read listing was tied to its folder by the inode number alone, and the roots of two tmpfs are both 1: the rank saw 681 of 1,500 names.
+
+A file that the rank had only read stays on the node that it left, even if the rank later removes its copy and comes back. We could
+take a missing copy for the rank's wish, but a cleaner of `/tmp` looks the same, and ferry would then delete somebody's input.
 
 ## Locks
 

@@ -84,10 +84,14 @@ The 55 ms to capture 1.5 GB grows with memory, and nothing in that step but `sma
 ## What does not move
 
 Refused by name: child processes, foreign sockets and pipes, devices, System V memory, inotify,
-io_uring, seccomp filters, a main thread that has ended. Lost without a word: NUMA policies,
-`mlockall` for future mappings, scheduling policies, and the raw time-stamp counter. `sendmsg` and
-`recvmsg` can still come back short. A robust mutex that is held in a shared file mapping is marked
-as abandoned when either copy of the process is dropped.
+io_uring, seccomp filters, a main thread that has ended. What is lost without a word is
+[listed for users](../docs/operating.md#what-a-move-does-not-keep). Most of that list comes from one search by readers who
+had not written the code, each entry with a run that showed it.
+
+That search also found that a private mapping of a file that is gone, which went as plain memory, read as zeros after
+`MADV_DONTNEED`, and lost everything if it was `PROT_NONE` at the freeze. Such pages are now read as far as the file goes. If none has been
+written they fill a memfd, which is then mapped privately. With written pages we cannot be exact, as the file's own contents beneath
+them are out of reach: a memfd would bring back the written page, which is wrong even for a file of zeros. So those stay plain memory.
 
 The kernel counts written pages of a file in hugetlbfs apart from `Anonymous`, so a private mapping of
 one, as libhugetlbfs makes for the heap, looked untouched. They are counted now. That was found by
