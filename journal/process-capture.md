@@ -92,6 +92,8 @@ That search also found that a private mapping of a file that is gone, which went
 `MADV_DONTNEED`, and lost everything if it was `PROT_NONE` at the freeze. Such pages are now read as far as the file goes. If none has been
 written they fill a memfd, which is then mapped privately. With written pages we cannot be exact, as the file's own contents beneath
 them are out of reach: a memfd would bring back the written page, which is wrong even for a file of zeros. So those stay plain memory.
+The first version of that took any page that it could not read for the end of the file. Reading it again showed that an empty pool of huge
+pages, or a stale file on NFS, would then have cost written pages further on. Those are now sought in the rest. Neither case could be run here.
 
 The kernel counts written pages of a file in hugetlbfs apart from `Anonymous`, so a private mapping of
 one, as libhugetlbfs makes for the heap, looked untouched. They are counted now. That was found by

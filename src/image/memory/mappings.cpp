@@ -118,6 +118,8 @@ Result<Mapping> describe(const Entry& entry, FileTable& files) {
                                  .executed = (mapping.protection & PROT_EXEC) != 0};
   mapping.file = FERRY_TRY(files.add_mapped(mapped));
   if (mapping.file) return mapping;
+  // To read a reserve of huge pages would take them from the pool.
+  if (!entry.shared() && entry.has("ht") && mapping.protection == PROT_NONE) return mapping;
   // Its file is gone, as a library is after an upgrade, or it never had one.
   mapping.contents = Contents::all_pages;
   const std::uint64_t file_size = entry.offset + entry.range.size;

@@ -14,9 +14,12 @@ namespace {
 // then mix with pages that go, and the link stays busy.
 constexpr std::size_t lanes = 16;
 
-// An inaccessible mapping, such as a gap in a library, may reach past the end of its file.
-Range within_file(const RemoteMemory& memory, const Mapping& mapping) {
-  if (mapping.protection != PROT_NONE) return mapping.range;
+// A private mapping that is inaccessible, such as a gap in a library, may reach past its file's
+// end.
+std::uint64_t bytes_sent_whole(const RemoteMemory& memory, const Mapping& mapping) {
+  if (mapping.contents != Contents::all_pages) return 0;
+  if (mapping.protection != PROT_NONE || (mapping.flags & MAP_SHARED) != 0)
+    return mapping.range.size;
   std::uint64_t inside = 0;
   for (std::uint64_t beyond = mapping.range.size / page_bytes; inside < beyond;) {
     const std::uint64_t middle = inside + (beyond - inside) / 2;
@@ -26,7 +29,7 @@ Range within_file(const RemoteMemory& memory, const Mapping& mapping) {
       beyond = middle;
     }
   }
-  return {mapping.range.start, inside * page_bytes};
+  return inside * page_bytes;
 }
 
 Result<Ranges> find_pages(int pid, const RemoteMemory& memory, const Layout& layout,
@@ -34,11 +37,11 @@ Result<Ranges> find_pages(int pid, const RemoteMemory& memory, const Layout& lay
   const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
   Ranges pages;
   for (const Mapping& mapping : layout.mappings) {
-    if (mapping.contents == Contents::all_pages) {
-      if (const Range range = within_file(memory, mapping); range.size > 0) append(pages, range);
-    }
-    if (mapping.contents != Contents::changed_pages) continue;
-    const Ranges unknown = difference({mapping.range}, settled);
+    if (mapping.contents == Contents::none) continue;
+    const Range whole{mapping.range.start, bytes_sent_whole(memory, mapping)};
+    if (whole.size > 0) append(pages, whole);
+    if (whole.end() == mapping.range.end()) continue;
+    const Ranges unknown = difference({{whole.end(), mapping.range.size - whole.size}}, settled);
     for (const Range& run : FERRY_TRY(changed_pages(pagemap.get(), unknown))) append(pages, run);
   }
   return pages;
