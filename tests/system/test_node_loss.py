@@ -72,6 +72,18 @@ def test_a_lost_host_stops_the_job_everywhere(ferry, cluster, fault, victim):
     wait_until_free(nodes)
 
 
+def test_a_root_that_is_close_to_stopping_the_job_is_not_drained_away(cluster):
+    """Its heir would count the host's silence anew."""
+    nodes = cluster(3)
+    job = nodes.start("-n", 2, "--spares", 1, "--node-timeout", 20, CHATTER)
+    job.wait_running().move([0], "host2")
+    nodes.power_off("host1")
+    job.wait_for(lambda: job.node("host1")["state"] == "lost", "the root to miss the host")
+    time.sleep(14)
+    assert job.ferry("drain", "host0").status != 0
+    assert job.wait().status == 125
+
+
 @pytest.mark.parametrize("fault", ["pause", "isolate"])
 def test_a_host_that_is_back_within_the_timeout_costs_only_time(ferry, cluster, fault):
     nodes = cluster(3)
