@@ -65,6 +65,16 @@ the stall with a tenth rewritten, where shams showed 0.07 at most. That is pre-c
 T has a bias that we saw too late: a job's raw copy is the first thing on a new network, and took from 5.02 to
 5.43 s. The least of a row's three counts, and the results also hold the main row against the least of all.
 
+## A neighbour, and another host
+
+To save time we ran two benchmarks at once, each on 16 cores of its own. A drain with a tenth rewritten then lost 2.26 s in the median
+where it had lost 0.73, with the same stall, and took 13 s instead of 7. That looked like a regression. But alone, and in turn with e17b88a,
+it lost 0.64 to 0.89 s against 0.38 to 1.48. So cores of its own do not shield pre-copy; we suppose that it is the memory bus, and have not shown it.
+The rows with pre-copy at 10 Gbit/s were taken again alone, and both results are reported. A row of half rewritten was broken off after two drains, of 3.1 and 4.2 s.
+
+A dead destination cost 0.13 s where it had cost 0.06. In turn with e17b88a it was 0.114 to 0.123 against 0.106 to 0.118, so nearly all of that is
+the host, which by then ran Linux 7.3 and not 6.18, or the neighbour. In `samples-aside.txt` the "baseline" of those two short runs is e17b88a.
+
 ## When the step rate is back
 
 These were only reasoned about.
