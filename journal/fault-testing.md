@@ -143,6 +143,13 @@ waited 60 s for its move, the second 125 s for a vote, and each retired a few se
 job. An heir counts anew. Handing the clock on was rejected: an heir starts with no rank in sight, and a wrong stop is worse than a late one. Instead a
 root that has missed a rank for half that time does not retire until the rank is back or the job is stopped. Its drain can take half a timeout longer.
 
+### The latest runs
+
+At 8c75a51 and again at 3f221d2 the matrix passed its 1,073 cases, and the soak its 1,500 drains, with loads of up to 400. Six million seeds passed.
+In a new root `make test` passed at the first. At the second LAMMPS hung after a round, once the test had made the file `stop`. Each rank looked for
+that file by itself. With some ranks made to see it and others not, plain `mpirun` hangs at the same line, so we take that for the cause. The ranks
+now agree by a reduction.
+
 ## Faults that only looked like others
 
 **An order given twice.** A command repeats its order on a new connection, and the agent took that for a new one.
