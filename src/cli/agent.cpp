@@ -32,7 +32,7 @@ Result<net::Key> read_key(const std::string& file) {
 }
 
 // Fails if whoever started this agent has gone, and then no job will come.
-Result<> announce(const Options& options, std::uint16_t port) {
+Result<> tell_launcher(const Options& options, std::uint16_t port) {
   const char* slurm_name = std::getenv("SLURMD_NODENAME");
   const std::string name =
       options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
@@ -44,6 +44,12 @@ Result<> announce(const Options& options, std::uint16_t port) {
   return {};
 }
 
+Result<> announce(const Options& options, const net::Address& address) {
+  if (options.one_job) return tell_launcher(options, address.port);
+  say("agent listening on {}", net::to_string(address));
+  return {};
+}
+
 Result<int> serve(const Options& options) {
   auto address = net::parse_address(options.listen);
   if (!address) return give_up(exit_bad_usage, address.error());
@@ -51,12 +57,10 @@ Result<int> serve(const Options& options) {
   agent::remove_orphaned_scratch_folders();
   Fd socket = FERRY_TRY(net::listen_on(*address));
   address->port = net::local_port(socket.get());
-  if (options.one_job) {
-    FERRY_TRY(announce(options, address->port));
-  } else {
-    say("agent listening on {}", net::to_string(*address));
+  if (options.background) {
+    FERRY_TRY(announce(options, *address));
+    if (daemon(1, 0) != 0) return fail_errno("cannot go into the background");
   }
-  if (options.background && daemon(1, 0) != 0) return fail_errno("cannot go into the background");
   raise_descriptor_limit();
   // Left to itself malloc raises this, and every thread's arena then keeps a move's buffers.
   mallopt(M_MMAP_THRESHOLD, 256 * kibibyte);
@@ -68,6 +72,8 @@ Result<int> serve(const Options& options) {
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
   // Batch systems send these to every process of a job, and they are meant for the program.
   const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2, SIGHUP}, [](int) {});
+  // Only now, as whoever started this process may signal it on hearing this.
+  if (!options.background) FERRY_TRY(announce(options, *address));
   loop.run();
   return 0;
 }

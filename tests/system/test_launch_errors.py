@@ -3,10 +3,11 @@
 import os
 import signal
 import socket
+import subprocess
 
 import pytest
 
-from harness import is_alive, program, wait_until
+from harness import FERRY, is_alive, program, wait_until
 
 ENDS = program("launch/ends")
 
@@ -193,6 +194,24 @@ def test_standing_agents_are_as_new_after_each_job(ferry, standing):
     wait_until(lambda: descriptors() == fresh, "the agents to close what the jobs opened", 60)
     assert [nodes.stop(index, signal.SIGTERM).status for index in range(3)] == [0, 0, 0]
     ferry.check_nothing_left()
+
+
+@pytest.mark.parametrize("unmeant", [signal.SIGUSR1, signal.SIGHUP])
+def test_an_agent_that_says_it_listens_is_ready_for_signals(ferry, standing, unmeant):
+    """On the test's own core, so that its line wakes the test before the agent can go on."""
+    key = standing(0).key
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        for _ in range(10):
+            with subprocess.Popen(["nice", FERRY, "agent", "--listen", "127.0.0.1:0", "--key", key],
+                                  env=ferry.environment, stderr=subprocess.PIPE) as agent:
+                agent.stderr.readline()
+                agent.send_signal(unmeant)
+                agent.terminate()
+            assert agent.returncode == 0
+    finally:
+        os.sched_setaffinity(0, cores)
 
 
 def test_a_spare_that_restarts_rejoins_empty(ferry, standing):
