@@ -95,6 +95,19 @@ them are out of reach: a memfd would bring back the written page, which is wrong
 The first version of that took any page that it could not read for the end of the file. Reading it again showed that an empty pool of huge
 pages, or a stale file on NFS, would then have cost written pages further on. Those are now sought in the rest. Neither case could be run here.
 
+It found more that was dropped, and now travels:
+
+| State | How it is learnt | Refused |
+|---|---|---|
+| Guards | `PAGEMAP_SCAN`, but not of all memory, which would lengthen every freeze: of mappings that `smaps` marks `gu`, and for kernels without that mark, of those that look like stacks | In memory that is sent whole: the page beneath cannot be read |
+| `mseal` | `sl` in `smaps`. Sealing comes last | |
+| `mlockall(MCL_FUTURE)` | No file shows it. A page is mapped and unmapped within two batches of calls that ran anyway, and `VmLck` is read in between | If the destination's `ulimit -l` is lower, as `malloc` would start to fail there |
+| Scheduling policy | From outside. One that the agent has too is the node's, and stays | `SCHED_DEADLINE`, and a priority that the destination denies |
+
+A destination whose kernel lacks guards or seals takes the rank without them: the C library may have set them unasked, and
+a refusal could cost the job. No such kernel was run. NUMA policies name the source's nodes, mean nothing certain elsewhere, and stay behind.
+A small rank's freeze (medians of 60 moves, three runs, on a shared machine) was 16.7 to 17.5 ms before, and 16.6 to 17.3 ms after.
+
 The kernel counts written pages of a file in hugetlbfs apart from `Anonymous`, so a private mapping of
 one, as libhugetlbfs makes for the heap, looked untouched. They are counted now. That was found by
 reading and has not been run: no test machine had huge pages reserved.

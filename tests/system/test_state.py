@@ -40,6 +40,8 @@ class Traveller:
                 moves += moved.json()["moves"][0]["outcome"] == "committed"
             self.request.unlink()
         finished = self.job.wait().ok()
+        if moves == 0 and "skipped: " in finished.stderr:
+            pytest.skip(finished.stderr.partition("skipped: ")[2].splitlines()[0])
         assert moves >= MOVES_FOR_EACH_REQUEST and "passed\n" in finished.stderr
         return finished
 

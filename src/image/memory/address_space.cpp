@@ -4,12 +4,14 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "image/memory/guards.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
 
 constexpr Address user_space_end = 0x7fff'ffff'f000;
+constexpr long mseal_call = 462;  // since Linux 6.10
 
 // Keeps the distances between the parts.
 std::vector<Range> move_vdso(Calls& calls, std::vector<Range> parts, Address target) {
@@ -138,7 +140,9 @@ Result<> seal_layout(Calls& calls, const Layout& layout, const Landing& files, L
       map(calls, mapping, descriptor);
       lender.close(calls, descriptor);
     }
+    install_guards(calls, mapping);
     if (mapping.locked) calls.attempt(SYS_mlock2, start, size, MLOCK_ONFAULT);
+    if (mapping.sealed) calls.attempt(mseal_call, start, size, 0);
   }
   return {};
 }

@@ -80,6 +80,14 @@ Result<> check_movable(const Entry& entry) {
   return {};
 }
 
+// The kernel says so since Linux 6.19. Before that, a search of all memory would take too long, but
+// the stacks of threads, where the C library puts guards, are small and take no huge pages.
+bool may_have_guards(const Entry& entry) {
+  constexpr std::uint64_t stacks_bytes_max = 32 * mebibyte;
+  return entry.has("gu") ||
+         (entry.has("nh") && entry.inode == 0 && entry.private_bytes <= stacks_bytes_max);
+}
+
 Mapping shape_of(const Entry& entry) {
   constexpr std::array<std::pair<std::string_view, int>, 8> kinds_of_advice{
       {{"hg", MADV_HUGEPAGE},
@@ -90,7 +98,10 @@ Mapping shape_of(const Entry& entry) {
        {"mg", MADV_MERGEABLE},
        {"sr", MADV_SEQUENTIAL},
        {"rr", MADV_RANDOM}}};
-  Mapping mapping{.range = entry.range, .locked = entry.has("lo")};
+  Mapping mapping{.range = entry.range,
+                  .locked = entry.has("lo"),
+                  .sealed = entry.has("sl"),
+                  .may_have_guards = may_have_guards(entry)};
   mapping.protection = (entry.permissions[0] == 'r' ? PROT_READ : 0) |
                        (entry.permissions[1] == 'w' ? PROT_WRITE : 0) |
                        (entry.permissions[2] == 'x' ? PROT_EXEC : 0);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "image/files/file_table.h"
-#include "image/trace/remote_memory.h"
+#include "image/memory/ranges.h"
 
 namespace ferry::image {
 
@@ -18,6 +18,9 @@ struct Mapping {
   bool file_writable = false;
   std::vector<std::int32_t> advice;  // for madvise
   bool locked = false;
+  bool sealed = false;
+  bool may_have_guards = false;
+  Ranges guards;  // once they have been sought
   Contents contents = Contents::none;
 };
 

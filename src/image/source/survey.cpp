@@ -2,6 +2,7 @@
 
 #include "image/descriptors/table.h"
 #include "image/files/names.h"
+#include "image/memory/guards.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -15,6 +16,7 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
   if (!smaps) smaps = FERRY_TRY(read_proc(pid, "smaps"));
   belongings.layout = FERRY_TRY(survey_mappings(*smaps, table, frozen));
+  FERRY_TRY(find_guards(pid, belongings.layout));
   FERRY_TRY(table.check_separable());
   belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};
   FERRY_TRY(table.add_closed(belongings.files));

@@ -86,7 +86,8 @@ Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int
                 .blocked_signals = context.blocked_signals,
                 .rseq = rseq_area_of(host_id),
                 .cpu_places = capture_binding(host_id, cpus),
-                .niceness = getpriority(PRIO_PROCESS, host_id)};
+                .niceness = getpriority(PRIO_PROCESS, host_id),
+                .scheduling = FERRY_TRY(capture_scheduling(host_id))};
   FERRY_TRY(capture_from_inside(tracee, host_id, thread));
   return thread;
 }
@@ -125,6 +126,7 @@ Result<> restore_thread(Tracee& blank, int host_id, const Thread& thread, int ow
   restore_pending_signals(calls, thread.pending_signals, own_pid, thread.id);
   drop_capabilities(calls);
   FERRY_TRY(calls.run());
+  FERRY_TRY(restore_scheduling(host_id, thread.scheduling));
   blank.threads().at(host_id) = {std::bit_cast<Registers>(thread.registers),
                                  thread.blocked_signals};
   return restore_vector_registers(host_id, thread.vector_registers);

@@ -1,6 +1,7 @@
 // What the kernel keeps for each thread.
 #pragma once
 
+#include "image/threads/scheduling.h"
 #include "image/threads/signals.h"
 #include "image/threads/vector_registers.h"
 
@@ -27,6 +28,7 @@ struct Thread {
   RseqArea rseq;
   std::vector<std::uint32_t> cpu_places;  // in its host's list of CPUs; none: all of them
   std::int32_t niceness = 0;
+  std::optional<Scheduling> scheduling;
   std::uint64_t timer_slack_nanoseconds = 0;
   Duration cpu_time{};  // on this host
 };

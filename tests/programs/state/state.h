@@ -61,6 +61,13 @@ static inline int pass(void) {
   return 0;
 }
 
+// For a kind of state that this machine does not have.
+static inline int skip(const char* reason) {
+  MPI_Finalize();
+  fprintf(stderr, "skipped: %s\n", reason);
+  return 0;
+}
+
 static inline pthread_t start_thread(void* (*body)(void*), const void* argument) {
   pthread_t thread;
   CHECK(pthread_create(&thread, NULL, body, (void*)argument) == 0);

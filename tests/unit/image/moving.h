@@ -4,6 +4,7 @@
 #include <future>
 
 #include "image/local_route.h"
+#include "image/proc.h"
 #include "unit/image/hosted.h"
 
 namespace ferry::image {
@@ -109,6 +110,10 @@ inline Hosted python(const std::string& script, std::vector<std::string> environ
 inline std::string finish(Hosted& hosted) {
   must(write_all(hosted.input.get(), as_bytes("\n")));
   return hosted.unread + must(read_to_end(hosted.output.get()));
+}
+
+inline bool shows_guards(const Hosted& hosted) {
+  return must(read_proc(hosted.process->pid(), "smaps")).find(" gu ") != std::string::npos;
 }
 
 inline void await_in(const std::string& path, std::string_view text) {

@@ -60,6 +60,13 @@ class Precopy : public testing::TestWithParam<Tracking> {
 INSTANTIATE_TEST_SUITE_P(NewAndOldKernels, Precopy,
                          testing::Values(Tracking::if_possible, Tracking::off));
 
+TEST_P(Precopy, PageThatWentAheadBecomesAGuard) {
+  run(hosted, "size -= 4096; call('madvise', base + size, 4096, 102)");
+  if (!shows_guards(hosted)) GTEST_SKIP() << "the kernel does not show guards";
+  move_with("size -= 4096; call('madvise', base + size, 4096, 102)");
+  EXPECT_EQ(run(hosted, "print(call('write', os.pipe()[1], base + size, 1))"), "-1");
+}
+
 TEST_P(Precopy, FreezeSendsLittleMoreThanWhatChanged) {
   const std::uint64_t bytes = move_with("scribble(base + M, 4 * M)");
   EXPECT_GT(bytes, 4 * mebibyte);

@@ -1,4 +1,6 @@
 // What cannot move is refused by name, and the process runs on.
+#include <linux/sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -61,6 +63,43 @@ TEST(Refusals, Gpu) {
     GTEST_SKIP() << "only root can make a device";
   Hosted hosted = python(fmt::format("os.open('{}', os.O_PATH){}", device, runs_on));
   EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("a GPU"));
+}
+
+TEST(Refusals, GuardInSharedMemory) {
+  Hosted hosted = python(
+      "m = mmap.mmap(-1, 8192)\ntry: m.madvise(102, 0, 4096)\nexcept OSError: pass" + runs_on);
+  if (!shows_guards(hosted)) GTEST_SKIP() << "the kernel does not show guards";
+  EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("a guard at"));
+  EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
+TEST(Refusals, ReservedCpuTime) {
+  Hosted hosted = python(runs_on);
+  const struct {
+    std::uint32_t size = 48, policy = SCHED_DEADLINE;
+    std::uint64_t flags = 0, priorities = 0;
+    std::uint64_t run_nanoseconds = 2'000'000, deadline_nanoseconds = 10'000'000, period = 0;
+  } reservation;
+  if (syscall(SYS_sched_setattr, hosted.process->pid(), &reservation, 0) != 0)
+    GTEST_SKIP() << "only root on all CPUs can reserve their time";
+  EXPECT_THAT(error_of(Departure(*hosted.process).freeze()), HasSubstr("SCHED_DEADLINE"));
+  EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
+TEST(Refusals, LessRoomForFutureLocks) {
+  rlimit limit{};
+  getrlimit(RLIMIT_MEMLOCK, &limit);
+  if (limit.rlim_cur < 8 * mebibyte) GTEST_SKIP() << "too little memory may be locked";
+  Hosted hosted = python("ctypes.CDLL(None).mlockall(2)" + runs_on);
+  Move attempt(hosted);
+  must(attempt.prepare());
+  limit = {64 * kibibyte, 64 * kibibyte};
+  ASSERT_EQ(prlimit(attempt.arrival->pid(), RLIMIT_MEMLOCK, &limit, nullptr), 0);
+  must(attempt.departure.freeze());
+  EXPECT_THAT(error_of(Route().copy(attempt.departure, *attempt.arrival)),
+              HasSubstr("the destination allows 64;"));
+  attempt.departure.thaw();
+  EXPECT_EQ(finish(hosted), "runs on\n");
 }
 
 TEST(Refusals, ProcessWithoutNamespaces) {
