@@ -108,6 +108,18 @@ A half-read listing was tied to its folder by the inode number alone, and the ro
 
 A file that the rank had only read stays on the node that it left, even if the rank later removes its copy and comes back. We could
 take a missing copy for the rank's wish, but a cleaner of `/tmp` looks the same, and ferry would then delete somebody's input.
+Refusing the return would bar a rank that never looks again. So the move warns.
+
+A folder that the rank has removed does go on its return, or its next `mkdir` would fail. But the notes also name folders that `mkdir -p`
+only found. So it must have been born during the rank's stay, be the same by inode and birth, be empty, and be in no process's
+notes, descriptors or working directory. The rank's own note goes only if it removed the folder itself, which tells it from a cleaner. That search is made only when there is such a folder.
+
+A folder's mode was always 700, as what shielded it at the source may be missing. Now that is checked. A mode without the owner's
+right to write is not restored: the rank's own files could then not come back. Nor is that of a folder that is there already:
+the first version did so, and would have brought a 700 from one node back to the original.
+
+Nameless files were all made in `TMPDIR`, which is a mount of its own, so `linkat` failed with `EXDEV`. One from `O_TMPFILE` is now made in its
+own folder, or the nearest above it, through the new process's mounts.
 
 ## Locks
 

@@ -21,6 +21,7 @@ struct Process::State {
   std::vector<int> cpus;
   CpuNeeds cpu;
   std::vector<LeftCopy> left_copies;
+  std::vector<LeftFolder> left_folders;
   std::set<Inode> replacements;  // of files that it has in use, by other machines
 };
 

@@ -8,6 +8,21 @@ from harness import FERRY, program, wait_until
 
 LOGGER = program("moves/reopened_log")
 
+# Rank 0 runs its second argument when it is told to.
+CONSUMER = """
+import os, sys, time
+from mpi4py import MPI
+def wait_for(name):
+    while not os.path.exists(f"{sys.argv[1]}/{name}"):
+        time.sleep(0.01)
+print("started", flush=True)
+wait_for("consume")
+if MPI.COMM_WORLD.rank == 0:
+    exec(sys.argv[2])
+    print("consumed", flush=True)
+wait_for("stop")
+"""
+
 
 @pytest.fixture
 def hosts(ferry, cluster):
@@ -81,6 +96,57 @@ def test_what_stays_behind_in_the_working_directory_is_named(ferry, hosts):
         assert f"rank 0: the destination lacks log.1, tides.nc in {ferry.folder}," in moved.stderr
     assert "tides.nc" in job.ferry("history", "--json").stdout
     assert job.move([0], "host0")["moves"][0]["warning"] == ""
+    finish(ferry, job)
+
+
+def start_consumer(ferry, hosts, script, removal):
+    job = hosts.start("-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
+                      "/usr/bin/python3", "-c", CONSUMER, ferry.root, removal)
+    job.wait_for_output("started", 2)
+    return job.wait_running()
+
+
+def consume_and_return(ferry, job):
+    (ferry.root / "consume").touch()
+    job.wait_for_output("consumed")
+    (move,) = job.move([0], "host0")["moves"]
+    (ferry.root / "stop").touch()
+    job.wait().ok()
+    return move
+
+
+def test_an_input_whose_copy_is_gone_stays_on_its_node_and_is_named(ferry, hosts):
+    hosts.network.hosts["host0"].shell(f"cd {ferry.folder}; echo data > input")
+    job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')")
+    job.move([0], "host1")
+    assert job.move([0], "host0")["moves"][0]["warning"] == ""
+    job.move([0], "host1")
+    assert f"still has {ferry.folder}/input," in consume_and_return(ferry, job)["warning"]
+    assert files_on(ferry, hosts, "host0") == ["input"]
+
+
+def test_a_return_removes_only_folders_that_were_the_ranks_alone(ferry, hosts):
+    first, second = (hosts.network.hosts[name] for name in ("host0", "host1"))
+    first.shell(f"mkdir -m 777 {ferry.folder}/users")
+    job = start_consumer(ferry, hosts,
+                         "mkdir -p both; [ $FERRY_RANK = 1 ] || mkdir -p cleaned filled own users",
+                         "for name in 'both', 'filled', 'own', 'users': os.rmdir(name)")
+    job.move([0], "host1")
+    first.shell(f"touch {ferry.folder}/filled/theirs")
+    second.shell(f"rmdir {ferry.folder}/cleaned")
+    consume_and_return(ferry, job)
+    assert files_on(ferry, hosts, "host0") == ["both", "cleaned", "filled", "users"]
+
+
+def test_a_folder_stays_private_where_nothing_above_shields_it(ferry, hosts):
+    ferry.root.chmod(0o755)
+    for name, mode in ("host0", 700), ("host1", 755):
+        hosts.network.hosts[name].shell(
+            f"cd {ferry.folder}; mkdir -m {mode} above; chown --reference={ferry.root} above")
+    job = start(ferry, hosts, "mkdir -m 755 open$FERRY_RANK above/shielded$FERRY_RANK")
+    job.move([0], "host1")
+    modes = hosts.network.hosts["host1"].shell(f"cd {ferry.folder}; stat -c %a open0 above/shielded0")
+    assert modes.split() == ["755", "700"]
     finish(ferry, job)
 
 

@@ -86,6 +86,8 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   process.identity = identity_here(requirements);
   FERRY_TRY(check_fit(requirements));
   state->warning = describe_missing(requirements.bystanders, requirements.files);
+  if (const std::string outlived = describe_outlived(requirements.files); !outlived.empty())
+    state->warning += (state->warning.empty() ? "" : "; ") + outlived;
   process.tethers = marks_of(berth.tethers);
   process.cpus = berth.cpus;
   process.cpu = needs_after_running_here(requirements.cpu);
@@ -137,7 +139,8 @@ bool Arrival::is_whole() const {
 Result<std::unique_ptr<Process>> Arrival::release() {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
-  state.process->left_copies = FERRY_TRY(state.files->publish());
+  std::tie(state.process->left_copies, state.process->left_folders) =
+      FERRY_TRY(state.files->publish());
   state.files.reset();
   FERRY_TRY(state.tracer.run([&] { return state.blank->let_go(*state.image); }));
   return std::make_unique<Process>(std::move(state.process));

@@ -17,6 +17,13 @@ namespace fs = std::filesystem;
 constexpr std::size_t names_max = 256;
 constexpr std::size_t names_shown_max = 3;
 
+std::string name_some(std::vector<std::string> names) {
+  std::ranges::sort(names);
+  const bool more = names.size() > names_shown_max;
+  names.resize(std::min(names.size(), names_shown_max));
+  return fmt::format("{}{}", fmt::join(names, ", "), more ? " and more" : "");
+}
+
 }  // namespace
 
 Bystanders list_bystanders(int pid, const std::string& folder, const FileList& travelling) {
@@ -26,7 +33,8 @@ Bystanders list_bystanders(int pid, const std::string& folder, const FileList& t
       stat(source.c_str(), &status) != 0)
     return {};
   Bystanders found{{.path = folder, .stamp = stamp_of(status), .device = status.st_dev}};
-  std::set<fs::path> known(travelling.folders.begin(), travelling.folders.end());
+  std::set<fs::path> known;
+  for (const OwnFolder& made : travelling.folders) known.insert(made.file.path);
   for (const File& file : travelling.files) known.insert(file.path);
   std::error_code error;
   fs::directory_iterator entry(source, error);
@@ -48,13 +56,24 @@ std::string describe_missing(const Bystanders& bystanders, const FileList& trave
     return lstat((folder / name).c_str(), &status) == 0;
   });
   if (missing.empty()) return "";
-  std::ranges::sort(missing);
-  const bool more = missing.size() > names_shown_max;
-  missing.resize(std::min(missing.size(), names_shown_max));
   return fmt::format(
-      "the destination lacks {}{} in {}, which the rank is not known to use and does not take "
+      "the destination lacks {} in {}, which the rank is not known to use and does not take "
       "along",
-      fmt::join(missing, ", "), more ? " and more" : "", folder.native());
+      name_some(std::move(missing)), folder.native());
+}
+
+std::string describe_outlived(const FileList& travelling) {
+  std::set<std::string_view> current;
+  for (const File& file : travelling.files) current.insert(file.path);
+  std::vector<std::string> outlived;
+  for (struct stat here{}; const LeftCopy& copy : travelling.left_copies) {
+    if (copy.written || current.contains(copy.path)) continue;
+    if (stat(copy.path.c_str(), &here) == 0 && stamp_of(here) == copy.stamp)
+      outlived.push_back(copy.path);
+  }
+  if (outlived.empty()) return "";
+  return fmt::format("the destination still has {}, which the rank had read and no longer has",
+                     name_some(std::move(outlived)));
 }
 
 }  // namespace ferry::image

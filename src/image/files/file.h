@@ -69,6 +69,29 @@ struct LeftCopy {
   }
 };
 
+struct Birth {
+  std::uint64_t inode = 0;
+  Duration time{};
+
+  auto operator<=>(const Birth&) const = default;
+};
+
+// That the process has made, or tried to.
+struct OwnFolder {
+  File file;
+  std::uint32_t group = 0;
+  std::uint32_t reach = 0;     // the rights to search that all folders above it give
+  std::optional<Birth> birth;  // if that was since the process came to the source
+  bool shared = false;         // the destination sees this very one
+};
+
+// A folder that came to be on an earlier host while the process was there.
+struct LeftFolder {
+  std::string path;
+  Birth birth;
+  bool removed = false;  // the process no longer has it
+};
+
 // A symbolic link or named pipe that the process has made, or a file's second name. These do not
 // travel.
 struct Link {

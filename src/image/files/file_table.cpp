@@ -9,6 +9,7 @@
 #include "image/files/contents.h"
 #include "image/files/devices.h"
 #include "image/files/names.h"
+#include "image/files/own_folders.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
 
@@ -159,7 +160,7 @@ Result<> FileTable::add_closed(FileList& list) {
     struct stat status{};
     if (lstat(source.c_str(), &status) != 0) continue;
     if (S_ISDIR(status.st_mode)) {
-      list.folders.push_back(path);
+      list.folders.push_back(describe_folder(pid_, path, status));
     } else if (S_ISLNK(status.st_mode) || S_ISFIFO(status.st_mode)) {
       list.links.push_back({path, status.st_ino});
     } else if (S_ISREG(status.st_mode)) {

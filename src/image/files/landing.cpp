@@ -1,9 +1,11 @@
 #include "image/files/landing.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -55,6 +57,17 @@ std::string memfd_name(std::string_view path) {
   return std::string(path.substr(0, std::min<std::size_t>(path.rfind(" (deleted)"), 200)));
 }
 
+// For a file that has never had a name, which the kernel calls after its inode.
+std::optional<std::string> folder_to_be_named_in(const File& file, const FileList& list) {
+  if (!file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode))) return std::nullopt;
+  const Result<std::string> folder = writable_ancestor(file.path, list);
+  struct statfs disk{};
+  if (!folder || statfs(folder->c_str(), &disk) != 0) return std::nullopt;
+  const bool writable = disk.f_type != HUGETLBFS_MAGIC;
+  if (!writable || disk.f_bavail * disk.f_frsize < file.stamp.size) return std::nullopt;
+  return *folder;
+}
+
 }  // namespace
 
 Landing::~Landing() {
@@ -66,7 +79,7 @@ Landing::~Landing() {
 Result<> Landing::receive(Stream& stream, const FileList& list) {
   FERRY_TRY(check_folders_and_links(list));
   left_copies_ = list.left_copies;
-  folders_ = list.folders;
+  folders_ = FolderLanding(list);
   std::vector<FileIndex> wanted;
   for (const File& file : list.files) {
     places_.push_back(FERRY_TRY(place(file, list)));
@@ -86,7 +99,7 @@ Result<> Landing::receive(Stream& stream, const FileList& list) {
 
 Result<Landing::Place> Landing::place(const File& file, const FileList& list) {
   if (file.kind == FileKind::scratch) return Place{file, seen_by(blank_.pid(), file.path)};
-  return file.kind == FileKind::named ? place_named(file, list) : place_nameless(file);
+  return file.kind == FileKind::named ? place_named(file, list) : place_nameless(file, list);
 }
 
 Result<Landing::Place> Landing::place_named(const File& file, const FileList& list) {
@@ -111,11 +124,18 @@ Result<Landing::Place> Landing::place_named(const File& file, const FileList& li
   return place;
 }
 
-Result<Landing::Place> Landing::place_nameless(const File& file) const {
+// Through the process's own mounts, for linkat() works only within one.
+Fd Landing::make_nameless(const std::string& folder) const {
+  return Fd(::open(seen_by(blank_.pid(), folder).c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+}
+
+Result<Landing::Place> Landing::place_nameless(const File& file, const FileList& list) const {
   Fd made;
   if (file.kind == FileKind::unlinked) {
-    made.reset(
-        ::open(seen_by(blank_.pid(), scratch_path_).c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+    if (!file.path.starts_with(scratch_path_)) {
+      if (const auto folder = folder_to_be_named_in(file, list)) made = make_nameless(*folder);
+    }
+    if (!made) made = make_nameless(scratch_path_);
   }
   if (!made)
     made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
@@ -135,6 +155,7 @@ Result<Fd> Landing::open(FileIndex index, int flags) const {
 void Landing::restrict_access() {
   for (Place& place : places_) {
     if (!place.made) continue;
+    if (!travels_as_pages(place.file)) fchmod(place.made.get(), place.file.mode);
     if (place.file.seals != 0) fcntl(place.made.get(), F_ADD_SEALS, place.file.seals);
     place.made.reset();
   }
@@ -166,13 +187,13 @@ void Landing::remove_outdated() {
   });
 }
 
-Result<std::vector<LeftCopy>> Landing::publish() {
+Result<std::pair<std::vector<LeftCopy>, std::vector<LeftFolder>>> Landing::publish() {
   remove_outdated();
-  for (const std::string& folder : folders_) FERRY_TRY(make_private_folders(folder));
+  FERRY_TRY(folders_.make());
   for (const Place& place : places_) {
     if (place.reservation) FERRY_TRY(publish(place));
   }
-  return left_copies_;
+  return std::pair(left_copies_, folders_.finish());
 }
 
 }  // namespace ferry::image

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/stream.h"
+#include "image/files/own_folders.h"
 #include "image/files/verdict.h"
 #include "image/kept.h"
 
@@ -22,8 +23,8 @@ class Landing {
   // Once all are open and mapped, so that their own seals cannot hinder that.
   void restrict_access();
 
-  // After the commit. Returns the copies that the process has now left on other hosts.
-  Result<std::vector<LeftCopy>> publish();
+  // After the commit. Returns what the process has now left on other hosts.
+  Result<std::pair<std::vector<LeftCopy>, std::vector<LeftFolder>>> publish();
 
  private:
   struct Place {
@@ -36,7 +37,8 @@ class Landing {
 
   Result<Place> place(const File& file, const FileList& list);
   Result<Place> place_named(const File& file, const FileList& list);
-  Result<Place> place_nameless(const File& file) const;
+  Result<Place> place_nameless(const File& file, const FileList& list) const;
+  Fd make_nameless(const std::string& folder) const;
   Result<> publish(const Place& place) const;
   void remove_outdated();
 
@@ -44,7 +46,7 @@ class Landing {
   std::string scratch_path_;
   std::vector<Place> places_;
   std::vector<LeftCopy> left_copies_;
-  std::vector<std::string> folders_;
+  FolderLanding folders_;
 };
 
 }  // namespace ferry::image

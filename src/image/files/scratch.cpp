@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 
+#include "base/kernel_time.h"
 #include "image/files/contents.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -42,6 +43,11 @@ Result<std::vector<Item>> list_items(const std::string& folder) {
   return items;
 }
 
+void set_modified(const std::string& path, Duration time) {
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, to_timespec(time)}};
+  utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+}
+
 int make_item(const std::string& folder, const Item& item) {
   const std::string path = folder + item.path;
   if (S_ISDIR(item.mode)) return mkdir(path.c_str(), 0700);
@@ -73,6 +79,7 @@ Result<> receive_folder(Stream& stream, const std::string& folder) {
   // A folder's own permissions last, as they may bar the way to what is in it.
   for (auto item = items.rbegin(); item != items.rend(); ++item) {
     if (!S_ISLNK(item->mode)) chmod((folder + item->path).c_str(), item->mode & ALLPERMS);
+    if (S_ISDIR(item->mode)) set_modified(folder + item->path, item->stamp.modified);
   }
   return {};
 }

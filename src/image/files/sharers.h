@@ -1,6 +1,7 @@
 // A file that two processes share on one machine would become two files if it travelled.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "image/files/file.h"
@@ -10,5 +11,9 @@ namespace ferry::image {
 // An error if a process other than `pid` has one of them open for writing, has noted it, or
 // shares its pages while either may write.
 Result<> check_unshared(int pid, const std::vector<File>& files);
+
+// Leaves out those that a process here has noted, has open or works in. An arriving process counts
+// too: its note outlasts a folder that somebody else, such as a cleaner of /tmp, has removed.
+std::set<std::string> without_folders_in_use(std::set<std::string> folders);
 
 }  // namespace ferry::image

@@ -108,8 +108,9 @@ FileList without_shared_folders(FileList list) {
 }
 
 Result<> check_folders_and_links(const FileList& list) {
-  for (const std::string& folder : list.folders) {
-    if (access(folder.c_str(), F_OK) != 0) FERRY_TRY(writable_ancestor(folder, list));
+  for (const OwnFolder& folder : list.folders) {
+    const std::string& path = folder.file.path;
+    if (access(path.c_str(), F_OK) != 0) FERRY_TRY(writable_ancestor(path, list));
   }
   for (const File& folder : list.crowded_folders) {
     if (is_seen_here(folder, list)) continue;

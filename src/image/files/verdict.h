@@ -12,7 +12,8 @@ struct FileList {
   std::vector<File> files;
   std::vector<LeftCopy> left_copies;
   std::vector<uid_t> owners;  // of the process's paths at the source, which it trusts already
-  std::vector<std::string> folders;  // that it has made
+  std::vector<OwnFolder> folders;
+  std::vector<LeftFolder> left_folders;
   std::vector<Link> links;
   std::vector<File> crowded_folders;  // with too many of its files to list, let alone send
   std::vector<File> parents;          // of all else that it has written

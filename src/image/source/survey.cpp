@@ -2,6 +2,7 @@
 
 #include "image/descriptors/table.h"
 #include "image/files/names.h"
+#include "image/files/own_folders.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
 
@@ -20,6 +21,8 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
   FERRY_TRY(table.check_separable());
   belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};
   FERRY_TRY(table.add_closed(belongings.files));
+  belongings.files.left_folders =
+      review_left_folders(pid, process.left_folders, belongings.files.folders);
   table.add_travelled(process.left_copies);
   belongings.files.files = FERRY_TRY(table.describe());
   belongings.working_directory = FERRY_TRY(read_name(pid, proc_path(pid, "cwd")));
