@@ -114,12 +114,14 @@ A folder that the rank has removed does go on its return, or its next `mkdir` wo
 only found. So it must have been born during the rank's stay, be the same by inode and birth, be empty, and be in no process's
 notes, descriptors or working directory. The rank's own note goes only if it removed the folder itself, which tells it from a cleaner. That search is made only when there is such a folder.
 
-A folder's mode was always 700, as what shielded it at the source may be missing. Now that is checked. A mode without the owner's
-right to write is not restored: the rank's own files could then not come back. Nor is that of a folder that is there already:
-the first version did so, and would have brought a 700 from one node back to the original.
+A folder that a move makes has mode 700. f20b9ed gave it its own mode back if the folders above had the same bits, and a search for
+holes found three at once: a file that arrives with another group, a folder above with another group, and a default ACL. In each a
+user who was denied at the source could read the file. We went back to 700.
 
 Nameless files were all made in `TMPDIR`, which is a mount of its own, so `linkat` failed with `EXDEV`. One from `O_TMPFILE` is now made in its
-own folder, or the nearest above it, through the new process's mounts.
+own folder, or the nearest above it, through the new process's mounts. At first that was done wherever the one file fitted, and a rank died at its
+next write in a small folder. Now the folder must have 1 GiB to spare, and not be `noexec`. Comparing its room with `TMPDIR`'s made
+`linkat` depend on which disk was larger.
 
 ## Locks
 

@@ -101,12 +101,15 @@ It found more that was dropped, and now travels:
 |---|---|---|
 | Guards | `PAGEMAP_SCAN`, but not of all memory, which would lengthen every freeze: of mappings that `smaps` marks `gu`, and for kernels without that mark, of those that look like stacks | In memory that is sent whole: the page beneath cannot be read |
 | `mseal` | `sl` in `smaps`. Sealing comes last | |
-| `mlockall(MCL_FUTURE)` | No file shows it. A page is mapped and unmapped within two batches of calls that ran anyway, and `VmLck` is read in between | If the destination's `ulimit -l` is lower, as `malloc` would start to fail there |
 | Scheduling policy | From outside. One that the agent has too is the node's, and stays | `SCHED_DEADLINE`, and a priority that the destination denies |
 
 A destination whose kernel lacks guards or seals takes the rank without them: the C library may have set them unasked, and
 a refusal could cost the job. No such kernel was run. NUMA policies name the source's nodes, mean nothing certain elsewhere, and stay behind.
 A small rank's freeze (medians of 60 moves, three runs, on a shared machine) was 16.7 to 17.5 ms before, and 16.6 to 17.3 ms after.
+
+`mlockall(MCL_FUTURE)` travelled too in 3d7175d, and was taken out again. ferry's own rings are made anew after a move, and were then locked:
+a rank with 23 neighbours and a `ulimit -l` of 8 MiB ran out of memory, or hung, after a committed move. The rings could be mapped so as to escape
+that, but not all else that a move allocates. To lose the setting costs a program some page faults; to keep it can cost the job.
 
 The kernel counts written pages of a file in hugetlbfs apart from `Anonymous`, so a private mapping of
 one, as libhugetlbfs makes for the heap, looked untouched. They are counted now. That was found by

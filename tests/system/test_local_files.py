@@ -22,6 +22,13 @@ if MPI.COMM_WORLD.rank == 0:
     print("consumed", flush=True)
 wait_for("stop")
 """
+NAMELESS_FILES = """
+import mmap
+files = [os.open(".", os.O_TMPFILE | os.O_RDWR) for _ in range(2)]
+for file in files:
+    os.write(file, os.urandom(3 << 20))
+code = mmap.mmap(files[0], 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_EXEC)
+"""
 
 
 @pytest.fixture
@@ -138,16 +145,24 @@ def test_a_return_removes_only_folders_that_were_the_ranks_alone(ferry, hosts):
     assert files_on(ferry, hosts, "host0") == ["both", "cleaned", "filled", "users"]
 
 
-def test_a_folder_stays_private_where_nothing_above_shields_it(ferry, hosts):
-    ferry.root.chmod(0o755)
-    for name, mode in ("host0", 700), ("host1", 755):
-        hosts.network.hosts[name].shell(
-            f"cd {ferry.folder}; mkdir -m {mode} above; chown --reference={ferry.root} above")
-    job = start(ferry, hosts, "mkdir -m 755 open$FERRY_RANK above/shielded$FERRY_RANK")
+def test_a_folder_arrives_private(ferry, hosts):
+    """Other groups, or an ACL, could make its mode mean more at the destination."""
+    job = start(ferry, hosts, "mkdir -m 755 open$FERRY_RANK")
     job.move([0], "host1")
-    modes = hosts.network.hosts["host1"].shell(f"cd {ferry.folder}; stat -c %a open0 above/shielded0")
-    assert modes.split() == ["755", "700"]
+    assert hosts.network.hosts["host1"].shell(f"stat -c %a {ferry.folder}/open0").strip() == "700"
     finish(ferry, job)
+
+
+@pytest.mark.parametrize("hindrance", ["size=4m", "noexec"])
+def test_nameless_files_avoid_a_folder_that_would_hinder_them(ferry, hosts, hindrance):
+    hosts.network.hosts["host1"].shell(
+        f"mount -t tmpfs -o mode=777,{hindrance} private {ferry.folder}")
+    job = start_consumer(ferry, hosts, "true", NAMELESS_FILES)
+    (ferry.root / "consume").touch()
+    job.wait_for_output("consumed")
+    job.move([0], "host1")
+    (ferry.root / "stop").touch()
+    job.wait().ok()
 
 
 def test_a_closed_file_does_not_replace_a_strangers(ferry, hosts):

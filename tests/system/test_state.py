@@ -1,6 +1,7 @@
 """Each kind of process state survives moves. The programs in tests/programs/state check it."""
 
 import itertools
+import os
 
 import pytest
 
@@ -110,3 +111,11 @@ def test_file_of_someone_else_at_the_destination_is_left_alone(ferry, strangers)
     traveller.route = itertools.cycle(["host2", "host0"])
     traveller.finish()
     assert destination.shell(f"cat {theirs}") == "theirs\n"
+
+
+def test_a_policy_that_came_from_the_agent_stays_behind(ferry, cluster):
+    hosts = cluster(3)
+    for name, policy in ("host0", os.SCHED_BATCH | os.SCHED_RESET_ON_FORK), ("host1", os.SCHED_IDLE):
+        for thread in os.listdir(f"/proc/{hosts.agents[name].pid}/task"):
+            os.sched_setscheduler(int(thread), policy, os.sched_param(0))
+    Traveller(ferry, "identity", hosts).finish()

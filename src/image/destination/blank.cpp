@@ -45,7 +45,6 @@ Result<> Blank::finish(const Image& image, const Landing& files,
   FERRY_TRY(place_vdso(tracee_, image.belongings.layout, image.landmarks.vdso, parked_vdso_));
   Calls calls(tracee_);
   FERRY_TRY(seal_layout(calls, image.belongings.layout, files, lender_));
-  FERRY_TRY(restore_future_locking(calls, tracee_.pid(), image.attributes));
   FERRY_TRY(restore_landmarks(calls, image.landmarks, files, lender_));
   restore_signal_actions(calls, image.signal_actions);
   std::set<int> numbers;

@@ -63,6 +63,11 @@ Stamp stamp_of(const struct stat& status) {
   return {status.st_ino, static_cast<std::uint64_t>(status.st_size), to_duration(status.st_mtim)};
 }
 
+void set_modified(const std::string& path, Duration time) {
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, to_timespec(time)}};
+  utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+}
+
 bool is_networked(const std::string& path) {
   struct statfs status{};
   return statfs(path.c_str(), &status) == 0 && !is_local_file_system(status.f_type);

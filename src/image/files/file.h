@@ -32,6 +32,7 @@ struct Stamp {
   bool operator==(const Stamp&) const = default;
 };
 Stamp stamp_of(const struct stat& status);
+void set_modified(const std::string& path, Duration time);
 
 struct File {
   std::string path;
@@ -79,8 +80,6 @@ struct Birth {
 // That the process has made, or tried to.
 struct OwnFolder {
   File file;
-  std::uint32_t group = 0;
-  std::uint32_t reach = 0;     // the rights to search that all folders above it give
   std::optional<Birth> birth;  // if that was since the process came to the source
   bool shared = false;         // the destination sees this very one
 };

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/statvfs.h>
 #include <sys/un.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -57,15 +58,20 @@ std::string memfd_name(std::string_view path) {
   return std::string(path.substr(0, std::min<std::size_t>(path.rfind(" (deleted)"), 200)));
 }
 
-// For a file that has never had a name, which the kernel calls after its inode.
-std::optional<std::string> folder_to_be_named_in(const File& file, const FileList& list) {
-  if (!file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode))) return std::nullopt;
-  const Result<std::string> folder = writable_ancestor(file.path, list);
+// The files may be run, and may grow.
+bool suits_nameless_files(const std::string& folder, const FileList& list) {
+  std::uint64_t bytes_needed = 1024 * mebibyte;
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::unlinked) bytes_needed += file.stamp.size;
+  }
   struct statfs disk{};
-  if (!folder || statfs(folder->c_str(), &disk) != 0) return std::nullopt;
-  const bool writable = disk.f_type != HUGETLBFS_MAGIC;
-  if (!writable || disk.f_bavail * disk.f_frsize < file.stamp.size) return std::nullopt;
-  return *folder;
+  return statfs(folder.c_str(), &disk) == 0 && disk.f_type != HUGETLBFS_MAGIC &&
+         (disk.f_flags & ST_NOEXEC) == 0 && disk.f_bavail * disk.f_frsize >= bytes_needed;
+}
+
+// The kernel calls such a file after its inode.
+bool has_never_had_a_name(const File& file) {
+  return file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode));
 }
 
 }  // namespace
@@ -132,8 +138,9 @@ Fd Landing::make_nameless(const std::string& folder) const {
 Result<Landing::Place> Landing::place_nameless(const File& file, const FileList& list) const {
   Fd made;
   if (file.kind == FileKind::unlinked) {
-    if (!file.path.starts_with(scratch_path_)) {
-      if (const auto folder = folder_to_be_named_in(file, list)) made = make_nameless(*folder);
+    if (has_never_had_a_name(file) && !file.path.starts_with(scratch_path_)) {
+      const Result<std::string> folder = writable_ancestor(file.path, list);
+      if (folder && suits_nameless_files(*folder, list)) made = make_nameless(*folder);
     }
     if (!made) made = make_nameless(scratch_path_);
   }

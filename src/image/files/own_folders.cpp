@@ -38,33 +38,6 @@ std::optional<Birth> birth_during_stay(int pid, const std::string& path) {
   return birth && arrival && birth->time >= arrival->time ? birth : std::nullopt;
 }
 
-// Whether a group, and whether all others, can get through the folders above.
-mode_t reach_of(const std::string& root, fs::path path) {
-  mode_t reach = S_IXGRP | S_IXOTH;
-  for (struct stat status{}; reach != 0 && path.has_relative_path();) {
-    path = path.parent_path();
-    reach &= stat((root + path.native()).c_str(), &status) == 0 ? status.st_mode : 0;
-  }
-  return reach;
-}
-
-// Nobody may gain by the move. The owner keeps all rights, or no file could arrive here later.
-mode_t safe_mode(const OwnFolder& folder, const struct stat& here) {
-  const mode_t mode = folder.file.mode | S_IRWXU;
-  const bool exposed = (reach_of("", folder.file.path) & ~folder.reach) != 0;
-  const bool favours_group = (mode >> 3 & S_IRWXO) != (mode & S_IRWXO);
-  return exposed || (favours_group && here.st_gid != folder.group) ? S_IRWXU : mode;
-}
-
-void restore_attributes(const OwnFolder& folder) {
-  const auto opened = open_file(folder.file.path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-  struct stat here{};
-  if (!opened || fstat(opened->get(), &here) != 0) return;
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, to_timespec(folder.file.stamp.modified)}};
-  fchmod(opened->get(), safe_mode(folder, here));
-  futimens(opened->get(), times.data());
-}
-
 bool is_empty(const std::string& folder) {
   std::error_code error;
   return fs::is_empty(folder, error);
@@ -73,12 +46,7 @@ bool is_empty(const std::string& folder) {
 }  // namespace
 
 OwnFolder describe_folder(int pid, const std::string& path, const struct stat& status) {
-  return {.file = {.path = path,
-                   .stamp = stamp_of(status),
-                   .device = status.st_dev,
-                   .mode = status.st_mode & ALLPERMS},
-          .group = status.st_gid,
-          .reach = reach_of(seen_by(pid, ""), path),
+  return {.file = {.path = path, .stamp = stamp_of(status), .device = status.st_dev},
           .birth = birth_during_stay(pid, path)};
 }
 
@@ -118,14 +86,14 @@ Result<> FolderLanding::make() {
   for (const OwnFolder& folder : arriving_) {
     const std::string& path = folder.file.path;
     if (access(path.c_str(), F_OK) == 0) continue;
-    made_.push_back(folder);
+    made_.push_back(folder.file);
     FERRY_TRY(make_private_folders(path));
   }
   return {};
 }
 
 std::vector<LeftFolder> FolderLanding::finish() {
-  std::ranges::for_each(made_, restore_attributes);  // each after those that may shield it
+  for (const File& folder : made_) set_modified(folder.path, folder.stamp.modified);
   for (const OwnFolder& folder : arriving_) {
     if (folder.birth && !folder.shared) left_.push_back({folder.file.path, *folder.birth});
   }

@@ -28,7 +28,7 @@ class FolderLanding {
 
   std::vector<OwnFolder> arriving_;
   std::vector<LeftFolder> left_;
-  std::vector<OwnFolder> made_;  // of those arriving
+  std::vector<File> made_;  // of those arriving
 };
 
 }  // namespace ferry::image

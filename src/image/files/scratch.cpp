@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <map>
 
-#include "base/kernel_time.h"
 #include "image/files/contents.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -41,11 +40,6 @@ Result<std::vector<Item>> list_items(const std::string& folder) {
   }
   if (error) return fail("cannot list its TMPDIR: {}", error.message());
   return items;
-}
-
-void set_modified(const std::string& path, Duration time) {
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, to_timespec(time)}};
-  utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
 }
 
 int make_item(const std::string& folder, const Item& item) {

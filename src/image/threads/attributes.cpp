@@ -1,13 +1,10 @@
 #include "image/threads/attributes.h"
 
-#include <fcntl.h>
 #include <linux/membarrier.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "image/memory/changed_pages.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -17,17 +14,6 @@ namespace {
 constexpr int get_permitted_registers = 0x1022;
 constexpr int request_registers = 0x1023;
 constexpr int amx_tiles = 18;
-
-// No file shows mlockall(MCL_FUTURE), so a page is mapped for a moment to see what becomes of it.
-constexpr Range probe{stub::end - 2 * page_bytes, page_bytes};
-
-Result<int> locking_of_probe(int pid, std::string_view status_before) {
-  const std::string status = FERRY_TRY(read_proc(pid, "status"));
-  if (value_after(status, "VmLck") == value_after(status_before, "VmLck")) return 0;
-  const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
-  const bool filled = !FERRY_TRY(changed_pages(pagemap.get(), {probe})).empty();
-  return filled ? MCL_FUTURE : MCL_FUTURE | MCL_ONFAULT;
-}
 
 rlimit limit_of(int pid, std::size_t resource) {
   rlimit limit{};
@@ -87,16 +73,11 @@ Result<Attributes> capture_attributes(Tracee& tracee) {
   Calls calls(tracee);
   const Address permitted = calls.place(attributes.permitted_registers);
   calls.attempt(SYS_arch_prctl, get_permitted_registers, permitted);
-  calls.attempt(SYS_mmap, probe.start, probe.size, PROT_READ | PROT_WRITE,
-                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
   calls.attempt(SYS_prctl, PR_GET_THP_DISABLE);
   attributes.no_huge_pages = FERRY_TRY(calls.run()) == 1;
-  Result<int> locking = locking_of_probe(tracee.pid(), status);
-  calls.attempt(SYS_munmap, probe.start, probe.size);
   calls.attempt(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED);
   attributes.uses_barriers = FERRY_TRY(calls.run()) == 0;
   attributes.permitted_registers = calls.fetch<std::uint64_t>(permitted);
-  attributes.future_locking = FERRY_TRY(std::move(locking));
   return attributes;
 }
 
@@ -118,19 +99,6 @@ Result<> restore_attributes(Tracee& blank, const Attributes& attributes) {
     calls.add("get leave to use AMX", SYS_arch_prctl, request_registers, amx_tiles);
   }
   FERRY_TRY(calls.run());
-  return {};
-}
-
-Result<> restore_future_locking(Calls& calls, int pid, const Attributes& attributes) {
-  if (attributes.future_locking == 0) return {};
-  const std::uint64_t needed = attributes.limits[RLIMIT_MEMLOCK].soft;
-  if (const rlim_t found = limit_of(pid, RLIMIT_MEMLOCK).rlim_max; found < needed) {
-    return fail(
-        "it has called mlockall with ulimit -l at {}, and the destination allows {}; raise that",
-        needed == RLIM_INFINITY ? "unlimited" : std::to_string(needed / kibibyte),
-        found / kibibyte);
-  }
-  calls.add("lock future mappings", SYS_mlockall, attributes.future_locking);
   return {};
 }
 

@@ -18,7 +18,6 @@ struct Attributes {
   bool no_huge_pages = false;
   bool uses_barriers = false;             // membarrier(2), as garbage collectors do
   std::uint64_t permitted_registers = 0;  // XSAVE components; AMX must be asked for
-  std::int32_t future_locking = 0;        // flags for mlockall
 };
 
 // An error names what ties the process as a whole to this host, such as a child.
@@ -28,9 +27,6 @@ Result<Attributes> capture_attributes(Tracee& tracee);
 
 // First, as threads inherit some. Until restore_limits(), the blank process has all it may have.
 Result<> restore_attributes(Tracee& blank, const Attributes& attributes);
-
-// Once all memory is mapped. Refuses a lower limit, under which the process's mmap would fail.
-Result<> restore_future_locking(Calls& calls, int pid, const Attributes& attributes);
 
 // A limit cannot be higher than the new host's own.
 void restore_limits(int pid, const Attributes& attributes);

@@ -86,22 +86,6 @@ TEST(Refusals, ReservedCpuTime) {
   EXPECT_EQ(finish(hosted), "runs on\n");
 }
 
-TEST(Refusals, LessRoomForFutureLocks) {
-  rlimit limit{};
-  getrlimit(RLIMIT_MEMLOCK, &limit);
-  if (limit.rlim_cur < 8 * mebibyte) GTEST_SKIP() << "too little memory may be locked";
-  Hosted hosted = python("ctypes.CDLL(None).mlockall(2)" + runs_on);
-  Move attempt(hosted);
-  must(attempt.prepare());
-  limit = {64 * kibibyte, 64 * kibibyte};
-  ASSERT_EQ(prlimit(attempt.arrival->pid(), RLIMIT_MEMLOCK, &limit, nullptr), 0);
-  must(attempt.departure.freeze());
-  EXPECT_THAT(error_of(Route().copy(attempt.departure, *attempt.arrival)),
-              HasSubstr("the destination allows 64;"));
-  attempt.departure.thaw();
-  EXPECT_EQ(finish(hosted), "runs on\n");
-}
-
 TEST(Refusals, ProcessWithoutNamespaces) {
   const Hosted hosted = Hosted::start({.arguments = {"cat"}, .movable = false});
   EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("not started as movable"));
