@@ -165,7 +165,11 @@ this out for itself, in some 20 s. If it is not the MTU, the job hangs, but with
 With the root behind such a port, the ranks recovered and the output did not. Agents and the launcher have no counts
 to compare, but send little, so they use small packets towards any node to which a connection has once broken.
 A spare has no links, so a copy finds out for itself: its stream times out after 60 s while its pulse goes on.
-That minute was not shortened, since a destination with a slow disk also takes nothing for long.
+At first that minute was not shortened, since a destination with a slow disk also takes nothing for long. Then the audit met three such
+minutes in a row, one for each pair of nodes, and its job stood still for longer than it allows. In one, the last bytes had been written
+and nobody looked at the socket any more. But TCP can tell the two apart: a slow reader closes its window, and a lost packet is sent again.
+So a copy is given up once one packet has been resent five times in vain and 8 s more have passed. That is seven losses in a row,
+which a link that is only congested should not reach; a false alarm costs the attempt, and small packets from then on.
 
 ## The thousand moves
 

@@ -18,6 +18,9 @@ constexpr Duration silence_max = 60s;
 // Enough to keep the link busy. With more, a writer would learn late how fast the link is.
 constexpr int unsent_bytes_max = 512 * kibibyte;
 
+// Of one packet, after ever longer waits: 6 s in all on a local network.
+constexpr int resends_in_vain = 5;
+
 class TlsStream final : public Stream {
  public:
   explicit TlsStream(TlsSocket socket) : socket_(std::move(socket)) {
@@ -37,6 +40,13 @@ class TlsStream final : public Stream {
     const linger at_once{.l_onoff = 1, .l_linger = 0};
     (void)setsockopt(socket_.fd(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
     shutdown(socket_.fd(), SHUT_RDWR);
+  }
+
+  bool is_losing() const override {
+    tcp_info state{};
+    socklen_t size = sizeof state;
+    (void)getsockopt(socket_.fd(), IPPROTO_TCP, TCP_INFO, &state, &size);
+    return state.tcpi_retransmits >= resends_in_vain;
   }
 
  private:

@@ -11,6 +11,7 @@ from harness import wait_until
 from harness.processes import send_signal
 
 NODE_TIMEOUT = 8
+STREAM_TIMEOUT = 60  # the last resort
 WARNING = r"host[12] cannot connect to host[12]"
 
 
@@ -66,6 +67,7 @@ def test_a_node_behind_a_path_that_loses_large_packets_can_be_drained(stage):
     wait_until(lambda: scene.command("drain", "host0", "--dry-run").status == 0, "an answer")
     moves = scene.command("drain", "host0").ok().json()["moves"]
     assert any("MTU" in move["reason"] for move in moves)
+    assert not any(move["freeze_seconds"] >= STREAM_TIMEOUT for move in moves)
     scene.finish()
 
 

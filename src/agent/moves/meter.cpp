@@ -44,6 +44,7 @@ class MeteredStream : public Stream {
   }
 
   void cancel() override { stream_->cancel(); }
+  bool is_losing() const override { return stream_->is_losing(); }
 
  private:
   std::unique_ptr<Stream> stream_;

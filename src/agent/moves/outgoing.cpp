@@ -10,6 +10,7 @@ using move::Remedy;
 
 constexpr Duration stream_dial_timeout = 10s;
 constexpr Duration progress_check_interval = 200ms;
+constexpr Duration loss_patience = 8s;  // far longer than a silent pulse is borne
 constexpr Duration explanation_patience = 200ms;
 
 // The root hears of a move from its destination. Deeper in the tree than this, news of the free
@@ -132,7 +133,7 @@ void Outgoing::act(Source::Precopy) {
       std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr ? Tracking::off : Tracking::if_possible;
   meter_->yielding = true;
   precopy_began_ = Clock::now();
-  take_progress_for_pulse();
+  watch_copy();
   worker_.run(
       [cargo = cargo_] {
         return cargo->departure->send_ahead(cargo->streams, cargo->headway, tracking);
@@ -165,7 +166,7 @@ void Outgoing::act(Source::Copy) {
   output_packed_ = true;
   Luggage luggage{site_.ranks.find(rank())->stage, site_.output.pack(rank()),
                   site_.switchboard.known_peers(rank()), signals_seen_};
-  take_progress_for_pulse();
+  watch_copy();
   worker_.run(
       [cargo = cargo_, luggage = std::move(luggage)]() -> Result<> {
         FERRY_TRY(cargo->departure->send(cargo->streams));
@@ -180,21 +181,30 @@ void Outgoing::act(Source::Copy) {
 // A destination that has failed breaks the streams first and says why afterwards. If it has died
 // instead, the pulse shows that at once.
 void Outgoing::await_explanation(const Error& error) {
-  // The pulse's small packets have passed all that time, or the move would be over.
-  if (error.error_number == ETIMEDOUT && !has_small_packets_ &&
-      machine().outcome().reason.empty()) {
-    site_.switchboard.take_for_narrow(report().destination);
-    return abort("the copy timed out while small packets passed; check the MTU", Remedy::try_later);
-  }
+  if (error.error_number == ETIMEDOUT && blame_large_packets()) return;
   if (pulse_) pulse_->beat_now();
   copy_timer_.after(explanation_patience, [this, error] {
     abort("the copy failed: " + error.message, Remedy::try_elsewhere);
   });
 }
 
-// A copy that fills the link can starve its own pulse.
-void Outgoing::take_progress_for_pulse() {
+// The pulse's small packets have passed all the while, or the move would be over.
+bool Outgoing::blame_large_packets() {
+  if (has_small_packets_ || !machine().outcome().reason.empty()) return false;
+  site_.switchboard.take_for_narrow(report().destination);
+  abort("the copy timed out while small packets passed; check the MTU", Remedy::try_later);
+  return true;
+}
+
+// Also once the last byte is written, as it may yet be lost. Time is counted in checks, so that a
+// pause of this agent does not count.
+void Outgoing::watch_copy() {
   copy_timer_.every(progress_check_interval, [this] {
+    const bool losing = machine().phase() < protocol::MovePhase::commit &&
+                        std::ranges::any_of(cargo_->streams, &Stream::is_losing);
+    losing_for_ = losing ? losing_for_ + progress_check_interval : 0s;
+    if (losing_for_ >= loss_patience && blame_large_packets()) return;
+    // A copy that fills the link can starve its own pulse.
     if (meter_->unthrottled_bytes.exchange(0) < mebibyte) return;
     feed([](Source& source, Instant now) { source.on_pulse(now); });
   });

@@ -65,7 +65,8 @@ class Outgoing final : public Driver<move::Source> {
 
   void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);
   void close_streams();
-  void take_progress_for_pulse();
+  void watch_copy();
+  bool blame_large_packets();
   void await_explanation(const Error& error);
   void let_run_here();
   void lose_destination(const Error& error);
@@ -81,6 +82,7 @@ class Outgoing final : public Driver<move::Source> {
   net::Pending knock_;
   std::optional<Pulse> pulse_;
   net::Timer copy_timer_;
+  Duration losing_for_{};
   bool has_small_packets_ = false;
   bool flush_sent_ = false;
   bool output_packed_ = false;
