@@ -81,6 +81,7 @@ void open_diary(void) {
   struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_RESTART};
   sigaction(SIGUSR1, &action, NULL);
   sigaction(SIGUSR2, &action, NULL);
+  signal(SIGTERM, SIG_DFL);  // libinfinipath would call exit(), which can flush a line twice
   snprintf(name, sizeof name, "diary.%d", rank);
   need((diary = fopen(name, "a")) != NULL, "opening the diary");
   need(pthread_create(&heart, NULL, beat, NULL) == 0, "pthread_create");
