@@ -145,7 +145,11 @@ root that has missed a rank for half that time does not retire until the rank is
 
 ### The latest runs
 
-At 8c75a51 and again at 3f221d2 the matrix passed its 1,073 cases, and the soak its 1,500 drains, with loads of up to 400. Six million seeds passed.
+At 6e73b6b the matrix passed its 1,073 cases, the soak its 1,500 drains, and the simulator a million seeds. In a new root `make demo` and `make test` passed.
+At 5aa6d37 the system tests passed on two cores, in seven parts side by side that add up to an hour; 4 of 640 skip there. So did the unit tests, `make verify`
+and the short audit. Lint and the sanitizers were not run that way.
+
+Before, at 8c75a51 and 3f221d2, matrix and soak had passed with loads of up to 400. Six million seeds passed.
 In a new root `make test` passed at the first. At the second LAMMPS hung after a round, once the test had made the file `stop`. Each rank looked for
 that file by itself. With some ranks made to see it and others not, plain `mpirun` hangs at the same line, so we take that for the cause. The ranks
 now agree by a reduction.

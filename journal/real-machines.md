@@ -55,3 +55,8 @@ no such jitter. That rule has since been [replaced](state-copy.md#pacing).
 
 With the new one, on three other machines where T was 14.3 s, four such drains lost 16.5, 14.8, 17.6 and 17.6 s:
 1.03 to 1.23 T, so three **still miss**. Their commands took 22 to 23 s.
+
+**At d0d8f5f,** on three more, T was 17.9, 17.7 and 16.8 s. Steps of the generator took 3.27, 3.29 and 3.21 ms against native's 4.98, 4.53 and 3.95;
+those of the ocean model 8.06, 7.66 and 8.99 against 9.38, 8.33 and 7.97. With all rewritten, four drains lost 24.0, 24.8, 18.2 and 24.7 s: 1.03 to 1.40 times
+the middle T, which is **worse than before**. One rank's copy took only 7 to 15 s of that, so the streams again shared the link unevenly; we did not look further.
+With next to nothing rewritten they lost 11.0, 5.8, 6.4 and 8.4 s.
