@@ -13,7 +13,8 @@ namespace ferry {
 // Lower case, no full stop; gives the value needed, the value found and the fix.
 struct Error {
   std::string message;
-  int error_number = 0;  // errno, if a system call failed
+  int error_number = 0;    // errno, if a system call failed
+  bool transient = false;  // the cause is expected to pass by itself
 };
 
 template <class T = void>
@@ -22,6 +23,13 @@ using Result = tl::expected<T, Error>;
 template <class... Args>
 [[nodiscard]] tl::unexpected<Error> fail(fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Error{fmt::format(format, std::forward<Args>(args)...)});
+}
+
+// As fail(), for a cause that is expected to pass by itself, so that waiting makes sense.
+template <class... Args>
+[[nodiscard]] tl::unexpected<Error> fail_transient(fmt::format_string<Args...> format,
+                                                   Args&&... args) {
+  return tl::unexpected(Error{fmt::format(format, std::forward<Args>(args)...), 0, true});
 }
 
 // As fail(), followed by what errno says.

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/loss.h"
 #include "cli/console/standard_input.h"
 #include "cli/foreground.h"
 #include "cli/launch/launch.h"
@@ -29,6 +30,7 @@ struct Options {
   protocol::Care care;
   std::optional<double> health_seconds;
   std::string event_log;
+  std::vector<std::string> accept;
 };
 
 void declare_nodes(Syntax& syntax, RunOptions& job) {
@@ -70,6 +72,8 @@ void declare_care(Syntax& syntax, Options& options) {
                 "Run this shell command on each node, and drain one where it fails");
   syntax.option("--health-period", "SECONDS", options.health_seconds,
                 "The pause between two runs of the health command (default 5)");
+  syntax.option("--accept", "LOSS,...", options.accept,
+                "Let every move of the job cause this loss; a refusal gives the name");
   syntax.option("--event-log", "FILE", options.event_log,
                 "Append each move, drain and suspicion to this file, as a line of JSON");
 }
@@ -133,6 +137,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   FERRY_TRY(plan_streams(options, plan.spec));
   plan.spec.care = FERRY_TRY(plan_care(options));
+  plan.spec.accepted = FERRY_TRY(AcceptedLosses::parse(options.accept)).names;
   return plan;
 }
 

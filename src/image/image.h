@@ -46,6 +46,7 @@ struct Requirements {
   keeper::Identity identity;
   ClockReadings clocks;
   CpuNeeds cpu;
+  AcceptedLosses accepted;
   FileList files;
   std::string working_directory;
   std::vector<std::string> paths;  // that must exist

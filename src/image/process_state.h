@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/loss.h"
 #include "image/cpu/features.h"
 #include "image/files/file.h"
 #include "image/kept.h"
@@ -22,7 +23,9 @@ struct Process::State {
   CpuNeeds cpu;
   std::vector<LeftCopy> left_copies;
   std::vector<LeftFolder> left_folders;
-  std::set<Inode> replacements;  // of files that it has in use, by other machines
+  std::set<Inode> replacements;    // of files that it has in use, by other machines
+  AcceptedLosses accepted;         // by the move that is under way
+  std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
 };
 
 }  // namespace ferry::image

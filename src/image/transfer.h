@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "base/loss.h"
 #include "base/stream.h"
 #include "image/process.h"
 
@@ -28,7 +29,7 @@ struct Headway {
 
 class Departure {
  public:
-  explicit Departure(Process& process);
+  explicit Departure(Process& process, AcceptedLosses accepted = {});
   ~Departure();  // kills the process if it is still frozen
 
   // While the process runs. An error names what cannot move.
@@ -64,7 +65,7 @@ class Arrival {
   ~Arrival();
 
   int pid() const;
-  const std::string& warning() const;  // of files that stay behind, or empty
+  std::string warning() const;  // all that prepare() and receive() have warned of, or empty
 
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);

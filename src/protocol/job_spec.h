@@ -61,6 +61,7 @@ struct JobSpec {
   Duration node_timeout = 60s;
   Duration unattended_timeout = 24h;  // how long an ended job keeps output that nobody has taken
   Care care;
+  std::vector<std::string> accepted;  // names of the losses that every move may cause
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }

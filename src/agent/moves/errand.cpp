@@ -48,6 +48,7 @@ Errand::Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* han
       terms_(terms),
       deadline_(site.context.loop),
       tick_(site.context.loop) {
+  terms_.accepted = site.context.spec.accepted;
   amend(terms);
   tick_.every(tick_interval, [this] {
     oversee_precopies();
@@ -64,6 +65,9 @@ void Errand::add_client(std::shared_ptr<Client> client) {
 void Errand::amend(const move::Terms& terms) {
   if (!terms.only.empty()) terms_.only = terms.only;
   if (terms.bytes_per_second > 0) terms_.bytes_per_second = terms.bytes_per_second;
+  for (const std::string& loss : terms.accepted) {
+    if (std::ranges::count(terms_.accepted, loss) == 0) terms_.accepted.push_back(loss);
+  }
   if (!terms.timeout) return;
   due_ = Clock::now() + *terms.timeout;
   deadline_.after(*terms.timeout, [this, seconds = to_seconds(*terms.timeout)] {
@@ -214,8 +218,10 @@ void Errand::start_move(Rank rank, NodeId destination, std::span<const protocol:
   std::ranges::partition(witnesses,
                          [&](NodeId node) { return !records_[rank].shunned.contains(node); });
   moves_.emplace_back(
-      site_, move::Source::Plan{site_.issue_seat(), rank, here, destination, std::move(witnesses),
-                                terms_.dry_run, site_.impatient_until});
+      site_,
+      move::Source::Plan{site_.issue_seat(), rank, here, destination, std::move(witnesses),
+                         terms_.dry_run, site_.impatient_until},
+      AcceptedLosses{terms_.accepted});
 }
 
 // A node that the user named is asked even if the survey speaks against it, and gives its reason.

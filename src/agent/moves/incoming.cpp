@@ -121,7 +121,9 @@ void Incoming::unpack(const Result<>& received) {
       received ? site_.output.unpack(rank(), cargo_->luggage.output) : received;
   if (!unpacked) return concede(unpacked.error().message);
   unpacked_ = true;
-  feed([](Destination& destination, Instant now) { destination.on_received(now); });
+  feed([warning = cargo_->arrival->warning()](Destination& destination, Instant now) {
+    destination.on_received(now, warning);
+  });
 }
 
 void Incoming::act(Destination::Run) {
@@ -212,7 +214,7 @@ std::string_view Incoming::hold_point_before(const Action& action) const {
       std::get_if<move::FromDestination>(std::get_if<move::ToSource>(&send->message.body));
   if (message == nullptr) return "";
   return std::visit(Overloaded{
-                        [](move::Ready) { return "destination.commit"; },
+                        [](const move::Ready&) { return "destination.commit"; },
                         [](move::RequestCommit) { return "destination.request"; },
                         [](move::Committed) { return "destination.resume"; },
                         [](move::Running) { return "destination.running"; },

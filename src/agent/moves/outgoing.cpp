@@ -17,12 +17,13 @@ constexpr Duration explanation_patience = 200ms;
 // slot waits for a heartbeat, so that a move costs no more messages in a large job.
 constexpr std::size_t prompt_report_hops_max = 2;
 
-Outgoing::Outgoing(Site& site, Source::Plan plan)
+Outgoing::Outgoing(Site& site, Source::Plan plan, AcceptedLosses accepted)
     : Driver(site.context.loop, Source(std::move(plan), site.timing, Clock::now())),
       site_(site),
       copy_timer_(site.context.loop),
       worker_(site.context.loop) {
   cargo_->process = site.ranks.process(rank());
+  cargo_->accepted = std::move(accepted);
   site_.leaving[rank()] = this;
 }
 
@@ -61,7 +62,8 @@ void Outgoing::act(Source::Inspect) {
   if (!cargo_->process) return abort("the rank exited", Remedy::none);
   worker_.run(
       [cargo = cargo_]() -> Result<> {
-        cargo->manifest = FERRY_TRY(cargo->departure.emplace(*cargo->process).inspect());
+        cargo->departure.emplace(*cargo->process, cargo->accepted);
+        cargo->manifest = FERRY_TRY(cargo->departure->inspect());
         return {};
       },
       [this](const Result<>& inspected) {

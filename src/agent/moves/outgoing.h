@@ -14,7 +14,7 @@ namespace ferry::agent {
 
 class Outgoing final : public Driver<move::Source> {
  public:
-  Outgoing(Site& site, move::Source::Plan plan);
+  Outgoing(Site& site, move::Source::Plan plan, AcceptedLosses accepted);
   ~Outgoing() override;
 
   void proceed();
@@ -38,6 +38,7 @@ class Outgoing final : public Driver<move::Source> {
   // cancel the streams and for the headway.
   struct Cargo {
     std::shared_ptr<image::Process> process;
+    AcceptedLosses accepted;
     std::optional<image::Departure> departure;
     image::Manifest manifest;
     image::Headway headway;

@@ -1,6 +1,7 @@
 #include "cli/moves/options.h"
 
 #include "base/hostlist.h"
+#include "base/loss.h"
 #include "cli/moves/units.h"
 #include "cli/seconds.h"
 #include "protocol/history/annals.h"
@@ -21,12 +22,15 @@ void MoveOptions::declare_terms(Syntax& syntax) {
   syntax.option("--bandwidth", "RATE", bandwidth,
                 "Cap all that leaves one node, as in 1250MB/s or 10Gbit/s");
   syntax.flag("--dry-run", dry_run, "Make every check and say what would move where");
+  syntax.option("--accept", "LOSS,...", accept,
+                "Move ranks although they would lose this; a refusal gives the name");
   syntax.option("--reason", "TEXT", reason, "Why, for whoever reads `ferry history`");
 }
 
 Result<move::Terms> MoveOptions::terms(std::string cause) const {
   if (!reason.empty()) cause += ": " + reason.substr(0, protocol::history::Annals::text_bytes_max);
   move::Terms terms{.dry_run = dry_run, .cause = std::move(cause)};
+  terms.accepted = FERRY_TRY(AcceptedLosses::parse(accept)).names;
   if (bandwidth) terms.bytes_per_second = FERRY_TRY(parse_bandwidth(*bandwidth));
   if (timeout_seconds) terms.timeout = FERRY_TRY(checked_seconds("--timeout", *timeout_seconds));
   return terms;

@@ -15,6 +15,7 @@ struct MoveOptions {
   std::optional<std::string> bandwidth;
   bool dry_run = false;
   std::string reason;
+  std::vector<std::string> accept;
 
   void declare_basics(Syntax& syntax);
   void declare_terms(Syntax& syntax);

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -42,7 +43,6 @@ void adjust_kill_order(int pid, std::string_view adjustment) {
 struct Arrival::State {
   std::unique_ptr<Process::State> process = std::make_unique<Process::State>();
   std::vector<Tether> tethers;
-  std::string warning;
   std::optional<Landing> files;
   std::optional<Blank> blank;
   std::optional<Image> image;  // once all has been received
@@ -85,9 +85,10 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   Process::State& process = *state->process;
   process.identity = identity_here(requirements);
   FERRY_TRY(check_fit(requirements));
-  state->warning = describe_missing(requirements.bystanders, requirements.files);
-  if (const std::string outlived = describe_outlived(requirements.files); !outlived.empty())
-    state->warning += (state->warning.empty() ? "" : "; ") + outlived;
+  process.accepted = requirements.accepted;
+  process.warnings = {describe_missing(requirements.bystanders, requirements.files),
+                      describe_outlived(requirements.files)};
+  process.warnings.erase("");
   process.tethers = marks_of(berth.tethers);
   process.cpus = berth.cpus;
   process.cpu = needs_after_running_here(requirements.cpu);
@@ -102,8 +103,8 @@ int Arrival::pid() const {
   return state_->process->kept->pid();
 }
 
-const std::string& Arrival::warning() const {
-  return state_->warning;
+std::string Arrival::warning() const {
+  return fmt::format("{}", fmt::join(state_->process->warnings, "; "));
 }
 
 Result<> Arrival::receive(Streams streams) {

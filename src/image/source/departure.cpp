@@ -151,7 +151,10 @@ struct Departure::State {
   }
 };
 
-Departure::Departure(Process& process) : state_(new State{process.state()}) {}
+Departure::Departure(Process& process, AcceptedLosses accepted)
+    : state_(new State{process.state()}) {
+  process.state().accepted = std::move(accepted);
+}
 
 Departure::~Departure() = default;
 
@@ -171,6 +174,7 @@ Result<Manifest> Departure::inspect() {
       .identity = identity,
       .clocks = read_clocks(identity.clocks),
       .cpu = process.cpu,
+      .accepted = process.accepted,
       .files = belongings.files,
       .working_directory = belongings.working_directory,
       .paths = needed_paths(belongings, identity.scratch_path),

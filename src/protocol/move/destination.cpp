@@ -18,7 +18,7 @@ void Destination::on_booked(Instant now) {
 
 void Destination::on_prepared(Instant now, std::string warning) {
   if (step_ != Step::preparing) return;
-  preparation_ = {std::move(warning)};
+  warning_ = std::move(warning);
   announce(Step::prepared, now);
 }
 
@@ -34,8 +34,9 @@ void Destination::on_stream_broken(std::string reason, Instant now) {
   if (step_ < Step::ready) concede({std::move(reason)}, now);
 }
 
-void Destination::on_received(Instant now) {
+void Destination::on_received(Instant now, std::string warning) {
   if (step_ != Step::receiving) return;
+  warning_ = std::move(warning);
   phase_ = MovePhase::commit;
   announce(Step::ready, now);
 }
@@ -127,9 +128,9 @@ void Destination::tell_state() {
     case Step::preparing:
       return tell_source(Booked{});
     case Step::prepared:
-      return tell_source(preparation_);
+      return tell_source(Prepared{warning_});
     case Step::ready:
-      return tell_source(Ready{});
+      return tell_source(Ready{warning_});
     case Step::requesting:
       if (witness_) tell_witness(RequestCommit{witness_->seat});
       return tell_source(RequestCommit{plan_.id});

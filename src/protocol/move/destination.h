@@ -37,7 +37,7 @@ class Destination {
   void on_prepared(Instant now, std::string warning = "");
   void on_streams_open(Instant now);
   void on_stream_broken(std::string reason, Instant now);
-  void on_received(Instant now);
+  void on_received(Instant now, std::string warning = "");
   void on_running(std::uint32_t control_messages, Instant now);  // those that resuming caused
   void receive(NodeId from, const ToDestination& message, Instant now);
   void tick(Instant now);
@@ -86,7 +86,7 @@ class Destination {
   Instant heard_at_;
   Retry retry_;
   std::optional<SeatedWitness> witness_;
-  Prepared preparation_;
+  std::string warning_;
   Conceded concession_;
   std::uint32_t control_messages_ = 0;
   std::vector<Action> actions_;

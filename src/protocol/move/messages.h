@@ -86,7 +86,11 @@ struct Booked {};
 struct Prepared {
   std::string warning;
 };
-struct Ready {};  // it has the whole process, rebuilt and frozen
+
+// It has the whole process, rebuilt and frozen.
+struct Ready {
+  std::string warning;  // includes that of Prepared
+};
 
 // It never ran the rank and never will.
 struct Conceded {

@@ -15,7 +15,8 @@ struct Terms {
   std::optional<Duration> timeout;
   std::uint64_t bytes_per_second = 0;  // 0: no cap
   bool dry_run = false;
-  std::string cause;  // for the record of each move
+  std::string cause;                  // for the record of each move
+  std::vector<std::string> accepted;  // names of losses, beside those of the job's spec
 };
 
 struct Survey {

@@ -40,7 +40,7 @@ struct Outcome {
   std::uint32_t channels = 0;
   std::uint32_t control_messages = 0;
   std::string cause;    // who asked for it
-  std::string warning;  // of files that stay behind
+  std::string warning;  // of changes that cannot affect results
 
   bool arrived() const { return ending == Ending::committed && reason.empty(); }
 };

@@ -111,7 +111,8 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                    enter(Step::opening, now);
                    actions_.emplace_back(OpenStreams{});
                  },
-                 [&](const Ready&) {
+                 [&](const Ready& ready) {
+                   outcome_.warning = ready.warning;
                    ready_ = true;
                    consent_if_ready(now);
                  },

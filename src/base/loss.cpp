@@ -1,0 +1,55 @@
+#include "base/loss.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+
+#include "base/check.h"
+
+namespace ferry {
+namespace {
+
+struct Row {
+  Loss loss;
+  std::string_view name;
+};
+
+constexpr std::array table{
+    Row{Loss::limits, "limits"},
+};
+
+std::string known_names() {
+  std::vector<std::string_view> names(table.size());
+  std::ranges::transform(table, names.begin(), &Row::name);
+  std::ranges::sort(names);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+std::string_view name_of(Loss loss) {
+  const auto* const row = std::ranges::find(table, loss, &Row::loss);
+  FERRY_CHECK(row != table.end());
+  return row->name;
+}
+
+Result<AcceptedLosses> AcceptedLosses::parse(const std::vector<std::string>& words) {
+  AcceptedLosses accepted;
+  for (const std::string& word : words) {
+    std::istringstream list(word);
+    for (std::string name; std::getline(list, name, ',');) {
+      if (std::ranges::count(table, name, &Row::name) == 0)
+        return fail("--accept does not know '{}'; it takes {}", name, known_names());
+      accepted.names.push_back(name);
+    }
+  }
+  return accepted;
+}
+
+bool AcceptedLosses::has(Loss loss) const {
+  return std::ranges::count(names, name_of(loss)) > 0;
+}
+
+}  // namespace ferry

@@ -1,0 +1,36 @@
+// Changes that a move would make to a rank, and that refuse the move unless the user accepts them
+// by name with --accept.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace ferry {
+
+// Each has a row in loss.cpp, and one in the manual.
+enum class Loss : std::uint8_t {
+  limits,
+};
+
+std::string_view name_of(Loss loss);
+
+struct AcceptedLosses {
+  std::vector<std::string> names;
+
+  // Each word is a name, or several with commas between. An error lists the known names.
+  static Result<AcceptedLosses> parse(const std::vector<std::string>& words);
+
+  bool has(Loss loss) const;
+
+  // Succeeds if the loss is accepted. Otherwise the error is the text, and how to accept the loss.
+  template <class... Args>
+  Result<> check(Loss loss, fmt::format_string<Args...> format, Args&&... args) const {
+    if (has(loss)) return {};
+    return fail("{}; to move it all the same, give --accept {}",
+                fmt::format(format, std::forward<Args>(args)...), name_of(loss));
+  }
+};
+
+}  // namespace ferry
