@@ -9,6 +9,7 @@
 #include "image/descriptors/descriptor.h"
 #include "image/files/bystanders.h"
 #include "image/memory/address_space.h"
+#include "image/memory/needs.h"
 #include "image/process_state.h"
 #include "image/threads/attributes.h"
 #include "image/threads/clocks.h"
@@ -47,6 +48,7 @@ struct Requirements {
   ClockReadings clocks;
   CpuNeeds cpu;
   AcceptedLosses accepted;
+  MemoryNeeds memory;
   FileList files;
   std::string working_directory;
   std::vector<std::string> paths;  // that must exist

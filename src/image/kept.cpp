@@ -70,7 +70,8 @@ std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers) {
   return marks;
 }
 
-Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& berth) {
+Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& berth,
+                                          std::optional<keeper::ExecSettings> settings) {
   auto kept = std::make_unique<Kept>();
   kept->scratch_folder_ = name_scratch_folder(berth);
   orders.scratch_folder = kept->scratch_folder_;
@@ -79,7 +80,7 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders, const Berth& be
   std::erase_if(orders.environment, [](const auto& entry) { return entry.starts_with("TMPDIR="); });
   orders.environment.push_back(
       "TMPDIR=" + (orders.identity ? orders.identity->scratch_path : orders.scratch_folder));
-  FERRY_TRY(kept->spawn());
+  FERRY_TRY(kept->spawn(settings));
   FERRY_TRY(kept->send_orders(orders, berth));
   FERRY_TRY(kept->await_start());
   return kept;
@@ -97,7 +98,12 @@ Kept::~Kept() {
   if (!begun) bury(keeper_pid_, scratch_folder_);
 }
 
-Result<> Kept::spawn() {
+Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
+  std::vector<std::string> arguments{installed_file("ferry-keeper")};
+  if (settings) {
+    arguments.push_back(std::to_string(settings->personality));
+    arguments.push_back(std::to_string(settings->stack_limit));
+  }
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   socket_ = std::move(ours);
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
@@ -105,7 +111,7 @@ Result<> Kept::spawn() {
   // A blank process is a fork of the keeper. The kernel must not write to the rseq area of a C
   // library that is no longer there.
   const auto keeper =
-      ferry::spawn({.arguments = {installed_file("ferry-keeper")},
+      ferry::spawn({.arguments = arguments,
                     .descriptors = {nothing.get(), nothing.get(), nothing.get(), theirs.get()},
                     .environment = std::vector<std::string>{"GLIBC_TUNABLES=glibc.pthread.rseq=0"},
                     .blocks_signals = true});

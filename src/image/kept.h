@@ -20,7 +20,8 @@ std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers);
 class Kept {
  public:
   // Fills in the orders' scratch folder, CPUs and tethers from the berth.
-  static Result<std::unique_ptr<Kept>> start(keeper::Orders orders, const Berth& berth);
+  static Result<std::unique_ptr<Kept>> start(keeper::Orders orders, const Berth& berth,
+                                             std::optional<keeper::ExecSettings> settings = {});
   ~Kept();
 
   int pid() const { return pid_; }
@@ -30,7 +31,7 @@ class Kept {
   void ask(const keeper::Request& request) const;
 
  private:
-  Result<> spawn();
+  Result<> spawn(std::optional<keeper::ExecSettings> settings);
   Result<> send_orders(const keeper::Orders& orders, const Berth& berth) const;
   Result<> await_start();
 

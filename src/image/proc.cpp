@@ -1,6 +1,7 @@
 #include "image/proc.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <filesystem>
 
@@ -82,6 +83,16 @@ Result<std::vector<std::uint64_t>> read_stat(int pid) {
   }
   if (fields.size() < fields_min) return fail("{} is too short", proc_path(pid, "stat"));
   return fields;
+}
+
+Result<std::uint64_t> read_auxiliary_value(int pid, std::uint64_t type) {
+  const std::string vector = FERRY_TRY(read_proc(pid, "auxv"));
+  std::array<std::uint64_t, 2> entry{};
+  for (std::size_t at = 0; at + sizeof entry <= vector.size(); at += sizeof entry) {
+    std::memcpy(entry.data(), &vector[at], sizeof entry);
+    if (entry[0] == type) return entry[1];
+  }
+  return 0;
 }
 
 const std::string& boot_id() {

@@ -30,6 +30,9 @@ std::uint64_t leading_number(std::string_view text, int base = 10);
 // /proc/PID/stat, indexed as in proc(5).
 Result<std::vector<std::uint64_t>> read_stat(int pid);
 
+// As getauxval() would return it in the process.
+Result<std::uint64_t> read_auxiliary_value(int pid, std::uint64_t type);
+
 // Different on every machine, and after every boot.
 const std::string& boot_id();
 

@@ -48,15 +48,16 @@ struct Arrival::State {
   std::optional<Image> image;  // once all has been received
   Tracer tracer;               // whose end kills a process that was not released
 
-  Result<> start_blank(const Berth& berth) {
+  Result<> start_blank(const Berth& berth, const MemoryNeeds& memory) {
     auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
     Berth bare{.cpus = berth.cpus, .scratch_folder = berth.scratch_folder};
     bare.tethers.push_back({0, std::move(theirs)});
-    process->kept = FERRY_TRY(Kept::start({.identity = *process->identity}, bare));
+    process->kept = FERRY_TRY(Kept::start({.identity = *process->identity}, bare,
+                                          exec_settings_for(memory.mmap_base, hard_stack_limit())));
     adjust_kill_order(process->kept->pid(), first_to_be_killed);
     files.emplace(*process->kept, process->identity->scratch_path);
     blank.emplace(*process, FERRY_TRY(RemoteMemory::open(process->kept->pid())), std::move(ours));
-    return tracer.run([this] { return blank->empty(); });
+    return tracer.run([&] { return blank->empty(memory); });
   }
 
   // Takes in whatever comes ahead of the image.
@@ -92,7 +93,7 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   process.tethers = marks_of(berth.tethers);
   process.cpus = berth.cpus;
   process.cpu = needs_after_running_here(requirements.cpu);
-  if (const auto started = state->start_blank(berth); !started) {
+  if (const auto started = state->start_blank(berth, requirements.memory); !started) {
     return fail("at the destination: {}", started.error().message);
   }
   state->tethers = std::move(berth.tethers);

@@ -10,11 +10,11 @@
 
 namespace ferry::image {
 
-Result<> Blank::empty() {
+Result<> Blank::empty(const MemoryNeeds& needs) {
   FERRY_TRY(tracee_.stop());
   FERRY_TRY(tracee_.plant_stub());
   parked_vdso_ = FERRY_TRY(clear_address_space(tracee_));
-  return {};
+  return check_stack_room(tracee_, needs.mmap_base);
 }
 
 Result<> Blank::make_early_room(Layout early, const Landing& files) {

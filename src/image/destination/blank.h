@@ -15,7 +15,7 @@ class Blank {
         tracee_(process.kept->pid(), std::move(memory)),
         lender_(std::move(lending_socket)) {}
 
-  Result<> empty();
+  Result<> empty(const MemoryNeeds& needs);
   Result<> make_early_room(Layout early, const Landing& files);
   Result<> make_room(const Image& image, const Landing& files);
 

@@ -4,7 +4,9 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/file.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -154,12 +156,26 @@ class Keeper {
   std::vector<std::string> litter_;
 };
 
+// The host checks the layout that results.
+void execute_again(const char* program, const ExecSettings& settings) {
+  rlimit limit{};
+  getrlimit(RLIMIT_STACK, &limit);
+  limit.rlim_cur = settings.stack_limit;
+  setrlimit(RLIMIT_STACK, &limit);
+  personality(settings.personality);
+  execl(program, program, nullptr);
+}
+
 }  // namespace
 }  // namespace ferry::image::keeper
 
 // The host has blocked every signal, and put /dev/null on the standard descriptors.
-int main() {
+int main(int count, char** arguments) {
   using namespace ferry::image::keeper;
+  if (count == 3) {
+    execute_again(arguments[0], {static_cast<std::uint32_t>(std::stoul(arguments[1])),
+                                 std::stoull(arguments[2])});
+  }
   fcntl(host_socket, F_SETFD, FD_CLOEXEC);
   Keeper keeper;
   const ferry::Result<> outcome = keeper.run();

@@ -29,6 +29,13 @@ struct Identity {
   ClockOffsets clocks;
 };
 
+// What the kernel lays out an address space by. A keeper that gets these as its two arguments
+// executes itself again with them.
+struct ExecSettings {
+  std::uint32_t personality = 0;
+  std::uint64_t stack_limit = 0;
+};
+
 // Too long for a packet, so it comes in a memfd. The tethers' descriptors follow that.
 struct Orders {
   std::optional<Identity> identity;    // none: no namespaces

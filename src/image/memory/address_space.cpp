@@ -10,7 +10,6 @@
 namespace ferry::image {
 namespace {
 
-constexpr Address user_space_end = 0x7fff'ffff'f000;
 constexpr long mseal_call = 462;  // since Linux 6.10
 
 // Keeps the distances between the parts.

@@ -5,6 +5,7 @@
 
 namespace ferry::image {
 
+constexpr Address user_space_end = 0x7fff'ffff'f000;
 constexpr std::uint64_t huge_page_bytes = 2 * mebibyte;
 
 using Ranges = std::vector<Range>;

@@ -76,11 +76,8 @@ ByteView host_vdso() {
 }
 
 Result<Range> first_vdso_range(int pid) {
-  const std::string auxiliary = FERRY_TRY(read_proc(pid, "auxv"));
-  for (std::size_t at = 0; at < auxiliary.size(); at += sizeof(Elf64_auxv_t)) {
-    const auto entry = item_at<Elf64_auxv_t>(as_bytes(auxiliary), at);
-    if (entry.a_type == AT_SYSINFO_EHDR) return Range{entry.a_un.a_val, host_vdso().size()};
-  }
+  const Address address = FERRY_TRY(read_auxiliary_value(pid, AT_SYSINFO_EHDR));
+  if (address != 0) return Range{address, host_vdso().size()};
   return fail("it has ended, or is not a 64-bit program with a vDSO");
 }
 

@@ -175,6 +175,7 @@ Result<Manifest> Departure::inspect() {
       .clocks = read_clocks(identity.clocks),
       .cpu = process.cpu,
       .accepted = process.accepted,
+      .memory = {FERRY_TRY(read_mmap_base(process.kept->pid()))},
       .files = belongings.files,
       .working_directory = belongings.working_directory,
       .paths = needed_paths(belongings, identity.scratch_path),

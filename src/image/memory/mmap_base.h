@@ -1,0 +1,26 @@
+// The kernel searches for free addresses from a process's mmap base, and so keeps the room between
+// that and the stack free for the stack. Only exec sets the base, from the stack limit and the
+// personality. So the keeper that forks a blank process is executed with settings that give it the
+// base of the process that moves.
+#pragma once
+
+#include "image/keeper/orders.h"
+#include "image/trace/tracee.h"
+
+namespace ferry::image {
+
+struct MmapBase {
+  Address address = 0;
+  Address stack_start = 0;
+};
+
+Result<MmapBase> read_mmap_base(int pid);
+
+// `stack_limit_max` is the hard limit of this host.
+keeper::ExecSettings exec_settings_for(const MmapBase& base, std::uint64_t stack_limit_max);
+std::uint64_t hard_stack_limit();
+
+// Of a blank process with no mappings: fails if later ones would leave the stack less room.
+Result<> check_stack_room(Tracee& blank, const MmapBase& base);
+
+}  // namespace ferry::image
