@@ -8,11 +8,7 @@ set(FERRY_SANITIZE "" CACHE STRING "Sanitizers, as -fsanitize takes them")
 include(cmake/Settings.cmake)
 include(cmake/Folders.cmake)
 
-# From the bottom layer up. A layer includes only from those before it.
-foreach(layer base protocol link net image rank agent cli)
-  add_subdirectory(src/${layer})
-endforeach()
-
+add_subdirectory(src)
 if(NOT FERRY_SANITIZE)
   add_subdirectory(packaging)
 endif()

@@ -83,3 +83,14 @@ def test_completion_knows_choices_jobs_and_nodes(ferry):
     assert complete(ferry, "drain", "") == complete(ferry, "move", "0", "--to", "") == {"local0", "local1"}
     (ferry.folder / "stop").touch()
     job.wait().ok()
+
+
+def test_every_installed_binary_is_hardened(prefix):
+    binaries = [path for path in prefix.rglob("*")
+                if path.is_file() and path.read_bytes().startswith(b"\x7fELF")]
+    assert {"ferry", "ferry-keeper", "libferry.so"} <= {path.name for path in binaries}
+    for path in binaries:
+        listing = output_of("readelf", "--wide", "--dynamic", "--segments", "--dyn-syms", path)
+        for mark in ("BIND_NOW", "GNU_RELRO", r"GNU_STACK .* RW ", r"UND __stack_chk_fail\b",
+                     r"UND __\w+_chk\b"):
+            assert re.search(mark, listing), f"{path.name} lacks {mark}"
