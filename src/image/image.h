@@ -3,7 +3,8 @@
 // A pre-copy, if there is one, begins with an early layout on the first stream. Each of its rounds
 // has pages on all streams, and is acknowledged. Then the first stream carries the image and the
 // scratch folder; back comes the list of files that must travel; their contents follow; pages go on
-// all streams; and last comes the list of pages that went ahead and have since been given up.
+// all streams; and last comes the list of pages that went ahead and have since been given up. A
+// list of sparse blocks follows the early layout, and another precedes the pages of the freeze.
 #pragma once
 
 #include "image/descriptors/descriptor.h"

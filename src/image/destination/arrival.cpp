@@ -60,6 +60,12 @@ struct Arrival::State {
     return tracer.run([&] { return blank->empty(memory); });
   }
 
+  Result<> receive_sparse_blocks(Stream& stream) {
+    const auto blocks = FERRY_TRY(receive_message<Ranges>(stream));
+    if (blocks.empty()) return {};
+    return tracer.run([&] { return blank->keep_pages_small(blocks); });
+  }
+
   // Takes in whatever comes ahead of the image.
   Result<Image> await_image(Streams streams) {
     Stream& stream = *streams.front();
@@ -68,6 +74,7 @@ struct Arrival::State {
       if (auto* found = std::get_if<Image>(&stage)) return std::move(*found);
       if (auto* early = std::get_if<Layout>(&stage)) {
         FERRY_TRY(tracer.run([&] { return blank->make_early_room(std::move(*early), *files); }));
+        FERRY_TRY(receive_sparse_blocks(stream));
       } else {
         FERRY_TRY(receive_pages(blank->memory(), streams));
         FERRY_TRY(send_message(stream, true));
@@ -118,6 +125,7 @@ Result<> Arrival::receive(Streams streams) {
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
   FERRY_TRY(state.files->receive(stream, image.belongings.files));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
+  FERRY_TRY(state.receive_sparse_blocks(stream));
   FERRY_TRY(receive_pages(state.blank->memory(), streams));
   const auto given_up = FERRY_TRY(receive_message<Ranges>(stream));
   if (!given_up.empty())

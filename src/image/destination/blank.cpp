@@ -4,6 +4,7 @@
 
 #include "base/folders.h"
 #include "image/descriptors/locks.h"
+#include "image/memory/sparse_blocks.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/threads/interrupted_call.h"
@@ -30,6 +31,10 @@ Result<> Blank::make_room(const Image& image, const Landing& files) {
     calls.add("unmap memory", SYS_munmap, start, size);
   FERRY_TRY(calls.run());
   return lay_out(tracee_, image.belongings.layout, kept, files, lender_);
+}
+
+Result<> Blank::keep_pages_small(const Ranges& sparse_blocks) {
+  return make_page_tables(tracee_, sparse_blocks);
 }
 
 Result<> Blank::drop_pages(const Ranges& pages) {

@@ -18,6 +18,7 @@ class Blank {
   Result<> empty(const MemoryNeeds& needs);
   Result<> make_early_room(Layout early, const Landing& files);
   Result<> make_room(const Image& image, const Landing& files);
+  Result<> keep_pages_small(const Ranges& sparse_blocks);
 
   // The pages come here.
   const RemoteMemory& memory() const { return tracee_.memory(); }

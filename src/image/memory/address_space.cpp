@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include "image/memory/guards.h"
 #include "image/proc.h"
@@ -43,13 +44,42 @@ Mapping opened_for_filling(Mapping mapping) {
   return mapping;
 }
 
-void map(Calls& calls, const Mapping& mapping, int descriptor) {
+// By default the kernel refuses to commit more than the machine's memory in one call, but it allows
+// any number of smaller calls and joins their mappings.
+std::uint64_t commit_bytes_max() {
+  static const std::uint64_t bytes = sysconf(_SC_PHYS_PAGES) * page_bytes / 2;
+  return bytes / huge_page_bytes * huge_page_bytes;
+}
+
+bool is_committed(const Mapping& mapping) {
+  return (mapping.flags & (MAP_SHARED | MAP_NORESERVE)) == 0 &&
+         (mapping.protection & PROT_WRITE) != 0;
+}
+
+void map_at_once(Calls& calls, const Mapping& mapping, int descriptor) {
   const auto [start, size] = mapping.range;
   calls.add(fmt::format("map {} bytes at {:#x}", size, start), SYS_mmap, start, size,
             mapping.protection,
             mapping.flags | MAP_FIXED_NOREPLACE | (mapping.file ? 0 : MAP_ANONYMOUS), descriptor,
             mapping.file ? mapping.offset : 0);
   for (const int advice : mapping.advice) calls.attempt(SYS_madvise, start, size, advice);
+}
+
+// Until it has its advice the mapping is inaccessible, and so joins no neighbour that has pages.
+void map_in_steps(Calls& calls, const Mapping& mapping, int descriptor) {
+  Mapping reserved = mapping;
+  reserved.protection = PROT_NONE;
+  map_at_once(calls, reserved, descriptor);
+  for (const Ranges& step : cut_into_batches({mapping.range}, commit_bytes_max())) {
+    calls.add(fmt::format("commit {} bytes at {:#x} (see vm.overcommit_memory and ulimit -d)",
+                          mapping.range.size, mapping.range.start),
+              SYS_mprotect, step.front().start, step.front().size, mapping.protection);
+  }
+}
+
+void map(Calls& calls, const Mapping& mapping, int descriptor) {
+  const bool too_large = is_committed(mapping) && mapping.range.size > commit_bytes_max();
+  (too_large ? map_in_steps : map_at_once)(calls, mapping, descriptor);
 }
 
 }  // namespace
@@ -87,7 +117,7 @@ Result<> lay_out(Tracee& blank, const Layout& layout, const Ranges& kept, const 
     Mapping part = mapping;
     for (const Range& range : difference({mapping.range}, kept)) {
       part.range = range;
-      map(calls, part, -1);
+      map_in_steps(calls, part, -1);
     }
   }
   // A library's mappings follow one another, and share a descriptor.

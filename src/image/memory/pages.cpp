@@ -5,6 +5,7 @@
 
 #include "image/memory/changed_pages.h"
 #include "image/memory/page_stream.h"
+#include "image/memory/sparse_blocks.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -60,6 +61,7 @@ Result<Ranges> send_pages(int pid, const RemoteMemory& memory, const Layout& lay
   const Ranges pages = FERRY_TRY(find_pages(pid, memory, layout, settled));
   // A search of a process that has been killed finds no pages, rather than failing.
   FERRY_TRY(memory.load<std::byte>(stub::code));
+  FERRY_TRY(send_message(*streams.front(), find_sparse_blocks(layout, pages, settled)));
   std::vector<Ranges> batches = cut_into_batches(pages, block_bytes_max);
   const std::size_t lane_size = (batches.size() + lanes - 1) / lanes;
   batches.resize(lanes * lane_size);

@@ -8,8 +8,8 @@
 
 namespace ferry::image {
 
-// `settled` pages are not even read. Returns the pages of the ledger that the process no longer
-// has.
+// Sends the list of sparse blocks, and then the pages. `settled` pages are not even read. Returns
+// the pages of the ledger that the process no longer has.
 Result<Ranges> send_pages(int pid, const RemoteMemory& memory, const Layout& layout, Ledger& ledger,
                           const Ranges& settled, Streams streams);
 

@@ -9,6 +9,7 @@
 #include "image/files/scratch.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/pages.h"
+#include "image/memory/sparse_blocks.h"
 #include "image/precopy/bookmarks.h"
 #include "image/precopy/early_layout.h"
 #include "image/precopy/precopy.h"
@@ -196,6 +197,8 @@ Result<> Departure::send_ahead(Streams streams, Headway& headway, Tracking track
   const std::jthread marking = state_->place_bookmarks();
   Stream& stream = *streams.front();
   FERRY_TRY(send_message(stream, Stage(state_->early)));
+  FERRY_TRY(
+      send_message(stream, find_sparse_blocks(state_->early, state_->precopy->ledger().pages())));
   while (state_->precopy->another_round_pays()) {
     FERRY_TRY(send_message(stream, Stage(PrecopyRound{})));
     FERRY_TRY(state_->precopy->send_round(streams, headway));

@@ -1,0 +1,30 @@
+# Memory that is allocated but not used
+
+## Untouched arrays
+
+Fortran models allocate arrays for the worst case and fill a part. Four arrays of a third of the machine's memory each
+made a drain abort with `cannot map 180301185024 bytes`. The kernel's default rule refuses one call that asks for more than
+memory and swap. It had allowed the four calls, and joined their mappings into one.
+
+| Option | Result |
+|---|---|
+| Map with `MAP_NORESERVE` | The flag stays, so the mapping differs from its original and joins no later neighbour. Not built |
+| **Map without access, and make it writable in steps of half the machine's memory** | Chosen. The steps join, and the flags are the original's |
+
+With `vm.overcommit_memory=2` the destination can still refuse, before the commit. The error names that setting.
+
+## Heaps with holes
+
+Allocators give pages back with `MADV_DONTNEED`. With transparent huge pages, a rank with 149 MiB in a heap of 1 GiB arrived
+with 1,027 MiB, because the first write to each block of 2 MiB allocated the whole block. The destination had booked 149.
+
+| Option | Result |
+|---|---|
+| Drop the holes after the copy | The peak is the same, and can kill a neighbour. Not built |
+| `MADV_NOHUGEPAGE` during the copy | No advice returns a mapping to the default, so its flags would change. Not built |
+| Switch huge pages off for the whole copy | Full blocks lose theirs, and the copy takes 512 times the faults. Not built |
+| **Give each sparse block a page table first** | Chosen (`memory/sparse_blocks.h`). The kernel allocates a huge page only where there is none |
+
+The source lists the blocks that have holes. The destination switches huge pages off for the process, reads one byte of each such
+block, and switches them on again. A read allocates no page and overwrites nothing that a pre-copy has sent. A rank without
+such blocks pays for one empty message.

@@ -1,0 +1,62 @@
+#include "image/memory/sparse_blocks.h"
+
+#include <sys/prctl.h>
+
+#include "image/memory/page_stream.h"
+#include "image/trace/calls.h"
+
+namespace ferry::image {
+namespace {
+
+Range block_of(Address address) {
+  return {address / huge_page_bytes * huge_page_bytes, huge_page_bytes};
+}
+
+// A read maps the kernel's shared page of zeros, and so allocates nothing but the page table.
+Result<> read_first_bytes(const RemoteMemory& memory, const Ranges& blocks) {
+  std::array<std::byte, batch_pages_max> buffer{};
+  for (const Ranges& batch : cut_into_batches(blocks, buffer.size() * huge_page_bytes)) {
+    Ranges bytes;
+    for (const Range& run : batch) {
+      for (Address at = run.start; at < run.end(); at += huge_page_bytes) bytes.push_back({at, 1});
+    }
+    if (bytes.size() > buffer.size()) return fail("the image has an impossible list of blocks");
+    FERRY_TRY(memory.gather(bytes, std::span(buffer).first(bytes.size())));
+  }
+  return {};
+}
+
+}  // namespace
+
+// Only the blocks at the ends of a run of pages can have holes.
+Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Ranges& sent) {
+  Ranges anonymous;
+  for (const Mapping& mapping : layout.mappings) {
+    if (!mapping.file) append(anonymous, mapping.range);
+  }
+  Ranges sparse;
+  for (Address next = 0; const Range& run : pages) {
+    for (const Range& block : {block_of(run.start), block_of(run.end() - 1)}) {
+      if (block.start < std::exchange(next, block.end())) continue;
+      const bool has_holes = !difference(difference({block}, pages), sent).empty();
+      if (has_holes && difference({block}, anonymous).empty()) append(sparse, block);
+    }
+  }
+  return sparse;
+}
+
+// MADV_NOHUGEPAGE would not do: no advice takes it back.
+Result<> make_page_tables(Tracee& blank, const Ranges& blocks) {
+  Calls calls(blank);
+  calls.add("read the setting for huge pages", SYS_prctl, PR_GET_THP_DISABLE);
+  const std::uint64_t setting = FERRY_TRY(calls.run());
+  calls.add("switch off huge pages", SYS_prctl, PR_SET_THP_DISABLE, 1);
+  FERRY_TRY(calls.run());
+  FERRY_TRY(read_first_bytes(blank.memory(), blocks));
+  calls.add("restore the setting for huge pages", SYS_prctl, PR_SET_THP_DISABLE, setting & 1,
+            setting & ~1UL);
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,18 @@
+// A write to an empty, aligned block of 2 MiB may allocate a transparent huge page. A process that
+// uses only part of such blocks would then take several times as much memory at the destination.
+// A block that already has a page table gets small pages, so the destination makes those first.
+#pragma once
+
+#include "image/memory/mappings.h"
+#include "image/trace/tracee.h"
+
+namespace ferry::image {
+
+// The blocks of anonymous memory that hold some of `pages`, and that `pages` and `sent` together do
+// not fill.
+Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Ranges& sent = {});
+
+// Before their pages are written. It changes no contents and no flags.
+Result<> make_page_tables(Tracee& blank, const Ranges& blocks);
+
+}  // namespace ferry::image

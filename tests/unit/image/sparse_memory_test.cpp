@@ -1,0 +1,48 @@
+// Memory that a process has not used takes none at the destination, and does not hinder the move.
+#include "unit/image/memory_scripts.h"
+
+namespace ferry::image {
+namespace {
+
+std::uint64_t mebibytes_of(const Hosted& hosted, std::string_view label) {
+  const std::string status = must(read_proc(hosted.process->pid(), "status"));
+  return leading_number(value_after(status, label)) / kibibyte;
+}
+
+class SparseMemory : public testing::TestWithParam<Copy> {};
+INSTANTIATE_TEST_SUITE_P(Copies, SparseMemory, all_copies, testing::PrintToStringParamName());
+
+// The kernel allows each part, and joins them into a mapping that it would not allow at once.
+TEST_P(SparseMemory, AllocationsBeyondTheMachinesMemoryMove) {
+  if (must(read_file("/proc/sys/vm/overcommit_memory")) != "0\n") GTEST_SKIP();
+  Hosted hosted = memory_script(R"(
+kibibytes = {line.split(':')[0]: int(line.split()[1]) for line in open('/proc/meminfo')}
+part = (kibibytes['MemTotal'] + kibibytes['SwapTotal']) // 2048 * M
+for i in range(5): allocate(BASE + i * part, part)
+fill(BASE + 4 * part, 20 * M)
+ready(); input()
+print(holds(BASE + 4 * part, 20 * M), entry(BASE)['size'] == 5 * part, 'ac' in flags(BASE))
+)");
+  move(hosted, GetParam());
+  EXPECT_EQ(finish(hosted), "True True True\n");
+}
+
+TEST_P(SparseMemory, SparseBlocksKeepSmallPagesAndFullOnesHugePages) {
+  const auto setting = read_file("/sys/kernel/mm/transparent_hugepage/enabled");
+  if (!setting || setting->find("[never]") != setting->npos) GTEST_SKIP();
+  Hosted hosted = memory_script(R"(
+allocate(BASE, 256 * M); call('madvise', BASE, 256 * M, mmap.MADV_NOHUGEPAGE)
+for at in range(BASE, BASE + 224 * M, 2 * M): fill(at + M, 16 * PAGE)
+call('madvise', BASE, 256 * M, mmap.MADV_HUGEPAGE); fill(BASE + 224 * M, 32 * M)
+had_huge_pages = entry(BASE)['AnonHugePages'] > 0
+ready(); input()
+print(all(holds(at + M, 16 * PAGE) for at in range(BASE, BASE + 224 * M, 2 * M)))
+print('hg' in flags(BASE), entry(BASE)['AnonHugePages'] > 0 or not had_huge_pages)
+)");
+  move(hosted, GetParam());
+  EXPECT_LT(mebibytes_of(hosted, "RssAnon"), 128U);  // 39 are in use, and khugepaged may add some
+  EXPECT_EQ(finish(hosted), "True\nTrue True\n");
+}
+
+}  // namespace
+}  // namespace ferry::image
