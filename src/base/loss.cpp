@@ -17,7 +17,9 @@ struct Row {
 };
 
 constexpr std::array table{
-    Row{Loss::limits, "limits"},
+    Row{Loss::attributes, "attributes"},   Row{Loss::confinement, "confinement"},
+    Row{Loss::credentials, "credentials"}, Row{Loss::limits, "limits"},
+    Row{Loss::mounts, "mounts"},           Row{Loss::namespaces, "namespaces"},
 };
 
 std::string known_names() {

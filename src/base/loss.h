@@ -11,7 +11,12 @@ namespace ferry {
 
 // Each has a row in loss.cpp, and one in the manual.
 enum class Loss : std::uint8_t {
+  attributes,
+  confinement,
+  credentials,
   limits,
+  mounts,
+  namespaces,
 };
 
 std::string_view name_of(Loss loss);

@@ -37,11 +37,19 @@ struct Image {
   Attributes attributes;
   CpuTimes cpu_times;
   ClockReadings frozen_at;
+  Properties inherited;  // at the source
 };
 
 // What the first stream says is next.
 struct PrecopyRound {};
 using Stage = std::variant<Layout, PrecopyRound, Image>;
+
+// What a process has from its host, and must find on the next one.
+struct HostNeeds {
+  Properties inherited;
+  Limits limits;
+  Mounts network_mounts;
+};
 
 // Manifest::requirements.
 struct Requirements {
@@ -50,6 +58,7 @@ struct Requirements {
   CpuNeeds cpu;
   AcceptedLosses accepted;
   MemoryNeeds memory;
+  HostNeeds host;
   FileList files;
   std::string working_directory;
   std::vector<std::string> paths;  // that must exist

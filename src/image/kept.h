@@ -25,6 +25,7 @@ class Kept {
   ~Kept();
 
   int pid() const { return pid_; }
+  int keeper_pid() const { return keeper_pid_; }
   int pidfd() const { return pidfd_.get(); }  // only in namespaces
   int socket() const { return socket_.get(); }
   std::optional<int> wait_status() const;

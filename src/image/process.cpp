@@ -1,6 +1,7 @@
 #include "image/process.h"
 
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include "image/files/notes.h"
 #include "image/process_state.h"
@@ -31,6 +32,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch, Berth bert
   auto state = std::make_unique<State>();
   state->tethers = marks_of(berth.tethers);
   state->cpus = berth.cpus;
+  state->first_mounts = read_mounts(getpid()).value_or(Mounts());
   const std::optional<CpuFeatures> limit = cpu_limit_in(launch.environment);
   state->cpu = {limit.value_or(host_cpu_features()), limit.has_value()};
   keeper::Orders orders{.arguments = launch.arguments,

@@ -7,6 +7,7 @@
 #include "image/cpu/features.h"
 #include "image/files/file.h"
 #include "image/kept.h"
+#include "image/properties/mounts.h"
 
 namespace ferry::image {
 
@@ -21,6 +22,7 @@ struct Process::State {
   std::vector<TetherMark> tethers;
   std::vector<int> cpus;
   CpuNeeds cpu;
+  Mounts first_mounts;  // of the host, when the keeper copied them
   std::vector<LeftCopy> left_copies;
   std::vector<LeftFolder> left_folders;
   std::set<Inode> replacements;    // of files that it has in use, by other machines

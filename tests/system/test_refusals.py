@@ -128,3 +128,36 @@ def test_a_job_on_the_common_cpu_moves_anywhere(ferry, mixed_cpus):
         job.wait_running().move([0], node)
     finish(ferry, job)
     assert "x86-64-v2 (supported" in job.stdout and "x86-64-v3 (supported" not in job.stdout
+
+
+def accepts_only(ferry, job, node, loss):
+    """The move and its dry run are refused, and the refusal names what to accept."""
+    job.wait_running()
+    for options in ["--dry-run"], []:
+        refused = job.ferry("drain", "--json", *options, job.status()["ranks"][0]["node"])
+        assert refused.status == 1 and f"--accept {loss}" in refused.json()["moves"][-1]["reason"]
+    job.ferry("move", 0, "--to", node, "--accept", loss).ok()
+    finish(ferry, job)
+
+
+def test_a_rank_in_a_mount_namespace_of_its_own(ferry):
+    job = ferry.start("--local", 2, "--spares", 1, "unshare", "--map-current-user", "--mount", *ENDLESS)
+    assert "a mount namespace of its own" in refusal(job, "local1")
+    finish(ferry, job)
+
+
+def test_a_lower_hard_limit_at_the_destination(ferry, cluster):
+    hosts = cluster(2, wrappers={"host1": ["prlimit", f"--stack={16 << 20}"]})
+    accepts_only(ferry, hosts.start("-n", 1, "--spares", 1, *ENDLESS), "host1", "limits")
+
+
+def test_fewer_processes_at_the_destination_are_no_obstacle(ferry, cluster):
+    hosts = cluster(2, wrappers={"host1": ["prlimit", "--nproc=20000", "--sigpending=20000"]})
+    job = hosts.start("-n", 1, "--spares", 1, *ENDLESS)
+    job.wait_running().move([0], "host1")
+    finish(ferry, job)
+
+
+def test_an_unknown_loss_is_bad_usage(ferry):
+    refused = ferry.command("drain", "local0", "--accept", "everything")
+    assert refused.status == 2 and "limits" in refused.stderr

@@ -99,10 +99,12 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   process.warnings.erase("");
   process.tethers = marks_of(berth.tethers);
   process.cpus = berth.cpus;
+  process.first_mounts = FERRY_TRY(read_mounts(getpid()));
   process.cpu = needs_after_running_here(requirements.cpu);
   if (const auto started = state->start_blank(berth, requirements.memory); !started) {
     return fail("at the destination: {}", started.error().message);
   }
+  FERRY_TRY(check_host(requirements.host, process));
   state->tethers = std::move(berth.tethers);
   return std::make_unique<Arrival>(std::move(state));
 }
@@ -134,6 +136,7 @@ Result<> Arrival::receive(Streams streams) {
       state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
   // Before the vote, after which its death would stop the job.
   adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));
+  FERRY_TRY(state.tracer.run([&] { return state.blank->make_ready(image); }));
   state.files->restrict_access();
   state.tethers.clear();
   state.image = std::move(image);

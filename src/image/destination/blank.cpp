@@ -7,6 +7,7 @@
 #include "image/memory/sparse_blocks.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
+#include "image/properties/compare.h"
 #include "image/threads/interrupted_call.h"
 
 namespace ferry::image {
@@ -77,21 +78,50 @@ Result<> Blank::restore_threads(const Image& image) {
   return {};
 }
 
-Result<> Blank::let_go(const Image& image) {
-  FERRY_TRY(take_locks(tracee_, image.belongings.descriptors));
-  const std::string& folder = image.belongings.working_directory;
-  if (!folder.starts_with(process_.identity->scratch_path)) FERRY_TRY(make_private_folders(folder));
+Result<> Blank::make_ready(const Image& image) {
+  for (std::size_t i = 0; i < image.threads.size(); ++i)
+    FERRY_TRY(
+        restore_properties(tracee_, host_ids_[i], image.threads[i].properties, image.inherited));
+  FERRY_TRY(raise_limits(tracee_.pid(), image.attributes.limits, process_.accepted));
+  FERRY_TRY(restore_limits(tracee_.pid(), image.attributes.limits));
+  FERRY_TRY(compare_threads_with(image));
+  FERRY_TRY(resume_timeouts(image));
+  return tracee_.restore_contexts();
+}
+
+Result<> Blank::compare_threads_with(const Image& image) {
+  const int keeper_pid = process_.kept->keeper_pid();
+  const Properties inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
+  for (std::size_t i = 0; i < image.threads.size(); ++i) {
+    const Properties rebuilt = FERRY_TRY(capture_properties(tracee_, host_ids_[i], keeper_pid));
+    FERRY_TRY(compare_threads({image.threads[i].properties, image.inherited}, {rebuilt, inherited},
+                              process_.accepted, process_.warnings));
+  }
+  return {};
+}
+
+// The signal of a timer that expires before the commit stays pending. A call that waits with a
+// timeout waits longer by the time that the vote takes.
+Result<> Blank::resume_timeouts(const Image& image) {
   Calls calls(tracee_);
-  calls.add("enter " + folder, SYS_chdir, calls.place_text(folder));
   start_timers(calls, image.timers, now() - image.frozen_at.monotonic);
   FERRY_TRY(calls.run());
-  restore_limits(tracee_.pid(), image.attributes);
   for (std::size_t i = 0; i < image.threads.size(); ++i) {
     if (const auto deadline = image.threads[i].call_deadline) {
       FERRY_TRY(
           set_time_left(memory(), tracee_.threads().at(host_ids_[i]).registers, *deadline - now()));
     }
   }
+  return {};
+}
+
+Result<> Blank::let_go(const Image& image) {
+  FERRY_TRY(take_locks(tracee_, image.belongings.descriptors));
+  const std::string& folder = image.belongings.working_directory;
+  if (!folder.starts_with(process_.identity->scratch_path)) FERRY_TRY(make_private_folders(folder));
+  Calls calls(tracee_);
+  calls.add("enter " + folder, SYS_chdir, calls.place_text(folder));
+  FERRY_TRY(calls.run());
   return tracee_.let_go();
 }
 

@@ -10,7 +10,7 @@ namespace ferry::image {
 // The steps, in order.
 class Blank {
  public:
-  Blank(const Process::State& process, RemoteMemory memory, Fd lending_socket)
+  Blank(Process::State& process, RemoteMemory memory, Fd lending_socket)
       : process_(process),
         tracee_(process.kept->pid(), std::move(memory)),
         lender_(std::move(lending_socket)) {}
@@ -26,14 +26,19 @@ class Blank {
   Result<> drop_pages(const Ranges& pages);
   Result<> finish(const Image& image, const Landing& files, const std::vector<Tether>& tethers);
 
+  // Sets what would have hindered the rebuilding, and compares the result with the image.
+  Result<> make_ready(const Image& image);
+
   // After the commit.
   Result<> let_go(const Image& image);
 
  private:
   Result<> restore_threads(const Image& image);
+  Result<> compare_threads_with(const Image& image);
+  Result<> resume_timeouts(const Image& image);
   Duration now() const { return read_clocks(process_.identity->clocks).monotonic; }
 
-  const Process::State& process_;
+  Process::State& process_;
   Tracee tracee_;
   Lender lender_;
   std::vector<Range> parked_vdso_;

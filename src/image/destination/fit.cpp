@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "image/properties/compare.h"
+
 namespace ferry::image {
 namespace {
 
@@ -29,6 +31,13 @@ Result<> check_fit(const Requirements& requirements) {
       return fail_errno("it has {} open, which the destination cannot reach", path);
   }
   return check_working_directory(requirements);
+}
+
+Result<> check_host(const HostNeeds& needs, const Process::State& blank) {
+  const Properties inherited = FERRY_TRY(read_inherited_properties(blank.kept->keeper_pid()));
+  FERRY_TRY(check_credentials(needs.inherited, inherited, blank.accepted));
+  FERRY_TRY(check_mounted(needs.network_mounts, blank.first_mounts, blank.accepted));
+  return raise_limits(blank.kept->pid(), needs.limits, blank.accepted);
 }
 
 }  // namespace ferry::image

@@ -8,4 +8,7 @@ namespace ferry::image {
 // An error names what does not fit.
 Result<> check_fit(const Requirements& requirements);
 
+// Likewise, once there is a blank process. This raises its limits.
+Result<> check_host(const HostNeeds& needs, const Process::State& blank);
+
 }  // namespace ferry::image

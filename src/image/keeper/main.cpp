@@ -22,6 +22,7 @@
 #include "base/packet.h"
 #include "image/keeper/child.h"
 #include "image/keeper/namespaces.h"
+#include "image/keeper/probe_target.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -101,6 +102,7 @@ class Keeper {
     }
     turn.write_end.reset();
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
+    FERRY_TRY(start_probe_target());
     return furnish_namespaces(*orders_.identity, orders_.scratch_folder);
   }
 

@@ -50,6 +50,12 @@ std::vector<std::string> needed_paths(const Belongings& belongings,
   return paths;
 }
 
+Result<HostNeeds> read_host_needs(const Kept& kept) {
+  return HostNeeds{FERRY_TRY(read_inherited_properties(kept.keeper_pid())),
+                   FERRY_TRY(read_limits(kept.pid())),
+                   network_mounts(FERRY_TRY(read_mounts(kept.keeper_pid())))};
+}
+
 }  // namespace
 
 struct Departure::State {
@@ -177,6 +183,7 @@ Result<Manifest> Departure::inspect() {
       .cpu = process.cpu,
       .accepted = process.accepted,
       .memory = {FERRY_TRY(read_mmap_base(process.kept->pid()))},
+      .host = FERRY_TRY(read_host_needs(*process.kept)),
       .files = belongings.files,
       .working_directory = belongings.working_directory,
       .paths = needed_paths(belongings, identity.scratch_path),

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "image/properties/compare.h"
 #include "image/threads/interrupted_call.h"
 
 namespace ferry::image {
@@ -44,11 +45,13 @@ std::vector<int> Frozen::host_ids() {
   return ids;
 }
 
-Result<std::vector<Thread>> Frozen::capture_threads() {
+Result<std::vector<Thread>> Frozen::capture_threads(const Properties& inherited) {
   std::vector<Thread> threads;
   for (const int id : host_ids()) {
-    threads.push_back(FERRY_TRY(capture_thread(tracee_, id, process_.cpus)));
-    if (call_deadlines_.contains(id)) threads.back().call_deadline = call_deadlines_[id];
+    Thread& thread = threads.emplace_back(FERRY_TRY(capture_thread(tracee_, id, process_.cpus)));
+    if (call_deadlines_.contains(id)) thread.call_deadline = call_deadlines_[id];
+    thread.properties = FERRY_TRY(capture_properties(tracee_, id, process_.kept->keeper_pid()));
+    FERRY_TRY(check_restorable({thread.properties, inherited}, process_.accepted));
   }
   return threads;
 }
@@ -98,7 +101,8 @@ Result<CpuTimes> Frozen::capture_cpu_times(const std::vector<Thread>& threads) {
 
 Result<Image> Frozen::capture(const FileTable& files) {
   Image image;
-  image.threads = FERRY_TRY(capture_threads());
+  image.inherited = FERRY_TRY(read_inherited_properties(process_.kept->keeper_pid()));
+  image.threads = FERRY_TRY(capture_threads(image.inherited));
   image.landmarks = FERRY_TRY(capture_landmarks(tracee_, files));
   image.signal_actions = FERRY_TRY(capture_signal_actions(tracee_));
   image.attributes = FERRY_TRY(capture_attributes(tracee_));

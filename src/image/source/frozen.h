@@ -23,7 +23,7 @@ class Frozen {
   const RemoteMemory& memory() const { return tracee_.memory(); }
 
  private:
-  Result<std::vector<Thread>> capture_threads();
+  Result<std::vector<Thread>> capture_threads(const Properties& inherited);
   Result<> capture_timers_and_signals(Image& image);
   Result<CpuTimes> capture_cpu_times(const std::vector<Thread>& threads);
   std::vector<int> host_ids();

@@ -5,12 +5,13 @@
 #include "image/files/own_folders.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
+#include "image/source/process_checks.h"
 
 namespace ferry::image {
 
 Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::string> smaps) {
   const int pid = process.kept->pid();
-  FERRY_TRY(check_unattached(pid));
+  FERRY_TRY(check_process(process));
   FileTable table(pid, process.identity->scratch_path, process.replacements);
   Belongings belongings;
   belongings.descriptors =

@@ -112,7 +112,7 @@ Result<std::vector<int>> create_threads(Tracee& blank, const std::vector<Thread>
 Result<> restore_thread(Tracee& blank, int host_id, const Thread& thread, int own_pid,
                         const std::vector<int>& cpus) {
   restore_binding(host_id, thread.cpu_places, cpus);
-  setpriority(PRIO_PROCESS, host_id, thread.niceness);  // a host that is nicer still has its way
+  setpriority(PRIO_PROCESS, host_id, thread.niceness);  // a failure becomes a warning
   Calls calls(blank, host_id);
   calls.add("set a thread's id address", SYS_set_tid_address, thread.id_address);
   calls.add("set a robust list", SYS_set_robust_list, thread.robust_list.start,

@@ -1,6 +1,7 @@
 // What the kernel keeps for each thread.
 #pragma once
 
+#include "image/properties/property.h"
 #include "image/threads/scheduling.h"
 #include "image/threads/signals.h"
 #include "image/threads/vector_registers.h"
@@ -31,6 +32,7 @@ struct Thread {
   std::optional<Scheduling> scheduling;
   std::uint64_t timer_slack_nanoseconds = 0;
   Duration cpu_time{};  // on this host
+  Properties properties;
 };
 
 Result<int> own_thread_id(int thread);
@@ -38,7 +40,8 @@ Result<int> own_thread_id(int thread);
 // A thread that is stopped in a restartable sequence must go on at the sequence's abort handler.
 Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Registers& registers);
 
-// All but its deadline and its pending signals. `cpus` are those of the process's berth.
+// All but its deadline, its pending signals and its properties. `cpus` are those of the process's
+// berth.
 Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int>& cpus);
 
 // Gives a blank process all its threads, of which the main one comes first. Returns their host ids.

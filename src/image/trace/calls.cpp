@@ -15,30 +15,30 @@ Address Calls::place_text(const std::string& text) {
 
 Result<std::uint64_t> Calls::run() {
   constexpr std::size_t entries_max = (stub::parking - stub::call_table) / sizeof(Entry) - 1;
-  const std::vector<Entry> entries = std::exchange(entries_, {});
+  std::vector<Entry> entries = std::exchange(entries_, {});
   const std::vector<std::string> purposes = std::exchange(purposes_, {});
   if (data_.size() > stub::call_table - stub::call_data) {
     return fail("it has too many descriptors, threads, timers or queued signals");
   }
   FERRY_TRY(tracee_.memory().write(stub::call_data, data_));
-  std::uint64_t result = 0;
   for (std::size_t first = 0; first < entries.size(); first += entries_max) {
     const std::size_t count = std::min(entries_max, entries.size() - first);
-    result = FERRY_TRY(run_some({&entries[first], count}, {&purposes[first], count}));
+    FERRY_TRY(run_some({&entries[first], count}, {&purposes[first], count}));
   }
   FERRY_TRY(tracee_.memory().read(stub::call_data, data_));
-  return result;
+  results_.clear();
+  for (const Entry& entry : entries) results_.push_back(entry.result);
+  return results_.empty() ? 0 : results_.back();
 }
 
-Result<std::uint64_t> Calls::run_some(std::span<const Entry> entries,
-                                      std::span<const std::string> purposes) {
+Result<> Calls::run_some(std::span<Entry> entries, std::span<const std::string> purposes) {
   static_assert(sizeof(Entry) == 72, "the stub steps through the table");
   const RemoteMemory& memory = tracee_.memory();
   const Address end = stub::call_table + entries.size_bytes();
   FERRY_TRY(memory.write(stub::call_table, std::as_bytes(entries)));
   FERRY_TRY(memory.store(end, Entry{}));
   const Address reached = FERRY_TRY(tracee_.run_calls(thread_));
-  if (reached == end) return FERRY_TRY(memory.load<Entry>(end - sizeof(Entry))).result;
+  if (reached == end) return memory.read(stub::call_table, std::as_writable_bytes(entries));
   errno = static_cast<int>(-FERRY_TRY(memory.load<Entry>(reached)).result);
   return fail_errno("cannot {}", purposes[(reached - stub::call_table) / sizeof(Entry)]);
 }

@@ -40,6 +40,9 @@ class Calls {
   // Makes the calls added since the last run, and returns the last one's result.
   Result<std::uint64_t> run();
 
+  // Of the call with that index in the last run. An error is its negated number.
+  std::int64_t result(std::size_t index) const { return results_.at(index); }
+
   // What the calls have left in something that was placed.
   template <class T>
   T fetch(Address address) const {
@@ -56,13 +59,13 @@ class Calls {
     std::int64_t result = 0;
   };
 
-  Result<std::uint64_t> run_some(std::span<const Entry> entries,
-                                 std::span<const std::string> purposes);
+  Result<> run_some(std::span<Entry> entries, std::span<const std::string> purposes);
 
   Tracee& tracee_;
   int thread_;
   std::vector<Entry> entries_;
   std::vector<std::string> purposes_;
+  std::vector<std::int64_t> results_;
   Bytes data_;
 };
 

@@ -21,7 +21,8 @@ bool holds_stub(const RemoteMemory& memory) {
 
 }  // namespace
 
-Result<> Tracee::take_over(int thread, Registers registers) const {
+Result<> Tracee::take_over(int thread, Registers registers) {
+  restored_.erase(thread);
   const std::uint64_t blocked = ~(1ULL << (stub_done_signal - 1));
   registers.orig_rax = -1;  // or the kernel would restart the program's own call first
   FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof blocked, &blocked));

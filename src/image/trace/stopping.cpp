@@ -153,14 +153,22 @@ Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
   return {};
 }
 
-Result<> Tracee::let_go() {
+Result<> Tracee::restore_contexts() {
   for (const auto& [thread, context] : threads_) {
+    if (restored_.contains(thread)) continue;
     FERRY_TRY(trace(PTRACE_SETREGS, thread, 0L, &context.registers));
     FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
+    restored_.insert(thread);
   }
+  return {};
+}
+
+Result<> Tracee::let_go() {
+  FERRY_TRY(restore_contexts());
   // The first to run may end the whole process, which is its right.
   for (const auto& [thread, context] : threads_) std::ignore = trace(PTRACE_DETACH, thread);
   threads_.clear();
+  restored_.clear();
   return {};
 }
 

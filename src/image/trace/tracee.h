@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <map>
+#include <set>
 
 #include "base/time.h"
 #include "image/trace/remote_memory.h"
@@ -37,6 +38,10 @@ class Tracee {
   Result<> stop();
   Result<> let_go();
 
+  // Gives each thread its context, as let_go() would. After this threads() must not
+  // change, and let_go() only has to detach the threads that have made no further calls.
+  Result<> restore_contexts();
+
   int pid() const { return pid_; }
   const RemoteMemory& memory() const { return memory_; }
 
@@ -58,12 +63,13 @@ class Tracee {
   Result<> leave_vdso(int thread, Range vdso, Instant began);
   Result<> resume(int thread, int request, int awaited_signal);
   Result<> adopt_newborn(int parent);
-  Result<> take_over(int thread, Registers registers) const;
+  Result<> take_over(int thread, Registers registers);
   Result<> map_directly(Address instruction, Range range, int protection);
 
   int pid_;
   RemoteMemory memory_;
   std::map<int, Context> threads_;
+  std::set<int> restored_;  // threads whose registers and mask are those in threads_
   std::vector<int> newborn_;
 };
 

@@ -40,7 +40,8 @@ struct Route : LocalRoute {
 
 // A move up to the decision.
 struct Move {
-  explicit Move(Hosted& moving) : source(moving), departure(*moving.process) {}
+  explicit Move(Hosted& moving, AcceptedLosses accepted = {})
+      : source(moving), departure(*moving.process, std::move(accepted)) {}
 
   Result<> prepare() {
     const Manifest manifest = FERRY_TRY(departure.inspect());

@@ -55,6 +55,13 @@ TEST_P(Refusal, BeforeTheFreezeAndAgainInIt) {
   EXPECT_EQ(finish(hosted), "runs on\n");
 }
 
+TEST(Refusals, ChangedGroupId) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can change it";
+  Hosted hosted = python("os.setegid(4242)" + runs_on);
+  EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("changed its Gid"));
+  EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
 TEST(Refusals, Gpu) {
   const Folder folder;
   const std::string device = folder.path + "/dev/nvidia0";

@@ -1,0 +1,104 @@
+#include "image/properties/mounts.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "image/files/notes.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr std::array<std::string_view, 16> network_types = {
+    "9p",        "afs",           "beegfs", "ceph", "cifs",   "gpfs",     "lustre",
+    "nfs",       "nfs4",          "panfs",  "smb3", "wekafs", "virtiofs", "fuse.glusterfs",
+    "fuse.daos", "fuse.ceph-fuse"};
+
+// The kernel writes blanks and backslashes as a backslash and three octal digits.
+std::string unescape(std::string_view text) {
+  std::string plain;
+  for (std::size_t at = 0; at < text.size(); at += text[at] == '\\' ? 4 : 1) {
+    plain +=
+        text[at] == '\\' ? static_cast<char>(leading_number(text.substr(at + 1, 3), 8)) : text[at];
+  }
+  return plain;
+}
+
+bool is_within(const std::string& path, const std::string& folder) {
+  return folder == "/" || (path + '/').starts_with(folder + '/');
+}
+
+bool is_network(const Mount& mount) {
+  return std::ranges::count(network_types, mount.type) > 0;
+}
+
+bool is_made_by_keeper(const Mount& mount) {
+  return mount.point == "/proc" ||
+         is_within(mount.point, std::filesystem::path(scratch_mount).parent_path());
+}
+
+// The automounter, or a server that exports several file systems, mounts it at its first use. A
+// folder that has entries is taken for the same files, as it is on the file server itself.
+bool is_available(const std::string& point, const Mounts& mounts) {
+  const auto provides = [&](const Mount& mount) {
+    if (mount.point == point) return true;
+    return mount.point != "/" && is_within(point, mount.point) &&
+           (mount.type == "autofs" || is_network(mount));
+  };
+  std::error_code missing;
+  return std::ranges::any_of(mounts, provides) ||
+         (!std::filesystem::is_empty(point, missing) && !missing);
+}
+
+}  // namespace
+
+// "36 35 98:0 /ROOT /POINT OPTIONS [TAG...] - TYPE SOURCE OPTIONS"
+Mounts parse_mounts(std::string_view mountinfo) {
+  Mounts mounts;
+  for (const std::string_view line : lines_of(mountinfo)) {
+    const auto words = words_of(line);
+    const auto dash = std::ranges::find(words, "-");
+    if (dash - words.begin() < 6 || words.end() - dash < 2) continue;
+    mounts.push_back(
+        {unescape(words[4]), std::string(dash[1]), std::string(words[2]), std::string(words[3])});
+  }
+  return mounts;
+}
+
+Result<Mounts> read_mounts(int pid) {
+  return parse_mounts(FERRY_TRY(read_proc(pid, "mountinfo")));
+}
+
+Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const AcceptedLosses& accepted) {
+  if (geteuid() != 0) return {};  // others need a namespace of their own, which is a property
+  const Mounts seen = FERRY_TRY(read_mounts(pid));
+  const Mounts hosts = FERRY_TRY(read_mounts(getpid()));
+  for (const Mount& mount : seen) {
+    if (is_made_by_keeper(mount) || std::ranges::count(hosts, mount) > 0 ||
+        std::ranges::count(first_mounts, mount) > 0)
+      continue;
+    FERRY_TRY(
+        accepted.check(Loss::mounts, "it has mounted {}, which a move cannot keep", mount.point));
+  }
+  return {};
+}
+
+Mounts network_mounts(Mounts mounts) {
+  std::erase_if(mounts, std::not_fn(is_network));
+  return mounts;
+}
+
+Result<> check_mounted(const Mounts& needed, const Mounts& mounts, const AcceptedLosses& accepted) {
+  for (const Mount& mount : needed) {
+    if (is_available(mount.point, mounts)) continue;
+    FERRY_TRY(accepted.check(Loss::mounts,
+                             "its node has {} mounted ({}), and the destination has not; mount it "
+                             "there",
+                             mount.point, mount.type));
+  }
+  return {};
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,33 @@
+// The mounts that a process sees. A move gives it those of the destination.
+#pragma once
+
+#include <compare>
+
+#include "base/loss.h"
+
+namespace ferry::image {
+
+struct Mount {
+  std::string point;
+  std::string type;
+  std::string device;
+  std::string root;  // the part of the file system that is mounted
+  auto operator<=>(const Mount&) const = default;
+};
+using Mounts = std::vector<Mount>;
+
+Mounts parse_mounts(std::string_view mountinfo);
+Result<Mounts> read_mounts(int pid);
+
+// Fails if the process has mounted anything in the namespace that its keeper has made.
+// `first_mounts` are the host's from before that, since the host may have unmounted some.
+Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const AcceptedLosses& accepted);
+
+// Those that other machines can mount as well.
+Mounts network_mounts(Mounts mounts);
+
+// Fails if one of the source's network file systems is missing among this host's `mounts`. The
+// process may have no file open there now, and write its next restart file there.
+Result<> check_mounted(const Mounts& needed, const Mounts& mounts, const AcceptedLosses& accepted);
+
+}  // namespace ferry::image

@@ -1,0 +1,13 @@
+// The properties that only a thread itself can read. One that has its usual value is left out.
+#pragma once
+
+#include "image/properties/property.h"
+
+namespace ferry::image {
+
+Result<Properties> capture_prctl_settings(Tracee& tracee, int thread);
+Result<> restore_prctl_settings(Tracee& blank, int thread, const Properties& properties);
+
+bool is_prctl_setting(std::string_view name);
+
+}  // namespace ferry::image

@@ -1,0 +1,40 @@
+#include "image/source/process_checks.h"
+
+#include "image/proc.h"
+#include "image/properties/compare.h"
+
+namespace ferry::image {
+namespace {
+
+Result<> check_childless(int pid, int parent) {
+  for (const int thread : FERRY_TRY(list_proc(parent, "task"))) {
+    const auto children = read_proc(parent, fmt::format("task/{}/children", thread)).value_or("");
+    for (const std::string_view word : words_of(children)) {
+      const int child = static_cast<int>(leading_number(word));
+      if (child == pid) continue;
+      const std::string status = read_proc(child, "status").value_or("");
+      return fail(
+          "it has a child process ({}, pid {}); a wrapper script must start the program with exec",
+          value_after(status, "Name"), child);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+// The other threads are checked when the process is frozen.
+Result<> check_process(const Process::State& process) {
+  const int pid = process.kept->pid();
+  const int keeper_pid = process.kept->keeper_pid();
+  if (value_after(FERRY_TRY(read_proc(pid, "status")), "State").starts_with('Z'))
+    return fail("its main thread has ended");
+  const Properties properties = FERRY_TRY(read_properties(pid, pid, keeper_pid));
+  const Properties inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
+  FERRY_TRY(check_restorable({properties, inherited}, process.accepted));
+  FERRY_TRY(check_no_own_mounts(pid, process.first_mounts, process.accepted));
+  FERRY_TRY(check_childless(pid, pid));
+  return check_childless(pid, keeper_pid);  // which adopts the orphans that its children have left
+}
+
+}  // namespace ferry::image
