@@ -8,6 +8,7 @@
 #pragma once
 
 #include "image/descriptors/descriptor.h"
+#include "image/file_ids/known_files.h"
 #include "image/files/bystanders.h"
 #include "image/memory/address_space.h"
 #include "image/memory/needs.h"
@@ -36,6 +37,7 @@ struct Image {
   Timers timers;
   Attributes attributes;
   CpuTimes cpu_times;
+  std::optional<KnownFiles> known_files;
   ClockReadings frozen_at;
   Properties inherited;  // at the source
 };

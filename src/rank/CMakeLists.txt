@@ -27,6 +27,9 @@ set_target_properties(ferry_rank ferry_link PROPERTIES
   INTERPROCEDURAL_OPTIMIZATION ${CMAKE_INTERPROCEDURAL_OPTIMIZATION})
 
 file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp)
+# The C library's headers say that a path is never null, but programs pass null all the same.
+set_source_files_properties(${guest_sources} PROPERTIES
+  COMPILE_OPTIONS -fno-delete-null-pointer-checks)
 ferry_module(ferry export.h ${guest_sources} ${channel_sources})
 # At link time GCC 12 sees overflows in fmt and string_view that are not there.
 target_link_options(libferry PRIVATE

@@ -1,6 +1,8 @@
 import collections
 import functools
 import os
+import shutil
+from types import SimpleNamespace
 
 import pytest
 
@@ -63,3 +65,15 @@ def stage(ferry, namespaces):
 def cluster(ferry, namespaces):
     """Makes nodes in network namespaces: cluster(4) gives a Cluster whose agents are running."""
     return lambda *arguments, **options: ferry.own(Cluster(ferry, *arguments, **options))
+
+
+@pytest.fixture
+def served(ferry, cluster):
+    """Each host has its own FUSE mount of one folder, and so its own cache, as under NFS."""
+    if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("needs bindfs and /dev/fuse")
+    hosts = cluster(2)
+    server, folder = (ferry.make_folder(ferry.root / name) for name in ("server", "mounted"))
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"bindfs {server} {folder} >/dev/null")
+    return SimpleNamespace(hosts=hosts, server=server, folder=folder)

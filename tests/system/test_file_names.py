@@ -1,11 +1,9 @@
 """Whatever has become of a file's name, a rank goes on with the file that it had, or stays where it is."""
 
 import os
-import shutil
 import sys
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
@@ -14,18 +12,6 @@ from harness import program, wait_until
 FILE_USER = program("moves/file_user")
 HIDDEN_BY_NFS = ".nfs" + "0123456789ab" * 2
 FUSE_CACHE_SECONDS = 1
-
-
-@pytest.fixture
-def served(ferry, cluster):
-    """Each host has its own FUSE mount of one folder, and so its own cache, as under NFS."""
-    if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
-        pytest.skip("needs bindfs and /dev/fuse")
-    hosts = cluster(2)
-    server, folder = (ferry.make_folder(ferry.root / name) for name in ("server", "mounted"))
-    for name in hosts.names:
-        hosts.network.hosts[name].shell(f"bindfs {server} {folder} >/dev/null")
-    return SimpleNamespace(hosts=hosts, server=server, folder=folder)
 
 
 def write_count(path, count=0):

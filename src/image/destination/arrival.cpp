@@ -6,6 +6,8 @@
 #include "base/check.h"
 #include "image/destination/blank.h"
 #include "image/destination/fit.h"
+#include "image/file_ids/restore.h"
+#include "image/files/client_cache.h"
 #include "image/files/scratch.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
@@ -125,6 +127,7 @@ Result<> Arrival::receive(Streams streams) {
   Image image = FERRY_TRY(state.await_image(streams));
   FERRY_TRY(receive_folder(
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
+  revalidate_paths(image.belongings.files, {image.belongings.working_directory});
   FERRY_TRY(state.files->receive(stream, image.belongings.files));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
   FERRY_TRY(state.receive_sparse_blocks(stream));
@@ -134,6 +137,7 @@ Result<> Arrival::receive(Streams streams) {
     FERRY_TRY(state.tracer.run([&] { return state.blank->drop_pages(given_up); }));
   FERRY_TRY(
       state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
+  FERRY_TRY(restore_file_ids(*state.process, state.blank->memory(), *state.files, image));
   // Before the vote, after which its death would stop the job.
   adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_ready(image); }));

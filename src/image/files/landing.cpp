@@ -159,6 +159,12 @@ Result<Fd> Landing::open(FileIndex index, int flags) const {
   return file;
 }
 
+Result<struct stat> Landing::status_of(FileIndex index) const {
+  struct stat status{};
+  if (fstat(FERRY_TRY(open(index, O_PATH)).get(), &status) == 0) return status;
+  return fail_errno("the destination cannot reach {}", places_[index].file.path);
+}
+
 void Landing::restrict_access() {
   for (Place& place : places_) {
     if (!place.made) continue;

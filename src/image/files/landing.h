@@ -19,6 +19,7 @@ class Landing {
   Result<> receive(Stream& stream, const FileList& list);
 
   Result<Fd> open(FileIndex index, int flags) const;
+  Result<struct stat> status_of(FileIndex index) const;
 
   // Once all are open and mapped, so that their own seals cannot hinder that.
   void restrict_access();

@@ -16,6 +16,9 @@ namespace ferry::image {
 constexpr const char* scratch_mount = "/var/local/ferry-tmp";
 constexpr const char* notes_folder = "/var/local/ferry-tmp/.ferry-written";
 
+// A small file system of the process's own, which starts empty on each host and does not travel.
+constexpr const char* guest_mount = "/var/local/ferry-guest";
+
 // Set on the scratch folder when a note could not be made. That needs no room on the disk.
 constexpr mode_t notes_lost_mode = S_ISVTX;
 

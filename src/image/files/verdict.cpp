@@ -26,13 +26,6 @@ Result<bool> is_equal_copy(const File& file, const Stamp& here) {
   return FERRY_TRY(file_digest(file.path)) == *file.digest;
 }
 
-// An NFS client remembers that a name was missing, until it has reason to look at the folder again.
-bool look_up(const std::string& path, struct stat& status) {
-  if (stat(path.c_str(), &status) == 0) return true;
-  std::ignore = open_file(std::filesystem::path(path).parent_path(), O_RDONLY | O_DIRECTORY);
-  return stat(path.c_str(), &status) == 0;
-}
-
 // Leaves out the folders that are listed already, and so all above those.
 void add_with_folders(std::string_view path, std::set<std::string_view>& paths) {
   while (path.starts_with('/') && paths.insert(path).second) path = path.substr(0, path.rfind('/'));
@@ -54,7 +47,7 @@ Result<Verdict> if_room(const File& file, const FileList& list, Verdict verdict)
 
 bool is_seen_here(const File& folder, const FileList& list) {
   struct stat here{};
-  return look_up(folder.path, here) && is_same_file(folder, list, here);
+  return stat(folder.path.c_str(), &here) == 0 && is_same_file(folder, list, here);
 }
 
 std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& working_directory) {
@@ -131,7 +124,7 @@ Result<> check_folders_and_links(const FileList& list) {
 
 Result<Verdict> judge(const File& file, const FileList& list) {
   struct stat here{};
-  if (!look_up(file.path, here)) {
+  if (stat(file.path.c_str(), &here) != 0) {
     if (errno != ENOENT) return fail_errno("the destination cannot reach {}", file.path);
     if (file.executed) return fail("the destination lacks the program or library {}", file.path);
     return if_room(file, list, Verdict::missing);

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "image/guest/next.h"
+#include "image/guest/state.h"
 
 namespace {
 
@@ -25,7 +26,8 @@ const char* const own_path = find_own_path();
 
 // All on the stack, as the caller may be a child of vfork.
 template <class Start>
-int preloaded(Words environment, Start start) {
+int preloaded(const char* path, Words environment, Start start) {
+  ferry::image::revalidate_if_needed(AT_FDCWD, path);
   std::size_t count = 0;
   const char* libraries = "";
   for (; environment != nullptr && environment[count] != nullptr; ++count) {
@@ -76,7 +78,7 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name)                                                           \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
-    return preloaded(environment, [&](Words mended) {                               \
+    return preloaded(path, environment, [&](Words mended) {                         \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
     });                                                                             \
   }
@@ -84,12 +86,12 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
-  return preloaded(environment,
+  return preloaded(path, environment,
                    [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
-  return preloaded(environment,
+  return preloaded(path, environment,
                    [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
 }
 

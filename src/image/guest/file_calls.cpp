@@ -3,6 +3,7 @@
 #undef _FORTIFY_SOURCE  // whose headers define some of these
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -13,33 +14,49 @@
 
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
+#include "image/guest/state.h"
 
 using namespace ferry::image;
 
 namespace {
 
-int opened(int descriptor, int flags = O_RDWR) {
+template <class Open>
+int opening(int folder, const char* name, int flags, Open open) {
+  const FreshPath fresh(folder, name);
+  const int descriptor = open();
   if (descriptor >= 0 && (flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) note_open(descriptor);
   return descriptor;
 }
 
-FILE* opened(FILE* stream, const char* mode) {
+template <class Open>
+FILE* opening_stream(const char* name, const char* mode, Open open) {
+  const FreshPath fresh(name);
+  FILE* const stream = open();
   if (stream != nullptr && (*mode != 'r' || std::strchr(mode, '+') != nullptr))
     note_open(fileno(stream));
   return stream;
+}
+
+template <class Make>
+int making_temporary(const char* pattern, Make make) {
+  return opening(AT_FDCWD, pattern, O_RDWR | O_CREAT | O_EXCL, make);
 }
 
 bool takes_mode(int flags) {
   return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
 }
 
-int removed(int result, int folder, const char* name) {
+template <class Remove>
+int removing(int folder, const char* name, Remove remove) {
+  const FreshPath fresh(folder, name);
+  const int result = remove();
   if (result == 0) forget_name(folder, name);
   return result;
 }
 
 template <class Make>
 int making(int folder, const char* name, Make make) {
+  const FreshPath fresh(folder, name);
   note_name(folder, name);
   const int result = make();
   if (result != 0) forget_name(folder, name);
@@ -49,58 +66,67 @@ int making(int folder, const char* name, Make make) {
 void note_new_name(int old_folder, const char* old_name, int folder, const char* name) {
   const int error = errno;
   struct stat status{};
-  const bool exists = fstatat(old_folder, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
+  const bool exists =
+      syscall(SYS_newfstatat, old_folder, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
   errno = error;
   if (exists) S_ISDIR(status.st_mode) ? note_tree(folder, name) : note_name(folder, name);
 }
 
 template <class Rename>
 int renaming(int old_folder, const char* old_name, int folder, const char* name, Rename rename) {
-  note_new_name(old_folder, old_name, folder, name);
-  return removed(rename(), old_folder, old_name);
+  const FreshPath fresh(folder, name);
+  return removing(old_folder, old_name, [&] {
+    note_new_name(old_folder, old_name, folder, name);
+    return rename();
+  });
 }
 
 }  // namespace
 
-#define FERRY_OPEN(name, parameters, ...)                             \
-  int name parameters {                                               \
-    va_list rest;                                                     \
-    va_start(rest, flags);                                            \
-    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0; \
-    va_end(rest);                                                     \
-    return opened(FERRY_NEXT(name)(__VA_ARGS__, flags, mode), flags); \
+#define FERRY_OPEN(name, parameters, at, ...)                                                    \
+  int name parameters {                                                                          \
+    va_list rest;                                                                                \
+    va_start(rest, flags);                                                                       \
+    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;                            \
+    va_end(rest);                                                                                \
+    return opening(at, path, flags, [&] { return FERRY_NEXT(name)(__VA_ARGS__, flags, mode); }); \
   }
 
 // Each of these has a twin for large files. Programs built with _FORTIFY_SOURCE call the _2 kind.
-#define FERRY_OPENING_CALLS(size)                                                        \
-  FERRY_OPEN(open##size, (const char* path, int flags, ...), path)                       \
-  FERRY_OPEN(openat##size, (int folder, const char* path, int flags, ...), folder, path) \
-  int __open##size##_2(const char* path, int flags) {                                    \
-    return opened(FERRY_NEXT(__open##size##_2)(path, flags), flags);                     \
-  }                                                                                      \
-  int __openat##size##_2(int folder, const char* path, int flags) {                      \
-    return opened(FERRY_NEXT(__openat##size##_2)(folder, path, flags), flags);           \
-  }                                                                                      \
-  int creat##size(const char* path, mode_t mode) {                                       \
-    return opened(FERRY_NEXT(creat##size)(path, mode));                                  \
-  }                                                                                      \
-  FILE* fopen##size(const char* path, const char* mode) {                                \
-    return opened(FERRY_NEXT(fopen##size)(path, mode), mode);                            \
-  }                                                                                      \
-  FILE* freopen##size(const char* path, const char* mode, FILE* stream) {                \
-    return opened(FERRY_NEXT(freopen##size)(path, mode, stream), mode);                  \
-  }                                                                                      \
-  int mkstemp##size(char* pattern) {                                                     \
-    return opened(FERRY_NEXT(mkstemp##size)(pattern));                                   \
-  }                                                                                      \
-  int mkstemps##size(char* pattern, int suffix) {                                        \
-    return opened(FERRY_NEXT(mkstemps##size)(pattern, suffix));                          \
-  }                                                                                      \
-  int mkostemp##size(char* pattern, int flags) {                                         \
-    return opened(FERRY_NEXT(mkostemp##size)(pattern, flags));                           \
-  }                                                                                      \
-  int mkostemps##size(char* pattern, int suffix, int flags) {                            \
-    return opened(FERRY_NEXT(mkostemps##size)(pattern, suffix, flags));                  \
+#define FERRY_OPENING_CALLS(size)                                                                  \
+  FERRY_OPEN(open##size, (const char* path, int flags, ...), AT_FDCWD, path)                       \
+  FERRY_OPEN(openat##size, (int folder, const char* path, int flags, ...), folder, folder, path)   \
+  int __open##size##_2(const char* path, int flags) {                                              \
+    return opening(AT_FDCWD, path, flags,                                                          \
+                   [&] { return FERRY_NEXT(__open##size##_2)(path, flags); });                     \
+  }                                                                                                \
+  int __openat##size##_2(int folder, const char* path, int flags) {                                \
+    return opening(folder, path, flags,                                                            \
+                   [&] { return FERRY_NEXT(__openat##size##_2)(folder, path, flags); });           \
+  }                                                                                                \
+  int creat##size(const char* path, mode_t mode) {                                                 \
+    return opening(AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC,                                   \
+                   [&] { return FERRY_NEXT(creat##size)(path, mode); });                           \
+  }                                                                                                \
+  FILE* fopen##size(const char* path, const char* mode) {                                          \
+    return opening_stream(path, mode, [&] { return FERRY_NEXT(fopen##size)(path, mode); });        \
+  }                                                                                                \
+  FILE* freopen##size(const char* path, const char* mode, FILE* stream) {                          \
+    return opening_stream(path, mode,                                                              \
+                          [&] { return FERRY_NEXT(freopen##size)(path, mode, stream); });          \
+  }                                                                                                \
+  int mkstemp##size(char* pattern) {                                                               \
+    return making_temporary(pattern, [&] { return FERRY_NEXT(mkstemp##size)(pattern); });          \
+  }                                                                                                \
+  int mkstemps##size(char* pattern, int suffix) {                                                  \
+    return making_temporary(pattern, [&] { return FERRY_NEXT(mkstemps##size)(pattern, suffix); }); \
+  }                                                                                                \
+  int mkostemp##size(char* pattern, int flags) {                                                   \
+    return making_temporary(pattern, [&] { return FERRY_NEXT(mkostemp##size)(pattern, flags); });  \
+  }                                                                                                \
+  int mkostemps##size(char* pattern, int suffix, int flags) {                                      \
+    return making_temporary(pattern,                                                               \
+                            [&] { return FERRY_NEXT(mkostemps##size)(pattern, suffix, flags); });  \
   }
 
 #pragma GCC visibility push(default)
@@ -118,6 +144,7 @@ int mkdirat(int folder, const char* name, mode_t mode) noexcept {
 }
 
 char* mkdtemp(char* pattern) noexcept {
+  const FreshPath fresh(pattern);
   char* const name = FERRY_NEXT(mkdtemp)(pattern);
   note_name(AT_FDCWD, name);
   return name;
@@ -140,10 +167,12 @@ int symlinkat(const char* target, int folder, const char* name) noexcept {
 }
 
 int link(const char* old_name, const char* name) noexcept {
+  const FreshPath fresh(old_name);
   return making(AT_FDCWD, name, [&] { return FERRY_NEXT(link)(old_name, name); });
 }
 
 int linkat(int old_folder, const char* old_name, int folder, const char* name, int flags) noexcept {
+  const FreshPath fresh(old_folder, old_name);
   return making(folder, name,
                 [&] { return FERRY_NEXT(linkat)(old_folder, old_name, folder, name, flags); });
 }
@@ -164,25 +193,27 @@ int renameat2(int old_folder, const char* old_name, int folder, const char* name
     return FERRY_NEXT(renameat2)(old_folder, old_name, folder, name, flags);
   };
   if ((flags & RENAME_EXCHANGE) == 0) return renaming(old_folder, old_name, folder, name, rename);
+  const FreshPath fresh_old(old_folder, old_name);
+  const FreshPath fresh(folder, name);
   note_new_name(old_folder, old_name, folder, name);
   note_new_name(folder, name, old_folder, old_name);
   return rename();
 }
 
 int unlink(const char* name) noexcept {
-  return removed(FERRY_NEXT(unlink)(name), AT_FDCWD, name);
+  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(unlink)(name); });
 }
 
 int unlinkat(int folder, const char* name, int flags) noexcept {
-  return removed(FERRY_NEXT(unlinkat)(folder, name, flags), folder, name);
+  return removing(folder, name, [&] { return FERRY_NEXT(unlinkat)(folder, name, flags); });
 }
 
 int remove(const char* name) noexcept {
-  return removed(FERRY_NEXT(remove)(name), AT_FDCWD, name);
+  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(remove)(name); });
 }
 
 int rmdir(const char* name) noexcept {
-  return removed(FERRY_NEXT(rmdir)(name), AT_FDCWD, name);
+  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(rmdir)(name); });
 }
 }
 #pragma GCC visibility pop

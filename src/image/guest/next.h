@@ -6,9 +6,14 @@
 #include <atomic>
 
 // Looked up at first use, for other libraries call these before this one has started.
-#define FERRY_NEXT(name)                                     \
+#define FERRY_NEXT_BY(name, lookup)                          \
   ([] {                                                      \
     static std::atomic<void*> next = nullptr;                \
-    if (next == nullptr) next = dlsym(RTLD_NEXT, #name);     \
+    if (next == nullptr) next = lookup;                      \
     return reinterpret_cast<decltype(&(name))>(next.load()); \
   }())
+
+#define FERRY_NEXT(name) FERRY_NEXT_BY(name, dlsym(RTLD_NEXT, #name))
+
+// For a function that has several versions, of which dlsym gives the oldest before glibc 2.36.
+#define FERRY_NEXT_VERSION(name, version) FERRY_NEXT_BY(name, dlvsym(RTLD_NEXT, #name, version))

@@ -12,20 +12,11 @@
 #include <string_view>
 
 #include "image/files/notes.h"
+#include "image/guest/kept_errno.h"
 
-// System calls are made directly wherever file_calls.cpp has taken the C library's name.
+// System calls are made directly wherever this library has taken the C library's name.
 namespace ferry::image {
 namespace {
-
-class KeptErrno {
- public:
-  KeptErrno() = default;
-  KeptErrno(const KeptErrno&) = delete;
-  ~KeptErrno() { errno = number_; }
-
- private:
-  int number_ = errno;
-};
 
 template <std::size_t capacity>
 class Text {
@@ -41,7 +32,7 @@ class Text {
   }
 
   bool read_link(const char* link) {
-    size_ = std::max<ssize_t>(0, readlink(link, text_.data(), capacity));
+    size_ = std::max<ssize_t>(0, syscall(SYS_readlink, link, text_.data(), capacity));
     text_[size_] = '\0';
     return size_ > 0;
   }
@@ -73,7 +64,9 @@ bool is_local(int descriptor, const struct stat& status, const struct stat& scra
 bool locate(int descriptor, Path& path) {
   struct stat status{};
   struct stat scratch{};
-  if (stat(scratch_mount, &scratch) != 0 || fstat(descriptor, &status) != 0) return false;
+  if (syscall(SYS_stat, scratch_mount, &scratch) != 0 ||
+      syscall(SYS_fstat, descriptor, &status) != 0)
+    return false;
   if (status.st_nlink == 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) return false;
   return is_local(descriptor, status, scratch) &&
          path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()) &&
@@ -106,7 +99,7 @@ void write_note(const ShortPath& note, const Path& path) {
   };
   if (written()) return;
   syscall(SYS_mkdir, notes_folder, S_IRWXU);
-  if (!written()) chmod(scratch_mount, S_IRWXU | notes_lost_mode);
+  if (!written()) syscall(SYS_chmod, scratch_mount, S_IRWXU | notes_lost_mode);
 }
 
 }  // namespace
@@ -137,7 +130,7 @@ void forget_name(int folder, const char* name) {
   const ShortPath note = note_for(path);
   if (syscall(SYS_unlink, note.c_str()) != 0) return;
   // Another thread may have made it anew.
-  if (struct stat status{}; lstat(path.c_str(), &status) == 0) write_note(note, path);
+  if (struct stat status{}; syscall(SYS_lstat, path.c_str(), &status) == 0) write_note(note, path);
 }
 
 }  // namespace ferry::image

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/fd.h"
+#include "image/files/notes.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -57,8 +58,14 @@ Result<> bind_mount(const fs::path& from, const fs::path& to) {
   return {};
 }
 
+Result<> mount_guest_file_system() {
+  if (mkdir(guest_mount, 0) == 0 && mount("ferry", guest_mount, "tmpfs", 0, "mode=755") == 0)
+    return {};
+  return fail_errno("cannot mount {}", guest_mount);
+}
+
 // Gives `folder` a name where the user may make none: the parent is covered, in this namespace
-// alone, by a read-only likeness with one entry more.
+// alone, by a read-only likeness with two entries more: this one, and `guest_mount`.
 Result<> graft(const std::string& folder, const fs::path& path) {
   const fs::path parent = path.parent_path();
   const Fd covered = FERRY_TRY(open_file(parent, O_PATH | O_DIRECTORY));
@@ -67,11 +74,12 @@ Result<> graft(const std::string& folder, const fs::path& path) {
     return fail_errno("cannot mount on {}", parent.native());
   }
   FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", scion.get()), path));
+  FERRY_TRY(mount_guest_file_system());
   std::error_code error;
   for (const auto& entry :
        fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {
     const fs::path twin = parent / entry.path().filename();
-    if (twin == path) continue;
+    if (twin == path || twin == guest_mount) continue;
     if (entry.is_symlink(error)) {
       fs::copy_symlink(entry, twin, error);
     } else {

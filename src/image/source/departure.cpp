@@ -152,6 +152,9 @@ struct Departure::State {
     auto smaps = tracks_writes() ? bookmarks.read_smaps(*precopy->tracker()) : std::nullopt;
     Survey found = FERRY_TRY(survey(process, true, std::move(smaps)));
     image = FERRY_TRY(frozen->capture(found.table));
+    image->known_files =
+        FERRY_TRY(capture_known_files(process.kept->pid(), frozen->memory(), found.belongings.files,
+                                      found.belongings.working_directory));
     image->belongings = std::move(found.belongings);
     files = std::move(found.table);
     return {};

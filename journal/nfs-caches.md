@@ -1,0 +1,33 @@
+# A destination's NFS cache
+
+## The problem
+
+On the kernel's NFS a rank renamed a new restart file into place, moved, and read the old one, with no error. The
+destination had looked the name up earlier. A client trusts a name, or its absence, until it sees the directory's attributes
+change, and it asks for those only every 30 to 60 s. Close-to-open consistency checks the file that the name led to, and
+not the name.
+
+The class is wider than a rank's own renames. The rule that a move must keep is that **a rank never sees an older state
+than it has seen**: of names that were there, names that were missing, sizes, modes and contents, whoever changed them.
+
+## Options
+
+| Option | |
+|---|---|
+| Require `lookupcache=none` and `noac` | Sites do not mount so, and it slows every job |
+| Drop the destination's caches | Needs root |
+| Wait for the caches to expire | A freeze of 60 s |
+| Note the directories in which the rank changes names, and open them at the destination | Cures the restart file. It misses what the rank had only seen, and attributes; the list has no bound |
+| **Revalidate each path at its first use after a move** | Kept |
+
+`statx` with `AT_STATX_FORCE_SYNC` fetches a file's attributes from the server, and needs no rights. On a directory that
+has changed it makes the client doubt every name in it. On a file it drops outdated pages. The library does that for each
+component of a path, from the top and through symbolic links, before the call that takes the path. It remembers which files
+it has done. It stops when the longest cache time of the destination's mounts has passed, and never starts on a host without
+NFS or FUSE. The destination's agent does the same for the files that it judges and opens.
+
+A rank can be frozen after the library's check and before the kernel's lookup. So each call lists its path while it lasts,
+and the destination revalidates those.
+
+The first draft also flushed what other ranks on the source had written. It was dropped: a client flushes a file
+when anyone asks for its times, as the source does for each open file, and as the C, Fortran and Python runtimes do when they open one.

@@ -1,0 +1,85 @@
+#include "image/file_ids/guest_memory.h"
+
+#include <fcntl.h>
+
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr Address table_address = guest_state_address + offsetof(GuestState, ids);
+
+// The first `count` elements of an Array, or all if it has fewer.
+template <class Array>
+auto read_prefix(const RemoteMemory& memory, Address address, std::size_t count)
+    -> Result<std::vector<typename Array::value_type>> {
+  std::vector<typename Array::value_type> items(std::min(count, std::tuple_size_v<Array>));
+  FERRY_TRY(memory.read(address, std::as_writable_bytes(std::span(items))));
+  return items;
+}
+
+Result<Bytes> encode_table(const IdMap& map, Duration revalidate_until) {
+  if (map.devices.size() > device_rules_max || map.files.size() > file_rules_max) {
+    return fail(
+        "keeping the inode numbers of its files takes {} entries for {} file systems, and ferry "
+        "has room for {} and {}; remove files from its TMPDIR",
+        map.files.size(), map.devices.size(), file_rules_max, device_rules_max);
+  }
+  IdTable::Header header{map.moves, static_cast<std::uint32_t>(map.devices.size()),
+                         static_cast<std::uint32_t>(map.files.size()), revalidate_until};
+  std::ranges::copy(map.devices, header.devices.begin());
+  Bytes table(offsetof(IdTable, files) + std::span(map.files).size_bytes());
+  std::ranges::copy(std::as_bytes(std::span(&header, 1)), table.begin());
+  std::ranges::copy(std::as_bytes(std::span(map.files)), table.begin() + offsetof(IdTable, files));
+  return table;
+}
+
+}  // namespace
+
+#define FERRY_READ_PREFIX(field, count)     \
+  read_prefix<decltype(GuestState::field)>( \
+      *memory_, guest_state_address + offsetof(GuestState, field), count)
+
+std::optional<GuestMemory> GuestMemory::find(const RemoteMemory& memory) {
+  const Result<FileUsage> usage = memory.load<FileUsage>(guest_state_address);
+  if (!usage || usage->mark != FileUsage::valid) return std::nullopt;
+  return GuestMemory(memory, *usage);
+}
+
+Result<std::vector<SeenFile>> GuestMemory::first_on_each_device() const {
+  return FERRY_READ_PREFIX(first_on_device, usage_.device_count);
+}
+
+Result<std::vector<SeenFile>> GuestMemory::seen_files() const {
+  std::vector<SeenFile> files = FERRY_TRY(FERRY_READ_PREFIX(seen, usage_.seen_count));
+  const auto oldest = static_cast<long>(files.empty() ? 0 : usage_.seen_count % files.size());
+  std::ranges::rotate(files, files.begin() + oldest);
+  std::ranges::reverse(files);
+  return files;
+}
+
+Result<std::vector<PendingPath>> GuestMemory::pending_paths() const {
+  std::vector<PendingPath> paths = FERRY_TRY(FERRY_READ_PREFIX(pending, usage_.pending_count));
+  std::erase_if(paths, [](const PendingPath& path) { return path.name == 0; });
+  return paths;
+}
+
+Result<IdMap> GuestMemory::read_map() const {
+  const auto header = FERRY_TRY(memory_->load<IdTable::Header>(table_address));
+  const auto devices =
+      std::span(header.devices).first(std::min<std::size_t>(header.device_count, device_rules_max));
+  return IdMap{header.moves,
+               {devices.begin(), devices.end()},
+               FERRY_TRY(read_prefix<decltype(IdTable::files)>(
+                   *memory_, table_address + offsetof(IdTable, files), header.file_count))};
+}
+
+Result<> GuestMemory::write_map(int pid, const IdMap& map, Duration revalidate_until) const {
+  const Bytes table = FERRY_TRY(encode_table(map, revalidate_until));
+  const Fd file =
+      FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_EXCL, 0444));
+  FERRY_TRY(write_all(file.get(), table));
+  return memory_->write(table_address, table);
+}
+
+}  // namespace ferry::image

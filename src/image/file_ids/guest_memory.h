@@ -1,0 +1,33 @@
+// A host's access to the GuestState of a stopped process.
+#pragma once
+
+#include <optional>
+
+#include "image/file_ids/guest_state.h"
+#include "image/file_ids/id_map.h"
+#include "image/trace/remote_memory.h"
+
+namespace ferry::image {
+
+class GuestMemory {
+ public:
+  // Nothing if the process has no GuestState.
+  static std::optional<GuestMemory> find(const RemoteMemory& memory);
+
+  const FileUsage& usage() const { return usage_; }
+  Result<std::vector<SeenFile>> first_on_each_device() const;
+  Result<std::vector<SeenFile>> seen_files() const;  // the newest first
+  Result<std::vector<PendingPath>> pending_paths() const;
+  Result<IdMap> read_map() const;
+
+  // Also for the programs that the process `pid` starts from now on.
+  Result<> write_map(int pid, const IdMap& map, Duration revalidate_until) const;
+
+ private:
+  GuestMemory(const RemoteMemory& memory, FileUsage usage) : memory_(&memory), usage_(usage) {}
+
+  const RemoteMemory* memory_;
+  FileUsage usage_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,72 @@
+// The memory through which the preloaded library and the hosts tell each other about files. The
+// library maps it, and it moves like any other memory. Hosts touch it only while the process is
+// stopped, which may be at any instruction, so they trust none of it.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/time.h"
+#include "image/file_ids/file_id.h"
+#include "image/trace/stub.h"
+
+namespace ferry::image {
+
+constexpr Address guest_state_address = stub::end;
+
+// In `guest_mount`, for the programs that the process starts after a move.
+constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
+
+constexpr std::size_t device_rules_max = 512;
+constexpr std::size_t file_rules_max = 256 * 1024;
+
+// Written by the destination. The file at `id_table_path` has the same bytes, without unused rules.
+struct IdTable {
+  struct Header {
+    std::uint64_t moves = 0;  // a reader that sees this change must read again
+    std::uint32_t device_count = 0;
+    std::uint32_t file_count = 0;
+    Duration revalidate_until{};  // on CLOCK_MONOTONIC; see files/revalidate.h
+    std::array<DeviceRule, device_rules_max> devices{};
+  };
+
+  Header header;
+  std::array<FileRule, file_rules_max> files;
+};
+
+// A file whose numbers the process has been shown.
+struct SeenFile {
+  FileId virtual_id;
+  std::uint16_t type = 0;  // S_IFMT of its mode
+  std::uint8_t follows_link = 0;
+  std::uint8_t networked = 0;
+  std::array<char, 492> path{};  // absolute, and cut short if need be
+};
+
+// The argument of a call that is under way.
+struct PendingPath {
+  std::int64_t folder = 0;  // as in openat
+  Address name = 0;         // zero if the entry is free
+};
+
+// Written by the library. Each count only grows.
+struct FileUsage {
+  static constexpr std::uint64_t valid = 0x6665'7272'7920'6964;
+
+  std::uint64_t mark = 0;
+  Address first_link_map = 0;    // of the dynamic loader
+  std::uint32_t tree_walks = 0;  // under way in the C library, which keeps real numbers for them
+  std::uint32_t device_count = 0;
+  std::uint64_t seen_count = 0;
+  std::uint64_t pending_count = 0;
+};
+
+struct GuestState {
+  FileUsage usage;
+  std::array<SeenFile, 256> first_on_device;
+  std::array<PendingPath, 1024> pending;  // a ring
+  std::array<SeenFile, 4096> seen;        // a ring, of those on local disks
+  IdTable ids;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,108 @@
+#include "image/file_ids/id_map.h"
+
+#include <map>
+#include <set>
+
+#include "base/random.h"
+
+namespace ferry::image {
+namespace {
+
+// Nothing tells when a file that the process no longer uses is gone, so its rule would stay for
+// ever.
+constexpr std::size_t inherited_rules_max = 8192;
+
+// The top bit stays zero, since some programs keep an inode number in a signed variable.
+std::uint64_t random_inode_mask() {
+  return random_number() >> 1;
+}
+
+// No file system is taken to use the inode numbers with this prefix.
+constexpr int spare_bits = 32;
+constexpr std::uint64_t spare_prefix = 0x6665'7279;
+
+class MapBuilder {
+ public:
+  explicit MapBuilder(const IdMap& source) : source_(source) {}
+
+  void add_shared_device(const IdPair& pair) {
+    const std::uint64_t device = pair.at_destination.device;
+    if (!pair.same_file_system || !pair.at_source || devices_.contains(device)) return;
+    if (!shared_.emplace(pair.at_source->device, device).second) return;
+    // The source's rule for the file system, applied to inode 0, gives its mask.
+    const FileId zero = to_virtual({pair.at_source->device, 0}, source_.devices, {}, source_.moves);
+    devices_[device] = {device, zero.device, zero.inode};
+  }
+
+  // New files get the device number of the directory that they are in.
+  void add_device(const IdPair& pair) {
+    const std::uint64_t device = pair.at_destination.device;
+    if (devices_.contains(device)) return;
+    devices_[device] = {device, pair.virtual_id.device, random_inode_mask()};
+  }
+
+  void add_file(FileId real, FileId virtual_id) {
+    if (!files_.contains(real) && taken_.insert(virtual_id).second) files_[real] = virtual_id;
+  }
+
+  void inherit_rules() {
+    const std::size_t size_max = files_.size() + inherited_rules_max;
+    for (const auto& [real, virtual_id] : source_.files) {
+      const auto shared = shared_.find(real.device);
+      if (shared != shared_.end() && files_.size() < size_max)
+        add_file({shared->second, real.inode}, virtual_id);
+    }
+  }
+
+  // A file that travelled keeps an id that a shared file system's rule gives to its old inode. That
+  // inode is now a stale copy, or is free for any new file.
+  void resolve_collisions() {
+    for (const auto& [source_device, device] : shared_) {
+      const DeviceRule& rule = devices_.at(device);
+      for (const FileId& id : std::set(taken_)) {
+        const FileId rival{device, id.inode ^ rule.inode_mask};
+        if (id.device != rule.virtual_device || rival.inode >> spare_bits == spare_prefix) continue;
+        while (!files_.contains(rival)) add_file(rival, spare_id(rule));
+      }
+    }
+  }
+
+  IdMap finish() const {
+    IdMap map{.moves = source_.moves + 1};
+    for (const auto& [device, rule] : devices_) map.devices.push_back(rule);
+    for (const auto& [real, virtual_id] : files_) {
+      if (to_virtual(real, map.devices, {}, map.moves) != virtual_id)
+        map.files.push_back({real, virtual_id});
+    }
+    return map;
+  }
+
+ private:
+  // At random, so that the process is unlikely to remember it from an earlier host.
+  static FileId spare_id(const DeviceRule& rule) {
+    const std::uint64_t inode = spare_prefix << spare_bits | random_number() >> (64 - spare_bits);
+    return {rule.virtual_device, inode ^ rule.inode_mask};
+  }
+
+  const IdMap& source_;
+  std::map<std::uint64_t, DeviceRule> devices_;
+  std::map<std::uint64_t, std::uint64_t> shared_;  // real devices: the source's to the one here
+  std::map<FileId, FileId> files_;                 // real to virtual
+  std::set<FileId> taken_;                         // the virtual ids that add_file() has given
+};
+
+}  // namespace
+
+IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs) {
+  MapBuilder builder(at_source);
+  for (const IdPair& pair : pairs) builder.add_shared_device(pair);
+  for (const IdPair& pair : pairs) {
+    builder.add_device(pair);
+    builder.add_file(pair.at_destination, pair.virtual_id);
+  }
+  builder.inherit_rules();
+  builder.resolve_collisions();
+  return builder.finish();
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,32 @@
+// How a destination chooses the virtual numbers of its files. This does no I/O.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "image/file_ids/file_id.h"
+
+namespace ferry::image {
+
+// Invariant: no two real ids have one virtual id, except by a coincidence of 60 random bits.
+struct IdMap {
+  std::uint64_t moves = 0;
+  std::vector<DeviceRule> devices;  // sorted by real number
+  std::vector<FileRule> files;      // likewise
+
+  FileId to_virtual(FileId real) const { return image::to_virtual(real, devices, files, moves); }
+};
+
+// What the process takes for one file.
+struct IdPair {
+  FileId virtual_id;
+  std::optional<FileId> at_source;  // real; none if it was last seen on an earlier host
+  FileId at_destination;            // real
+  bool same_file_system = false;    // so every file on it has the same inode number on both hosts
+};
+
+// Keeps the virtual id of each pair's file, and of every file on a file system that both hosts
+// see. Any other file gets an id that is new. Of two pairs that conflict, the first counts.
+IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs);
+
+}  // namespace ferry::image

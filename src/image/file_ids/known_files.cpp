@@ -1,0 +1,171 @@
+#include "image/file_ids/known_files.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+#include <filesystem>
+#include <set>
+
+#include "image/file_ids/guest_memory.h"
+#include "image/files/notes.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+std::string place_of(std::string_view path) {
+  return fmt::format("root{}", path);
+}
+
+std::string path_of(const SeenFile& file) {
+  return {file.path.data(), strnlen(file.path.data(), file.path.size())};
+}
+
+// Lists each file once, under the first place that leads to it.
+class Collector {
+ public:
+  Collector(PlaceReader reader, IdMap map) : reader_(std::move(reader)), known_{std::move(map)} {}
+
+  void add_listed(FileIndex index, const File& file) {
+    const FileId real{file.device, file.stamp.inode};
+    if (file.kind != FileKind::named || !ids_.insert(real).second) return;
+    known_.files.push_back({.place = index,
+                            .networked = file.networked,
+                            .virtual_id = known_.map.to_virtual(real),
+                            .real = real});
+  }
+
+  void add(const std::string& place, bool follows_link = true) {
+    if (const auto status = reader_.status_of(place, follows_link))
+      add(place, follows_link, *status);
+  }
+
+  void add_with_parents(std::string path) {
+    if (!path.starts_with('/')) return;
+    for (; !path.empty() && parents_.insert(path).second; path.resize(path.rfind('/')))
+      add(place_of(path));
+  }
+
+  void add_parents(const std::string& path) { add_with_parents(path.substr(0, path.rfind('/'))); }
+
+  // Such a file does not travel. Its path may have come to lead to another since. If it leads to
+  // nothing here, the process may be on its way back to the host that has it.
+  void add_seen(const SeenFile& file) {
+    const std::string place = place_of(path_of(file));
+    const bool follows_link = file.follows_link != 0;
+    const auto status = reader_.status_of(place, follows_link);
+    if (!status) {
+      absent_.push_back({.place = place,
+                         .follows_link = follows_link,
+                         .virtual_id = file.virtual_id,
+                         .type = file.type});
+    } else if (known_.map.to_virtual(id_of(*status)) == file.virtual_id &&
+               add(place, follows_link, *status) && S_ISREG(status->stx_mode)) {
+      known_.files.back().size = status->stx_size;
+    }
+  }
+
+  KnownFiles finish() && {
+    std::ranges::move(absent_, std::back_inserter(known_.files));
+    return std::move(known_);
+  }
+
+ private:
+  bool add(const std::string& place, bool follows_link, const struct statx& status) {
+    const FileId real = id_of(status);
+    if (!ids_.insert(real).second) return false;
+    known_.files.push_back({.place = place,
+                            .follows_link = follows_link,
+                            .networked = reader_.is_networked(place, real.device),
+                            .virtual_id = known_.map.to_virtual(real),
+                            .real = real,
+                            .type = status.stx_mode & std::uint32_t{S_IFMT}});
+    return true;
+  }
+
+  PlaceReader reader_;
+  KnownFiles known_;
+  std::vector<KnownFile> absent_;
+  std::set<FileId> ids_;
+  std::set<std::string> parents_;
+};
+
+void add_file_list(const FileList& list, Collector& collector) {
+  for (FileIndex index = 0; index < list.files.size(); ++index)
+    collector.add_listed(index, list.files[index]);
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named) collector.add_parents(file.path);
+  }
+  for (const OwnFolder& folder : list.folders) collector.add_with_parents(folder.file.path);
+}
+
+void add_scratch_folder(int pid, Collector& collector) {
+  const std::string root = seen_by(pid, scratch_mount);
+  std::error_code error;
+  std::filesystem::recursive_directory_iterator entry(root, error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
+    const std::string path = scratch_mount + entry->path().native().substr(root.size());
+    if (path == notes_folder) entry.disable_recursion_pending();
+    collector.add(place_of(path), false);
+  }
+}
+
+// One directory is enough to find a whole networked file system again.
+Result<> add_seen_files(const GuestMemory& guest, Collector& collector) {
+  for (const SeenFile& file : FERRY_TRY(guest.first_on_each_device()))
+    collector.add_parents(path_of(file) + (file.networked != 0 ? "/" : ""));
+  for (const SeenFile& file : FERRY_TRY(guest.seen_files())) collector.add_seen(file);
+  return {};
+}
+
+Result<> check_no_library(const FileList& list) {
+  const auto is_library = [](const File& file) {
+    return file.executed && file.path.ends_with("/libferry.so");
+  };
+  if (std::ranges::none_of(list.files, is_library)) return {};
+  return fail("ferry's library could not map {} bytes at {:#x} in it; raise `ulimit -v`",
+              sizeof(GuestState), guest_state_address);
+}
+
+}  // namespace
+
+Result<PlaceReader> PlaceReader::open(int pid) {
+  return PlaceReader(pid, FERRY_TRY(open_file(proc_path(pid, ""), O_PATH | O_DIRECTORY)));
+}
+
+std::optional<struct statx> PlaceReader::status_of(const std::string& place,
+                                                   bool follows_link) const {
+  struct statx status{};
+  const int flags = AT_STATX_DONT_SYNC | (follows_link ? 0 : AT_SYMLINK_NOFOLLOW);
+  if (statx(process_.get(), place.c_str(), flags, STATX_TYPE | STATX_INO | STATX_SIZE, &status) !=
+      0)
+    return std::nullopt;
+  return status;
+}
+
+bool PlaceReader::is_networked(const std::string& place, std::uint64_t device) {
+  const auto [entry, is_new] = networked_.try_emplace(device);
+  if (is_new) entry->second = image::is_networked(proc_path(pid_, place));
+  return entry->second;
+}
+
+Result<std::optional<KnownFiles>> capture_known_files(int pid, const RemoteMemory& memory,
+                                                      const FileList& list,
+                                                      const std::string& working_directory) {
+  const std::optional<GuestMemory> guest = GuestMemory::find(memory);
+  if (!guest) return check_no_library(list).map([] { return std::optional<KnownFiles>(); });
+  if (guest->usage().tree_walks > 0)
+    return fail_transient("it is walking a directory tree with ftw, nftw, fts or scandir");
+  Collector collector(FERRY_TRY(PlaceReader::open(pid)), FERRY_TRY(guest->read_map()));
+  collector.add_with_parents(working_directory);
+  collector.add(place_of("/"));
+  collector.add_with_parents(scratch_mount);
+  add_file_list(list, collector);
+  for (const int number : FERRY_TRY(list_proc(pid, "fd")))
+    collector.add(fmt::format("fd/{}", number));
+  add_scratch_folder(pid, collector);
+  FERRY_TRY(add_seen_files(*guest, collector));
+  return std::move(collector).finish();
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,49 @@
+// The files whose device and inode numbers a process may remember.
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "image/file_ids/id_map.h"
+#include "image/files/verdict.h"
+#include "image/trace/remote_memory.h"
+
+namespace ferry::image {
+
+struct KnownFile {
+  std::variant<FileIndex, std::string> place;  // in the file list, or relative to /proc/PID
+  bool follows_link = true;
+  bool networked = false;
+  FileId virtual_id;
+  std::optional<FileId> real;         // at the source, unless it lacks the file
+  std::uint32_t type = 0;             // S_IFMT of its mode
+  std::optional<std::uint64_t> size;  // that another host's file must have to count as this one
+};
+
+struct KnownFiles {
+  IdMap map;  // the source's
+  std::vector<KnownFile> files;
+};
+
+// Of a stopped process. Nothing if ferry's library is not in it.
+Result<std::optional<KnownFiles>> capture_known_files(int pid, const RemoteMemory& memory,
+                                                      const FileList& list,
+                                                      const std::string& working_directory);
+
+// Finds a KnownFile::place on either host. Each answer is from the kernel's cache.
+class PlaceReader {
+ public:
+  static Result<PlaceReader> open(int pid);
+
+  std::optional<struct statx> status_of(const std::string& place, bool follows_link) const;
+  bool is_networked(const std::string& place, std::uint64_t device);
+
+ private:
+  PlaceReader(int pid, Fd process) : pid_(pid), process_(std::move(process)) {}
+
+  int pid_;
+  Fd process_;
+  std::map<std::uint64_t, bool> networked_;  // by device
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,14 @@
+// The dynamic loader remembers the real id of each library. With the source's ids dlopen would load
+// a library twice, or take a new library for one that it has.
+#pragma once
+
+#include "image/file_ids/id_map.h"
+#include "image/trace/remote_memory.h"
+
+namespace ferry::image {
+
+// `pairs` has the loaded libraries among it.
+Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map,
+                           const std::vector<IdPair>& pairs);
+
+}  // namespace ferry::image

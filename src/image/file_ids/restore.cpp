@@ -1,0 +1,104 @@
+#include "image/file_ids/restore.h"
+
+#include <fcntl.h>
+
+#include <climits>
+
+#include "image/file_ids/guest_memory.h"
+#include "image/file_ids/loader.h"
+#include "image/files/client_cache.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+class Matcher {
+ public:
+  Matcher(const Landing& files, PlaceReader reader, bool on_source_machine)
+      : files_(files), reader_(std::move(reader)), on_source_machine_(on_source_machine) {}
+
+  Result<std::vector<IdPair>> match_all(const std::vector<KnownFile>& files) {
+    std::vector<IdPair> pairs;
+    for (const KnownFile& file : files) {
+      if (const auto* index = std::get_if<FileIndex>(&file.place)) {
+        pairs.push_back(FERRY_TRY(match(file, *index)));
+      } else if (const auto pair = match(file, std::get<std::string>(file.place))) {
+        pairs.push_back(*pair);
+      }
+    }
+    return pairs;
+  }
+
+ private:
+  Result<IdPair> match(const KnownFile& file, FileIndex index) const {
+    const struct stat status = FERRY_TRY(files_.status_of(index));
+    return pair_of(file, id_of(status), file.networked);
+  }
+
+  std::optional<IdPair> match(const KnownFile& file, const std::string& place) {
+    const auto status = reader_.status_of(place, file.follows_link);
+    if (!status || (status->stx_mode & S_IFMT) != file.type) return std::nullopt;
+    if (file.size && *file.size != status->stx_size) return std::nullopt;
+    const FileId real = id_of(*status);
+    return pair_of(file, real, file.networked || reader_.is_networked(place, real.device));
+  }
+
+  // A file server's own disk is networked for its clients alone.
+  IdPair pair_of(const KnownFile& file, FileId real, bool networked_on_either) const {
+    const bool same_file_system =
+        file.real && ((on_source_machine_ && real.device == file.real->device) ||
+                      (networked_on_either && real.inode == file.real->inode));
+    return {file.virtual_id, file.real, real, same_file_system};
+  }
+
+  const Landing& files_;
+  PlaceReader reader_;
+  bool on_source_machine_;
+};
+
+// Stops at the end of the string, or of the memory.
+std::string read_path(const RemoteMemory& memory, Address address) {
+  std::string path;
+  while (path.size() < PATH_MAX && path.find('\0') == path.npos) {
+    std::string part(page_bytes - (address + path.size()) % page_bytes, '\0');
+    if (!memory.read(address + path.size(), std::as_writable_bytes(std::span(part)))) break;
+    path += part;
+  }
+  return path.substr(0, path.find('\0'));
+}
+
+// A call that was about to enter the kernel is past the library's own check.
+Result<> revalidate_pending_paths(int pid, const RemoteMemory& memory, const GuestMemory& guest,
+                                  const std::string& working_directory) {
+  Revalidator revalidator;
+  for (const PendingPath& pending : FERRY_TRY(guest.pending_paths())) {
+    const std::string name = read_path(memory, pending.name);
+    const std::string folder =
+        pending.folder == AT_FDCWD
+            ? working_directory
+            : read_link(proc_path(pid, fmt::format("fd/{}", pending.folder))).value_or("");
+    revalidator.revalidate(name.starts_with('/') ? name : fmt::format("{}/{}", folder, name));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> restore_file_ids(const Process::State& process, const RemoteMemory& memory,
+                          const Landing& files, const Image& image) {
+  if (!image.known_files) return {};
+  const int pid = process.kept->pid();
+  const std::optional<GuestMemory> guest = GuestMemory::find(memory);
+  if (!guest) return fail("the destination cannot read the memory of ferry's library");
+  const Duration lifetime = FERRY_TRY(client_cache_lifetime(pid));
+  if (lifetime > 0s)
+    FERRY_TRY(revalidate_pending_paths(pid, memory, *guest, image.belongings.working_directory));
+  Matcher matcher(files, FERRY_TRY(PlaceReader::open(pid)),
+                  image.belongings.files.boot_id == boot_id());
+  const std::vector<IdPair> pairs = FERRY_TRY(matcher.match_all(image.known_files->files));
+  FERRY_TRY(update_loader_ids(memory, guest->usage().first_link_map, pairs));
+  return guest->write_map(pid, map_after_move(image.known_files->map, pairs),
+                          read_clocks(process.identity->clocks).monotonic + lifetime);
+}
+
+}  // namespace ferry::image

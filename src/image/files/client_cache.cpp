@@ -1,0 +1,57 @@
+#include "image/files/client_cache.h"
+
+#include "image/files/revalidate.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+// NFS's default. A FUSE mount does not show its own, which is usually a second.
+constexpr Duration default_lifetime = 60s;
+
+// "n0:/ /home nfs4 rw,acregmax=600 0 0", in words.
+std::vector<std::vector<std::string_view>> caching_mounts(std::string_view mounts) {
+  std::vector<std::vector<std::string_view>> found;
+  for (const std::string_view line : lines_of(mounts)) {
+    auto words = words_of(line);
+    const std::string_view type = words.size() > 3 ? words[2] : "";
+    if (type == "nfs" || type == "nfs4" || type == "fuse" || type.starts_with("fuse."))
+      found.push_back(std::move(words));
+  }
+  return found;
+}
+
+Duration option_in(std::string_view options, std::string_view label) {
+  const std::size_t start = options.find(label);
+  if (start == options.npos) return default_lifetime;
+  return std::chrono::seconds(leading_number(options.substr(start + label.size())));
+}
+
+}  // namespace
+
+Result<Duration> client_cache_lifetime(int pid) {
+  const std::string mounts = FERRY_TRY(read_proc(pid, "mounts"));
+  Duration lifetime{};
+  for (const auto& words : caching_mounts(mounts)) {
+    lifetime = std::max(
+        {lifetime, 1s + option_in(words[3], "acregmax="), 1s + option_in(words[3], "acdirmax=")});
+  }
+  return lifetime;
+}
+
+void Revalidator::revalidate(const std::string& path) {
+  PathRevalidation(AT_FDCWD, path.c_str(), done_).run();
+}
+
+void revalidate_paths(const FileList& list, const std::vector<std::string>& other_paths) {
+  if (client_cache_lifetime(getpid()) == Duration()) return;
+  Revalidator revalidator;
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named) revalidator.revalidate(file.path);
+  }
+  for (const OwnFolder& folder : list.folders) revalidator.revalidate(folder.file.path);
+  for (const Link& link : list.links) revalidator.revalidate(link.path);
+  for (const std::string& path : other_paths) revalidator.revalidate(path);
+}
+
+}  // namespace ferry::image

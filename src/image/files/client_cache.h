@@ -1,0 +1,27 @@
+// The hosts' part in showing a moved process no older state of a file server than it saw before.
+// The preloaded library does the rest: see revalidate.h.
+#pragma once
+
+#include <set>
+
+#include "image/file_ids/file_id.h"
+#include "image/files/verdict.h"
+
+namespace ferry::image {
+
+// How long the mounts of a process may answer from their cache. Zero if none does.
+Result<Duration> client_cache_lifetime(int pid);
+
+// At the destination. Asks the server about each file or directory once.
+class Revalidator {
+ public:
+  void revalidate(const std::string& path);
+
+ private:
+  std::set<FileId> done_;
+};
+
+// Before the destination looks at any of these paths.
+void revalidate_paths(const FileList& list, const std::vector<std::string>& other_paths);
+
+}  // namespace ferry::image

@@ -1,0 +1,160 @@
+// Preloaded into the program: the C library's ways to list a directory or walk a tree, with virtual
+// inode numbers. A process is moved in the middle of a listing only if both hosts see the
+// directory.
+#include <dirent.h>
+#include <fts.h>
+#include <ftw.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
+#include "image/guest/state.h"
+
+using namespace ferry::image;
+
+namespace {
+
+template <class Entry>
+Entry* translated(int folder, const char* name, Entry* entry) {
+  if (entry == nullptr) return entry;
+  const KeptErrno kept;
+  const std::uint64_t real_inode = entry->d_ino;
+  for (std::uint64_t moves = 0; moves != move_count();) {
+    moves = move_count();
+    struct statx status{};
+    syscall(SYS_statx, folder, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
+    entry->d_ino = to_virtual({id_of(status).device, real_inode}).inode;
+  }
+  return entry;
+}
+
+class TreeWalk {
+ public:
+  TreeWalk() { begin_tree_walk(); }
+  TreeWalk(const TreeWalk&) = delete;
+  ~TreeWalk() { end_tree_walk(); }
+};
+
+template <class Entry, class Scan>
+int scan_translated(int folder, const char* name, Entry*** entries, Scan scan) {
+  const TreeWalk walk;
+  const FreshPath fresh(folder, name);
+  const int count = scan();
+  for (int i = 0; i < count; ++i) translated(folder, name, (*entries)[i]);
+  return count;
+}
+
+// ftw and nftw pass no context to their callback.
+template <class Status, class... Rest>
+struct Visitor {
+  using Function = int (*)(const char*, const Status*, Rest...);
+  static inline thread_local Function current = nullptr;
+
+  static int visit(const char* path, const Status* real, Rest... rest) {
+    Status status = *real;
+    const FileId id = to_virtual({status.st_dev, status.st_ino});
+    status.st_dev = id.device;
+    status.st_ino = id.inode;
+    return current(path, &status, rest...);
+  }
+};
+
+template <class Status, class... Rest, class Walk>
+int walk_translated(const char* root, int (*visit)(const char*, const Status*, Rest...),
+                    Walk walk) {
+  using Translator = Visitor<Status, Rest...>;
+  const TreeWalk guard;
+  const FreshPath fresh(root);
+  const auto outer = std::exchange(Translator::current, visit);
+  const int result = walk(&Translator::visit);
+  Translator::current = outer;
+  return result;
+}
+
+template <class Open>
+auto* open_walk(char* const* roots, Open open) {
+  begin_tree_walk();
+  for (char* const* root = roots; *root != nullptr; ++root) const FreshPath fresh(*root);
+  auto* const walk = open();
+  if (walk == nullptr) end_tree_walk();
+  return walk;
+}
+
+// fts returns a directory twice, so its numbers are fetched anew and not translated in place.
+template <class Entry>
+Entry* with_virtual_id(int options, Entry* entry) {
+  if (entry == nullptr || move_count() == 0 || (options & FTS_NOSTAT) != 0) return entry;
+  if (entry->fts_info == FTS_NS) return entry;
+  const KeptErrno kept;
+  const int flags = S_ISLNK(entry->fts_statp->st_mode) ? AT_SYMLINK_NOFOLLOW : 0;
+  if (struct stat status{}; fstatat(AT_FDCWD, entry->fts_accpath, &status, flags) == 0) {
+    entry->fts_statp->st_dev = status.st_dev;
+    entry->fts_statp->st_ino = status.st_ino;
+  }
+  return entry;
+}
+
+}  // namespace
+
+#define FERRY_DIRECTORY_CALLS(size)                                                                \
+  dirent##size* readdir##size(DIR* listing) {                                                      \
+    dirent##size* const entry = FERRY_NEXT(readdir##size)(listing);                                \
+    return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;                     \
+  }                                                                                                \
+  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
+    const int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                         \
+    if (error == 0) translated(dirfd(listing), "", *entry);                                        \
+    return error;                                                                                  \
+  }                                                                                                \
+  int scandirat##size(int folder, const char* name, dirent##size*** entries,                       \
+                      int (*filter)(const dirent##size*),                                          \
+                      int (*order)(const dirent##size**, const dirent##size**)) {                  \
+    return scan_translated(folder, name, entries, [&] {                                            \
+      return FERRY_NEXT(scandirat##size)(folder, name, entries, filter, order);                    \
+    });                                                                                            \
+  }                                                                                                \
+  int scandir##size(const char* name, dirent##size*** entries, int (*filter)(const dirent##size*), \
+                    int (*order)(const dirent##size**, const dirent##size**)) {                    \
+    return scandirat##size(AT_FDCWD, name, entries, filter, order);                                \
+  }                                                                                                \
+  int ftw##size(const char* root, __ftw##size##_func_t visit, int depth) {                         \
+    return walk_translated(root, visit,                                                            \
+                           [&](auto own) { return FERRY_NEXT(ftw##size)(root, own, depth); });     \
+  }                                                                                                \
+  int nftw##size(const char* root, __nftw##size##_func_t visit, int depth, int flags) {            \
+    return walk_translated(root, visit, [&](auto own) {                                            \
+      return FERRY_NEXT_VERSION(nftw##size, "GLIBC_2.3.3")(root, own, depth, flags);               \
+    });                                                                                            \
+  }                                                                                                \
+  FTS##size* fts##size##_open(char* const* roots, int options,                                     \
+                              int (*order)(const FTSENT##size**, const FTSENT##size**)) {          \
+    return open_walk(roots, [&] { return FERRY_NEXT(fts##size##_open)(roots, options, order); });  \
+  }                                                                                                \
+  FTSENT##size* fts##size##_read(FTS##size* walk) {                                                \
+    return with_virtual_id(walk->fts_options, FERRY_NEXT(fts##size##_read)(walk));                 \
+  }                                                                                                \
+  int fts##size##_close(FTS##size* walk) {                                                         \
+    end_tree_walk();                                                                               \
+    return FERRY_NEXT(fts##size##_close)(walk);                                                    \
+  }
+
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"  // readdir_r
+#pragma GCC visibility push(default)
+extern "C" {
+
+FERRY_DIRECTORY_CALLS()
+FERRY_DIRECTORY_CALLS(64)
+
+ssize_t getdents64(int folder, void* buffer, size_t capacity) noexcept {
+  const ssize_t size = FERRY_NEXT(getdents64)(folder, buffer, capacity);
+  for (ssize_t offset = 0; offset < size;) {
+    auto* const entry = reinterpret_cast<dirent64*>(static_cast<char*>(buffer) + offset);
+    offset += translated(folder, "", entry)->d_reclen;
+  }
+  return size;
+}
+}
+#pragma GCC visibility pop

@@ -1,0 +1,65 @@
+// After a move, and until the host's cached entries have expired, each path is revalidated before
+// its first use.
+#include <ctime>
+
+#include "base/kernel_time.h"
+#include "image/files/revalidate.h"
+#include "image/guest/kept_errno.h"
+#include "image/guest/state.h"
+
+namespace ferry::image {
+namespace {
+
+// The files that have been revalidated on this host. To forget one costs only a request.
+class Revalidated {
+ public:
+  bool contains(FileId id) const { return slot_of(id) == key_of(id); }
+  void insert(FileId id) const { slot_of(id) = key_of(id); }
+
+ private:
+  static std::atomic<std::uint64_t>& slot_of(FileId id) {
+    static std::array<std::atomic<std::uint64_t>, 8192> slots;
+    return slots[hash_of(id) % slots.size()];
+  }
+  std::uint64_t key_of(FileId id) const { return hash_of({moves_, hash_of(id)}); }
+
+  std::uint64_t moves_ = move_count();
+};
+
+bool cache_may_be_outdated() {
+  if (move_count() == 0) return false;
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return to_duration(now) < guest_state()->ids.header.revalidate_until;
+}
+
+// Its stack frame is large.
+[[gnu::noinline]] void revalidate(int folder, const char* name) {
+  const KeptErrno kept;
+  // A bad address must give the caller EFAULT, and no signal.
+  if (syscall(SYS_faccessat, -1, name, F_OK) != 0 && errno == EFAULT) return;
+  if (*name == '\0') return;
+  Revalidated done;
+  PathRevalidation(folder, name, done).run();
+}
+
+}  // namespace
+
+void revalidate_if_needed(int folder, const char* name) {
+  if (cache_may_be_outdated()) revalidate(folder, name);
+}
+
+// If the process moves after the path is listed as pending, the destination revalidates it.
+FreshPath::FreshPath(int folder, const char* name) {
+  GuestState* const state = guest_state();
+  if (state == nullptr || name == nullptr) return;
+  pending_ = &state->pending[std::atomic_ref(state->usage.pending_count)++ % state->pending.size()];
+  *pending_ = {folder, reinterpret_cast<Address>(name)};
+  revalidate_if_needed(folder, name);
+}
+
+FreshPath::~FreshPath() {
+  if (pending_ != nullptr) pending_->name = 0;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,105 @@
+// Preloaded into the program: the C library's stat functions, with virtual device and inode
+// numbers.
+#include <sys/stat.h>
+
+#include "image/guest/next.h"
+#include "image/guest/state.h"
+
+using namespace ferry::image;
+
+namespace {
+
+void set_id(struct stat& status, FileId id) {
+  status.st_dev = id.device;
+  status.st_ino = id.inode;
+}
+
+void set_id(struct statx& status, FileId id) {
+  status.stx_dev_major = major(id.device);
+  status.stx_dev_minor = minor(id.device);
+  status.stx_ino = id.inode;
+}
+
+mode_t mode_of(const struct stat& status) {
+  return status.st_mode;
+}
+
+mode_t mode_of(const struct statx& status) {
+  return status.stx_mode;
+}
+
+// On x86-64 these are one type under two names.
+struct stat* plain(struct stat64* status) {
+  static_assert(sizeof(struct stat) == sizeof(struct stat64));
+  return reinterpret_cast<struct stat*>(status);
+}
+
+struct stat* plain(struct stat* status) {
+  return status;
+}
+
+Location location_at(int folder, const char* name, int flags) {
+  return {folder, name, (flags & AT_SYMLINK_NOFOLLOW) == 0};
+}
+
+// Asks again if the process has moved meanwhile: the answer is another host's.
+template <class Status, class Ask>
+int translated(const Location& location, Status* status, Ask ask) {
+  const FreshPath fresh(location.folder, location.name);
+  for (;;) {
+    const std::uint64_t moves = move_count();
+    const int result = ask();
+    if (result == 0) {
+      set_id(*status, to_virtual(id_of(*status)));
+      record_seen(id_of(*status), mode_of(*status), location);
+    }
+    if (move_count() == moves) return result;
+  }
+}
+
+}  // namespace
+
+// Programs built before glibc 2.33 call the __xstat kind, whose first argument never varied.
+#define FERRY_STAT_CALLS(size)                                                                     \
+  int stat##size(const char* name, struct stat##size* status) noexcept {                           \
+    return translated(location_at(AT_FDCWD, name, 0), plain(status),                               \
+                      [&] { return FERRY_NEXT(stat##size)(name, status); });                       \
+  }                                                                                                \
+  int lstat##size(const char* name, struct stat##size* status) noexcept {                          \
+    return translated(location_at(AT_FDCWD, name, AT_SYMLINK_NOFOLLOW), plain(status),             \
+                      [&] { return FERRY_NEXT(lstat##size)(name, status); });                      \
+  }                                                                                                \
+  int fstat##size(int file, struct stat##size* status) noexcept {                                  \
+    return translated({file}, plain(status),                                                       \
+                      [&] { return FERRY_NEXT(fstat##size)(file, status); });                      \
+  }                                                                                                \
+  int fstatat##size(int folder, const char* name, struct stat##size* status, int flags) noexcept { \
+    return translated(location_at(folder, name, flags), plain(status),                             \
+                      [&] { return FERRY_NEXT(fstatat##size)(folder, name, status, flags); });     \
+  }                                                                                                \
+  int __xstat##size(int, const char* name, struct stat##size* status) noexcept {                   \
+    return stat##size(name, status);                                                               \
+  }                                                                                                \
+  int __lxstat##size(int, const char* name, struct stat##size* status) noexcept {                  \
+    return lstat##size(name, status);                                                              \
+  }                                                                                                \
+  int __fxstat##size(int, int file, struct stat##size* status) noexcept {                          \
+    return fstat##size(file, status);                                                              \
+  }                                                                                                \
+  int __fxstatat##size(int, int folder, const char* name, struct stat##size* status,               \
+                       int flags) noexcept {                                                       \
+    return fstatat##size(folder, name, status, flags);                                             \
+  }
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+FERRY_STAT_CALLS()
+FERRY_STAT_CALLS(64)
+
+int statx(int folder, const char* name, int flags, unsigned mask, struct statx* status) noexcept {
+  return translated(location_at(folder, name, flags), status,
+                    [&] { return FERRY_NEXT(statx)(folder, name, flags, mask, status); });
+}
+}
+#pragma GCC visibility pop
