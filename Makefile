@@ -10,6 +10,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
 .PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale audit audit-short asan fuzz
+.PHONY: lab lab-short
 
 all:
 	@scripts/install-packages build
@@ -46,14 +47,14 @@ scale: examples
 	@$(PYTHON) bench/scale/run --build $(BUILD) $(SCALE)
 
 everything:
-	@scripts/install-packages build examples test
+	@scripts/install-packages build examples test lab
 	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
 # The system tests mostly wait, so a large machine does the rest beside them.
 test: everything
 	@$(MAKE) -j $$(($$(nproc) < 16 ? 1 : 2)) --output-sync=target \
-		system unit verify lint sanitize audit-short
+		system unit verify lint sanitize audit-short lab-short
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
@@ -78,6 +79,13 @@ plant-bugs: everything
 system: everything
 	@scripts/fetch-promtool $(BUILD)/tools
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(($$(nproc) / 3 + 1))
+
+# Each worker boots guests of its own, and its tests share them.
+lab: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/lab -n $$(($$(nproc) < 24 ? $$(nproc) / 6 + 1 : 4))
+
+lab-short: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/lab -m short
 
 # The cases wait far more than they compute.
 matrix: everything

@@ -60,10 +60,10 @@ class Job(Running):
 class Ferry:
     """Root's tests run ferry as the user nobody, unless `privileged`: ferry must need no rights."""
 
-    def __init__(self, privileged=False, program=FERRY):
+    def __init__(self, privileged=False, program=FERRY, parent=None):
         self.program = program
         self.unprivileged = not privileged and _can_become_nobody()
-        self.root = self.give(Path(tempfile.mkdtemp(prefix="ferry-test-")))
+        self.root = self.give(Path(tempfile.mkdtemp(prefix="ferry-test-", dir=parent)))
         self.home, self.temporary, self.folder, self._logs = (
             self.make_folder(self.root / name) for name in ("home", "tmp", "work", "logs"))
         self.environment = {**os.environ, "FERRY_HOME": str(self.home), "HOME": str(self.folder),
@@ -90,9 +90,12 @@ class Ferry:
         # The folder is entered last: entering a host's mounts leaves it.
         words = [*inside, *(AS_NOBODY if self.unprivileged else []),
                  "env", f"--chdir={cwd or self.folder}", *command]
+        return kind(words, self._log_stem(command), env={**self.environment, **(env or {})}, **options)
+
+    def _log_stem(self, command):
         stem = self._logs / f"{next(self._numbers):06}"
         stem.write_text(" ".join(map(str, command)))
-        return kind(words, stem, env={**self.environment, **(env or {})}, **options)
+        return stem
 
     def transcript(self, lines=30):
         """The last that each program said on its standard error, for a test that has failed."""
