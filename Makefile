@@ -13,7 +13,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 .PHONY: lab lab-short
 
 all:
-	@scripts/install-packages build
+	@scripts/install-packages --check build
 	@$(call configure,OFF,OFF)
 	@cmake --build $(BUILD)
 

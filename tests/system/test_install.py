@@ -1,5 +1,6 @@
 """What `cmake --install` and CPack make works wherever it is put, and is documented in full."""
 
+import os
 import re
 import subprocess
 
@@ -94,3 +95,24 @@ def test_every_installed_binary_is_hardened(prefix):
         for mark in ("BIND_NOW", "GNU_RELRO", r"GNU_STACK .* RW ", r"UND __stack_chk_fail\b",
                      r"UND __\w+_chk\b"):
             assert re.search(mark, listing), f"{path.name} lacks {mark}"
+
+
+@pytest.mark.parametrize("target, installs", [("all", False), ("install", False), ("demo", True),
+                                              ("test", True)])
+def test_only_the_demo_and_the_tests_install_packages(tmp_path, target, installs):
+    """On a host that lacks libzstd-dev, and where whatever would change it is logged and fails."""
+    log = tmp_path / "log"
+    log.touch()
+    tools = {"dpkg-query": 'case "$*" in *libzstd-dev) exit 1;; esac; printf installed',
+             **{name: f'echo {name} "$@" >> {log}; exit 1' for name in ("sudo", "apt-get", "cmake")}}
+    for name, script in tools.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    made = subprocess.run(["make", target], cwd=SOURCE, text=True, capture_output=True,
+                          env={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    assert made.returncode != 0
+    if installs:
+        assert "apt-get" in log.read_text()
+    else:
+        assert log.read_text() == ""
+        assert "apt-get install --no-install-recommends libzstd-dev\n" in made.stderr
