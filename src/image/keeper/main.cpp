@@ -74,18 +74,19 @@ class Keeper {
     return std::move(descriptors);
   }
 
-  // The last keeper there may remove the parent at any moment, as it cleans up.
+  // The last keeper there may remove the parent at any moment, as it cleans up, and another user
+  // may then take its name. So the folder that is checked is the one that is used, by descriptor.
   Result<> make_scratch_folder() {
-    const std::string parent = std::filesystem::path(orders_.scratch_folder).parent_path();
+    const std::filesystem::path path = orders_.scratch_folder;
+    const std::string parent = path.parent_path();
     for (int attempt = 0; attempt < 3; ++attempt) {
       FERRY_TRY(make_private_folders(parent));
+      scratch_lock_.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
       struct stat status{};
-      if (lstat(parent.c_str(), &status) == 0 && status.st_uid != geteuid()) {
-        return fail("{} belongs to user {}", parent, status.st_uid);
-      }
-      scratch_lock_.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+      if (!scratch_lock_ || fstat(scratch_lock_.get(), &status) != 0) continue;
+      if (status.st_uid != geteuid()) return fail("{} belongs to user {}", parent, status.st_uid);
       flock(scratch_lock_.get(), LOCK_SH);
-      if (scratch_lock_ && mkdir(orders_.scratch_folder.c_str(), S_IRWXU) == 0) return {};
+      if (mkdirat(scratch_lock_.get(), path.filename().c_str(), S_IRWXU) == 0) return {};
     }
     return fail_errno("cannot make a scratch folder in {}", parent);
   }
