@@ -31,12 +31,15 @@ Result<net::Key> read_key(const std::string& file) {
   return net::Key::from_hex(as_text(digits));
 }
 
+// srun gives every agent the same arguments.
+std::string node_name(const Options& options) {
+  const char* slurm_name = options.one_job ? std::getenv("SLURMD_NODENAME") : nullptr;
+  return options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
+}
+
 // Fails if whoever started this agent has gone, and then no job will come.
 Result<> tell_launcher(const Options& options, std::uint16_t port) {
-  const char* slurm_name = std::getenv("SLURMD_NODENAME");
-  const std::string name =
-      options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
-  const std::string line = fmt::format("{} {} {}\n", agent_announcement, name, port);
+  const std::string line = fmt::format("{} {} {}\n", agent_announcement, node_name(options), port);
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(line)));
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
   dup2(nothing.get(), STDIN_FILENO);
@@ -68,7 +71,7 @@ Result<int> serve(const Options& options) {
   using Tenure = agent::Daemon::Tenure;
   net::Loop loop;
   agent::Daemon node(loop, std::move(socket), root_key,
-                     options.one_job ? Tenure::one_job : Tenure::standing);
+                     options.one_job ? Tenure::one_job : Tenure::standing, node_name(options));
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
   // Batch systems send these to every process of a job, and they are meant for the program.
   const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2, SIGHUP}, [](int) {});
@@ -88,7 +91,8 @@ Action declare_agent(Syntax& syntax) {
       "The key shared with 'ferry run'; - reads standard input (default $FERRY_HOME/key)");
   syntax.flag("--background", options->background, "Return once it listens, and go on as a daemon");
   syntax.flag("--one-job", options->one_job, "For launchers: print the port, serve one job, exit");
-  syntax.option("--name", "NAME", options->name, "For launchers: the name to print with the port");
+  syntax.option("--name", "NAME", options->name,
+                "Serve only as the node of this name; needed behind NAT or a forwarded port");
   return [options] { return serve(*options); };
 }
 

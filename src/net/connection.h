@@ -31,6 +31,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     send_bytes(topic, encode(message));
   }
   std::size_t queued_bytes() const { return queued_bytes_; }
+  std::string local_endpoint() const { return net::local_endpoint(socket_.fd()); }
 
  private:
   void read_soon();

@@ -9,10 +9,11 @@ class Call {
  public:
   Call(Loop& loop, const Address& address, const Credentials& credentials, const Introduction& own,
        Duration timeout, std::function<void(Result<TlsSocket>)> done, Packets packets)
-      : credentials_(credentials), done_(std::move(done)), timer_(loop) {
+      : claim_{credentials.key}, done_(std::move(done)), timer_(loop) {
     const Instant deadline = Clock::now() + timeout;
-    const auto on_connected = [=, this, &loop](Result<Fd> socket) {
+    const auto on_connected = [=, this, &loop, job = credentials.job](Result<Fd> socket) {
       if (!socket) return finish(tl::unexpected(socket.error()));
+      claim_.callee = Callee::of(job, address, socket->get());
       shake_hands(loop, std::move(*socket), own, to_string(address), deadline);
     };
     connecting_ = connect_to(loop, address, timeout, on_connected, packets);
@@ -24,7 +25,7 @@ class Call {
     timer_.at(deadline, [=, this] {
       finish(tl::unexpected(Error{address + " accepts connections but is silent", ETIMEDOUT}));
     });
-    handshake_.emplace(loop, TlsSocket::client(std::move(socket), &credentials_), own,
+    handshake_.emplace(loop, TlsSocket::client(std::move(socket), &claim_), own,
                        [=, this](Result<Introduced> outcome) {
                          if (outcome) return finish(std::move(outcome->socket));
                          outcome.error().message.insert(0, address + ": ");
@@ -38,7 +39,7 @@ class Call {
     std::exchange(done_, nullptr)(std::move(outcome));
   }
 
-  Credentials credentials_;
+  TlsSocket::Claim claim_;
   std::function<void(Result<TlsSocket>)> done_;
   Timer timer_;
   Pending connecting_;

@@ -69,14 +69,14 @@ class Listener::Visitor {
     const Handlers& handlers = listener_.handlers_;
     const Introduction& who = caller.other;
     if (who.role == Introduction::Role::stream) {
-      return handlers.on_stream(doorkeeper_.job, who.node, who.ticket,
+      return handlers.on_stream(doorkeeper_.callee, who.node, who.ticket,
                                 make_stream(std::move(caller.socket)));
     }
     auto connection = std::make_shared<Connection>(listener_.loop_, std::move(caller.socket));
     if (who.role == Introduction::Role::node) {
-      return handlers.on_node(doorkeeper_.job, who.node, std::move(connection));
+      return handlers.on_node(doorkeeper_.callee, who.node, std::move(connection));
     }
-    handlers.on_command(doorkeeper_.job, std::move(connection));
+    handlers.on_command(doorkeeper_.callee, std::move(connection));
   }
 
   // The visitor lives on only as long as the result is kept.

@@ -15,11 +15,12 @@ constexpr std::size_t link_hello_bytes = 128;
 
 class Listener {
  public:
-  // All but the last have proved the key of `job`, which need not be the job that runs here.
+  // All but the last have proved the key of the callee's job. That need not be the job that runs
+  // here, nor the callee this node.
   struct Handlers {
-    std::function<void(JobId job, NodeId caller, std::shared_ptr<Connection>)> on_node;
-    std::function<void(JobId job, std::shared_ptr<Connection>)> on_command;
-    std::function<void(JobId job, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>)>
+    std::function<void(const Callee&, NodeId caller, std::shared_ptr<Connection>)> on_node;
+    std::function<void(const Callee&, std::shared_ptr<Connection>)> on_command;
+    std::function<void(const Callee&, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>)>
         on_stream;
     std::function<void(Fd socket, ByteView unchecked_hello)> on_link;
   };

@@ -44,6 +44,24 @@ bool is_narrow(Loop& loop, const Address& address) {
   return path != loop.state().narrow_paths.end() && !path->second.expired();
 }
 
+// `get_name` is getsockname or getpeername.
+template <class GetName>
+std::string describe_endpoint(int socket, GetName get_name) {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  if (get_name(socket, endpoint.data(), &size) != 0) return "";
+  asio::ip::address ip = endpoint.address();
+  if (ip.is_v6() && ip.to_v6().is_v4_mapped()) {
+    ip = asio::ip::make_address_v4(asio::ip::v4_mapped, ip.to_v6());
+  } else if (ip.is_v6()) {
+    ip = asio::ip::address_v6(ip.to_v6().to_bytes());  // without the scope, which is a host's own
+  }
+  std::string text = to_string(Address{ip.to_string(), endpoint.port()});
+  if (!ip.is_loopback()) return text;
+  static const std::string boot = read_file("/proc/sys/kernel/random/boot_id").value_or("");
+  return fmt::format("{} (boot {:.8})", text, boot);
+}
+
 class Connecting : public std::enable_shared_from_this<Connecting> {
  public:
   Connecting(Loop& loop, Address address, Packets packets, std::function<void(Result<Fd>)> done)
@@ -156,6 +174,14 @@ std::uint16_t local_port(int socket) {
   const int outcome = getsockname(socket, endpoint.data(), &size);
   FERRY_CHECK(outcome == 0);
   return endpoint.port();
+}
+
+std::string local_endpoint(int socket) {
+  return describe_endpoint(socket, getsockname);
+}
+
+std::string remote_endpoint(int socket) {
+  return describe_endpoint(socket, getpeername);
 }
 
 Result<Fd> accept_from(int listener) {

@@ -18,6 +18,12 @@ std::string to_string(const Address& address);
 
 Result<Fd> listen_on(const Address& address);  // port 0 picks a free one
 std::uint16_t local_port(int socket);
+
+// The IP address and port of one end of a connection. Both ends get the same text for it, unless a
+// relay or NAT lies between them. A loopback address names its machine too.
+std::string local_endpoint(int socket);
+std::string remote_endpoint(int socket);
+
 Result<Fd> accept_from(int listener);
 
 // Small: in both directions only packets that every path must take.

@@ -3,15 +3,26 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <charconv>
-
 #include "base/check.h"
+#include "base/text.h"
 
 namespace ferry::net {
 namespace {
 
-// The identity that goes with the key is the job's id, which is no secret.
+// The identity that goes with the key is the Callee, a line for each field. It is no secret.
 constexpr std::string_view identity_prefix = "ferry-job-";
+
+// An identity has 256 bytes at most, and a host's name alone may have nearly as many.
+std::string short_form(const Address& address) {
+  return fmt::format("{:.128}:{}", address.host, address.port);
+}
+
+// A version of ferry that sends only the job must get far enough to be told that it differs.
+Callee parse_callee(std::string_view text) {
+  std::vector<std::string_view> lines = split(text, "\n");
+  lines.resize(3);
+  return {parse_number<JobId>(lines[0]).value_or(0), std::string(lines[1]), std::string(lines[2])};
+}
 
 unsigned copy_key(const Key& key, unsigned char* out, unsigned capacity) {
   FERRY_CHECK(key.bytes().size() <= capacity);
@@ -21,18 +32,19 @@ unsigned copy_key(const Key& key, unsigned char* out, unsigned capacity) {
 
 unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned identity_capacity,
                    unsigned char* key, unsigned key_capacity) {
-  const auto& credentials = *static_cast<const Credentials*>(SSL_get_app_data(session));
-  *fmt::format_to_n(identity, identity_capacity - 1, "{}{}", identity_prefix, credentials.job).out =
-      '\0';
-  return copy_key(credentials.key, key, key_capacity);
+  const auto& [job_key, callee] = *static_cast<const TlsSocket::Claim*>(SSL_get_app_data(session));
+  const std::string text =
+      fmt::format("{}{}\n{}\n{}", identity_prefix, callee.job, callee.address, callee.endpoint);
+  identity[text.copy(identity, identity_capacity - 1)] = '\0';
+  return copy_key(job_key, key, key_capacity);
 }
 
 unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsigned key_capacity) {
   auto& doorkeeper = *static_cast<TlsSocket::Doorkeeper*>(SSL_get_app_data(session));
   const std::string_view text = identity != nullptr ? identity : "";
   if (!text.starts_with(identity_prefix)) return 0;
-  std::from_chars(text.begin() + identity_prefix.size(), text.end(), doorkeeper.job);
-  return copy_key(doorkeeper.root_key.for_job(doorkeeper.job), key, key_capacity);
+  doorkeeper.callee = parse_callee(text.substr(identity_prefix.size()));
+  return copy_key(doorkeeper.root_key.for_job(doorkeeper.callee.job), key, key_capacity);
 }
 
 SSL_CTX* make_context() {
@@ -59,6 +71,14 @@ tl::unexpected<Error> wrong_key() {
 
 }  // namespace
 
+Callee Callee::of(JobId job, const Address& address, int socket) {
+  return {job, short_form(address), remote_endpoint(socket)};
+}
+
+bool Callee::is_listed_at(const Address& listed) const {
+  return address == short_form(listed);
+}
+
 void TlsSocket::Free::operator()(ssl_st* session) const {
   SSL_free(session);
 }
@@ -72,8 +92,8 @@ TlsSocket::TlsSocket(Fd socket, bool as_server, void* secrets) : socket_(std::mo
   as_server ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
 }
 
-TlsSocket TlsSocket::client(Fd socket, const Credentials* credentials) {
-  return {std::move(socket), false, const_cast<Credentials*>(credentials)};
+TlsSocket TlsSocket::client(Fd socket, Claim* claim) {
+  return {std::move(socket), false, claim};
 }
 
 TlsSocket TlsSocket::server(Fd socket, Doorkeeper* doorkeeper) {

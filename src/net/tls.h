@@ -10,16 +10,31 @@ struct ssl_st;
 
 namespace ferry::net {
 
+// Whom a caller means to reach. The key signs it, so a relay that leads the call to another agent
+// cannot change it.
+struct Callee {
+  JobId job = 0;
+  std::string address;   // as the job lists the node, in the form that is_listed_at() compares
+  std::string endpoint;  // remote_endpoint() at the caller
+
+  static Callee of(JobId job, const Address& address, int socket);
+  bool is_listed_at(const Address& listed) const;
+};
+
 // Never blocks. A count of zero means that the socket is not ready.
 class TlsSocket {
  public:
   enum class Wait : std::uint8_t { none, readable, writable };
 
-  // Both point at state that must outlive the handshake. The server fills in `job`.
-  static TlsSocket client(Fd socket, const Credentials* credentials);
+  // Both point at state that must outlive the handshake. The server fills in `callee`.
+  struct Claim {
+    Key job_key;
+    Callee callee;
+  };
+  static TlsSocket client(Fd socket, Claim* claim);
   struct Doorkeeper {
     Key root_key;
-    JobId job = 0;
+    Callee callee;
   };
   static TlsSocket server(Fd socket, Doorkeeper* doorkeeper);
 

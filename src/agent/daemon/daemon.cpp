@@ -21,12 +21,19 @@ bool is_sound(const protocol::Offer& offer) {
              offer.spec.first_nodes, [&](NodeId node) { return node < node_count; });
 }
 
+// Whoever has taken the port of a node that is down can relay its calls to another node.
+bool is_meant(const net::Callee& callee, const protocol::JobSpec& spec, NodeId node) {
+  return callee.job == spec.id && callee.is_listed_at(spec.nodes[node].address);
+}
+
 }  // namespace
 
-Daemon::Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure)
+Daemon::Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure,
+               std::string name)
     : loop_(loop),
       root_key_(root_key),
       tenure_(tenure),
+      name_(std::move(name)),
       idle_after_(loop),
       listener_(loop, std::move(socket), root_key, listener_handlers()) {
   await_offer();
@@ -46,17 +53,19 @@ void Daemon::shut_down(int signal_number) {
 net::Listener::Handlers Daemon::listener_handlers() {
   return {
       .on_node =
-          [this](JobId id, NodeId caller, ConnectionPointer connection) {
-            if (Job* job = start_if_reserved(id)) job->adopt_node(caller, std::move(connection));
+          [this](const net::Callee& callee, NodeId caller, ConnectionPointer connection) {
+            if (Job* job = start_if_reserved(callee))
+              job->adopt_node(caller, std::move(connection));
           },
       .on_command =
-          [this](JobId id, ConnectionPointer connection) {
-            if (Job* job = serving(id)) return job->adopt_command(std::move(connection));
-            receive_visitor(id, std::move(connection));
+          [this](const net::Callee& callee, ConnectionPointer connection) {
+            if (Job* job = serving(callee)) return job->adopt_command(std::move(connection));
+            receive_visitor(callee, std::move(connection));
           },
       .on_stream =
-          [this](JobId id, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
-            if (Job* job = serving(id)) job->adopt_stream(caller, ticket, std::move(stream));
+          [this](const net::Callee& callee, NodeId caller, std::uint64_t ticket,
+                 std::unique_ptr<Stream> stream) {
+            if (Job* job = serving(callee)) job->adopt_stream(caller, ticket, std::move(stream));
           },
       .on_link =
           [this](Fd socket, ByteView hello) {
@@ -65,40 +74,44 @@ net::Listener::Handlers Daemon::listener_handlers() {
   };
 }
 
-Job* Daemon::serving(JobId job) {
-  return job_ && job_->spec().id == job ? job_.get() : nullptr;
+Job* Daemon::serving(const net::Callee& callee) {
+  return job_ && is_meant(callee, job_->spec(), job_->self()) ? job_.get() : nullptr;
 }
 
 // Nobody calls as a node of the job before the launcher has said Start, so such a call is as good
 // as the Start that it has overtaken.
-Job* Daemon::start_if_reserved(JobId job) {
-  if (reservation_ && reservation_->accepted && reservation_->offer.spec.id == job) {
-    reservation_->others->start();
-    protocol::Offer offer = std::move(reservation_->offer);
-    reservation_.reset();
-    serve(std::move(offer));
-  }
-  return serving(job);
+Job* Daemon::start_if_reserved(const net::Callee& callee) {
+  if (reservation_ && reservation_->offer.spec.id == callee.job) start_reserved();
+  return serving(callee);
 }
 
-void Daemon::receive_visitor(JobId job, ConnectionPointer connection) {
+void Daemon::start_reserved() {
+  if (!reservation_ || !reservation_->accepted) return;
+  reservation_->others->start();
+  protocol::Offer offer = std::move(reservation_->offer);
+  reservation_.reset();
+  serve(std::move(offer));
+}
+
+void Daemon::receive_visitor(const net::Callee& callee, ConnectionPointer connection) {
   if (visitors_.size() == visitors_max) visitors_.pop_front();
   const auto place = visitors_.insert(visitors_.end(), connection);
   connection->start(
-      [this, job, place](net::Topic topic, ByteView bytes) {
+      [this, callee, place](net::Topic topic, ByteView bytes) {
         auto request = decode<protocol::LaunchRequest>(bytes);
         if (topic == net::Topic::launch && request) {
-          return hear_visitor(job, *place, std::move(*request));
+          return hear_visitor(callee, *place, std::move(*request));
         }
         visitors_.erase(place);
       },
       [this, place](const Error&) { visitors_.erase(place); });
 }
 
-void Daemon::hear_visitor(JobId id, ConnectionPointer connection, protocol::LaunchRequest request) {
+void Daemon::hear_visitor(const net::Callee& callee, ConnectionPointer connection,
+                          protocol::LaunchRequest request) {
   const auto knock = [&](protocol::Knock) {
     // The contact file that led the command here is written only when all have accepted.
-    Job* job = start_if_reserved(id);
+    Job* job = start_if_reserved(callee);
     reply(*connection, protocol::Serving{job != nullptr});
     if (job == nullptr) return;
     visitors_.remove(connection);
@@ -115,18 +128,22 @@ void Daemon::hear_visitor(JobId id, ConnectionPointer connection, protocol::Laun
   const auto tell_cpu = [&](protocol::AskCpu) {
     reply(*connection, protocol::Cpu{image::host_cpu_features()});
   };
-  std::visit(Overloaded{knock, dismiss, stay, tell_cpu,
-                        [&](protocol::Offer& offer) { consider(id, connection, std::move(offer)); },
-                        [&](auto&) { visitors_.remove(connection); }},
-             request);
+  std::visit(
+      Overloaded{knock, dismiss, stay, tell_cpu,
+                 [&](protocol::Offer& offer) { consider(callee, connection, std::move(offer)); },
+                 [&](auto&) { visitors_.remove(connection); }},
+      request);
 }
 
-void Daemon::consider(JobId job, ConnectionPointer connection, protocol::Offer offer) {
-  if (offer.spec.id != job || !is_sound(offer)) {
+void Daemon::consider(const net::Callee& callee, ConnectionPointer connection,
+                      protocol::Offer offer) {
+  if (offer.spec.id != callee.job || !is_sound(offer)) {
     return reply(*connection, protocol::Declined{"an agent was sent a malformed job"});
   }
-  if (auto objection = objection_to(offer)) {
-    const std::string& name = offer.spec.nodes[offer.nodes.first].name;
+  const std::string& name = offer.spec.nodes[offer.nodes.first].name;
+  auto objection = objection_to(offer);
+  if (!objection) objection = mistaken_identity(name, callee, *connection);
+  if (objection) {
     objection->reason = fmt::format("cannot use node {}: {}", name, objection->reason);
     return reply(*connection, *objection);
   }
@@ -171,11 +188,27 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
   return std::nullopt;
 }
 
+std::optional<protocol::Declined> Daemon::mistaken_identity(
+    const std::string& node, const net::Callee& callee, const net::Connection& connection) const {
+  if (!name_.empty()) {
+    if (name_ == node) return std::nullopt;
+    return protocol::Declined{
+        fmt::format("its address leads to the agent of node {}; check the list of hosts, and who "
+                    "listens at {}",
+                    name_, callee.endpoint)};
+  }
+  const std::string own = connection.local_endpoint();
+  if (own == callee.endpoint) return std::nullopt;
+  return protocol::Declined{
+      fmt::format("a call to {} reached the agent at {}; if that forwarding is intended, start the "
+                  "agent with --name {}",
+                  callee.endpoint, own, node)};
+}
+
 void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
-  const JobId job = offer.spec.id;
   const protocol::NodeRange others{offer.nodes.first + 1, offer.nodes.end};
   // All that the parent has left to say is Start.
-  parent->start([this, job](net::Topic, ByteView) { start_if_reserved(job); },
+  parent->start([this](net::Topic, ByteView) { start_reserved(); },
                 [this](const Error&) { become_idle(); });
   reservation_ = Reservation{std::move(offer), std::move(parent)};
   reservation_->others =

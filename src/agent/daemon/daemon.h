@@ -14,7 +14,10 @@ class Daemon {
     one_job,   // stops the loop when that job is over, or does not come
   };
 
-  Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure);
+  // With a name, it serves only as the node of that name. Without one, it serves as any node whose
+  // address leads straight to it.
+  Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenure,
+         std::string name = "");
 
   // Stops the loop, once the job has been seen to as Job::quit() says.
   void shut_down(int signal_number);
@@ -31,14 +34,19 @@ class Daemon {
 
   net::Listener::Handlers listener_handlers();
   void await_offer();
-  Job* serving(JobId job);
-  Job* start_if_reserved(JobId job);
+  Job* serving(const net::Callee& callee);
+  Job* start_if_reserved(const net::Callee& callee);
 
-  void receive_visitor(JobId job, ConnectionPointer connection);
-  void hear_visitor(JobId job, ConnectionPointer connection, protocol::LaunchRequest request);
-  void consider(JobId job, ConnectionPointer connection, protocol::Offer offer);
+  void receive_visitor(const net::Callee& callee, ConnectionPointer connection);
+  void hear_visitor(const net::Callee& callee, ConnectionPointer connection,
+                    protocol::LaunchRequest request);
+  void consider(const net::Callee& callee, ConnectionPointer connection, protocol::Offer offer);
   std::optional<protocol::Declined> objection_to(const protocol::Offer& offer) const;
+  std::optional<protocol::Declined> mistaken_identity(const std::string& node,
+                                                      const net::Callee& callee,
+                                                      const net::Connection& connection) const;
   void reserve(ConnectionPointer parent, protocol::Offer offer);
+  void start_reserved();
   void answer_parent(const Result<>& outcome);
   void serve(protocol::Offer offer);
   void become_idle();
@@ -46,6 +54,7 @@ class Daemon {
   net::Loop& loop_;
   net::Key root_key_;
   Tenure tenure_;
+  std::string name_;
   std::list<ConnectionPointer> visitors_;  // commands of any job but the one that is served
   std::optional<Reservation> reservation_;
   std::unique_ptr<Job> job_;

@@ -213,6 +213,10 @@ const protocol::JobSpec& Job::spec() const {
   return parts_->spec;
 }
 
+NodeId Job::self() const {
+  return parts_->context.self;
+}
+
 bool Job::ending() const {
   return parts_->ending;
 }

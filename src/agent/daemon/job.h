@@ -14,6 +14,7 @@ class Job {
   ~Job();
 
   const protocol::JobSpec& spec() const;
+  NodeId self() const;
   bool ending() const;
 
   void start_first_ranks();

@@ -7,10 +7,10 @@ from .paths import FERRY
 
 
 class StandingAgents:
-    """On loopback, as nodes n0, n1, ..."""
+    """On loopback, as nodes n0, n1, ... They know those names only if `named`."""
 
-    def __init__(self, ferry, count, key=None):
-        self.ferry = ferry
+    def __init__(self, ferry, count, key=None, named=False):
+        self.ferry, self.named = ferry, named
         self.key = key or self.make_key("key")
         self.agents, self.ports = [None] * count, [0] * count
         for index in range(count):
@@ -24,7 +24,7 @@ class StandingAgents:
 
     def start(self, index, key=None):
         agent = self.ferry.spawn(FERRY, "agent", "--listen", f"127.0.0.1:{self.ports[index]}",
-                                 "--key", key or self.key)
+                                 "--key", key or self.key, *["--name", f"n{index}"] * self.named)
         agent.wait_for(lambda: agent.stderr.endswith("\n"), "the agent to listen")
         self.agents[index], self.ports[index] = agent, int(agent.stderr.rpartition(":")[2])
 
