@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "base/core_dumps.h"
+
 namespace ferry {
 namespace {
 
@@ -42,6 +44,7 @@ Result<pid_t> spawn(const Spawning& spawning) {
   const FileActions actions(spawning.descriptors);
   const Attributes attributes(spawning.blocks_signals);
   const std::vector<char*> arguments = pointers_to(spawning.arguments);
+  const InheritedCoreLimit core_limit;
   pid_t pid = 0;
   errno = posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(),
                        spawning.environment ? pointers_to(*spawning.environment).data() : environ);

@@ -1,7 +1,9 @@
+#include "base/core_dumps.h"
 #include "cli/subcommands.h"
 
 int main(int count, char** arguments) {
   using namespace ferry::cli;
+  ferry::forbid_core_dumps();  // a core would hold keys
   const std::vector<Subcommand> subcommands = {
       {"run", "Run a job", declare_run},
       {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
