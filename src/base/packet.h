@@ -1,4 +1,4 @@
-// Packets with descriptors attached, on a SOCK_SEQPACKET socket between two local processes.
+// Packets with descriptors attached, on a Unix socket that keeps packets apart.
 #pragma once
 
 #include <optional>

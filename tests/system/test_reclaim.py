@@ -80,7 +80,7 @@ def test_root_drains_every_job_on_its_host_and_a_stranger_cannot(ferry, cluster)
     trial = Trial(ferry, "-n 4 --spares 1", start=nodes.start)
     if ferry.unprivileged:
         stranger = host.shell(f"setpriv --reuid=1 {FERRY} drain --here 2>&1 || echo refused")
-        assert "only root and user" in stranger and "refused" in stranger
+        assert "only root and an agent's own user" in stranger and "refused" in stranger
         assert "host1" in trial.placement()
     assert "host1 is drained" in host.shell(f"FERRY_HOME=/nowhere {FERRY} drain --here")
     nodes.power_off("host1")
@@ -101,24 +101,3 @@ def test_here_reaches_several_jobs_and_fails_if_one_cannot_leave(ferry, cluster)
     (ferry.folder / "stop").touch()
     for job in jobs:
         job.wait().ok()
-
-
-IMPOSTOR = """
-import socket, time
-bell = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-bell.bind("\\0ferry-agent-mute")
-bell.listen()
-print("listening", flush=True)
-time.sleep(3600)
-"""
-
-
-def test_a_user_who_poses_as_an_agent_is_named_and_not_waited_for(ferry, cluster):
-    if not ferry.unprivileged:
-        pytest.skip("needs a second user")
-    nodes = cluster(1)
-    impostor = ferry.spawn("python3", "-c", IMPOSTOR, inside=nodes.network.inside("host0"))
-    impostor.wait_for_output("listening")
-    for command in f"{FERRY} drain --here --no-wait", f"setpriv --reuid=1 {FERRY} drain --here":
-        answer = nodes.network.hosts["host0"].shell(f"timeout 120 {command} 2>&1 || true")
-        assert f"timed out waiting for process {impostor.pid} of user 65534" in answer

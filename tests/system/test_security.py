@@ -5,6 +5,7 @@ import json
 import os
 import re
 import secrets
+import signal
 import socket
 import subprocess
 import sys
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SOURCE, Trial, program
+from harness import FERRY, SOURCE, Trial, program, wait_until
 from harness.wiretap import Wiretap
 
 ENDS = program("launch/ends")
@@ -79,7 +80,7 @@ def replay(tap, call):
 
 
 def test_a_wiretap_learns_no_secret_and_its_replays_do_nothing(ferry, standing):
-    nodes = standing(3)
+    nodes = standing(3, named=True)
     taps = [ferry.own(Wiretap(port)) for port in nodes.ports]
     nodes.ports = [tap.port for tap in taps]
     secret = secrets.token_hex(16)
@@ -114,7 +115,7 @@ def test_a_job_runs_and_is_drained_while_every_port_is_besieged(ferry, manner):
     doorbells = [name for _, name in sockets if name.startswith("@ferry-agent-")]
     assert len(doorbells) == len(ports)
     assert sockets == sorted([*(("tcp", f"127.0.0.1:{port}") for port in ports),
-                              *(("u_seq", name) for name in doorbells)])
+                              *(("u_dgr", name) for name in doorbells)])
     flood = ferry.spawn(sys.executable, "-I", SOURCE / "tests/system/harness/flood.py", manner,
                         *ports, *doorbells)
     flood.wait_for_output("besieged")
@@ -163,3 +164,28 @@ def test_a_key_that_the_launcher_makes_is_in_no_command_line_or_environment(ferr
         assert [digits for digits in re.findall(rb"[0-9a-f]{64}", text) if digits not in own] == []
     (ferry.folder / "stop").touch()
     job.wait().ok()
+
+
+def dumps_core(running):
+    os.kill(running.pid, signal.SIGABRT)
+    ending = os.waitid(os.P_PID, running.pid, os.WEXITED | os.WNOWAIT)
+    running.wait()
+    return ending.si_code == os.CLD_DUMPED
+
+
+def test_holders_of_the_root_key_dump_no_core_and_ranks_still_may(ferry, standing):
+    with_cores = ["prlimit", "--core=1073741824:"]
+    control = ferry.spawn(*with_cores, "sh", "-c", "echo ready; exec sleep 600")
+    wait_until(lambda: control.stdout or not control.is_running(), "a shell")
+    if not control.is_running() or not dumps_core(control):
+        pytest.skip("this machine dumps no cores")
+    limit = ferry.execute(*with_cores, FERRY, "run", "--local", 1, "grep", "core", "/proc/self/limits")
+    assert limit.ok().stdout.split()[4] == "1073741824"
+
+    nodes = standing(0)
+    agent = ferry.spawn(*with_cores, FERRY, "agent", "--listen", "127.0.0.1:0", "--key", nodes.key)
+    agent.wait_for(lambda: agent.stderr.endswith("\n"), "the agent to listen")
+    nodes.ports = [int(agent.stderr.rpartition(":")[2])]
+    launcher = ferry.spawn(*with_cores, FERRY, "run", *nodes.options(), ENDS, "never")
+    launcher.wait_for_output("ready")
+    assert [dumps_core(launcher), dumps_core(agent)] == [False, False]

@@ -1,8 +1,10 @@
 #include "agent/health/doorbell.h"
 
+#include <arpa/inet.h>
+#include <linux/filter.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -14,103 +16,136 @@
 namespace ferry::agent {
 namespace {
 
-constexpr std::string_view name_prefix = "@ferry-agent-";
-constexpr std::size_t visitors_max = 16;
+using Token = DoorbellAddress::Token;
+
 constexpr std::size_t text_bytes_max = packet_bytes_max / 4;
+
+ByteView bytes_of(const Token& token) {
+  return std::as_bytes(std::span(token));
+}
+
+DoorbellAddress random_address() {
+  DoorbellAddress address{fmt::format("{}{:016x}", doorbell_prefix, random_number())};
+  fmt::format_to(address.token.data(), "{:016x}{:016x}", random_number(), random_number());
+  return address;
+}
+
+Result<Fd> make_socket() {
+  Fd made(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!made) return fail_errno("cannot make a socket");
+  return made;
+}
 
 // `use` is bind or connect.
 template <class Use>
-Result<Fd> open_socket(const std::string& name, Use use) {
-  Fd socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+Result<> use_name(const Fd& socket, const std::string& name, Use use) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1, 1);
+  const std::size_t length = name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
   const auto size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + length);
-  if (!socket || use(socket.get(), reinterpret_cast<sockaddr*>(&address), size) != 0) {
-    return fail_errno("cannot open {}", name);
+  if (use(socket.get(), reinterpret_cast<sockaddr*>(&address), size) == 0) return {};
+  return fail_errno("cannot open its socket");
+}
+
+// Register X gathers the differences, so that the time taken says nothing about the token. A load
+// beyond the end of a short packet drops it.
+std::vector<sock_filter> token_filter(const Token& token) {
+  std::vector<sock_filter> program{BPF_STMT(BPF_LDX | BPF_IMM, 0)};
+  for (std::uint32_t offset = 0; offset < token.size(); offset += sizeof(std::uint32_t)) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, &token[offset], sizeof word);
+    program.insert(program.end(),
+                   {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset),
+                    BPF_STMT(BPF_ALU | BPF_XOR | BPF_K, ntohl(word)),
+                    BPF_STMT(BPF_ALU | BPF_OR | BPF_X, 0), BPF_STMT(BPF_MISC | BPF_TAX, 0)});
   }
-  return socket;
+  program.insert(program.end(),
+                 {BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 1),
+                  BPF_STMT(BPF_RET | BPF_K, packet_bytes_max), BPF_STMT(BPF_RET | BPF_K, 0)});
+  return program;
+}
+
+Result<> admit_only(const Fd& socket, const Token& token) {
+  std::vector<sock_filter> program = token_filter(token);
+  const sock_fprog filter{static_cast<unsigned short>(program.size()), program.data()};
+  if (setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0)
+    return {};
+  return fail_errno("cannot attach a socket filter");
+}
+
+// For a sandbox that accepts a filter and does not run it.
+bool starts_with(ByteView packet, const Token& token) {
+  return packet.size() >= token.size() &&
+         std::ranges::equal(packet.first(token.size()), bytes_of(token));
 }
 
 }  // namespace
 
-ucred peer_of(int socket) {
-  ucred peer{.uid = static_cast<uid_t>(-1)};
-  socklen_t size = sizeof peer;
-  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
-  return peer;
+// The link reads "/memfd:NAME TOKEN (deleted)".
+std::optional<DoorbellAddress> DoorbellAddress::from_link(std::string_view target) {
+  constexpr std::string_view memfd = "/memfd:";
+  if (!target.starts_with(memfd)) return std::nullopt;
+  const auto words = split(target.substr(memfd.size()), " ");
+  if (words.size() != 3 || !words[0].starts_with(doorbell_prefix)) return std::nullopt;
+  DoorbellAddress address{std::string(words[0])};
+  words[1].copy(address.token.data(), address.token.size());
+  return address;
 }
 
-bool is_trusted(int socket) {
-  const uid_t user = peer_of(socket).uid;
-  return user == 0 || user == geteuid();
+Result<> ring_doorbell(const DoorbellAddress& address, const move::DrainOrder& order,
+                       std::span<const int> answer_sockets) {
+  const Fd socket = FERRY_TRY(make_socket());
+  FERRY_TRY(use_name(socket, address.name, connect));
+  Bytes packet = encode(order);
+  const ByteView token = bytes_of(address.token);
+  packet.insert(packet.begin(), token.begin(), token.end());
+  const bool sent = FERRY_TRY(send_packet(socket.get(), packet, answer_sockets));
+  if (!sent) return fail("it has stopped reading its socket");
+  return {};
 }
 
-std::vector<std::string> find_doorbells() {
-  const std::string table = read_file("/proc/net/unix").value_or("");
-  std::set<std::string> names;
-  for (const std::string_view word : split(table, " \n")) {
-    if (word.starts_with(name_prefix)) names.emplace(word);
+Doorbell::Doorbell(Context& context, Moves& moves)
+    : context_(context), moves_(moves), address_(random_address()) {
+  if (const Result<> opened = open(); !opened) {
+    say("`ferry drain --here` will not find this agent: {}", opened.error().message);
   }
-  return {names.begin(), names.end()};
 }
 
-Result<Fd> ring_doorbell(const std::string& name, const move::DrainOrder& order) {
-  Fd socket = FERRY_TRY(open_socket(name, connect));
-  FERRY_TRY(send_packet(socket.get(), encode(order)));
-  return socket;
+// The socket gets its name last: by then it has its filter, and the token can be read.
+Result<> Doorbell::open() {
+  socket_ = FERRY_TRY(make_socket());
+  FERRY_TRY(admit_only(socket_, address_.token));
+  const std::string label = fmt::format("{} {}", address_.name, as_text(bytes_of(address_.token)));
+  address_file_.reset(memfd_create(label.c_str(), MFD_CLOEXEC));
+  if (!address_file_) return fail_errno("cannot make a memfd");
+  FERRY_TRY(use_name(socket_, address_.name, bind));
+  watch_.emplace(context_.loop, socket_.get());
+  watch_->when_readable([this] { hear(); });
+  return {};
 }
 
-Doorbell::Doorbell(Context& context, Moves& moves) : context_(context), moves_(moves) {
-  auto socket = open_socket(fmt::format("{}{:016x}", name_prefix, random_number()), bind);
-  if (!socket || listen(socket->get(), SOMAXCONN) != 0) {
-    say("`ferry drain --here` will not find this agent: {}", std::strerror(errno));
-    return;
-  }
-  socket_ = std::move(*socket);
-  watch_.emplace(context.loop, socket_.get());
-  watch_->when_readable([this] { let_in(); });
+void Doorbell::hear() {
+  watch_->when_readable([this] { hear(); });
+  auto packet = receive_packet(socket_.get()).value_or(std::nullopt);
+  if (!packet || !starts_with(packet->bytes, address_.token)) return;
+  packet->descriptors.resize(1);
+  obey(ByteView(packet->bytes).subspan(address_.token.size()),
+       std::make_shared<Fd>(std::move(packet->descriptors.front())));
 }
 
-void Doorbell::let_in() {
-  watch_->when_readable([this] { let_in(); });
-  Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-  if (!socket) return;
-  if (visitors_.size() == visitors_max) make_room();
-  const auto& visitor =
-      visitors_.emplace_back(std::make_shared<Visitor>(context_.loop, std::move(socket)));
-  visitor->watch.when_readable([this, weak = std::weak_ptr(visitor)] { hear(weak.lock()); });
-}
-
-// Another user's connections must not push out the node's owner.
-void Doorbell::make_room() {
-  const auto stranger = std::ranges::find_if(
-      visitors_, [](const auto& visitor) { return !is_trusted(visitor->socket.get()); });
-  visitors_.erase(stranger != visitors_.end() ? stranger : visitors_.begin());
-}
-
-void Doorbell::hear(const std::shared_ptr<Visitor>& visitor) {
-  std::erase(visitors_, visitor);
-  const int socket = visitor->socket.get();
-  const auto packet = receive_packet(socket).value_or(std::nullopt);
-  if (!is_trusted(socket)) {
-    const DoorbellAnswer refusal{.failure =
-                                     fmt::format("only root and user {} may drain it", geteuid())};
-    std::ignore = send_packet(socket, encode(refusal));
-    return;
-  }
-  const auto order = decode<move::DrainOrder>(packet ? packet->bytes : Bytes());
-  if (!order) return answer(socket, "its agent runs another version of ferry");
-  moves_.drain_unasked(order->terms, [this, visitor](const std::string& failure) {
-    answer(visitor->socket.get(), failure);
+void Doorbell::obey(ByteView order_bytes, const std::shared_ptr<Fd>& answer_socket) {
+  const auto order = decode<move::DrainOrder>(order_bytes);
+  if (!order) return answer(*answer_socket, "its agent runs another version of ferry");
+  moves_.drain_unasked(order->terms, [this, answer_socket](const std::string& failure) {
+    answer(*answer_socket, failure);
   });
-  if (!order->wait && !moves_.is_open()) answer(socket, "");
+  if (!order->wait && !moves_.is_open()) answer(*answer_socket, "");
 }
 
-void Doorbell::answer(int socket, const std::string& failure) const {
+void Doorbell::answer(const Fd& socket, const std::string& failure) const {
   const protocol::JobSpec& spec = context_.spec;
   const DoorbellAnswer answer{spec.name.substr(0, text_bytes_max), spec.nodes[context_.self].name,
                               failure.substr(0, text_bytes_max)};
-  std::ignore = send_packet(socket, encode(answer));
+  if (socket) std::ignore = send_packet(socket.get(), encode(answer));
 }
 
 }  // namespace ferry::agent

@@ -1,50 +1,55 @@
 // How the node's owner reaches every agent on it, without any job's key: `ferry drain --here`.
 //
-// Each agent listens on an abstract Unix socket, which leaves no file behind. It obeys root and its
-// own user, and takes no order there but to drain.
+// Each agent has an abstract datagram socket, and takes no order there but to drain. A packet must
+// start with the agent's token, which only root and the agent's own user can read, in /proc/PID/fd.
+// The kernel drops every other packet in the sender's own system call. So no descriptor of another
+// user's ever reaches the agent, where closing it could block. See journal/other-users.md.
 #pragma once
-
-#include <sys/socket.h>
 
 #include "agent/moves/moves.h"
 
 namespace ferry::agent {
 
-// One packet each way. The order is a move::DrainOrder.
+constexpr std::string_view doorbell_prefix = "ferry-agent-";
+
+struct DoorbellAddress {
+  using Token = std::array<char, 32>;
+
+  // From the target of a link in /proc/PID/fd. Nothing if the link is anything else.
+  static std::optional<DoorbellAddress> from_link(std::string_view target);
+
+  std::string name;  // of the socket
+  Token token{};
+  auto operator<=>(const DoorbellAddress&) const = default;
+};
+
 struct DoorbellAnswer {
   std::string job;
   std::string node;
   std::string failure;
 };
 
-ucred peer_of(int socket);
-bool is_trusted(int socket);  // the peer is root or this user
-
-std::vector<std::string> find_doorbells();
-Result<Fd> ring_doorbell(const std::string& name, const move::DrainOrder& order);
+// The agent writes one DoorbellAnswer to `answer_sockets`, which holds one socket or none.
+// Fails with ECONNREFUSED if that agent's job has ended, or it is in another network namespace.
+Result<> ring_doorbell(const DoorbellAddress& address, const move::DrainOrder& order,
+                       std::span<const int> answer_sockets);
 
 class Doorbell {
  public:
   Doorbell(Context& context, Moves& moves);
 
  private:
-  struct Visitor {
-    Visitor(net::Loop& loop, Fd accepted)
-        : socket(std::move(accepted)), watch(loop, socket.get()) {}
-    Fd socket;
-    net::Watch watch;
-  };
-
-  void let_in();
-  void make_room();
-  void hear(const std::shared_ptr<Visitor>& visitor);
-  void answer(int socket, const std::string& failure) const;
+  Result<> open();
+  void hear();
+  void obey(ByteView order_bytes, const std::shared_ptr<Fd>& answer_socket);
+  void answer(const Fd& socket, const std::string& failure) const;
 
   Context& context_;
   Moves& moves_;
+  DoorbellAddress address_;
   Fd socket_;
+  Fd address_file_;  // an empty memfd, whose name is the address
   std::optional<net::Watch> watch_;
-  std::deque<std::shared_ptr<Visitor>> visitors_;  // that have yet to speak
 };
 
 }  // namespace ferry::agent

@@ -24,7 +24,7 @@ def client_hello():
 
 def connect(port):
     if port.startswith("@"):
-        link = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        link = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         link.connect("\0" + port[1:])
         return link
     link = socket.create_connection(("127.0.0.1", int(port)))

@@ -1,0 +1,75 @@
+#include "cli/moves/local_agents.h"
+
+#include <filesystem>
+#include <set>
+
+#include "base/text.h"
+#include "image/proc.h"
+
+namespace ferry::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// An agent makes its doorbell as a job begins, when it holds little but its callers' sockets.
+constexpr std::size_t descriptors_searched_max = 4096;
+
+std::optional<agent::DoorbellAddress> doorbell_of(int pid) {
+  std::error_code error;
+  fs::directory_iterator entry(image::proc_path(pid, "fd"), error);
+  for (std::size_t count = 0;
+       !error && entry != fs::directory_iterator() && count < descriptors_searched_max;
+       entry.increment(error), ++count) {
+    const std::string target = image::read_link(entry->path()).value_or("");
+    if (auto address = agent::DoorbellAddress::from_link(target)) return address;
+  }
+  return std::nullopt;
+}
+
+// Not the owner of /proc/PID, since any process can have that be root.
+std::optional<uid_t> real_user_of(int pid) {
+  const Result<std::string> status = image::read_proc(pid, "status");
+  if (!status) return std::nullopt;
+  return image::leading_number(image::value_after(*status, "Uid"));
+}
+
+// /proc lists processes and descriptors by number, so one that stays is listed whatever others do.
+Result<std::vector<LocalAgent>> search_processes() {
+  std::vector<LocalAgent> agents;
+  std::set<agent::DoorbellAddress> seen;  // a child has its parent's until it executes a program
+  std::error_code error;
+  fs::directory_iterator entry("/proc", error);
+  for (; !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    const auto pid = parse_number<int>(entry->path().filename().native());
+    const auto doorbell = pid ? doorbell_of(*pid) : std::nullopt;
+    const auto user = doorbell ? real_user_of(*pid) : std::nullopt;
+    if (user && seen.insert(*doorbell).second) agents.push_back({*pid, *user, *doorbell});
+  }
+  if (error) return fail("cannot list /proc: {}", error.message());
+  return agents;
+}
+
+// May miss some: the kernel lists sockets by position, which shifts when others close.
+std::set<std::string> listed_doorbells() {
+  const std::string table = read_file("/proc/net/unix").value_or("");
+  const std::string prefix = fmt::format("@{}", agent::doorbell_prefix);
+  std::set<std::string> names;
+  for (const std::string_view word : split(table, " \n")) {
+    if (word.starts_with(prefix)) names.emplace(word.substr(1));
+  }
+  return names;
+}
+
+}  // namespace
+
+// Only a socket that is listed before and after the search must have had a process throughout.
+Result<LocalAgents> find_local_agents() {
+  std::set<std::string> unexplained = listed_doorbells();
+  LocalAgents agents{FERRY_TRY(search_processes())};
+  for (const LocalAgent& agent : agents.found) unexplained.erase(agent.doorbell.name);
+  if (unexplained.empty()) return agents;
+  for (const std::string& name : listed_doorbells()) agents.unreachable += unexplained.count(name);
+  return agents;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,27 @@
+// Finding the agents on this host that serve a job.
+#pragma once
+
+#include <sys/types.h>
+
+#include "agent/health/doorbell.h"
+
+namespace ferry::cli {
+
+// A process that says that it is an agent. Any user can start one that lies.
+struct LocalAgent {
+  int pid = 0;
+  uid_t user = 0;
+  agent::DoorbellAddress doorbell;
+};
+
+struct LocalAgents {
+  std::vector<LocalAgent> found;
+
+  // Sockets with an agent's name whose process was not found: it is another user's, or outside this
+  // pid namespace, or not an agent of this version.
+  std::size_t unreachable = 0;
+};
+
+Result<LocalAgents> find_local_agents();
+
+}  // namespace ferry::cli
