@@ -1,4 +1,4 @@
-"""One QEMU guest, in software emulation. Commands reach it by ssh over a virtio serial port."""
+"""One QEMU guest, in software emulation. Commands reach it by ssh, on a network of their own."""
 
 import socket
 import subprocess
@@ -13,6 +13,8 @@ from .image import run
 BOOT_SECONDS = 600
 DISK_GIGABYTES = 4
 KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests tsc=reliable"
+# With a host thread for each core, QEMU 7.2 hangs now and then as the guest's kernel boots.
+ACCELERATOR = "tcg,thread=single"
 # Not even a killed test run leaves a guest behind.
 DIES_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 
@@ -58,25 +60,26 @@ class Guest:
             self._ssh = subprocess.Popen([*DIES_WITH_PARENT, *ssh, "-MN", "-o", "ProxyCommand=-", "guest"],
                                          stdin=ours, stdout=ours, stderr=log)
 
-    def _start_qemu(self, lab, network_options, serial_line, log):
+    def _start_qemu(self, lab, network_options, ssh_socket, log):
         disk = lab.folder / f"disk{self.number}"
         disk.unlink(missing_ok=True)
         run("mkfs.ext4", "-q", "-E", "lazy_journal_init,lazy_itable_init", disk, f"{DISK_GIGABYTES}G")
         folders = {"host": "/,readonly=on", "packages": f"{escaped(lab.image.root)},readonly=on",
                    "share": escaped(lab.share)}
         return subprocess.Popen([
-            *DIES_WITH_PARENT, "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-M", "q35",
+            *DIES_WITH_PARENT, "qemu-system-x86_64", "-accel", ACCELERATOR, "-M", "q35",
             "-nodefaults", "-display", "none", "-no-reboot", *self.machine.options(),
             "-kernel", lab.image.kernel, "-initrd", lab.image.initramfs, "-append", KERNEL_OPTIONS,
-            "-serial", "stdio", "-device", "virtio-rng-pci", "-device", "virtio-serial-pci",
-            "-chardev", f"socket,id=ssh,fd={serial_line.fileno()}",
-            "-device", "virtserialport,chardev=ssh,nr=1",
+            "-serial", "stdio", "-device", "virtio-rng-pci",
             "-drive", f"file={escaped(disk)},format=raw,if=virtio,cache=unsafe",
             *(word for tag, path in folders.items() for word in (
                 "-virtfs", f"local,mount_tag={tag},security_model=none,multidevs=remap,path={path}")),
             *network_options,
-            "-device", f"virtio-net-pci,netdev=lan,mac=52:54:00:00:00:{self.number:02x},romfile="],
-            stdin=subprocess.DEVNULL, stdout=log, stderr=log, pass_fds=[serial_line.fileno()])
+            "-device", f"virtio-net-pci,netdev=lan,mac=52:54:00:00:00:{self.number:02x},romfile=",
+            "-chardev", f"socket,id=ssh,fd={ssh_socket.fileno()}",
+            "-netdev", "user,id=control,restrict=on,ipv6=off,guestfwd=tcp:10.0.2.100:22-chardev:ssh",
+            "-device", "virtio-net-pci,netdev=control,romfile="],
+            stdin=subprocess.DEVNULL, stdout=log, stderr=log, pass_fds=[ssh_socket.fileno()])
 
     def is_running(self):
         return self._qemu.poll() is None and self._ssh.poll() is None

@@ -16,7 +16,7 @@ PACKAGES = ["busybox-static", "nfs-kernel-server", "nfs-common", "rpcbind", "lib
             "libevent-core-2.1-7", "libwrap0", "libdevmapper1.02.1"]
 UNUSED = ["./usr/share", "*/kernel/sound", "*/drivers/gpu", "*/drivers/media", "*/drivers/scsi",
           "*/drivers/net/ethernet", "*/drivers/net/wireless"]
-BOOT_MODULES = ["virtio_pci", "virtio_net", "virtio_console", "virtio_rng", "virtio_blk",
+BOOT_MODULES = ["virtio_pci", "virtio_net", "virtio_rng", "virtio_blk",
                 "9pnet_virtio", "9p", "overlay", "crc32c_generic", "ext4"]
 
 

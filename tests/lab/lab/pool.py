@@ -55,15 +55,14 @@ class Lab:
 
     def _write_ssh_configuration(self):
         run("ssh-keygen", "-qt", "ed25519", "-N", "", "-f", self.share / "key")
+        shutil.copy(SCRIPTS / "serve-ssh", self.share)
         (self.share / "sshd_config").write_text(
             "HostKey /run/lab/key\nAuthorizedKeysFile /run/lab/key.pub\nStrictModes no\n"
             "MaxSessions 200\nLoginGraceTime 0\nLogLevel ERROR\nSetEnv PATH=/usr/sbin:/usr/bin\n")
         (self.folder / "ssh_config").write_text(
             f'User root\nIdentityFile "{self.share}/key"\nIdentitiesOnly yes\nBatchMode yes\n'
             "StrictHostKeyChecking no\nUserKnownHostsFile /dev/null\nLogLevel ERROR\n"
-            "KexAlgorithms curve25519-sha256\nProxyCommand false\n"
-            # Now and then the serial line stalls until more bytes follow. Keep-alives are such bytes.
-            "ServerAliveInterval 1\nServerAliveCountMax 1000000\n")
+            "KexAlgorithms curve25519-sha256\nProxyCommand false\n")
 
     def _cable(self, number, server):
         return (f"stream,id={f'cable{number}' if server else 'lan'},server={'on' if server else 'off'},"
