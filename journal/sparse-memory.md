@@ -28,3 +28,17 @@ with 1,027 MiB, because the first write to each block of 2 MiB allocated the who
 The source lists the blocks that have holes. The destination switches huge pages off for the process, reads one byte of each such
 block, and switches them on again. A read allocates no page and overwrites nothing that a pre-copy has sent. A rank without
 such blocks pays for one empty message.
+
+## Holes in shared memory
+
+Python's `mmap.mmap(-1, size)` and an MPI window in a deleted file are shared memory with no descriptor. The source can read it only
+through the mapping, and reading a hole allocates it. A large unused one was booked whole, and filled at the source even by a move that aborted.
+
+| Option | Result |
+|---|---|
+| `SEEK_HOLE` on `/proc/PID/map_files` | Opening that needs a capability in the first user namespace |
+| `pagemap` | It shows only what this mapping has touched. A page that a child wrote, or that `MADV_DONTNEED` unmapped, would be lost |
+| **`mincore` in the frozen process** | Chosen (`memory/shared_holes.h`). It looks in the file |
+
+`mincore` cannot tell a hole from a page in swap. So the source reads `smaps` again afterwards if the host has anything in swap, and
+copies all of a mapping that has a page there.

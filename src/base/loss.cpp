@@ -17,9 +17,16 @@ struct Row {
 };
 
 constexpr std::array table{
-    Row{Loss::attributes, "attributes"},   Row{Loss::confinement, "confinement"},
-    Row{Loss::credentials, "credentials"}, Row{Loss::limits, "limits"},
-    Row{Loss::mounts, "mounts"},           Row{Loss::namespaces, "namespaces"},
+    Row{Loss::attributes, "attributes"},
+    Row{Loss::confinement, "confinement"},
+    Row{Loss::credentials, "credentials"},
+    Row{Loss::limits, "limits"},
+    Row{Loss::deleted_mappings, "deleted-mappings"},
+    Row{Loss::guard_pages, "guard-pages"},
+    Row{Loss::mseal, "mseal"},
+    Row{Loss::robust_mutexes, "robust-mutexes"},
+    Row{Loss::mounts, "mounts"},
+    Row{Loss::namespaces, "namespaces"},
 };
 
 std::string known_names() {

@@ -15,6 +15,10 @@ enum class Loss : std::uint8_t {
   confinement,
   credentials,
   limits,
+  deleted_mappings,
+  guard_pages,
+  mseal,
+  robust_mutexes,
   mounts,
   namespaces,
 };

@@ -138,6 +138,8 @@ Result<> Arrival::receive(Streams streams) {
   FERRY_TRY(
       state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
   FERRY_TRY(restore_file_ids(*state.process, state.blank->memory(), *state.files, image));
+  state.process->warnings.merge(
+      FERRY_TRY(state.tracer.run([&] { return state.blank->compare_memory(image); })));
   // Before the vote, after which its death would stop the job.
   adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_ready(image); }));

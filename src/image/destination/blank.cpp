@@ -4,6 +4,7 @@
 
 #include "base/folders.h"
 #include "image/descriptors/locks.h"
+#include "image/memory/future_locking.h"
 #include "image/memory/sparse_blocks.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
@@ -21,17 +22,22 @@ Result<> Blank::empty(const MemoryNeeds& needs) {
 
 Result<> Blank::make_early_room(Layout early, const Landing& files) {
   early_ = std::move(early);
-  return lay_out(tracee_, early_, {}, files, lender_);
+  FERRY_TRY(lay_out(tracee_, early_, {}, files, lender_));
+  smaps_.prepare(tracee_.pid(), early_);
+  return {};
 }
 
 Result<> Blank::make_room(const Image& image, const Landing& files) {
+  FERRY_TRY(check_protections(protections_in(image.belongings.layout), process_.accepted));
   FERRY_TRY(restore_attributes(tracee_, image.attributes));
   const Ranges kept = still_mapped(early_, image.belongings.layout);
   Calls calls(tracee_);
   for (const auto [start, size] : difference(ranges_of(early_), kept))
     calls.add("unmap memory", SYS_munmap, start, size);
   FERRY_TRY(calls.run());
-  return lay_out(tracee_, image.belongings.layout, kept, files, lender_);
+  FERRY_TRY(lay_out(tracee_, image.belongings.layout, kept, files, lender_));
+  if (kept.empty()) smaps_.prepare(tracee_.pid(), image.belongings.layout);
+  return {};
 }
 
 Result<> Blank::keep_pages_small(const Ranges& sparse_blocks) {
@@ -50,7 +56,7 @@ Result<> Blank::finish(const Image& image, const Landing& files,
                        const std::vector<Tether>& tethers) {
   FERRY_TRY(place_vdso(tracee_, image.belongings.layout, image.landmarks.vdso, parked_vdso_));
   Calls calls(tracee_);
-  FERRY_TRY(seal_layout(calls, image.belongings.layout, files, lender_));
+  FERRY_TRY(seal_layout(calls, image.belongings.layout, files, lender_, process_.accepted));
   FERRY_TRY(restore_landmarks(calls, image.landmarks, files, lender_));
   restore_signal_actions(calls, image.signal_actions);
   std::set<int> numbers;
@@ -63,6 +69,15 @@ Result<> Blank::finish(const Image& image, const Landing& files,
   FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
   const DescriptorSources sources{tethers, files, now() - image.frozen_at.monotonic};
   return restore_descriptors(tracee_, image.belongings.descriptors, sources, lender_);
+}
+
+Result<Warnings> Blank::compare_memory(const Image& image) {
+  const Layout& layout = image.belongings.layout;
+  const Range vdso{image.landmarks.vdso.address, image.landmarks.vdso.elf.size()};
+  const std::string smaps = FERRY_TRY(smaps_.read(tracee_, layout));
+  Warnings warnings = FERRY_TRY(compare_mappings(layout, smaps, vdso, process_.accepted));
+  if (layout.locks_future_mappings) warnings.emplace(future_locking_warning);
+  return warnings;
 }
 
 Result<> Blank::restore_threads(const Image& image) {

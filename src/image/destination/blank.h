@@ -3,7 +3,9 @@
 #pragma once
 
 #include "image/descriptors/table.h"
+#include "image/destination/rebuilt_smaps.h"
 #include "image/image.h"
+#include "image/memory/compare.h"
 
 namespace ferry::image {
 
@@ -28,6 +30,7 @@ class Blank {
 
   // Sets what would have hindered the rebuilding, and compares the result with the image.
   Result<> make_ready(const Image& image);
+  Result<Warnings> compare_memory(const Image& image);
 
   // After the commit.
   Result<> let_go(const Image& image);
@@ -43,6 +46,7 @@ class Blank {
   Lender lender_;
   std::vector<Range> parked_vdso_;
   Layout early_;
+  RebuiltSmaps smaps_;
   std::vector<int> host_ids_;
 };
 

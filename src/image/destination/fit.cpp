@@ -23,6 +23,7 @@ Result<> check_working_directory(const Requirements& requirements) {
 Result<> check_fit(const Requirements& requirements) {
   FERRY_TRY(check_cpu(requirements.cpu.features));
   revalidate_paths(requirements.files, {requirements.working_directory});
+  FERRY_TRY(check_protections(requirements.memory.protections, requirements.accepted));
   const FileList list = without_shared_folders(requirements.files);
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) FERRY_TRY(judge(file, list));

@@ -6,12 +6,11 @@
 #include <unistd.h>
 
 #include "image/memory/guards.h"
+#include "image/memory/vm_flags.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
-
-constexpr long mseal_call = 462;  // since Linux 6.10
 
 // Keeps the distances between the parts.
 std::vector<Range> move_vdso(Calls& calls, std::vector<Range> parts, Address target) {
@@ -36,8 +35,14 @@ bool fills_its_file(const Mapping& mapping) {
   return mapping.file && mapping.contents == Contents::all_pages;
 }
 
-// Pages that are written from outside reach a file only through a shared and writable mapping.
+bool is_hugetlb(const Mapping& mapping) {
+  return (mapping.flags & MAP_HUGETLB) != 0;
+}
+
+// Pages that are written from outside reach a file only through a shared and writable mapping, and
+// hugetlb pages only through a writable one.
 Mapping opened_for_filling(Mapping mapping) {
+  if (is_hugetlb(mapping)) mapping.protection = PROT_READ | PROT_WRITE;
   if (!fills_its_file(mapping)) return mapping;
   mapping.flags = (mapping.flags & ~MAP_PRIVATE) | MAP_SHARED;
   mapping.protection = PROT_READ | PROT_WRITE;
@@ -52,16 +57,23 @@ std::uint64_t commit_bytes_max() {
 }
 
 bool is_committed(const Mapping& mapping) {
-  return (mapping.flags & (MAP_SHARED | MAP_NORESERVE)) == 0 &&
+  return (mapping.flags & (MAP_SHARED | MAP_NORESERVE | MAP_HUGETLB)) == 0 &&
          (mapping.protection & PROT_WRITE) != 0;
 }
 
+// Hugetlb pages are always reserved, or a later fault could find the pool empty. If the pool lacks
+// them, ordinary pages do, and the comparison warns of that.
 void map_at_once(Calls& calls, const Mapping& mapping, int descriptor) {
   const auto [start, size] = mapping.range;
-  calls.add(fmt::format("map {} bytes at {:#x}", size, start), SYS_mmap, start, size,
-            mapping.protection,
-            mapping.flags | MAP_FIXED_NOREPLACE | (mapping.file ? 0 : MAP_ANONYMOUS), descriptor,
-            mapping.file ? mapping.offset : 0);
+  const int flags = mapping.flags | MAP_FIXED_NOREPLACE | (mapping.file ? 0 : MAP_ANONYMOUS);
+  if (is_hugetlb(mapping)) {
+    const int ordinary = flags & ~(MAP_HUGETLB | MAP_HUGE_MASK << MAP_HUGE_SHIFT);
+    for (const int choice : {flags & ~MAP_NORESERVE, ordinary})
+      calls.attempt(SYS_mmap, start, size, mapping.protection, choice, -1, 0);
+  } else {
+    calls.add(fmt::format("map {} bytes at {:#x}", size, start), SYS_mmap, start, size,
+              mapping.protection, flags, descriptor, mapping.file ? mapping.offset : 0);
+  }
   for (const int advice : mapping.advice) calls.attempt(SYS_madvise, start, size, advice);
 }
 
@@ -82,6 +94,28 @@ void map(Calls& calls, const Mapping& mapping, int descriptor) {
   (too_large ? map_in_steps : map_at_once)(calls, mapping, descriptor);
 }
 
+Result<> end_filling(Calls& calls, const Mapping& mapping, const Landing& files, Lender& lender) {
+  const auto [start, size] = mapping.range;
+  if (is_hugetlb(mapping) || (fills_its_file(mapping) && mapping.file_writable)) {
+    calls.add("protect memory", SYS_mprotect, start, size, mapping.protection);
+  } else if (fills_its_file(mapping)) {
+    const Fd file = FERRY_TRY(files.open(*mapping.file, O_RDONLY));
+    const int descriptor = FERRY_TRY(lender.lend(calls, file.get()));
+    calls.add("unmap memory", SYS_munmap, start, size);
+    map(calls, mapping, descriptor);
+    lender.close(calls, descriptor);
+  }
+  return {};
+}
+
+// The comparison finds what these fail to do.
+void lock_and_seal(Calls& calls, const Mapping& mapping) {
+  const auto [start, size] = mapping.range;
+  if (has_flag(mapping.vm_flags, "lo"))
+    calls.attempt(SYS_mlock2, start, size, has_flag(mapping.vm_flags, "lf") ? MLOCK_ONFAULT : 0);
+  if (has_flag(mapping.vm_flags, "sl")) calls.attempt(mseal_call, start, size, 0);
+}
+
 }  // namespace
 
 Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files) {
@@ -99,6 +133,12 @@ Result<Landmarks> capture_landmarks(Tracee& tracee, const FileTable& files) {
 Result<std::vector<Range>> clear_address_space(Tracee& blank) {
   Calls calls(blank);
   auto parked = move_vdso(calls, FERRY_TRY(kernel_mappings(blank.pid())), parking_place());
+  if (const auto moved = calls.run(); !moved) {
+    if (moved.error().error_number != EPERM) return tl::unexpected(moved.error());
+    return fail(
+        "the kernel has sealed the vDSO, which a move must put in another place; use a kernel "
+        "without CONFIG_MSEAL_SYSTEM_MAPPINGS");
+  }
   calls.add("clear memory", SYS_munmap, 0, stub::code);
   calls.add("clear memory", SYS_munmap, stub::end, user_space_end - stub::end);
   FERRY_TRY(calls.run());
@@ -151,27 +191,19 @@ Result<> place_vdso(Tracee& blank, const Layout& layout, const FirstVdso& first,
     const Range place{first.address, first.elf.size()};
     map(calls, {.range = place, .protection = PROT_READ | PROT_EXEC, .flags = MAP_PRIVATE}, -1);
   }
+  if (layout.vdso_sealed) calls.attempt(mseal_call, first.address, first.elf.size(), 0);
   FERRY_TRY(calls.run());
   if (fits) return {};
   const Bytes gateway = FERRY_TRY(make_gateway(first.elf, parked.front().start));
   return blank.memory().write(first.address, gateway);
 }
 
-Result<> seal_layout(Calls& calls, const Layout& layout, const Landing& files, Lender& lender) {
+Result<> seal_layout(Calls& calls, const Layout& layout, const Landing& files, Lender& lender,
+                     const AcceptedLosses& accepted) {
   for (const Mapping& mapping : layout.mappings) {
-    const auto [start, size] = mapping.range;
-    if (fills_its_file(mapping) && (mapping.flags & MAP_SHARED) != 0) {
-      calls.add("protect shared memory", SYS_mprotect, start, size, mapping.protection);
-    } else if (fills_its_file(mapping)) {
-      const Fd file = FERRY_TRY(files.open(*mapping.file, O_RDONLY));
-      const int descriptor = FERRY_TRY(lender.lend(calls, file.get()));
-      calls.add("unmap memory", SYS_munmap, start, size);
-      map(calls, mapping, descriptor);
-      lender.close(calls, descriptor);
-    }
-    install_guards(calls, mapping);
-    if (mapping.locked) calls.attempt(SYS_mlock2, start, size, MLOCK_ONFAULT);
-    if (mapping.sealed) calls.attempt(mseal_call, start, size, 0);
+    FERRY_TRY(end_filling(calls, mapping, files, lender));
+    install_guards(calls, mapping, accepted);
+    lock_and_seal(calls, mapping);
   }
   return {};
 }

@@ -28,7 +28,8 @@ Result<> lay_out(Tracee& blank, const Layout& layout, const Ranges& kept, const 
 // After they have.
 Result<> place_vdso(Tracee& blank, const Layout& layout, const FirstVdso& first,
                     const std::vector<Range>& parked);
-Result<> seal_layout(Calls& calls, const Layout& layout, const Landing& files, Lender& lender);
+Result<> seal_layout(Calls& calls, const Layout& layout, const Landing& files, Lender& lender,
+                     const AcceptedLosses& accepted);
 Result<> restore_landmarks(Calls& calls, const Landmarks& landmarks, const Landing& files,
                            Lender& lender);
 

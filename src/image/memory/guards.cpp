@@ -21,10 +21,16 @@ Result<> find_guards(int pid, Layout& layout) {
   return {};
 }
 
-void install_guards(Calls& calls, const Mapping& mapping) {
-  constexpr int guard_install = 102;  // the headers of older systems lack it
-  for (const auto [start, size] : mapping.guards)
-    calls.attempt(SYS_madvise, start, size, guard_install);
+void install_guards(Calls& calls, const Mapping& mapping, const AcceptedLosses& accepted) {
+  for (const auto [start, size] : mapping.guards) {
+    if (accepted.has(Loss::guard_pages)) {
+      calls.attempt(SYS_madvise, start, size, guard_install);
+    } else {
+      calls.add(fmt::format("install a guard page at {:#x} (--accept {} does without)", start,
+                            name_of(Loss::guard_pages)),
+                SYS_madvise, start, size, guard_install);
+    }
+  }
 }
 
 }  // namespace ferry::image

@@ -1,6 +1,7 @@
 // The shape of a process's memory: what is mapped where, and from which files.
 #pragma once
 
+#include "base/loss.h"
 #include "image/files/file_table.h"
 #include "image/memory/ranges.h"
 
@@ -17,21 +18,27 @@ struct Mapping {
   std::uint64_t offset = 0;
   bool file_writable = false;
   std::vector<std::int32_t> advice;  // for madvise
-  bool locked = false;
-  bool sealed = false;
+  std::string vm_flags;              // as smaps shows them
   bool may_have_guards = false;
   Ranges guards;  // once they have been sought
+  bool may_have_holes = false;
+  Ranges holes;  // likewise
   Contents contents = Contents::none;
+  std::uint64_t used_bytes = 0;  // what its pages will take at the destination
 };
 
 struct Layout {
   std::vector<Mapping> mappings;
   Address vdso = 0;
-  std::uint64_t private_bytes = 0;  // what its pages will take at the destination
+  bool vdso_sealed = false;
+  bool locks_future_mappings = false;  // known only in the freeze
 };
+Ranges ranges_of(const Layout& layout);
+std::uint64_t used_bytes_of(const Layout& layout);
 
 // An error names a mapping that cannot move. Transient ones are overlooked unless `frozen`.
-Result<Layout> survey_mappings(std::string_view smaps, FileTable& files, bool frozen);
+Result<Layout> survey_mappings(int pid, std::string_view smaps, FileTable& files,
+                               const AcceptedLosses& accepted, bool frozen);
 
 // Those that are private, writable and no file's. Unlike a survey, this does not look at every
 // page.

@@ -40,7 +40,7 @@ Result<Ranges> find_pages(int pid, const RemoteMemory& memory, const Layout& lay
   for (const Mapping& mapping : layout.mappings) {
     if (mapping.contents == Contents::none) continue;
     const Range whole{mapping.range.start, bytes_sent_whole(memory, mapping)};
-    if (whole.size > 0) append(pages, whole);
+    for (const Range& run : difference({whole}, mapping.holes)) append(pages, run);
     if (whole.end() == mapping.range.end()) continue;
     const Ranges unknown = difference({{whole.end(), mapping.range.size - whole.size}}, settled);
     for (const Range& run : FERRY_TRY(changed_pages(pagemap.get(), unknown))) append(pages, run);

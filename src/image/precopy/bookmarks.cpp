@@ -51,17 +51,19 @@ std::vector<Range> fullest_mappings(int pid, const Ranges& pages) {
 // The entries up to that of the mapping, which gets its `line` from maps and its first page's
 // flags.
 std::optional<std::string> read_through(int smaps, Range mapping, std::string_view line,
-                                        const WriteTracker& tracker) {
+                                        const Bookmarks::SplitOff& split_off) {
   const Range second_page{mapping.start + page_bytes, page_bytes};
   std::optional<std::string> text;
-  tracker.with_split_off(second_page, [&] { text = read_up_to(smaps, heading_of(second_page)); });
+  split_off(second_page, [&] { text = read_up_to(smaps, heading_of(second_page)); });
   if (!text) return std::nullopt;
   text->insert(0, "\n");
   const std::size_t at = text->rfind(heading_of({mapping.start, page_bytes}));
   if (at == std::string::npos) return std::nullopt;
   const std::string_view entries(*text);
-  return fmt::format("{}{}\nAnonymous: {} kB\nVmFlags: {}\n", entries.substr(1, at), line,
-                     mapping.size / kibibyte, value_after(entries.substr(at), "VmFlags"));
+  return fmt::format("{}{}\nAnonymous: {} kB\nProtectionKey: {}\nVmFlags: {}\n",
+                     entries.substr(1, at), line, mapping.size / kibibyte,
+                     value_after(entries.substr(at), "ProtectionKey"),
+                     value_after(entries.substr(at), "VmFlags"));
 }
 
 std::string_view line_for(std::string_view maps, Range mapping) {
@@ -93,7 +95,7 @@ Bookmarks::Bookmarks(int pid, const Ranges& pages, const std::stop_token& stop) 
   std::ranges::sort(marks_, {}, [](const Mark& mark) { return mark.mapping.start; });
 }
 
-std::optional<std::string> Bookmarks::read_smaps(const WriteTracker& tracker) {
+std::optional<std::string> Bookmarks::read_smaps(const SplitOff& split_off) {
   if (marks_.empty()) return std::nullopt;
   const std::string maps = "\n" + read_proc(pid_, "maps").value_or("");
   Fd smaps = open_file(proc_path(pid_, "smaps"), O_RDONLY).value_or(Fd());
@@ -104,7 +106,7 @@ std::optional<std::string> Bookmarks::read_smaps(const WriteTracker& tracker) {
   for (Mark& mark : std::exchange(marks_, {})) {
     const std::string_view line = line_for(maps, mark.mapping);
     if (line.empty()) continue;
-    const auto part = read_through(smaps.get(), mark.mapping, line, tracker);
+    const auto part = read_through(smaps.get(), mark.mapping, line, split_off);
     if (!part) return std::nullopt;
     add(*part);
     smaps = std::move(mark.smaps);

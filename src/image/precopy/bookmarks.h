@@ -7,10 +7,11 @@
 // is used, and a mapping that has changed meanwhile is only slower to read.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <stop_token>
 
-#include "image/precopy/write_tracker.h"
+#include "image/memory/ranges.h"
 
 namespace ferry::image {
 
@@ -21,9 +22,12 @@ class Bookmarks {
   // For the mappings that hold most of `pages`. Each takes up to one reading of smaps.
   Bookmarks(int pid, const Ranges& pages, const std::stop_token& stop);
 
+  // Calls `work` while `page` is a mapping of its own, if it can make it one.
+  using SplitOff = std::function<void(Range page, const std::function<void()>& work)>;
+
   // Once only. A mapping that was passed over is said to be full of pages. Nothing if the text
   // would not list the very mappings that the process has.
-  std::optional<std::string> read_smaps(const WriteTracker& tracker);
+  std::optional<std::string> read_smaps(const SplitOff& split_off);
 
  private:
   struct Mark {

@@ -68,10 +68,4 @@ Ranges still_mapped(const Layout& early, const Layout& layout) {
   return kept;
 }
 
-Ranges ranges_of(const Layout& layout) {
-  Ranges ranges;
-  for (const Mapping& mapping : layout.mappings) append(ranges, mapping.range);
-  return ranges;
-}
-
 }  // namespace ferry::image

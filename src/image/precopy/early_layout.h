@@ -13,6 +13,4 @@ Layout early_part_of(const Layout& layout);
 // The addresses that are still mapped in the same way, so that their pages can stay.
 Ranges still_mapped(const Layout& early, const Layout& layout);
 
-Ranges ranges_of(const Layout& layout);
-
 }  // namespace ferry::image

@@ -137,6 +137,12 @@ struct Departure::State {
     });
   }
 
+  std::optional<std::string> read_bookmarked_smaps() {
+    if (!tracks_writes()) return std::nullopt;
+    return bookmarks.read_smaps(
+        std::bind_front(&WriteTracker::with_split_off, &*precopy->tracker()));
+  }
+
   // Returns the pages that went ahead, and that the process has since given up.
   Result<Ranges> send_memory(Streams streams) {
     const Layout& layout = image->belongings.layout;
@@ -149,15 +155,14 @@ struct Departure::State {
 
   Result<> freeze() {
     FERRY_TRY(stop_between_locks());
-    auto smaps = tracks_writes() ? bookmarks.read_smaps(*precopy->tracker()) : std::nullopt;
-    Survey found = FERRY_TRY(survey(process, true, std::move(smaps)));
+    Survey found = FERRY_TRY(survey(process, true, read_bookmarked_smaps()));
     image = FERRY_TRY(frozen->capture(found.table));
     image->known_files =
         FERRY_TRY(capture_known_files(process.kept->pid(), frozen->memory(), found.belongings.files,
                                       found.belongings.working_directory));
     image->belongings = std::move(found.belongings);
     files = std::move(found.table);
-    return {};
+    return frozen->finish_layout(*image);
   }
 };
 
@@ -185,14 +190,14 @@ Result<Manifest> Departure::inspect() {
       .clocks = read_clocks(identity.clocks),
       .cpu = process.cpu,
       .accepted = process.accepted,
-      .memory = {FERRY_TRY(read_mmap_base(process.kept->pid()))},
+      .memory = {FERRY_TRY(read_mmap_base(process.kept->pid())), protections_in(belongings.layout)},
       .host = FERRY_TRY(read_host_needs(*process.kept)),
       .files = belongings.files,
       .working_directory = belongings.working_directory,
       .paths = needed_paths(belongings, identity.scratch_path),
       .bystanders =
           list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files)};
-  Manifest manifest{belongings.layout.private_bytes, encode(requirements)};
+  Manifest manifest{used_bytes_of(belongings.layout), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail(
       "the list of its files and of their copies on earlier nodes has {} bytes, and may have {}; "

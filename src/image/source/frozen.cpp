@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
+#include "image/memory/future_locking.h"
+#include "image/memory/shared_holes.h"
 #include "image/properties/compare.h"
 #include "image/threads/interrupted_call.h"
+#include "image/threads/robust_mutexes.h"
 
 namespace ferry::image {
 
@@ -109,6 +112,14 @@ Result<Image> Frozen::capture(const FileTable& files) {
   image.cpu_times = FERRY_TRY(capture_cpu_times(image.threads));
   FERRY_TRY(capture_timers_and_signals(image));
   return image;
+}
+
+Result<> Frozen::finish_layout(Image& image) {
+  Layout& layout = image.belongings.layout;
+  FERRY_TRY(check_robust_mutexes(memory(), image.threads, layout, image.belongings.files.files,
+                                 process_.accepted));
+  layout.locks_future_mappings = FERRY_TRY(locks_future_mappings(tracee_));
+  return find_holes(tracee_, layout);
 }
 
 }  // namespace ferry::image

@@ -19,6 +19,9 @@ class Frozen {
   // All but the belongings, from which `files` comes.
   Result<Image> capture(const FileTable& files);
 
+  // Adds to the image's layout what only the frozen process can tell.
+  Result<> finish_layout(Image& image);
+
   Tracee& tracee() { return tracee_; }
   const RemoteMemory& memory() const { return tracee_.memory(); }
 

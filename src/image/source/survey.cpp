@@ -17,7 +17,7 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
   belongings.descriptors =
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
   if (!smaps) smaps = FERRY_TRY(read_proc(pid, "smaps"));
-  belongings.layout = FERRY_TRY(survey_mappings(*smaps, table, frozen));
+  belongings.layout = FERRY_TRY(survey_mappings(pid, *smaps, table, process.accepted, frozen));
   FERRY_TRY(find_guards(pid, belongings.layout));
   FERRY_TRY(table.check_separable());
   belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};

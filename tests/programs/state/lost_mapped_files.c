@@ -18,13 +18,10 @@ int main(void) {
   begin();
   char* discarded = map_lost_file(bytes, 1);
   char* hidden = map_lost_file(3 * bytes, 2);
-  char* changed = map_lost_file(bytes, 3);
-  fill(changed, page, 3);
-  CHECK(mprotect(hidden, 3 * bytes, PROT_NONE) == 0 && mprotect(changed, bytes, PROT_NONE) == 0);
+  CHECK(mprotect(hidden, 3 * bytes, PROT_NONE) == 0);
   be_moved();
 
   CHECK(mprotect(hidden, bytes, PROT_READ) == 0 && is_filled(hidden, bytes, 2));
-  CHECK(mprotect(changed, bytes, PROT_READ) == 0 && is_filled(changed, bytes, 3));
   memset(discarded, 0, page);
   CHECK(madvise(discarded, bytes, MADV_DONTNEED) == 0 && is_filled(discarded, bytes, 1));
   return pass();

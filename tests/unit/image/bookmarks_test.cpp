@@ -1,6 +1,7 @@
 // The short way through smaps must tell what the long one does.
 #include "image/precopy/bookmarks.h"
 
+#include "image/precopy/write_tracker.h"
 #include "image/proc.h"
 #include "image/process_state.h"
 #include "image/trace/tracer.h"
@@ -49,7 +50,8 @@ class BookmarkedProcess : public testing::Test {
     EXPECT_EQ(hosted.read_line(), "");
     await_in(proc_path(pid, "syscall"), "0 0x0 ");
     const auto expected = shapes_in(must(read_proc(pid, "smaps")));
-    std::optional<std::string> smaps = bookmarks.read_smaps(*tracker);
+    std::optional<std::string> smaps =
+        bookmarks.read_smaps(std::bind_front(&WriteTracker::with_split_off, &*tracker));
     EXPECT_EQ(shapes_in(must(read_proc(pid, "smaps"))), expected) << change;
     EXPECT_EQ(smaps.has_value() ? shapes_in(*smaps) : expected, expected) << change;
     return smaps;

@@ -44,5 +44,29 @@ print('hg' in flags(BASE), entry(BASE)['AnonHugePages'] > 0 or not had_huge_page
   EXPECT_EQ(finish(hosted), "True\nTrue True\n");
 }
 
+class SharedMemoryWithHoles : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, SharedMemoryWithHoles,
+    testing::Values("allocate(BASE, size, mmap.MAP_SHARED | mmap.MAP_ANONYMOUS)",
+                    "import tempfile; file = tempfile.TemporaryFile(dir='/dev/shm'); "
+                    "file.truncate(size); allocate(BASE, size, mmap.MAP_SHARED, file.fileno()); "
+                    "file.close()"));
+
+// MADV_DONTNEED takes a page out of the mapping, but not out of the shared memory.
+TEST_P(SharedMemoryWithHoles, IsNeitherBookedNorFilled) {
+  Hosted hosted = memory_script(fmt::format(R"(
+size = 512 * M; {}
+fill(BASE + M, PAGE); fill(BASE + 300 * M, PAGE); call('madvise', BASE + M, PAGE, mmap.MADV_DONTNEED)
+ready(); input(); print(holds(BASE + M, PAGE), holds(BASE + 300 * M, PAGE), holds(BASE, PAGE, 0))
+)",
+                                            GetParam()));
+  Move attempt(hosted);
+  EXPECT_LT(must(attempt.departure.inspect()).memory_bytes, 64 * mebibyte);
+  must(attempt.copy(Route()));
+  EXPECT_LT(mebibytes_of(hosted, "RssShmem"), 64U);
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "True True True\n");
+}
+
 }  // namespace
 }  // namespace ferry::image

@@ -1,0 +1,35 @@
+#include "image/memory/needs.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "image/memory/guards.h"
+#include "image/memory/vm_flags.h"
+
+namespace ferry::image {
+
+Protections protections_in(const Layout& layout) {
+  Protections found{.seals = layout.vdso_sealed};
+  for (const Mapping& mapping : layout.mappings) {
+    found.guards |= !mapping.guards.empty();
+    found.seals |= has_flag(mapping.vm_flags, "sl");
+  }
+  return found;
+}
+
+// A kernel that knows the calls accepts them for no bytes.
+Result<> check_protections(Protections needed, const AcceptedLosses& accepted) {
+  if (needed.guards && madvise(nullptr, 0, guard_install) != 0) {
+    FERRY_TRY(accepted.check(Loss::guard_pages,
+                             "it has guard pages from MADV_GUARD_INSTALL, which the destination's "
+                             "kernel lacks (Linux has them since 6.13)"));
+  }
+  if (needed.seals && syscall(mseal_call, 0, 0, 0) != 0) {
+    FERRY_TRY(accepted.check(Loss::mseal,
+                             "it has memory sealed with mseal, which the destination's kernel "
+                             "lacks (Linux has it since 6.10)"));
+  }
+  return {};
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,17 @@
+// Shared memory that is only mapped has to be read through the mapping, and reading a hole fills
+// it. So the holes are found first, and left out of the copy.
+#pragma once
+
+#include "image/memory/mappings.h"
+#include "image/memory/smaps.h"
+#include "image/trace/tracee.h"
+
+namespace ferry::image {
+
+// Whether the entry maps tmpfs, and has enough pages that may be holes to be worth the search.
+bool may_have_holes(int pid, const SmapsEntry& entry);
+
+// In the mappings for which that holds. The process must be frozen.
+Result<> find_holes(Tracee& tracee, Layout& layout);
+
+}  // namespace ferry::image

@@ -1,0 +1,187 @@
+// What a move cannot keep of a process's memory refuses it by name, or is warned of.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include "image/memory/address_space.h"
+#include "image/memory/guards.h"
+#include "image/process_state.h"
+#include "image/trace/tracer.h"
+#include "unit/image/memory_scripts.h"
+
+namespace ferry::image {
+namespace {
+
+using testing::HasSubstr;
+
+void accept(Hosted& hosted, const std::string& name) {
+  hosted.process->state().accepted = must(AcceptedLosses::parse({name}));
+}
+
+bool kernel_has_mseal() {
+  return syscall(mseal_call, 0, 0, 0) == 0;
+}
+
+// On a thread that sees an older kernel.
+std::string prepare_without(unsigned call, Move& attempt) {
+  const Manifest manifest = must(attempt.departure.inspect());
+  const auto prepare = [&] {
+    std::array<sock_filter, 4> code{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1),
+         BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}};
+    const sock_fprog program{code.size(), code.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+    return error_of(Arrival::prepare(manifest, attempt.destination.make_berth()));
+  };
+  return std::async(std::launch::async, prepare).get();
+}
+
+TEST(MemoryLosses, SealsNeedAKernelThatHasThem) {
+  if (!kernel_has_mseal()) GTEST_SKIP();
+  Hosted hosted =
+      memory_script("allocate(BASE, PAGE); call('mseal', BASE, PAGE, 0); ready(); input()");
+  Move attempt(hosted);
+  EXPECT_THAT(prepare_without(mseal_call, attempt), HasSubstr("--accept mseal"));
+  accept(hosted, "mseal");
+  EXPECT_THAT(prepare_without(mseal_call, attempt), testing::Not(HasSubstr("mseal")));
+}
+
+TEST(MemoryLosses, GuardsNeedAKernelThatHasThem) {
+  Hosted hosted =
+      memory_script("allocate(BASE, M); call('madvise', BASE, PAGE, 102); ready(); input()");
+  if (!shows_guards(hosted)) GTEST_SKIP();
+  Move attempt(hosted);
+  EXPECT_THAT(prepare_without(SYS_madvise, attempt), HasSubstr("--accept guard-pages"));
+  accept(hosted, "guard-pages");
+  EXPECT_THAT(prepare_without(SYS_madvise, attempt), testing::Not(HasSubstr("guard")));
+}
+
+const std::string seals_its_vdso = R"(
+libc.getauxval.restype = ctypes.c_long
+vdso = libc.getauxval(33)
+call('mseal', vdso, entry(vdso)['size'], 0)
+ready(); input(); print('sl' in flags(vdso), time.time() > 0)
+)";
+
+TEST(SealedVdso, OfTheProcessStaysSealed) {
+  if (!kernel_has_mseal()) GTEST_SKIP();
+  Hosted hosted = memory_script(seals_its_vdso);
+  move(hosted);
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "True True\n");
+}
+
+// The script stands in for the blank process of a kernel that seals every vDSO.
+TEST(SealedVdso, OfTheDestinationRefusesWithTheCause) {
+  if (!kernel_has_mseal()) GTEST_SKIP();
+  const Hosted hosted = memory_script(seals_its_vdso);
+  Tracee blank(hosted.process->pid(), must(RemoteMemory::open(hosted.process->pid())));
+  const std::string error = Tracer().run([&] {
+    must(blank.stop().and_then([&] { return blank.plant_stub(); }));
+    return error_of(clear_address_space(blank));
+  });
+  EXPECT_THAT(error, HasSubstr("CONFIG_MSEAL_SYSTEM_MAPPINGS"));
+}
+
+const std::string maps_a_deleted_file = R"(
+path = os.environ['TMPDIR'] + '/deleted'
+with open(path, 'wb') as file: file.write(bytes([5]) * 2 * PAGE)
+descriptor = os.open(path, os.O_RDONLY)
+)";
+
+TEST(MemoryLosses, AChangedMappingOfADeletedFileMovesIfThatIsAccepted) {
+  Hosted hosted = memory_script(maps_a_deleted_file + R"(
+allocate(BASE, 2 * PAGE, mmap.MAP_PRIVATE, descriptor); os.close(descriptor); os.unlink(path)
+fill(BASE, PAGE); call('mprotect', BASE, 2 * PAGE, 0)
+ready(); input()
+call('mprotect', BASE, 2 * PAGE, 1); print(holds(BASE, PAGE), holds(BASE + PAGE, PAGE, 5))
+)");
+  Move attempt(hosted);
+  EXPECT_THAT(error_of(attempt.prepare()), HasSubstr("--accept deleted-mappings"));
+  accept(hosted, "deleted-mappings");
+  must(attempt.copy(Route()));
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "True True\n");
+}
+
+TEST(MemoryLosses, ADeletedLibraryMovesUnasked) {
+  Hosted hosted = memory_script(R"(
+import shutil
+original = next(line.split()[-1] for line in open('/proc/self/maps') if '/libm.so' in line)
+copy = shutil.copy(original, os.environ['TMPDIR'] + '/copy.so')
+library = ctypes.CDLL(copy); os.unlink(copy)
+ready(); input(); print(library.ilogb(ctypes.c_double(8)))
+)");
+  move(hosted);
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "3\n");
+}
+
+TEST(MemoryLosses, AReadOnlyMappingOfADeletedFileCannotBeMadeWritable) {
+  Hosted hosted = memory_script(maps_a_deleted_file + R"(
+call('mmap', BASE, PAGE, 1, mmap.MAP_SHARED | 0x10, descriptor, 0)
+os.close(descriptor); os.unlink(path)
+ready(); input(); print(holds(BASE, PAGE, 5), call('mprotect', BASE, PAGE, 3))
+)");
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "True -1\n");
+}
+
+TEST(MemoryLosses, ARobustMutexInASharedFileRefusesWhileItIsHeld) {
+  const Folder folder;
+  folder.write("mutex", std::string(page_bytes, '\0'));
+  Hosted hosted = memory_script(fmt::format(R"(
+allocate(BASE, PAGE, mmap.MAP_SHARED, os.open('{}/mutex', os.O_RDWR))
+mutex, attributes = ctypes.c_void_p(BASE), ctypes.create_string_buffer(8)
+libc.pthread_mutexattr_setpshared(attributes, 1); libc.pthread_mutexattr_setrobust(attributes, 1)
+libc.pthread_mutex_init(mutex, attributes); libc.pthread_mutex_lock(mutex)
+ready(); input(); print(libc.pthread_mutex_unlock(mutex))
+input(); print(libc.pthread_mutex_lock(mutex))
+)",
+                                            folder.path));
+  const Result<> held = Move(hosted).copy(Route());
+  ASSERT_THAT(error_of(held), HasSubstr("--accept robust-mutexes"));
+  EXPECT_TRUE(held.error().transient);
+  must(write_all(hosted.input.get(), as_bytes("\n")));
+  EXPECT_EQ(hosted.read_line(), "0");
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "0\n");
+}
+
+TEST(MemoryWarnings, NoneForAnOrdinaryProcess) {
+  Hosted hosted = memory_script("allocate(BASE, 20 * M); fill(BASE, 20 * M); ready(); input()");
+  EXPECT_EQ(move(hosted, Copy::ahead), "");
+  EXPECT_EQ(move(hosted, Copy::in_the_freeze), "");
+}
+
+TEST(MemoryWarnings, ForTheLockingOfFutureMappings) {
+  Hosted hosted = memory_script("ready(); print(call('mlockall', 2)); input()");
+  if (hosted.read_line() != "0") GTEST_SKIP();
+  EXPECT_THAT(move(hosted, Copy::in_the_freeze), HasSubstr("mlockall(MCL_FUTURE)"));
+}
+
+TEST(MemoryWarnings, ForHugetlbPagesThatThePoolLacks) {
+  Hosted hosted = memory_script(R"(
+HUGETLB, NORESERVE, size = 0x40000, 0x4000, 1 << 42
+ready(); print(call('mmap', BASE, size, 3, 0x32 | HUGETLB | NORESERVE, -1, 0) == BASE)
+input(); fill(BASE, PAGE); print(holds(BASE, PAGE))
+)");
+  if (hosted.read_line() != "True") GTEST_SKIP() << "the kernel has no hugetlb pages";
+  EXPECT_THAT(move(hosted, Copy::in_the_freeze), HasSubstr("lost hugetlb pages"));
+  EXPECT_EQ(finish(hosted), "True\n");
+}
+
+TEST(LockedMemory, StaysLockedInTheSameWay) {
+  Hosted hosted = memory_script(R"(
+allocate(BASE, 2 * PAGE); call('mlock', BASE, PAGE); call('mlock2', BASE + PAGE, PAGE, 1)
+ready(); input()
+print([(entry(at)['Locked'], 'lo' in flags(at)) for at in (BASE, BASE + PAGE)])
+)");
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "[(4, True), (0, True)]\n");
+}
+
+}  // namespace
+}  // namespace ferry::image
