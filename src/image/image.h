@@ -62,7 +62,6 @@ struct Requirements {
   MemoryNeeds memory;
   HostNeeds host;
   FileList files;
-  std::string working_directory;
   std::vector<std::string> paths;  // that must exist
   Bystanders bystanders;
 };

@@ -66,6 +66,7 @@ class Trial {
     const LocalRoute route = FERRY_TRY(LocalRoute::make(1));
     FERRY_TRY(departure.freeze());
     FERRY_TRY(route.copy(departure, *arrival));
+    FERRY_TRY(arrival->publish());
     process_->send_signal(SIGKILL);
     moved_ = FERRY_TRY(arrival->release());
     return hear_echo();

@@ -57,7 +57,7 @@ class Departure {
   std::unique_ptr<State> state_;
 };
 
-// Until release() it has no effect outside itself, and dropping it leaves no trace.
+// Until release() the process has no effect outside itself, and dropping this leaves no trace.
 class Arrival {
  public:
   // Checks the manifest against this host and gets ready. An error names what does not fit.
@@ -73,9 +73,13 @@ class Arrival {
   // Between receive() and release(): false if the process has been killed.
   bool is_whole() const;
 
-  // After the commit: puts travelled files in place, takes the locks, and lets the threads go. It
-  // waits for locks that the source's copy still holds, so the source must be told to drop that
-  // first.
+  // Gives the files that have travelled their names. For when the commit has been granted, and the
+  // host has not yet accepted it: a failure can still abort the move, and a crash cannot leave a
+  // copy under its name while the process runs on at its source.
+  Result<> publish();
+
+  // After publish() and the commit: takes the locks, and lets the threads go. It waits for locks
+  // that the source's copy still holds, so the source must be told to drop that first.
   Result<std::unique_ptr<Process>> release();
 
   struct State;

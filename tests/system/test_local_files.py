@@ -113,10 +113,10 @@ def start_consumer(ferry, hosts, script, removal):
     return job.wait_running()
 
 
-def consume_and_return(ferry, job):
+def consume_and_return(ferry, job, node="host0"):
     (ferry.root / "consume").touch()
     job.wait_for_output("consumed")
-    (move,) = job.move([0], "host0")["moves"]
+    (move,) = job.move([0], node)["moves"]
     (ferry.root / "stop").touch()
     job.wait().ok()
     return move
@@ -202,6 +202,18 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, fo
     finish(ferry, job)
 
 
+@pytest.mark.parametrize("script", ["mkdir -p a$FERRY_RANK/b/c", "mkdir -p a$FERRY_RANK/b; cd a$FERRY_RANK/b"],
+                         ids=["folders", "working directory"])
+def test_a_folder_that_the_destination_cannot_create_costs_only_the_move(ferry, hosts, script):
+    destination = hosts.network.hosts["host1"]
+    destination.shell(f"mount -o remount,nr_inodes=2 {ferry.folder}")
+    job = start_consumer(ferry, hosts, script, "")
+    moved = job.ferry("move", "--json", 0, "--to", "host1")
+    assert moved.status == 1 and ferry.folder.name in moved.stdout
+    wait_until(lambda: files_on(ferry, hosts, "host1") == [], "the first folder to be removed")
+    consume_and_return(ferry, job, "host2")
+
+
 def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry, hosts):
     hosts.network.hosts["host1"].shell(f"cp {LOGGER} {ferry.folder}/staged0")
     job = start(ferry, hosts, 'cp "$1" staged$FERRY_RANK; set -- ./staged$FERRY_RANK "$2"')
@@ -224,8 +236,9 @@ def test_arriving_files_leave_the_destination_some_descriptors(ferry, hosts):
     job = start(ferry, hosts, "seq -f $FERRY_RANK.%g 300 | xargs touch")
     for name, limit in ("host1", 300), ("host2", 500):
         ferry.execute("prlimit", f"--pid={hosts.agents[name].pid}", f"--nofile={limit}").ok()
-    assert "ulimit -Hn" in job.ferry("move", "--json", 0, "--to", "host1").stdout
-    job.move([0], "host2")
+    lower = "--accept", "limits"
+    assert "takes a descriptor" in job.ferry("move", "--json", 0, "--to", "host1", *lower).stdout
+    job.move([0], "host2", *lower)
     assert files_on(ferry, hosts, "host1") == [] and len(files_on(ferry, hosts, "host2")) == 301
     finish(ferry, job)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import FERRY, program
+from harness import FERRY, HoldPoints, program, wait_until
 
 ENDS = program("launch/ends")
 AS_INTRUDER = ["setpriv", "--reuid=65533", "--regid=65533", "--clear-groups"]
@@ -56,22 +56,31 @@ def test_a_contact_file_that_another_user_plants_is_ignored(ferry):
 class Apart:
     """A rank on host0 that holds a file in a folder of its own, under one that is like /tmp."""
 
-    def __init__(self, ferry, cluster):
-        self.nodes = cluster(2)
+    def __init__(self, ferry, cluster, path="mine/file"):
+        self.holds = HoldPoints(ferry)
+        self.nodes = cluster(2, agent_env=self.holds.environment)
         self.public = ferry.folder / "public"
         self.public.mkdir()
         for folder in (ferry.root, ferry.folder):
             folder.chmod(0o755)
         for name in self.nodes.names:
             self.nodes.network.make_private(name, self.public)
-        self.file = self.public / "mine/file"
-        script = (f"mkdir -m 700 {self.file.parent}; echo data > {self.file}; "
+        self.file = self.public / path
+        script = (f"mkdir -p -m 700 {self.file.parent}; echo data > {self.file}; "
                   f"exec 7< {self.file} {ENDS} never")
         self.job = self.nodes.start("-n", 1, "--spares", 1, "sh", "-c", script, umask=0o022)
         self.job.wait_running()
 
     def intrude(self, script):
         return intrude(script, self.nodes.network.inside("host1"))
+
+    def intrude_during_move(self, ferry, point, script):
+        self.holds.arm(point)
+        move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", inside=self.job.inside)
+        self.holds.wait(point)
+        self.intrude(script)
+        self.holds.release(point)
+        return move.wait().json()["moves"][0]
 
 
 def test_a_file_that_travels_from_a_private_folder_stays_private(ferry, cluster):
@@ -89,6 +98,24 @@ def test_a_rank_is_not_moved_onto_what_another_user_has_laid_out(ferry, cluster,
     apart.intrude(bait.format(folder=apart.file.parent, file=apart.file)).check_returncode()
     refused = apart.job.ferry("drain", "host0")
     assert refused.status == 1 and "belongs to user 65533" in refused.stderr
+    finish(ferry, apart.job)
+
+
+@pytest.mark.parametrize("point, outcome", [("source.copy", "aborted"), ("source.commit", "committed")])
+def test_a_folder_that_another_user_makes_during_the_move_gets_no_file(ferry, cluster, point, outcome):
+    apart = Apart(ferry, cluster)
+    move = apart.intrude_during_move(ferry, point, f"mkdir -m 777 {apart.file.parent}")
+    assert apart.intrude(f"cat {apart.file} {apart.file.parent}/.ferry*").stdout == ""
+    assert move["outcome"] == outcome
+    finish(ferry, apart.job)
+
+
+@pytest.mark.parametrize("bait", ["echo theirs > {}", "ln -s /dev/null {}"], ids=["file", "link"])
+def test_a_name_that_another_user_takes_in_the_vote_costs_only_the_move(ferry, cluster, bait):
+    apart = Apart(ferry, cluster, "file")
+    move = apart.intrude_during_move(ferry, "source.commit", bait.format(apart.file))
+    assert move["outcome"] == "aborted" and f"cannot put {apart.file} in place" in move["reason"]
+    wait_until(lambda: apart.intrude(f"ls -A {apart.public}").stdout == "file\n", "the copy to go")
     finish(ferry, apart.job)
 
 

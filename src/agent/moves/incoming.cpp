@@ -27,13 +27,25 @@ Incoming::~Incoming() {
 
 void Incoming::receive(NodeId from, const move::ToDestination& message) {
   feed([=, this](Destination& destination, Instant now) {
-    // The last moment at which the newcomer's death costs only the move.
-    const bool commits = std::holds_alternative<move::Grant>(message) && destination.awaits_grant();
-    if (commits && !cargo_->arrival->is_whole())
-      destination.concede(
-          {site_.name_of(site_.context.self) + ": the rank's new process was killed"}, now);
-    destination.receive(from, message, now);
+    const auto* grant = std::get_if<move::Grant>(&message);
+    if (grant == nullptr || !destination.is_valid_grant(from, *grant))
+      return destination.receive(from, message, now);
+    if (!std::exchange(publishing_, true)) return publish_and_commit(from, *grant);
+    if (from != destination.plan().source) ++control_messages_;  // the source counts its own
   });
+}
+
+// The last moment at which a failure, or the newcomer's death, costs only the move.
+void Incoming::publish_and_commit(NodeId voter, move::Grant grant) {
+  worker_.run([cargo = cargo_] { return cargo->arrival->publish(); },
+              [=, this](const Result<>& published) {
+                if (!published) return concede(published.error().message);
+                feed([=, this](Destination& destination, Instant now) {
+                  if (!destination.is_valid_grant(voter, grant)) return;
+                  if (cargo_->arrival->is_whole()) return destination.receive(voter, grant, now);
+                  concede("the rank's new process was killed");
+                });
+              });
 }
 
 void Incoming::concede(std::string reason) {

@@ -55,6 +55,7 @@ class Incoming final : public Driver<move::Destination> {
 
   void hear_pulse(const Result<protocol::MovePhase>& beat);
   void unpack(const Result<>& received);
+  void publish_and_commit(NodeId voter, move::Grant grant);
   void adopt();
   void confirm();
   void cancel_streams();
@@ -69,6 +70,7 @@ class Incoming final : public Driver<move::Destination> {
   protocol::MovePhase source_phase_ = protocol::MovePhase::prepare;
   bool booked_ = false;
   bool unpacked_ = false;
+  bool publishing_ = false;
   bool adopted_ = false;
   std::uint32_t control_messages_ = 0;
   net::Timer timer_;

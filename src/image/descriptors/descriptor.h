@@ -23,11 +23,16 @@ struct OpenFile {
   std::int64_t offset = 0;
 };
 
-// Opened again by name: a folder, a stateless device, or a file in /proc or /sys.
+// One of FileList::held_directories.
+struct OpenDirectory {
+  std::string path;
+  std::int64_t offset = 0;
+};
+
+// Each host has its own under that name: a stateless device, or an entry of /proc or /sys.
 struct OpenPath {
   std::string path;
   std::int64_t offset = 0;
-  std::string folder_identity;  // an offset in a folder means nothing in another
 };
 
 struct PipeEnd {
@@ -72,8 +77,8 @@ struct Epoll {
   std::vector<Watch> watches;
 };
 
-using Target = std::variant<Duplicate, OpenTether, OpenFile, OpenPath, PipeEnd, SocketEnd,
-                            EventCounter, EventTimer, SignalReader, Epoll>;
+using Target = std::variant<Duplicate, OpenTether, OpenFile, OpenDirectory, OpenPath, PipeEnd,
+                            SocketEnd, EventCounter, EventTimer, SignalReader, Epoll>;
 
 struct Lock {
   enum class Kind : std::uint8_t { flock, of_process, of_description };
@@ -89,6 +94,8 @@ struct Descriptor {
   std::int32_t flags = 0;  // as open takes them
   Target target;
   std::vector<Lock> locks;
+  std::uint32_t type = 0;            // S_IFREG and so on
+  std::uint64_t special_device = 0;  // st_rdev
 };
 
 // One descriptor of a process, while the source looks at it.

@@ -48,16 +48,14 @@ class Opener {
     return at_offset(FERRY_TRY(sources_.files.open(file.file, flags_)), file.offset);
   }
 
+  Result<Fd> open_target(const OpenDirectory& directory) const {
+    return at_offset(FERRY_TRY(sources_.files.open_directory(directory.path, flags_)),
+                     directory.offset);
+  }
+
   Result<Fd> open_target(const OpenPath& named) const {
-    const std::string path = seen_by(pid_, named.path);
-    Fd file(::open(path.c_str(), flags_ | O_CLOEXEC));
-    struct stat status{};
-    if (!file || fstat(file.get(), &status) != 0)
-      return fail_errno("the destination cannot open {}", named.path);
-    if (named.offset != 0 && !named.folder_identity.empty() &&
-        named.folder_identity != identity_of(path, status)) {
-      return fail("it is listing {}, which is another folder at the destination", named.path);
-    }
+    Fd file(::open(seen_by(pid_, named.path).c_str(), flags_ | O_CLOEXEC));
+    if (!file) return fail_errno("the destination cannot open {}", named.path);
     return at_offset(std::move(file), named.offset);
   }
 
@@ -99,7 +97,7 @@ Result<> restore_descriptors(Tracee& blank, const std::vector<Descriptor>& descr
       restore_watches(calls, descriptor.number, *epoll);
   }
   FERRY_TRY(calls.run());
-  return {};
+  return compare_descriptors(blank.pid(), descriptors, sources);
 }
 
 }  // namespace ferry::image

@@ -46,6 +46,10 @@ class Surveyor {
         continue;
       }
       Descriptor descriptor{seen.number, seen.flags, FERRY_TRY(target_of(seen))};
+      if ((seen.flags & O_ASYNC) != 0)
+        return fail("its descriptor {} raises signals (O_ASYNC)", seen.number);
+      descriptor.type = seen.status.st_mode & S_IFMT;
+      descriptor.special_device = seen.status.st_rdev;
       if (!std::holds_alternative<Duplicate>(descriptor.target))
         descriptor.locks = FERRY_TRY(capture_locks(seen, frozen_));
       descriptors.push_back(std::move(descriptor));
@@ -108,8 +112,9 @@ class Surveyor {
       return fail("it has {} open", describe_device(seen.name));
     }
     if (is_unlinked(seen.name)) return fail("it has {} open", seen.name);
-    return OpenPath{seen.name, offset,
-                    S_ISDIR(mode) && !of_kernel ? identity_of(seen.link, seen.status) : ""};
+    if (of_kernel || !S_ISDIR(mode)) return OpenPath{seen.name, offset};
+    FERRY_TRY(files_.add_directory(seen.name, seen.link, false, offset != 0));
+    return OpenDirectory{seen.name, offset};
   }
 
   const std::vector<Sighting> all_;

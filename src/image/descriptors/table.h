@@ -24,4 +24,8 @@ struct DescriptorSources {
 Result<> restore_descriptors(Tracee& blank, const std::vector<Descriptor>& descriptors,
                              const DescriptorSources& sources, Lender& lender);
 
+// An error names a difference between the table of the process `pid` and the frozen one.
+Result<> compare_descriptors(int pid, const std::vector<Descriptor>& frozen,
+                             const DescriptorSources& sources);
+
 }  // namespace ferry::image

@@ -127,7 +127,7 @@ Result<> Arrival::receive(Streams streams) {
   Image image = FERRY_TRY(state.await_image(streams));
   FERRY_TRY(receive_folder(
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
-  revalidate_paths(image.belongings.files, {image.belongings.working_directory});
+  revalidate_paths(image.belongings.files);
   FERRY_TRY(state.files->receive(stream, image.belongings.files));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
   FERRY_TRY(state.receive_sparse_blocks(stream));
@@ -143,7 +143,7 @@ Result<> Arrival::receive(Streams streams) {
   // Before the vote, after which its death would stop the job.
   adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_ready(image); }));
-  state.files->restrict_access();
+  FERRY_TRY(state.files->restrict_access());
   state.tethers.clear();
   state.image = std::move(image);
   return {};
@@ -155,11 +155,15 @@ bool Arrival::is_whole() const {
   return status && value_after(*status, "State").starts_with('t');
 }
 
+Result<> Arrival::publish() {
+  FERRY_CHECK(state_->image && state_->process);
+  return state_->files->publish();
+}
+
 Result<std::unique_ptr<Process>> Arrival::release() {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
-  std::tie(state.process->left_copies, state.process->left_folders) =
-      FERRY_TRY(state.files->publish());
+  std::tie(state.process->left_copies, state.process->left_folders) = state.files->keep();
   state.files.reset();
   FERRY_TRY(state.tracer.run([&] { return state.blank->let_go(*state.image); }));
   return std::make_unique<Process>(std::move(state.process));

@@ -1,8 +1,8 @@
 #include "image/destination/blank.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
-#include "base/folders.h"
 #include "image/descriptors/locks.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/sparse_blocks.h"
@@ -58,6 +58,7 @@ Result<> Blank::finish(const Image& image, const Landing& files,
   Calls calls(tracee_);
   FERRY_TRY(seal_layout(calls, image.belongings.layout, files, lender_, process_.accepted));
   FERRY_TRY(restore_landmarks(calls, image.landmarks, files, lender_));
+  FERRY_TRY(enter_directory(calls, image.belongings.working_directory, files));
   restore_signal_actions(calls, image.signal_actions);
   std::set<int> numbers;
   for (const Descriptor& descriptor : image.belongings.descriptors)
@@ -78,6 +79,14 @@ Result<Warnings> Blank::compare_memory(const Image& image) {
   Warnings warnings = FERRY_TRY(compare_mappings(layout, smaps, vdso, process_.accepted));
   if (layout.locks_future_mappings) warnings.emplace(future_locking_warning);
   return warnings;
+}
+
+Result<> Blank::enter_directory(Calls& calls, const std::string& path, const Landing& files) {
+  const Fd directory = FERRY_TRY(files.open_directory(path, O_PATH));
+  const int number = FERRY_TRY(lender_.lend(calls, directory.get()));
+  calls.add("enter " + path, SYS_fchdir, number);
+  lender_.close(calls, number);
+  return {};
 }
 
 Result<> Blank::restore_threads(const Image& image) {
@@ -132,11 +141,6 @@ Result<> Blank::resume_timeouts(const Image& image) {
 
 Result<> Blank::let_go(const Image& image) {
   FERRY_TRY(take_locks(tracee_, image.belongings.descriptors));
-  const std::string& folder = image.belongings.working_directory;
-  if (!folder.starts_with(process_.identity->scratch_path)) FERRY_TRY(make_private_folders(folder));
-  Calls calls(tracee_);
-  calls.add("enter " + folder, SYS_chdir, calls.place_text(folder));
-  FERRY_TRY(calls.run());
   return tracee_.let_go();
 }
 

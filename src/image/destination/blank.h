@@ -36,6 +36,7 @@ class Blank {
   Result<> let_go(const Image& image);
 
  private:
+  Result<> enter_directory(Calls& calls, const std::string& path, const Landing& files);
   Result<> restore_threads(const Image& image);
   Result<> compare_threads_with(const Image& image);
   Result<> resume_timeouts(const Image& image);

@@ -3,37 +3,37 @@
 #include <unistd.h>
 
 #include "image/files/client_cache.h"
+#include "image/files/staged_file.h"
 #include "image/properties/compare.h"
 
 namespace ferry::image {
 namespace {
 
-// A missing one is made after the commit.
-Result<> check_working_directory(const Requirements& requirements) {
-  const std::string& path = requirements.working_directory;
-  if (path.starts_with(requirements.identity.scratch_path)) return {};
-  if (access(path.c_str(), X_OK) == 0) return check_owner(path, requirements.files);
-  if (errno != ENOENT) return fail_errno("the destination cannot enter {}", path);
-  FERRY_TRY(writable_ancestor(path, requirements.files));
-  return {};
+Result<> check_files(const FileList& all) {
+  const FileList list = without_shared_folders(all);
+  DirectoryTree tree(getpid(), list.owners);
+  std::set<DirectoryPtr> receiving;
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named && travels(FERRY_TRY(judge(file, list, tree)).verdict))
+      receiving.insert(FERRY_TRY(tree.writable_ancestor(file.path)));
+  }
+  for (const DirectoryPtr& directory : receiving) remove_orphaned_staged_files(*directory);
+  FERRY_TRY(check_folders_and_links(list, tree));
+  return check_held_directories(list, tree);
 }
 
 }  // namespace
 
 Result<> check_fit(const Requirements& requirements) {
   FERRY_TRY(check_cpu(requirements.cpu.features));
-  revalidate_paths(requirements.files, {requirements.working_directory});
   FERRY_TRY(check_protections(requirements.memory.protections, requirements.accepted));
-  const FileList list = without_shared_folders(requirements.files);
-  for (const File& file : list.files) {
-    if (file.kind == FileKind::named) FERRY_TRY(judge(file, list));
-  }
-  FERRY_TRY(check_folders_and_links(list));
+  revalidate_paths(requirements.files);
+  FERRY_TRY(check_files(requirements.files));
   for (const std::string& path : requirements.paths) {
     if (access(path.c_str(), F_OK) != 0)
       return fail_errno("it has {} open, which the destination cannot reach", path);
   }
-  return check_working_directory(requirements);
+  return {};
 }
 
 Result<> check_host(const HostNeeds& needs, const Process::State& blank) {

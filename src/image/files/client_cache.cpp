@@ -43,7 +43,7 @@ void Revalidator::revalidate(const std::string& path) {
   PathRevalidation(AT_FDCWD, path.c_str(), done_).run();
 }
 
-void revalidate_paths(const FileList& list, const std::vector<std::string>& other_paths) {
+void revalidate_paths(const FileList& list) {
   if (client_cache_lifetime(getpid()) == Duration()) return;
   Revalidator revalidator;
   for (const File& file : list.files) {
@@ -51,7 +51,7 @@ void revalidate_paths(const FileList& list, const std::vector<std::string>& othe
   }
   for (const OwnFolder& folder : list.folders) revalidator.revalidate(folder.file.path);
   for (const Link& link : list.links) revalidator.revalidate(link.path);
-  for (const std::string& path : other_paths) revalidator.revalidate(path);
+  for (const HeldDirectory& held : list.held_directories) revalidator.revalidate(held.file.path);
 }
 
 }  // namespace ferry::image

@@ -22,6 +22,6 @@ class Revalidator {
 };
 
 // Before the destination looks at any of these paths.
-void revalidate_paths(const FileList& list, const std::vector<std::string>& other_paths);
+void revalidate_paths(const FileList& list);
 
 }  // namespace ferry::image

@@ -21,13 +21,12 @@ Offset next_data(int file, off_t from, off_t size) {
 
 }  // namespace
 
-Result<> send_contents(Stream& stream, const std::string& path, std::uint64_t size) {
-  const Fd file = FERRY_TRY(open_file(path, O_RDONLY));
+Result<> send_contents(Stream& stream, int file, std::uint64_t size, const std::string& name) {
   Bytes buffer;
-  for (Offset offset = 0; (offset = next_data(file.get(), *offset, static_cast<off_t>(size)));) {
+  for (Offset offset = 0; (offset = next_data(file, *offset, static_cast<off_t>(size)));) {
     buffer.resize(std::min(block_bytes_max, size - *offset));
-    if (const auto read = read_exactly(file.get(), buffer); !read) {
-      return fail("{}: {}", path, read.error().message);
+    if (const auto read = read_exactly(file, buffer); !read) {
+      return fail("{}: {}", name, read.error().message);
     }
     FERRY_TRY(send_message(stream, offset));
     FERRY_TRY(send_block(stream, buffer));

@@ -6,7 +6,7 @@
 
 namespace ferry::image {
 
-Result<> send_contents(Stream& stream, const std::string& path, std::uint64_t size);
+Result<> send_contents(Stream& stream, int file, std::uint64_t size, const std::string& name);
 
 // Into an empty file, which gets the stamp's size and time. `name` is for errors.
 Result<> receive_contents(Stream& stream, int file, const Stamp& stamp, const std::string& name);

@@ -73,14 +73,23 @@ bool is_networked(const std::string& path) {
   return statfs(path.c_str(), &status) == 0 && !is_local_file_system(status.f_type);
 }
 
+bool is_networked(int descriptor) {
+  struct statfs status{};
+  return fstatfs(descriptor, &status) == 0 && !is_local_file_system(status.f_type);
+}
+
 bool is_on_fuse(const std::string& path) {
   struct statfs status{};
   return statfs(path.c_str(), &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
 }
 
-std::string identity_of(const std::string& path, const struct stat& status) {
-  if (is_networked(path)) return std::to_string(status.st_ino);
-  return fmt::format("{} {} {}", boot_id(), status.st_dev, status.st_ino);
+std::string path_to(int descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor);
+}
+
+bool is_equal_copy(const File& file, const File& other) {
+  if (file.written || other.written || file.stamp.size != other.stamp.size) return false;
+  return file.digest ? file.digest == other.digest : file.stamp.modified == other.stamp.modified;
 }
 
 Result<std::uint64_t> file_digest(const std::string& path) {

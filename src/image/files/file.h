@@ -14,6 +14,10 @@ namespace ferry::image {
 using FileIndex = std::uint32_t;
 using Inode = std::pair<std::uint64_t, std::uint64_t>;  // with its device
 
+inline Inode inode_of(const struct stat& status) {
+  return {status.st_dev, status.st_ino};
+}
+
 enum class FileKind : std::uint8_t {
   named,
   scratch,        // in the process's scratch folder, which travels as a whole
@@ -45,7 +49,18 @@ struct File {
   bool written = false;   // the process can
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
+  bool held = false;  // open or mapped
   std::optional<std::uint64_t> digest;
+};
+
+// Whether a process that has `file` could use a copy of `other` in its place.
+bool is_equal_copy(const File& file, const File& other);
+
+// The working directory, or one that is open.
+struct HeldDirectory {
+  File file;
+  bool working = false;
+  bool listing = false;  // a descriptor has an offset in it, which means nothing in another
 };
 
 // Whether processes on two hosts could not go on sharing it as two on one host do. A file server
@@ -100,10 +115,16 @@ struct Link {
 
 // Whether other machines may see the file system that `path` is on.
 bool is_networked(const std::string& path);
+bool is_networked(int descriptor);
 bool is_on_fuse(const std::string& path);
 
-// Equal on two hosts only if both see the very same file there.
-std::string identity_of(const std::string& path, const struct stat& status);
+// Leads to the file behind one of the host's descriptors, whatever has become of its name.
+std::string path_to(int descriptor);
+
+template <class T>
+bool is_missing(const Result<T>& result) {
+  return !result && result.error().error_number == ENOENT;
+}
 
 // Of the contents. Remembered, so that a host reads each library once.
 Result<std::uint64_t> file_digest(const std::string& path);

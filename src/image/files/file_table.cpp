@@ -1,6 +1,8 @@
 #include "image/files/file_table.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,6 +34,16 @@ std::vector<File> describe_folders(int pid, const std::vector<std::string>& path
       folders.push_back({.path = path, .stamp = stamp_of(status), .device = status.st_dev});
   }
   return folders;
+}
+
+// Before Linux 6.8, /proc gives a mapping there the inode number of the layer below.
+bool is_on_overlay(const std::string& path) {
+  struct statfs status{};
+  return statfs(path.c_str(), &status) == 0 && status.f_type == OVERLAYFS_SUPER_MAGIC;
+}
+
+bool is_same_inode(const File& file, const struct stat& status) {
+  return inode_of(status) == Inode{file.device, file.stamp.inode};
 }
 
 }  // namespace
@@ -91,6 +103,7 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   if (inode_before_look != 0 && is_replacement(index, inode_before_look) && is_on_fuse(source))
     return fail("it has {} open, which another machine has replaced", path);
   files_[index].written |= written;
+  files_[index].held = true;
   if (kind == FileKind::memfd) {
     files_[index].seals =
         std::max(0, fcntl(FERRY_TRY(open_file(source, O_RDONLY)).get(), F_GET_SEALS));
@@ -122,6 +135,9 @@ Result<std::optional<FileIndex>> FileTable::add_mapped(Mapped mapped) {
       return fail("it has mapped {}", describe_device(mapped.path));
     return fail("it has mapped {}, which is no longer there", mapped.path);
   }
+  if (files_[*index].stamp.inode != mapped.inode && !is_on_overlay(sources_[*index]))
+    return fail_transient("{} was replaced while ferry looked at it", mapped.path);
+  files_[*index].held = true;
   files_[*index].written |= mapped.written;
   files_[*index].executed |= mapped.executed;
   files_[*index].mapped_shared |= mapped.shared;
@@ -145,6 +161,23 @@ FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
   files_.push_back({.path = path, .kind = FileKind::stand_in, .stamp = {.size = size}});
   sources_.emplace_back();
   return files_.size() - 1;
+}
+
+Result<> FileTable::add_directory(const std::string& path, const std::string& link, bool working,
+                                  bool listing) {
+  struct stat status{};
+  if (stat(link.c_str(), &status) != 0) return fail_errno("cannot reach {}", path);
+  auto held = std::ranges::find(directories_, path, [](auto& each) { return each.file.path; });
+  if (held == directories_.end()) {
+    held = directories_.insert(held, {{.path = path,
+                                       .stamp = stamp_of(status),
+                                       .device = status.st_dev,
+                                       .networked = is_networked(link)}});
+  }
+  if (!is_same_inode(held->file, status)) return fail("it holds two directories named {}", path);
+  held->working |= working;
+  held->listing |= listing;
+  return {};
 }
 
 void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
@@ -201,7 +234,7 @@ Result<> FileTable::sync() const {
   for (FileIndex index = 0; index < files_.size(); ++index) {
     const File& file = files_[index];
     if (file.kind != FileKind::named || !file.written || !file.networked) continue;
-    const Fd descriptor = FERRY_TRY(open_file(sources_[index], O_WRONLY));
+    const Fd descriptor = FERRY_TRY(open_source(index, O_WRONLY));
     if (fsync(descriptor.get()) != 0) return fail_errno("cannot write out {}", file.path);
   }
   return {};
@@ -215,7 +248,35 @@ Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) c
   }
   FERRY_TRY(check_unshared(pid_, named));
   for (const FileIndex index : wanted) {
-    FERRY_TRY(send_contents(stream, sources_[index], files_[index].stamp.size));
+    const Fd source = FERRY_TRY(open_source(index, O_RDONLY));
+    FERRY_TRY(send_contents(stream, source.get(), files_[index].stamp.size, files_[index].path));
+  }
+  return {};
+}
+
+// O_NONBLOCK, since a named pipe may have taken the file's place.
+Result<Fd> FileTable::open_source(FileIndex index, int flags) const {
+  Result<Fd> source = open_file(sources_[index], flags | O_NONBLOCK);
+  if (!source && !is_missing(source)) return source;
+  struct stat status{};
+  if (source && fstat(source->get(), &status) == 0 && is_same_inode(files_[index], status))
+    return source;
+  return fail_transient("{} was renamed or replaced during the move", files_[index].path);
+}
+
+Result<> FileTable::check_unchanged(const FileRequest& request) const {
+  struct stat now{};
+  for (const auto* indexes : {&request.wanted, &request.matched}) {
+    for (const FileIndex index : *indexes) {
+      if (index >= files_.size()) return fail("the destination names a file that is not listed");
+      const File& file = files_[index];
+      if (stat(sources_[index].c_str(), &now) != 0 || stamp_of(now) != file.stamp)
+        return fail_transient("{} was written, renamed or replaced during the move", file.path);
+    }
+  }
+  for (const auto& [file, working, listing] : directories_) {
+    if (stat(seen_by(pid_, file.path).c_str(), &now) != 0 || !is_same_inode(file, now))
+      return fail_transient("the directory {} was renamed or replaced during the move", file.path);
   }
   return {};
 }

@@ -40,6 +40,11 @@ class FileTable {
   // Behind a private mapping, so that pages which the process discards come back and are not zeros.
   FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
 
+  // `link` leads to the directory through /proc.
+  Result<> add_directory(const std::string& path, const std::string& link, bool working,
+                         bool listing);
+  const std::vector<HeldDirectory>& directories() const { return directories_; }
+
   // A file that has travelled once stays with the process, open or not.
   void add_travelled(const std::vector<LeftCopy>& copies);
 
@@ -60,7 +65,12 @@ class FileTable {
   // The contents of the files that the destination has asked for.
   Result<> send(Stream& stream, const std::vector<FileIndex>& wanted) const;
 
+  // An error if somebody has renamed one of the directories since they were listed, or has changed
+  // a file of which the destination has a copy.
+  Result<> check_unchanged(const FileRequest& request) const;
+
  private:
+  Result<Fd> open_source(FileIndex index, int flags) const;
   FileIndex add(const std::string& path, FileKind kind, const struct stat& status,
                 std::string source);
   std::optional<FileIndex> add_by_path(const std::string& path);
@@ -73,6 +83,7 @@ class FileTable {
   std::set<Inode>* replacements_;
   std::vector<File> files_;
   std::vector<std::string> sources_;  // for each file, where the host can open it
+  std::vector<HeldDirectory> directories_;
 };
 
 }  // namespace ferry::image

@@ -3,9 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 #include <sys/statvfs.h>
-#include <sys/un.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -13,45 +11,14 @@
 #include <filesystem>
 #include <set>
 
-#include "base/folders.h"
-#include "base/random.h"
+#include "base/check.h"
 #include "image/files/contents.h"
+#include "image/files/sharers.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image {
 namespace {
-
-// Two processes that bring different files to one path must collide before either commits. An
-// abstract socket's name is a lock that leaves nothing behind. Readers need not exclude each other.
-Result<Fd> reserve(const File& file, const std::string& folder) {
-  struct stat status{};
-  stat(folder.c_str(), &status);
-  const std::uint64_t key = digest_of(as_bytes(file.path), status.st_dev);
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "ferry-file-{:x}", key);
-  Fd lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (!lock) return fail_errno("cannot store {}", file.path);
-  // The host needs descriptors for the ranks that it has, and the kernel gives the lowest number.
-  if (const long limit = sysconf(_SC_OPEN_MAX); lock.get() > limit - limit / 8) {
-    return fail(
-        "each arriving file, such as {}, takes a descriptor, and the destination has only {}; "
-        "raise `ulimit -Hn` there, or remove files",
-        file.path, limit);
-  }
-  if (bind(lock.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return lock;
-  if (!file.written) return lock;
-  return fail("another process is bringing its own {} to the destination", file.path);
-}
-
-// NFS cannot rename without replacing.
-int rename_to_free_name(const std::string& from, const std::string& to) {
-  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return 0;
-  if (errno != EINVAL) return -1;
-  if (access(to.c_str(), F_OK) != 0) return rename(from.c_str(), to.c_str());
-  errno = EEXIST;
-  return -1;
-}
 
 std::string memfd_name(std::string_view path) {
   if (path.starts_with("/memfd:")) path.remove_prefix(path.find(':') + 1);
@@ -59,13 +26,13 @@ std::string memfd_name(std::string_view path) {
 }
 
 // The files may be run, and may grow.
-bool suits_nameless_files(const std::string& folder, const FileList& list) {
+bool suits_nameless_files(const Directory& directory, const FileList& list) {
   std::uint64_t bytes_needed = 1024 * mebibyte;
   for (const File& file : list.files) {
     if (file.kind == FileKind::unlinked) bytes_needed += file.stamp.size;
   }
   struct statfs disk{};
-  return statfs(folder.c_str(), &disk) == 0 && disk.f_type != HUGETLBFS_MAGIC &&
+  return fstatfs(directory.get(), &disk) == 0 && disk.f_type != HUGETLBFS_MAGIC &&
          (disk.f_flags & ST_NOEXEC) == 0 && disk.f_bavail * disk.f_frsize >= bytes_needed;
 }
 
@@ -74,139 +41,238 @@ bool has_never_had_a_name(const File& file) {
   return file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode));
 }
 
+Result<Fd> reopen(int descriptor, int flags, const std::string& name) {
+  Fd file(::open(path_to(descriptor).c_str(), flags | O_CLOEXEC));
+  if (!file) return fail_errno("the destination cannot open {}", name);
+  return file;
+}
+
 }  // namespace
 
 Landing::~Landing() {
-  for (const Place& place : places_) {
-    if (place.reservation) unlink(place.path.c_str());
+  if (tree_) keep_directories_in_use();
+  blank_.ask(keeper::KeepDirectories{});
+}
+
+// A process that was here already may have found a directory while it was new.
+void Landing::keep_directories_in_use() {
+  const std::set<std::string> created = tree_->created_paths();
+  if (created.empty()) return;
+  const std::set<std::string> unused = without_folders_in_use(created, scratch_inode_);
+  for (const std::string& path : created) {
+    if (!unused.contains(path)) tree_->keep(path);
   }
 }
 
 Result<> Landing::receive(Stream& stream, const FileList& list) {
-  FERRY_TRY(check_folders_and_links(list));
-  left_copies_ = list.left_copies;
-  folders_ = FolderLanding(list);
-  std::vector<FileIndex> wanted;
-  for (const File& file : list.files) {
-    places_.push_back(FERRY_TRY(place(file, list)));
-    if (places_.back().reservation || (places_.back().made && !travels_as_pages(file)))
-      wanted.push_back(places_.size() - 1);
+  list_ = list;
+  tree_.emplace(blank_.pid(), list.owners);
+  scratch_inode_ = inode_of(FERRY_TRY(tree_->open(scratch_path_))->status);
+  FERRY_TRY(check_folders_and_links(list_, *tree_));
+  FERRY_TRY(check_held_directories(list_, *tree_));
+  FileRequest request;
+  for (const File& file : list_.files) {
+    const Place& placed = places_.emplace_back(FERRY_TRY(place(file)));
+    if (placed.verdict == Verdict::same_file) continue;
+    const bool wanted = placed.verdict != Verdict::equal_copy && !placed.staged;
+    (wanted ? request.wanted : request.matched).push_back(places_.size() - 1);
   }
-  FERRY_TRY(send_message(stream, wanted));
-  for (const FileIndex index : wanted) {
-    const Place& place = places_[index];
-    Fd named;
-    if (!place.made) named = FERRY_TRY(open_file(place.path, O_WRONLY | O_CREAT | O_EXCL));
-    const int file = (place.made ? place.made : named).get();
-    FERRY_TRY(receive_contents(stream, file, place.file.stamp, place.file.path));
+  FERRY_TRY(open_directories());
+  FERRY_TRY(send_message(stream, request));
+  for (const FileIndex index : request.wanted) {
+    Place& place = places_[index];
+    const File& file = place.file;
+    FERRY_TRY(place.directory
+                  ? receive_named(stream, place)
+                  : receive_contents(stream, place.entry.descriptor.get(), file.stamp, file.path));
+  }
+  return find_stale_copies();
+}
+
+Result<DirectoryPtr> Landing::create_directory(const std::string& path) {
+  return tree_->create(path,
+                       [this](const std::string& each) { blank_.ask(keeper::Litter{each, true}); });
+}
+
+Result<> Landing::open_directories() {
+  folders_.emplace(list_);
+  FERRY_TRY(folders_->create([this](const auto& path) { return create_directory(path); }));
+  for (const HeldDirectory& held : list_.held_directories) {
+    const std::string& path = held.file.path;
+    const DirectoryPtr directory =
+        FERRY_TRY(held.working ? create_directory(path) : tree_->open(path));
+    FERRY_TRY(check_held_directory(held, list_, *directory));
+    held_directories_[path] = directory;
   }
   return {};
 }
 
-Result<Landing::Place> Landing::place(const File& file, const FileList& list) {
-  if (file.kind == FileKind::scratch) return Place{file, seen_by(blank_.pid(), file.path)};
-  return file.kind == FileKind::named ? place_named(file, list) : place_nameless(file, list);
+Result<Landing::Place> Landing::place(const File& file) {
+  if (file.kind == FileKind::named) return place_named(file);
+  if (file.kind != FileKind::scratch) return place_nameless(file);
+  const DirectoryPtr directory = FERRY_TRY(tree_->open(parent_of(file.path)));
+  return Place{file, Verdict::same_file, FERRY_TRY(open_entry(*directory, base_name(file.path)))};
 }
 
-Result<Landing::Place> Landing::place_named(const File& file, const FileList& list) {
-  const Verdict verdict = FERRY_TRY(judge(file, list));
-  Place place{file, file.path};
-  if (verdict == Verdict::same_file) return place;
-  if (struct stat here{}; stat(file.path.c_str(), &here) == 0) {
-    place.replaces = stamp_of(here);
-    // An equal copy is the process's own only if the process left it here. Another host's may have
-    // the very same stamp, and must stay on the list.
-    const auto left_here = std::ranges::find(left_copies_, LeftCopy{file.path, *place.replaces});
-    const bool own = left_here != left_copies_.end();
-    if (own) left_copies_.erase(left_here);
-    if (verdict == Verdict::equal_copy && !own) return place;
+Result<Landing::Place> Landing::place_named(const File& file) {
+  Place place{file, Verdict::missing};
+  if (const Result<DirectoryPtr> directory = tree_->open(parent_of(file.path)); directory) {
+    if (auto staged = StagedFile::find(**directory, file, list_.boot_id)) {
+      place.directory = FERRY_TRY(create_directory(parent_of(file.path)));
+      FERRY_TRY(use_staged(place, std::move(staged)));
+      return place;
+    }
   }
-  left_copies_.push_back({file.path, file.stamp, file.written});
-  if (verdict == Verdict::equal_copy) return place;
-  const std::string folder = FERRY_TRY(writable_ancestor(file.path, list));
-  place.reservation = FERRY_TRY(reserve(file, folder));
-  place.path = fmt::format("{}/.ferry-{:016x}", folder, random_number());
-  blank_.ask(keeper::Litter{place.path});
+  auto [verdict, entry] = FERRY_TRY(judge(file, list_, *tree_));
+  place.verdict = verdict;
+  place.entry = std::move(entry);
+  if (travels(verdict)) place.directory = FERRY_TRY(create_directory(parent_of(file.path)));
+  if (!file.held) place.entry.descriptor.reset();
   return place;
 }
 
-// Through the process's own mounts, for linkat() works only within one.
-Fd Landing::make_nameless(const std::string& folder) const {
-  return Fd(::open(seen_by(blank_.pid(), folder).c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+Result<> Landing::use_staged(Place& place, std::shared_ptr<StagedFile> staged) const {
+  blank_.ask(keeper::Litter{place.directory->path + "/" + staged->hidden_name()});
+  place.entry = FERRY_TRY(staged->open(*place.directory));
+  place.staged = std::move(staged);
+  return {};
 }
 
-Result<Landing::Place> Landing::place_nameless(const File& file, const FileList& list) const {
-  Fd made;
+Result<> Landing::receive_named(Stream& stream, Place& place) {
+  const File& file = place.file;
+  const std::string hidden = staging_name();
+  blank_.ask(keeper::Litter{place.directory->path + "/" + hidden});
+  const auto own = std::make_shared<StagedFile>(place.directory, hidden, file, list_.boot_id);
+  const Fd copy(openat(place.directory->get(), hidden.c_str(),
+                       O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct stat status{};
+  if (!copy || fstat(copy.get(), &status) != 0) return fail_errno("cannot store {}", file.path);
+  FERRY_TRY(receive_contents(stream, copy.get(), file.stamp, file.path));
+  const auto reserved = FERRY_TRY(StagedFile::reserve(own, status));
+  FERRY_TRY(use_staged(place, reserved));
+  if (place.staged != own) return {};
+  // Another rank may have brought an equal file meanwhile, or a stranger may have taken the name.
+  auto [verdict, entry] = FERRY_TRY(judge_name(file, list_, *tree_));
+  if (verdict == Verdict::equal_copy) place = {file, verdict, std::move(entry)};
+  return {};
+}
+
+// Through the process's own mounts, for linkat() works only within one.
+Fd Landing::make_nameless(const std::string& directory) {
+  const Result<DirectoryPtr> opened = tree_->open(directory);
+  return opened ? Fd(openat((*opened)->get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)) : Fd();
+}
+
+Result<Landing::Place> Landing::place_nameless(const File& file) {
+  DirectoryEntry entry;
+  Fd& made = entry.descriptor;
   if (file.kind == FileKind::unlinked) {
     if (has_never_had_a_name(file) && !file.path.starts_with(scratch_path_)) {
-      const Result<std::string> folder = writable_ancestor(file.path, list);
-      if (folder && suits_nameless_files(*folder, list)) made = make_nameless(*folder);
+      const Result<DirectoryPtr> own = tree_->writable_ancestor(file.path);
+      if (own && suits_nameless_files(**own, list_)) made = make_nameless((*own)->path);
     }
     if (!made) made = make_nameless(scratch_path_);
   }
   if (!made)
     made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0) {
+  if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0 ||
+      fstat(made.get(), &entry.status) != 0) {
     return fail_errno("cannot store {}", file.path);
   }
-  return Place{file, fmt::format("/proc/self/fd/{}", made.get()), std::move(made)};
+  return Place{file, travels_as_pages(file) ? Verdict::same_file : Verdict::missing,
+               std::move(entry)};
+}
+
+// Each copy that is found here leaves the list. Another host's copy may have the very same stamp,
+// and must stay on it.
+Result<> Landing::find_stale_copies() {
+  std::map<std::string_view, const Place*> current;
+  for (const Place& place : places_) current[place.file.path] = &place;
+  std::set<std::pair<std::string, std::uint64_t>> found;
+  std::vector<LeftCopy> elsewhere;
+  for (const LeftCopy& copy : list_.left_copies) {
+    const Place* const place = current.contains(copy.path) ? current[copy.path] : nullptr;
+    const bool sought = place != nullptr ? place->verdict != Verdict::same_file : copy.written;
+    auto stale = sought ? FERRY_TRY(StaleCopy::find(*tree_, copy)) : nullptr;
+    if (!stale || !found.emplace(copy.path, copy.stamp.inode).second) {
+      elsewhere.push_back(copy);
+    } else if (place != nullptr && !place->staged && stamp_of(place->entry.status) == copy.stamp) {
+      elsewhere.push_back({copy.path, place->file.stamp, place->file.written});  // it serves again
+    } else {
+      stale_copies_.push_back(std::move(stale));
+    }
+  }
+  list_.left_copies = std::move(elsewhere);
+  return {};
 }
 
 Result<Fd> Landing::open(FileIndex index, int flags) const {
   if (index >= places_.size()) return fail("the image refers to a file that it does not list");
-  Fd file(::open(places_[index].path.c_str(), flags | O_CLOEXEC));
-  if (!file) return fail_errno("the destination cannot open {}", places_[index].file.path);
-  return file;
+  return reopen(places_[index].entry.descriptor.get(), flags, places_[index].file.path);
+}
+
+Result<Fd> Landing::open_directory(const std::string& path, int flags) const {
+  FERRY_TRY(status_of_directory(path));
+  return reopen(held_directories_.at(path)->get(), flags, path);
 }
 
 Result<struct stat> Landing::status_of(FileIndex index) const {
-  struct stat status{};
-  if (fstat(FERRY_TRY(open(index, O_PATH)).get(), &status) == 0) return status;
-  return fail_errno("the destination cannot reach {}", places_[index].file.path);
+  if (index >= places_.size()) return fail("the image refers to a file that it does not list");
+  return places_[index].entry.status;
 }
 
-void Landing::restrict_access() {
-  for (Place& place : places_) {
-    if (!place.made) continue;
-    if (!travels_as_pages(place.file)) fchmod(place.made.get(), place.file.mode);
-    if (place.file.seals != 0) fcntl(place.made.get(), F_ADD_SEALS, place.file.seals);
-    place.made.reset();
-  }
+Result<struct stat> Landing::status_of_directory(const std::string& path) const {
+  const auto held = held_directories_.find(path);
+  if (held != held_directories_.end()) return held->second->status;
+  return fail("the image refers to a directory that it does not list");
 }
 
-Result<> Landing::publish(const Place& place) const {
-  const std::string& path = place.file.path;
-  FERRY_TRY(make_private_folders(std::filesystem::path(path).parent_path()));
-  struct stat here{};
-  const bool replace = stat(path.c_str(), &here) == 0 && stamp_of(here) == place.replaces;
-  if ((replace ? rename(place.path.c_str(), path.c_str())
-               : rename_to_free_name(place.path, path)) == 0) {
-    chmod(path.c_str(), place.file.mode);  // not before it is in a folder that may shield it
-    return {};
-  }
-  // A reader loses nothing if its copy stays without a name.
-  if (errno == EEXIST && !place.file.written) return {};
-  return fail_errno("cannot put {} in place", path);
-}
-
-// Or the process would find again what it has removed or renamed elsewhere.
-void Landing::remove_outdated() {
-  std::set<std::string_view> current;
-  for (const Place& place : places_) current.insert(place.file.path);
-  std::erase_if(left_copies_, [&](const LeftCopy& copy) {
-    struct stat here{};
-    return copy.written && !current.contains(copy.path) && lstat(copy.path.c_str(), &here) == 0 &&
-           stamp_of(here) == copy.stamp && unlink(copy.path.c_str()) == 0;
-  });
-}
-
-Result<std::pair<std::vector<LeftCopy>, std::vector<LeftFolder>>> Landing::publish() {
-  remove_outdated();
-  FERRY_TRY(folders_.make());
+Result<> Landing::restrict_access() {
   for (const Place& place : places_) {
-    if (place.reservation) FERRY_TRY(publish(place));
+    if (!travels(place.verdict)) continue;
+    const int copy = place.entry.descriptor.get();
+    if (chmod(path_to(copy).c_str(), place.file.mode) != 0)
+      return fail_errno("cannot set the mode of {}", place.file.path);
+    if (place.file.seals != 0 && fcntl(copy, F_ADD_SEALS, place.file.seals) != 0)
+      return fail_errno("cannot seal {}", place.file.path);
   }
-  return std::pair(left_copies_, folders_.finish());
+  return {};
+}
+
+Result<> Landing::publish() {
+  for (const auto& stale : stale_copies_) FERRY_TRY(stale->hide());
+  for (const Place& place : places_) {
+    if (place.staged) FERRY_TRY(place.staged->publish());
+  }
+  FERRY_TRY(check_names());
+  published_ = true;
+  return {};
+}
+
+// What both hosts see may be renamed at any time, as if the process had not moved.
+Result<> Landing::check_names() const {
+  for (const Place& place : places_) {
+    if (place.file.kind == FileKind::named && place.verdict != Verdict::same_file)
+      FERRY_TRY(tree_->check_name(place.file.path, place.entry.status));
+  }
+  for (const HeldDirectory& held : list_.held_directories) {
+    const Directory& directory = *held_directories_.at(held.file.path);
+    if (!is_same_file(held.file, list_, directory.get(), directory.status))
+      FERRY_TRY(tree_->check_name(held.file.path, directory.status));
+  }
+  return folders_->check_names(*tree_);
+}
+
+std::pair<std::vector<LeftCopy>, std::vector<LeftFolder>> Landing::keep() {
+  FERRY_CHECK(published_);
+  for (const std::string& path : tree_->created_paths()) tree_->keep(path);
+  for (const Place& place : places_) {
+    if (!place.staged) continue;
+    place.staged->keep();
+    list_.left_copies.push_back({place.file.path, place.file.stamp, place.file.written});
+  }
+  for (const auto& stale : stale_copies_) stale->remove();
+  return {std::move(list_.left_copies), folders_->finish()};
 }
 
 }  // namespace ferry::image

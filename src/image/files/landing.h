@@ -1,8 +1,11 @@
-// A process's files at the destination. Those that travel wait under hidden names until publish().
+// A process's files and directories at the destination. Each is opened once and checked by its
+// descriptor. Until keep(), dropping this undoes all that it has done.
 #pragma once
 
 #include "base/stream.h"
 #include "image/files/own_folders.h"
+#include "image/files/staged_file.h"
+#include "image/files/stale_copy.h"
 #include "image/files/verdict.h"
 #include "image/kept.h"
 
@@ -15,39 +18,59 @@ class Landing {
   Landing(const Landing&) = delete;
   ~Landing();
 
-  // Tells the source which files it must send, and takes them in.
+  // After the scratch folder has arrived. Creates the missing directories, tells the source which
+  // files it must send, and takes them in.
   Result<> receive(Stream& stream, const FileList& list);
 
+  // These open the very file that receive() has checked, whatever has become of its name.
   Result<Fd> open(FileIndex index, int flags) const;
-  Result<struct stat> status_of(FileIndex index) const;
+  Result<Fd> open_directory(const std::string& path, int flags) const;
 
-  // Once all are open and mapped, so that their own seals cannot hinder that.
-  void restrict_access();
+  // Of what stands here for the list's file with that index, or for its held directory.
+  Result<struct stat> status_of(FileIndex index) const;
+  Result<struct stat> status_of_directory(const std::string& path) const;
+
+  // Once all are open and mapped, so that their own modes and seals cannot hinder that.
+  Result<> restrict_access();
+
+  // Gives the files that have travelled their names, and checks that all other names still lead
+  // where they did. It is the last step that can fail.
+  Result<> publish();
 
   // After the commit. Returns what the process has now left on other hosts.
-  Result<std::pair<std::vector<LeftCopy>, std::vector<LeftFolder>>> publish();
+  std::pair<std::vector<LeftCopy>, std::vector<LeftFolder>> keep();
 
  private:
   struct Place {
     File file;
-    std::string path;  // where the host can open it now
-    Fd made;           // if it was made here without a name
-    std::optional<Stamp> replaces;
-    Fd reservation;  // while it has a hidden name
+    Verdict verdict = Verdict::same_file;
+    DirectoryEntry entry;    // without a descriptor if the process neither has it open nor mapped
+    DirectoryPtr directory;  // if it is staged
+    std::shared_ptr<StagedFile> staged;
   };
 
-  Result<Place> place(const File& file, const FileList& list);
-  Result<Place> place_named(const File& file, const FileList& list);
-  Result<Place> place_nameless(const File& file, const FileList& list) const;
-  Fd make_nameless(const std::string& folder) const;
-  Result<> publish(const Place& place) const;
-  void remove_outdated();
+  Result<DirectoryPtr> create_directory(const std::string& path);
+  Result<> open_directories();
+  Result<Place> place(const File& file);
+  Result<Place> place_named(const File& file);
+  Result<Place> place_nameless(const File& file);
+  Fd make_nameless(const std::string& directory);
+  Result<> receive_named(Stream& stream, Place& place);
+  Result<> use_staged(Place& place, std::shared_ptr<StagedFile> staged) const;
+  Result<> find_stale_copies();
+  Result<> check_names() const;
+  void keep_directories_in_use();
 
   const Kept& blank_;
   std::string scratch_path_;
+  std::optional<Inode> scratch_inode_;
+  FileList list_;
+  std::optional<DirectoryTree> tree_;
+  std::map<std::string, DirectoryPtr> held_directories_;
+  std::optional<FolderLanding> folders_;
+  std::vector<std::unique_ptr<StaleCopy>> stale_copies_;  // get their names back after places_ go
   std::vector<Place> places_;
-  std::vector<LeftCopy> left_copies_;
-  FolderLanding folders_;
+  bool published_ = false;
 };
 
 }  // namespace ferry::image

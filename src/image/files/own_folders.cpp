@@ -8,7 +8,6 @@
 #include <ranges>
 #include <set>
 
-#include "base/folders.h"
 #include "base/kernel_time.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -81,19 +80,24 @@ void FolderLanding::remove_outdated() {
   for (const std::string& folder : std::views::reverse(unused)) rmdir(folder.c_str());
 }
 
-Result<> FolderLanding::make() {
-  remove_outdated();
+Result<> FolderLanding::create(const Create& create_directory) {
   for (const OwnFolder& folder : arriving_) {
-    const std::string& path = folder.file.path;
-    if (access(path.c_str(), F_OK) == 0) continue;
-    made_.push_back(folder.file);
-    FERRY_TRY(make_private_folders(path));
+    if (folder.shared) continue;
+    unshared_.emplace_back(folder.file, FERRY_TRY(create_directory(folder.file.path)));
   }
   return {};
 }
 
+Result<> FolderLanding::check_names(const DirectoryTree& tree) const {
+  for (const auto& [file, here] : unshared_) FERRY_TRY(tree.check_name(file.path, here->status));
+  return {};
+}
+
 std::vector<LeftFolder> FolderLanding::finish() {
-  for (const File& folder : made_) set_modified(folder.path, folder.stamp.modified);
+  remove_outdated();
+  for (const auto& [file, here] : unshared_) {
+    if (here->created) set_modified(path_to(here->get()) + "/.", file.stamp.modified);
+  }
   for (const OwnFolder& folder : arriving_) {
     if (folder.birth && !folder.shared) left_.push_back({folder.file.path, *folder.birth});
   }

@@ -10,17 +10,17 @@ OwnFolder describe_folder(int pid, const std::string& path, const struct stat& s
 std::vector<LeftFolder> review_left_folders(int pid, std::vector<LeftFolder> left,
                                             const std::vector<OwnFolder>& listed);
 
-// At the destination, after the commit.
+// At the destination.
 class FolderLanding {
  public:
-  FolderLanding() = default;
   explicit FolderLanding(const FileList& list);
 
-  // Takes away the empty ones that the process left here and has removed since, unless another
-  // process here has them too. Then makes those that are missing.
-  Result<> make();
+  using Create = std::function<Result<DirectoryPtr>(const std::string& path)>;
+  Result<> create(const Create& create_directory);
+  Result<> check_names(const DirectoryTree& tree) const;
 
-  // Once the files are in them. Returns all that the process has now left on other hosts.
+  // After the commit. Takes away the empty ones that the process left here and has removed since,
+  // unless another process here has them too. Returns all that it has now left on other hosts.
   std::vector<LeftFolder> finish();
 
  private:
@@ -28,7 +28,7 @@ class FolderLanding {
 
   std::vector<OwnFolder> arriving_;
   std::vector<LeftFolder> left_;
-  std::vector<File> made_;  // of those arriving
+  std::vector<std::pair<File, DirectoryPtr>> unshared_;  // of those arriving
 };
 
 }  // namespace ferry::image

@@ -56,7 +56,9 @@ Result<> send_folder(Stream& stream, const std::string& folder) {
   const std::vector<Item> items = FERRY_TRY(list_items(folder));
   FERRY_TRY(send_message(stream, items));
   for (const Item& item : items) {
-    if (item.has_contents()) FERRY_TRY(send_contents(stream, folder + item.path, item.stamp.size));
+    if (!item.has_contents()) continue;
+    const Fd file = FERRY_TRY(open_file(folder + item.path, O_RDONLY));
+    FERRY_TRY(send_contents(stream, file.get(), item.stamp.size, "$TMPDIR" + item.path));
   }
   return {};
 }

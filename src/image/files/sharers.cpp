@@ -87,17 +87,25 @@ Result<> check_unshared(int pid, const std::vector<File>& files) {
   return {};
 }
 
-std::set<std::string> without_folders_in_use(std::set<std::string> folders) {
+std::set<std::string> without_folders_in_use(std::set<std::string> folders,
+                                             std::optional<Inode> ignored_scratch) {
   const auto others = list_proc(getpid(), "..");
   if (!others) return {};
   std::set notes_read{std::optional<Inode>()};
   for (const int other : *others) {
-    folders.erase(read_link(proc_path(other, "cwd")).value_or(""));
+    if (other == getpid()) continue;
+    if (ignored_scratch && inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;
+    // A process with other mounts may have another folder under that path.
+    const auto used = [&](const std::string& path) {
+      if (folders.contains(path) && inode_at(seen_by(other, path)) == inode_at(path))
+        folders.erase(path);
+    };
+    used(read_link(proc_path(other, "cwd")).value_or(""));
     for (const int number : list_proc(other, "fd").value_or(std::vector<int>()))
-      folders.erase(read_link(proc_path(other, fmt::format("fd/{}", number))).value_or(""));
+      used(read_link(proc_path(other, fmt::format("fd/{}", number))).value_or(""));
     if (!notes_read.insert(inode_at(seen_by(other, notes_folder))).second) continue;
     for (const std::string& path : written_paths(other).value_or(std::set<std::string>()))
-      folders.erase(path);
+      used(path);
   }
   return folders;
 }

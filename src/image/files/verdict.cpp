@@ -8,22 +8,26 @@
 #include <set>
 
 #include "image/files/closed.h"
+#include "image/files/notes.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
 
-// Machines made from one disk image have the same inode numbers, but on local file systems.
-bool is_same_file(const File& file, const FileList& list, const struct stat& here) {
-  if (here.st_ino != file.stamp.inode) return false;
-  if (list.boot_id == boot_id() && here.st_dev == file.device) return true;
-  return file.networked || is_networked(file.path);
+Result<bool> has_equal_contents(const File& file, const DirectoryEntry& here) {
+  File copy{.stamp = stamp_of(here.status)};
+  if (!S_ISREG(here.status.st_mode) || file.written || copy.stamp.size != file.stamp.size)
+    return false;
+  if (file.digest) copy.digest = FERRY_TRY(file_digest(path_to(here.descriptor.get())));
+  return is_equal_copy(file, copy);
 }
 
-Result<bool> is_equal_copy(const File& file, const Stamp& here) {
-  if (file.written || here.size != file.stamp.size) return false;
-  if (!file.digest) return here.modified == file.stamp.modified;
-  return FERRY_TRY(file_digest(file.path)) == *file.digest;
+// The destination may have a symbolic link where the source has the file itself.
+DirectoryEntry follow(DirectoryEntry link, const Directory& directory, const std::string& name) {
+  if (!S_ISLNK(link.status.st_mode)) return link;
+  DirectoryEntry target{Fd(openat(directory.get(), name.c_str(), O_PATH | O_CLOEXEC))};
+  if (!target.descriptor || fstat(target.descriptor.get(), &target.status) != 0) return link;
+  return target;
 }
 
 // Leaves out the folders that are listed already, and so all above those.
@@ -31,29 +35,71 @@ void add_with_folders(std::string_view path, std::set<std::string_view>& paths) 
   while (path.starts_with('/') && paths.insert(path).second) path = path.substr(0, path.rfind('/'));
 }
 
-Result<Verdict> if_room(const File& file, const FileList& list, Verdict verdict) {
-  const std::string folder = FERRY_TRY(writable_ancestor(file.path, list));
-  if (file.networked && is_networked(folder)) {
-    return fail("the destination does not see {} on the shared file system yet", file.path);
-  }
+bool is_at_or_below(const std::string& path, const std::string& directory) {
+  return path == directory || path.starts_with(directory + "/");
+}
+
+bool will_be_created(const std::string& directory, const FileList& list) {
+  const auto inside = [&](const File& file) { return is_at_or_below(file.path, directory); };
+  return std::ranges::any_of(list.folders, inside, &OwnFolder::file) ||
+         std::ranges::any_of(
+             list.files,
+             [&](auto& file) { return file.kind == FileKind::named && inside(file); }) ||
+         std::ranges::any_of(list.held_directories,
+                             [&](auto& held) { return held.working && inside(held.file); });
+}
+
+Result<DirectoryPtr> place_to_create(const File& file, DirectoryTree& tree) {
+  DirectoryPtr directory = FERRY_TRY(tree.writable_ancestor(file.path));
+  if (!file.networked || !is_networked(directory->get())) return directory;
+  return fail_transient("the destination does not see {} on the shared file system yet", file.path);
+}
+
+Result<> check_room(const File& file, const Directory& directory) {
   std::error_code error;
-  const std::uintmax_t room = std::filesystem::space(folder, error).available;
-  if (room >= file.stamp.size) return verdict;
+  const std::uintmax_t room = std::filesystem::space(path_to(directory.get()), error).available;
+  if (room >= file.stamp.size) return {};
   return fail("{} needs {} bytes, and {} at the destination has room for {}", file.path,
-              file.stamp.size, folder, room);
+              file.stamp.size, directory.path, room);
+}
+
+Result<> check_not_listing(const HeldDirectory& held) {
+  if (!held.listing) return {};
+  return fail_transient("it is listing {}, which is another folder at the destination",
+                        held.file.path);
+}
+
+Result<Verdict> judge_other_file(const File& file, const FileList& list,
+                                 const DirectoryEntry& here) {
+  if (FERRY_TRY(has_equal_contents(file, here))) return Verdict::equal_copy;
+  if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here.status)}) > 0)
+    return Verdict::left_copy;
+  if (file.executed)
+    return fail("the program or library {} is different at the destination", file.path);
+  return fail("the destination has a different file at {}, which ferry will not overwrite",
+              file.path);
 }
 
 }  // namespace
 
-bool is_seen_here(const File& folder, const FileList& list) {
-  struct stat here{};
-  return stat(folder.path.c_str(), &here) == 0 && is_same_file(folder, list, here);
+// Machines made from one disk image have the same inode numbers, but on local file systems.
+bool is_same_file(const File& file, const FileList& list, int descriptor, const struct stat& here) {
+  if (here.st_ino != file.stamp.inode) return false;
+  if (list.boot_id == boot_id() && here.st_dev == file.device) return true;
+  return file.networked || is_networked(descriptor);
 }
 
-std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& working_directory) {
+bool is_seen_here(const File& folder, const FileList& list) {
+  struct stat here{};
+  const Fd found(open(folder.path.c_str(), O_PATH | O_CLOEXEC));
+  return found && fstat(found.get(), &here) == 0 && is_same_file(folder, list, found.get(), here);
+}
+
+std::vector<uid_t> owners_of(const FileList& list) {
   std::set<std::string_view> paths;
-  add_with_folders(working_directory, paths);
-  for (const File& file : files) {
+  for (const HeldDirectory& held : list.held_directories) add_with_folders(held.file.path, paths);
+  for (const OwnFolder& folder : list.folders) add_with_folders(folder.file.path, paths);
+  for (const File& file : list.files) {
     if (file.kind == FileKind::named) add_with_folders(file.path, paths);
   }
   std::set<uid_t> owners;
@@ -61,30 +107,6 @@ std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& 
     if (stat(std::string(path).c_str(), &status) == 0) owners.insert(status.st_uid);
   }
   return {owners.begin(), owners.end()};
-}
-
-Result<> check_owner(const std::string& path, const FileList& list) {
-  std::set<std::string_view> steps;
-  add_with_folders(path, steps);
-  for (struct stat status{}; const std::string_view step : steps) {
-    if (lstat(std::string(step).c_str(), &status) != 0) continue;
-    const uid_t owner = status.st_uid;
-    if (owner == 0 || owner == geteuid() || std::ranges::count(list.owners, owner) > 0) continue;
-    return fail("{} at the destination belongs to user {}, and at the source it does not", step,
-                owner);
-  }
-  return {};
-}
-
-Result<std::string> writable_ancestor(const std::string& path, const FileList& list) {
-  std::filesystem::path folder = std::filesystem::path(path).parent_path();
-  while (folder.has_relative_path() && access(folder.c_str(), F_OK) != 0)
-    folder = folder.parent_path();
-  if (access(folder.c_str(), W_OK | X_OK) != 0) {
-    return fail_errno("the destination lacks {}, and cannot make it in {}", path, folder.native());
-  }
-  FERRY_TRY(check_owner(folder, list));
-  return folder.native();
 }
 
 FileList without_shared_folders(FileList list) {
@@ -100,10 +122,12 @@ FileList without_shared_folders(FileList list) {
   return list;
 }
 
-Result<> check_folders_and_links(const FileList& list) {
+Result<> check_folders_and_links(const FileList& list, DirectoryTree& tree) {
   for (const OwnFolder& folder : list.folders) {
-    const std::string& path = folder.file.path;
-    if (access(path.c_str(), F_OK) != 0) FERRY_TRY(writable_ancestor(path, list));
+    const Result<DirectoryPtr> here = tree.open(folder.file.path);
+    const auto nearest =
+        FERRY_TRY(is_missing(here) ? tree.writable_ancestor(folder.file.path) : here);
+    FERRY_TRY(nearest->trusted);
   }
   for (const File& folder : list.crowded_folders) {
     if (is_seen_here(folder, list)) continue;
@@ -122,24 +146,58 @@ Result<> check_folders_and_links(const FileList& list) {
   return {};
 }
 
-Result<Verdict> judge(const File& file, const FileList& list) {
-  struct stat here{};
-  if (stat(file.path.c_str(), &here) != 0) {
-    if (errno != ENOENT) return fail_errno("the destination cannot reach {}", file.path);
-    if (file.executed) return fail("the destination lacks the program or library {}", file.path);
-    return if_room(file, list, Verdict::missing);
+Result<> check_held_directory(const HeldDirectory& held, const FileList& list,
+                              const Directory& here) {
+  if (held.working && faccessat(here.get(), ".", X_OK, 0) != 0)
+    return fail_errno("the destination cannot enter {}", here.path);
+  if (is_same_file(held.file, list, here.get(), here.status)) return {};
+  FERRY_TRY(here.trusted);
+  return check_not_listing(held);
+}
+
+Result<> check_held_directories(const FileList& list, DirectoryTree& tree) {
+  for (const HeldDirectory& held : list.held_directories) {
+    const std::string& path = held.file.path;
+    if (is_at_or_below(path, scratch_mount)) {
+      FERRY_TRY(check_not_listing(held));
+    } else if (const Result<DirectoryPtr> here = tree.open(path); !is_missing(here)) {
+      const DirectoryPtr directory = FERRY_TRY(here);
+      FERRY_TRY(check_held_directory(held, list, *directory));
+    } else if (will_be_created(path, list)) {
+      FERRY_TRY(place_to_create(held.file, tree));
+      FERRY_TRY(check_not_listing(held));
+    } else {
+      return fail("it has the directory {} open, which the destination lacks", path);
+    }
   }
-  if (is_same_file(file, list, here)) return Verdict::same_file;
-  FERRY_TRY(check_owner(file.path, list));
-  if (S_ISREG(here.st_mode) && FERRY_TRY(is_equal_copy(file, stamp_of(here))))
-    return Verdict::equal_copy;
-  if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here)}) > 0) {
-    return if_room(file, list, Verdict::left_copy);
-  }
-  if (file.executed)
-    return fail("the program or library {} is different at the destination", file.path);
-  return fail("the destination has a different file at {}, which ferry will not overwrite",
-              file.path);
+  return {};
+}
+
+Result<Finding> judge_name(const File& file, const FileList& list, DirectoryTree& tree) {
+  const std::string name = base_name(file.path);
+  const Result<DirectoryPtr> directory = tree.open(parent_of(file.path));
+  Result<DirectoryEntry> found =
+      directory.and_then([&](auto& parent) { return open_entry(*parent, name); });
+  if (is_missing(found)) return Finding{};
+  DirectoryEntry here = FERRY_TRY(std::move(found));
+  const struct stat named = here.status;
+  here = follow(std::move(here), **directory, name);
+  if (is_same_file(file, list, here.descriptor.get(), here.status))
+    return Finding{Verdict::same_file, std::move(here)};
+  FERRY_TRY((*directory)->trusted);
+  FERRY_TRY(tree.check_owner(file.path, named));
+  const Verdict verdict = FERRY_TRY(judge_other_file(file, list, here));
+  return Finding{verdict, std::move(here)};
+}
+
+Result<Finding> judge(const File& file, const FileList& list, DirectoryTree& tree) {
+  Finding finding = FERRY_TRY(judge_name(file, list, tree));
+  if (!travels(finding.verdict)) return finding;
+  if (finding.verdict == Verdict::missing && file.executed)
+    return fail("the destination lacks the program or library {}", file.path);
+  const DirectoryPtr directory = FERRY_TRY(place_to_create(file, tree));
+  FERRY_TRY(check_room(file, *directory));
+  return finding;
 }
 
 }  // namespace ferry::image

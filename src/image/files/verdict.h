@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "image/files/file.h"
+#include "image/files/directory_tree.h"
 
 namespace ferry::image {
 
@@ -17,13 +17,17 @@ struct FileList {
   std::vector<Link> links;
   std::vector<File> crowded_folders;  // with too many of its files to list, let alone send
   std::vector<File> parents;          // of all else that it has written
+  std::vector<HeldDirectory> held_directories;
 };
 
-// Of the files, the working directory, and all folders above them.
-std::vector<uid_t> owners_of(const std::vector<File>& files, const std::string& working_directory);
+// The destination's answer to a FileList. The process goes on with a copy of each of these files.
+struct FileRequest {
+  std::vector<FileIndex> wanted;   // the source must send the contents
+  std::vector<FileIndex> matched;  // the destination has them
+};
 
-// Whoever owns a path can read or swap what is in it, and anyone can lay one out in /tmp.
-Result<> check_owner(const std::string& path, const FileList& list);
+// Of the listed files and directories, and all directories above them.
+std::vector<uid_t> owners_of(const FileList& list);
 
 enum class Verdict {
   same_file,   // both hosts see it
@@ -32,9 +36,22 @@ enum class Verdict {
   left_copy,   // it travels, and replaces what it left here earlier
 };
 
-// An error if a different file is in the way, or this one cannot be put here.
-Result<Verdict> judge(const File& file, const FileList& list);
+inline bool travels(Verdict verdict) {
+  return verdict == Verdict::missing || verdict == Verdict::left_copy;
+}
 
+struct Finding {
+  Verdict verdict = Verdict::missing;
+  DirectoryEntry entry;  // what is here under the name
+};
+
+// An error if a different file is in the way.
+Result<Finding> judge_name(const File& file, const FileList& list, DirectoryTree& tree);
+
+// Also an error if the file must travel and cannot be put here.
+Result<Finding> judge(const File& file, const FileList& list, DirectoryTree& tree);
+
+bool is_same_file(const File& file, const FileList& list, int descriptor, const struct stat& here);
 bool is_seen_here(const File& folder, const FileList& list);
 
 // Leaves out what is in a folder that both hosts see. A running process may have replaced that
@@ -42,9 +59,12 @@ bool is_seen_here(const File& folder, const FileList& list);
 FileList without_shared_folders(FileList list);
 
 // An error if this host does not see a link or a crowded folder, or cannot make a folder.
-Result<> check_folders_and_links(const FileList& list);
+Result<> check_folders_and_links(const FileList& list, DirectoryTree& tree);
 
-// The nearest folder above `path` that exists, if the user may safely make files in it.
-Result<std::string> writable_ancestor(const std::string& path, const FileList& list);
+// An error if one is missing and will not be created, or cannot serve. Leaves out the scratch
+// folder.
+Result<> check_held_directories(const FileList& list, DirectoryTree& tree);
+Result<> check_held_directory(const HeldDirectory& held, const FileList& list,
+                              const Directory& here);
 
 }  // namespace ferry::image

@@ -14,6 +14,8 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <functional>
+#include <ranges>
 #include <sstream>
 
 #include "base/codec.h"
@@ -55,7 +57,8 @@ class Keeper {
   void clean_up() {
     do kill_children();
     while (wait(nullptr) > 0);
-    for (const std::string& path : litter_) unlink(path.c_str());
+    for (const auto& [path, is_directory] : std::views::reverse(litter_))
+      unlinkat(AT_FDCWD, path.c_str(), is_directory ? AT_REMOVEDIR : 0);
     if (!scratch_lock_) return;
     const std::filesystem::path folder = orders_.scratch_folder;
     std::error_code ignored;
@@ -123,7 +126,10 @@ class Keeper {
   Result<> obey() {
     const Packet packet = *FERRY_TRY(receive_packet(host_socket));
     std::visit(Overloaded{[&](const Signal& signal) { signal_child(signal.number); },
-                          [&](const Litter& litter) { litter_.push_back(litter.path); }},
+                          [&](const Litter& litter) { litter_.push_back(litter); },
+                          [&](KeepDirectories) {
+                            std::erase_if(litter_, std::mem_fn(&Litter::is_directory));
+                          }},
                FERRY_TRY(decode<Request>(packet.bytes)));
     return {};
   }
@@ -156,7 +162,7 @@ class Keeper {
   Orders orders_;
   Fd scratch_lock_;  // on its parent: tells that from one that a loss of power has left
   int child_ = 0;
-  std::vector<std::string> litter_;
+  std::vector<Litter> litter_;
 };
 
 // The host checks the layout that results.

@@ -54,12 +54,16 @@ struct Signal {
   std::int32_t number = 0;
 };
 
-// A file to remove at the end, if it is still there.
+// A file or an empty directory to remove at the end, if it is still there.
 struct Litter {
   std::string path;
+  bool is_directory = false;
 };
 
-using Request = std::variant<Signal, Litter>;
+// The host has dealt with the directories among the litter. Other processes may be using them.
+struct KeepDirectories {};
+
+using Request = std::variant<Signal, Litter, KeepDirectories>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

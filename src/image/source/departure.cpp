@@ -37,15 +37,11 @@ constexpr std::uint64_t precopy_bytes_min = 16 * mebibyte;
 // Hosts send them in one message.
 constexpr std::size_t requirements_bytes_max = 8 * mebibyte;
 
-std::vector<std::string> needed_paths(const Belongings& belongings,
-                                      const std::string& scratch_path) {
+std::vector<std::string> needed_paths(const Belongings& belongings) {
   std::vector<std::string> paths;
   for (const Descriptor& descriptor : belongings.descriptors) {
     const auto* named = std::get_if<OpenPath>(&descriptor.target);
-    if (named == nullptr || named->path.starts_with("/proc/") ||
-        named->path.starts_with(scratch_path))
-      continue;
-    paths.push_back(named->path);
+    if (named != nullptr && !named->path.starts_with("/proc/")) paths.push_back(named->path);
   }
   return paths;
 }
@@ -193,8 +189,7 @@ Result<Manifest> Departure::inspect() {
       .memory = {FERRY_TRY(read_mmap_base(process.kept->pid())), protections_in(belongings.layout)},
       .host = FERRY_TRY(read_host_needs(*process.kept)),
       .files = belongings.files,
-      .working_directory = belongings.working_directory,
-      .paths = needed_paths(belongings, identity.scratch_path),
+      .paths = needed_paths(belongings),
       .bystanders =
           list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files)};
   Manifest manifest{used_bytes_of(belongings.layout), encode(requirements)};
@@ -239,9 +234,11 @@ Result<> Departure::send(Streams streams) {
   FERRY_TRY(state_->files->sync());
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
   FERRY_TRY(send_folder(stream, seen_by(pid, state_->process.identity->scratch_path)));
-  const auto wanted = FERRY_TRY(receive_message<std::vector<FileIndex>>(stream));
-  FERRY_TRY(state_->files->send(stream, wanted));
-  return send_message(stream, FERRY_TRY(state_->send_memory(streams)));
+  const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
+  FERRY_TRY(state_->files->send(stream, request.wanted));
+  const Ranges given_up = FERRY_TRY(state_->send_memory(streams));
+  FERRY_TRY(state_->files->check_unchanged(request));
+  return send_message(stream, given_up);
 }
 
 void Departure::thaw() {

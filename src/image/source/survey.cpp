@@ -29,7 +29,9 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
   belongings.working_directory = FERRY_TRY(read_name(pid, proc_path(pid, "cwd")));
   if (is_unlinked(belongings.working_directory))
     return fail("its working directory has been removed");
-  belongings.files.owners = owners_of(belongings.files.files, belongings.working_directory);
+  FERRY_TRY(table.add_directory(belongings.working_directory, proc_path(pid, "cwd"), true, false));
+  belongings.files.held_directories = table.directories();
+  belongings.files.owners = owners_of(belongings.files);
   return Survey{std::move(belongings), std::move(table)};
 }
 

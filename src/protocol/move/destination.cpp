@@ -74,10 +74,14 @@ void Destination::request_commit(const Consent& consent, Instant now) {
   if (step_ == Step::ready) announce(Step::requesting, now);
 }
 
-void Destination::take_grant(NodeId from, const Grant& grant, Instant now) {
+bool Destination::is_valid_grant(NodeId from, const Grant& grant) const {
   const bool by_source = from == plan_.source && grant.voter == plan_.id;
   const bool by_witness = witness_ && from == witness_->node && grant.voter == witness_->seat;
-  if (step_ != Step::requesting || !(by_source || by_witness)) return;
+  return step_ == Step::requesting && (by_source || by_witness);
+}
+
+void Destination::take_grant(NodeId from, const Grant& grant, Instant now) {
+  if (!is_valid_grant(from, grant)) return;
   phase_ = MovePhase::resume;
   announce(Step::committed, now);  // first, because Run waits for the source's file locks
   actions_.emplace_back(Run{});

@@ -50,8 +50,8 @@ class Destination {
   MovePhase phase() const { return phase_; }
   const Plan& plan() const { return plan_; }
   const std::optional<SeatedWitness>& witness() const { return witness_; }
-  bool awaits_grant() const { return step_ == Step::requesting; }
-  bool settled() const { return step_ >= Step::running; }  // it only waits to be heard
+  bool is_valid_grant(NodeId from, const Grant& grant) const;  // receiving it would commit
+  bool settled() const { return step_ >= Step::running; }      // it only waits to be heard
   bool done() const { return step_ == Step::done; }
 
  private:

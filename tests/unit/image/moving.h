@@ -20,11 +20,16 @@ class Tap : public Stream {
     written += bytes.size();
     return stream_->write(bytes);
   }
-  Result<> read(MutableByteView bytes) override { return stream_->read(bytes); }
+  Result<> read(MutableByteView bytes) override {
+    FERRY_TRY(stream_->read(bytes));
+    if (after_first_read) std::exchange(after_first_read, {})();
+    return {};
+  }
   void cancel() override { stream_->cancel(); }
 
   std::uint64_t written = 0;
   std::uint64_t flip_at = UINT64_MAX;
+  std::function<void()> after_first_read;
 
  private:
   std::unique_ptr<Stream> stream_;
@@ -77,6 +82,7 @@ struct Move {
   }
 
   Result<> commit() {
+    FERRY_TRY(arrival->publish());
     source.process.reset();
     destination.unread = source.unread + must(read_to_end(source.output.get()));
     destination.process = FERRY_TRY(arrival->release());

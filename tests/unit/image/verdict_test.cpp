@@ -19,6 +19,11 @@ class Verdicts : public testing::Test {
     file.digest = must(file_digest(file.path));
   }
 
+  Result<Verdict> verdict() const {
+    DirectoryTree tree(getpid(), list.owners);
+    return FERRY_TRY(judge(file, list, tree)).verdict;
+  }
+
   Folder folder;
   File file{.path = folder.path + "/file"};
   FileList list{.boot_id = "another machine"};
@@ -26,33 +31,33 @@ class Verdicts : public testing::Test {
 
 TEST_F(Verdicts, NetworkedFileIsKnownByItsInode) {
   file.networked = file.written = true;
-  EXPECT_EQ(judge(file, list), Verdict::same_file);
+  EXPECT_EQ(verdict(), Verdict::same_file);
 }
 
 TEST_F(Verdicts, EqualLocalFileWillDoForAReaderOnly) {
-  EXPECT_EQ(judge(file, list), Verdict::equal_copy);
+  EXPECT_EQ(verdict(), Verdict::equal_copy);
   file.written = true;
-  EXPECT_THAT(error_of(judge(file, list)), HasSubstr("will not overwrite"));
+  EXPECT_THAT(error_of(verdict()), HasSubstr("will not overwrite"));
 }
 
 TEST_F(Verdicts, LeftCopyIsReplacedOnlyWhileUntouched) {
   file.written = true;
   list.left_copies.push_back({file.path, file.stamp});
-  EXPECT_EQ(judge(file, list), Verdict::left_copy);
+  EXPECT_EQ(verdict(), Verdict::left_copy);
   folder.write("file", "someone else's");
-  EXPECT_THAT(error_of(judge(file, list)), HasSubstr("will not overwrite"));
+  EXPECT_THAT(error_of(verdict()), HasSubstr("will not overwrite"));
 }
 
 TEST_F(Verdicts, DataTravelsButCodeDoesNot) {
   folder.write("file", "mane");
   file.executed = true;
-  EXPECT_THAT(error_of(judge(file, list)), HasSubstr("is different at the destination"));
+  EXPECT_THAT(error_of(verdict()), HasSubstr("is different at the destination"));
   file.path += "s/in/new/folders";
-  EXPECT_THAT(error_of(judge(file, list)), HasSubstr("lacks the program or library"));
+  EXPECT_THAT(error_of(verdict()), HasSubstr("lacks the program or library"));
   file.executed = false;
-  EXPECT_EQ(judge(file, list), Verdict::missing);
+  EXPECT_EQ(verdict(), Verdict::missing);
   file.stamp.size = 1ULL << 60;
-  EXPECT_THAT(error_of(judge(file, list)), HasSubstr("has room for"));
+  EXPECT_THAT(error_of(verdict()), HasSubstr("has room for"));
 }
 
 }  // namespace

@@ -1,0 +1,96 @@
+// Comparing the rebuilt table of descriptors with the frozen one.
+#include <fcntl.h>
+#include <linux/kcmp.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "image/descriptors/table.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+// These say only how the file was first found. The kernel gives O_LARGEFILE to all that open()
+// returns, while the C library defines it as 0.
+constexpr int kernel_large_file = 0100000;
+constexpr int ignored_flags = O_NOFOLLOW | O_TMPFILE | kernel_large_file;
+
+class Comparison {
+ public:
+  Comparison(int pid, const Descriptor& frozen, const DescriptorSources& sources)
+      : pid_(pid), frozen_(frozen), sources_(sources) {}
+
+  Result<> run() {
+    info_ = FERRY_TRY(read_proc(pid_, fmt::format("fdinfo/{}", frozen_.number)));
+    if (stat(proc_path(pid_, fmt::format("fd/{}", frozen_.number)).c_str(), &status_) != 0)
+      return fail_errno("cannot look at the new descriptor {}", frozen_.number);
+    const auto flags = static_cast<int>(leading_number(value_after(info_, "flags"), 8));
+    FERRY_TRY(expect("flags", frozen_.flags & ~ignored_flags, flags & ~ignored_flags));
+    if (!std::holds_alternative<OpenTether>(frozen_.target)) {
+      FERRY_TRY(expect("type", frozen_.type, status_.st_mode & S_IFMT));
+      FERRY_TRY(expect("device", frozen_.special_device, status_.st_rdev));
+    }
+    return std::visit([this](const auto& target) { return this->compare(target); }, frozen_.target);
+  }
+
+ private:
+  Result<> expect(std::string_view what, std::uint64_t frozen, std::uint64_t rebuilt) const {
+    if (frozen == rebuilt) return {};
+    return fail("its descriptor {} has the {} {:#x}, and would have {:#x} at the destination",
+                frozen_.number, what, frozen, rebuilt);
+  }
+
+  Result<> expect_offset(std::int64_t offset) const {
+    return expect("offset", offset, leading_number(value_after(info_, "pos")));
+  }
+
+  Result<> expect_file(const Result<struct stat>& checked) const {
+    if (inode_of(FERRY_TRY(checked)) == inode_of(status_)) return {};
+    return fail_transient("the file behind its descriptor {} was replaced during the move",
+                          frozen_.number);
+  }
+
+  Result<> compare(const OpenFile& file) const {
+    FERRY_TRY(expect_file(sources_.files.status_of(file.file)));
+    return expect_offset(file.offset);
+  }
+
+  Result<> compare(const OpenDirectory& directory) const {
+    FERRY_TRY(expect_file(sources_.files.status_of_directory(directory.path)));
+    return expect_offset(directory.offset);
+  }
+
+  Result<> compare(const OpenPath& named) const { return expect_offset(named.offset); }
+
+  Result<> compare(const Duplicate& duplicate) const {
+    if (syscall(SYS_kcmp, pid_, pid_, KCMP_FILE, frozen_.number, duplicate.original) == 0)
+      return {};
+    return fail("its descriptor {} would not be a duplicate of {} at the destination",
+                frozen_.number, duplicate.original);
+  }
+
+  // The host has just created the others from the image.
+  static Result<> compare(const auto&) { return {}; }
+
+  int pid_;
+  const Descriptor& frozen_;
+  const DescriptorSources& sources_;
+  std::string info_;
+  struct stat status_{};
+};
+
+}  // namespace
+
+Result<> compare_descriptors(int pid, const std::vector<Descriptor>& frozen,
+                             const DescriptorSources& sources) {
+  const std::vector<int> numbers = FERRY_TRY(list_proc(pid, "fd"));
+  if (!std::ranges::equal(numbers, frozen, {}, {}, &Descriptor::number)) {
+    return fail("it has {} descriptors, and would have {} or other numbers at the destination",
+                frozen.size(), numbers.size());
+  }
+  for (const Descriptor& descriptor : frozen) FERRY_TRY(Comparison(pid, descriptor, sources).run());
+  return {};
+}
+
+}  // namespace ferry::image

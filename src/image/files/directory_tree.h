@@ -1,0 +1,87 @@
+// The destination's directories, each opened once. All later work in a directory goes through its
+// descriptor, so what has been checked cannot be swapped for something else.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "base/fd.h"
+#include "image/files/file.h"
+
+namespace ferry::image {
+
+// Removes a directory that a move has created, once every arrival that uses it has aborted.
+class CreatedDirectory;
+
+struct Directory {
+  std::string path;
+  Fd descriptor;  // O_PATH
+  struct stat status{};
+
+  // Whoever owns a directory can read or swap what is in it, and anyone can create one in /tmp. An
+  // error if this one, or one above it, has an owner that the process does not trust.
+  Result<> trusted;
+
+  std::shared_ptr<CreatedDirectory> created;
+
+  int get() const { return descriptor.get(); }
+};
+using DirectoryPtr = std::shared_ptr<const Directory>;
+
+// What a name leads to.
+struct DirectoryEntry {
+  Fd descriptor;  // O_PATH
+  struct stat status{};
+};
+
+// Does not follow a symbolic link. A missing name gives the error number ENOENT.
+Result<DirectoryEntry> open_entry(const Directory& directory, const std::string& name);
+
+// An error if the host is left with few descriptors, which it needs for the ranks that it has.
+Result<> check_descriptors_left(int newest, const std::string& path);
+
+std::string parent_of(const std::string& path);
+std::string base_name(const std::string& path);
+
+class DirectoryTree {
+ public:
+  // Paths are resolved in the mounts of the process `pid`. Root and the user are always trusted.
+  DirectoryTree(int pid, std::vector<uid_t> trusted_owners)
+      : pid_(pid), trusted_owners_(std::move(trusted_owners)) {}
+
+  // A missing directory gives the error number ENOENT.
+  Result<DirectoryPtr> open(const std::string& path) { return open(path, 0); }
+
+  // The nearest directory above `path` that exists, if the user may safely create files in it.
+  Result<DirectoryPtr> writable_ancestor(const std::string& path);
+
+  // As mkdir -p, with mode 700. `announce` gets the path of each directory before it is created.
+  Result<DirectoryPtr> create(const std::string& path,
+                              const std::function<void(const std::string&)>& announce);
+
+  Result<> check_owner(const std::string& path, const struct stat& status) const;
+
+  // An error unless `path` still leads to that file.
+  Result<> check_name(const std::string& path, const struct stat& status) const;
+
+  // Those of the open directories that a move has created, and that an abort would remove.
+  std::set<std::string> created_paths() const;
+  void keep(const std::string& path);
+
+ private:
+  Result<DirectoryPtr> open(const std::string& path, int links_followed);
+  Result<DirectoryPtr> open_root() const;
+  Result<DirectoryPtr> open_child(const Directory& parent, const std::string& path,
+                                  int links_followed);
+
+  int pid_;
+  std::vector<uid_t> trusted_owners_;
+  std::map<std::string, DirectoryPtr> opened_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,41 @@
+// The copy that a file leaves behind when it travels. The copy is renamed, so that nobody takes it
+// for the real file. It is removed only when its process returns: until then it is all that would
+// remain of the file if the new host died.
+#pragma once
+
+#include "image/files/directory_tree.h"
+
+namespace ferry::image {
+
+// The name that the copy of `path` with that stamp gets, in the same directory.
+std::string stale_name(const std::string& path, const Stamp& stamp);
+
+// At a destination: a copy that the process left here earlier, and has since replaced or removed.
+// Dropping it undoes hide(), unless remove() was called.
+class StaleCopy {
+ public:
+  // Nothing unless the copy is here unchanged, under its own name or its stale name.
+  static Result<std::unique_ptr<StaleCopy>> find(DirectoryTree& tree, const LeftCopy& copy);
+
+  StaleCopy(DirectoryPtr directory, LeftCopy copy, bool hidden)
+      : directory_(std::move(directory)), copy_(std::move(copy)), was_hidden_(hidden) {}
+  StaleCopy(const StaleCopy&) = delete;
+  ~StaleCopy();
+
+  // Frees its own name.
+  Result<> hide();
+
+  // After hide(). A failure only leaves the copy under its stale name.
+  void remove();
+
+  const LeftCopy& copy() const { return copy_; }
+  std::string present_name() const;
+
+ private:
+  DirectoryPtr directory_;
+  LeftCopy copy_;
+  bool was_hidden_;
+  bool renamed_ = false;  // by hide(), and not yet removed
+};
+
+}  // namespace ferry::image
