@@ -39,7 +39,8 @@ struct Image {
   CpuTimes cpu_times;
   std::optional<KnownFiles> known_files;
   ClockReadings frozen_at;
-  Properties inherited;  // at the source
+  Properties inherited;       // at the source
+  std::int32_t last_pid = 0;  // that its namespace has given to a thread or child
 };
 
 // What the first stream says is next.
@@ -64,6 +65,7 @@ struct Requirements {
   FileList files;
   std::vector<std::string> paths;  // that must exist
   Bystanders bystanders;
+  std::int32_t highest_thread_id = 0;
 };
 
 }  // namespace ferry::image

@@ -162,4 +162,21 @@ void Kept::ask(const keeper::Request& request) const {
   std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
 }
 
+Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {
+  Pipe pipe = FERRY_TRY(make_pipe());
+  const std::array descriptors{pipe.write_end.get()};
+  FERRY_TRY(send_packet(socket(), encode(keeper::Request(request)), descriptors));
+  pipe.write_end.reset();
+  const std::string text = FERRY_TRY(read_to_end(pipe.read_end.get()));
+  if (text.empty()) return fail("ferry-keeper has ended");
+  const auto reply = FERRY_TRY(decode<keeper::PidCounterReply>(as_bytes(text)));
+  if (const auto* error = std::get_if<Error>(&reply)) return tl::unexpected(*error);
+  return std::get<keeper::PidCounter>(reply);
+}
+
+Result<> Kept::set_last_pid(std::int32_t pid) const {
+  FERRY_TRY(access_pid_counter({pid}));
+  return {};
+}
+
 }  // namespace ferry::image

@@ -31,8 +31,13 @@ class Kept {
   std::optional<int> wait_status() const;
   void ask(const keeper::Request& request) const;
 
+  // Of the process's pid namespace. The kernel shows it only to processes inside.
+  Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
+  Result<> set_last_pid(std::int32_t pid) const;
+
  private:
   Result<> spawn(std::optional<keeper::ExecSettings> settings);
+  Result<keeper::PidCounter> access_pid_counter(const keeper::AccessPidCounter& request) const;
   Result<> send_orders(const keeper::Orders& orders, const Berth& berth) const;
   Result<> await_start();
 

@@ -12,14 +12,14 @@ namespace {
 
 // Consecutive within a job, because programs name files after their pid; spread between jobs; and
 // under the smallest usual pid_max, 32,768, for up to 16,384 processes.
-int pid_for(const Launch& launch) {
-  return static_cast<int>(1000 + launch.job % 15000 + launch.index);
+keeper::JobPids pids_of_job(const Launch& launch) {
+  return {static_cast<std::int32_t>(1000 + launch.job % 15000), launch.count};
 }
 
 keeper::Identity first_identity(const Launch& launch) {
   utsname names{};
   uname(&names);
-  return {.pid = pid_for(launch),
+  return {.pid = pids_of_job(launch).first + static_cast<std::int32_t>(launch.index),
           .host_name = names.nodename,
           .scratch_path = scratch_mount,
           .clocks = host_clock_offsets()};
@@ -41,6 +41,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch, Berth bert
                         .descriptor_limit = first_descriptor_limit()};
   if (launch.movable) {
     orders.identity = first_identity(launch);
+    orders.job_pids = pids_of_job(launch);
     state->identity = *orders.identity;
   } else {
     state->identity = fail("it was not started as movable");

@@ -29,7 +29,8 @@ struct Launch {
   std::string working_directory;
   std::uint64_t job = 0;  // with `index`, picks a pid that no other process of the job has
   std::uint32_t index = 0;
-  bool movable = true;  // false: a plain child process, in no namespace
+  std::uint32_t count = 1;  // of the job's processes, which divide the other pids among them
+  bool movable = true;      // false: a plain child process, in no namespace
 };
 
 // Kills the process and its descendants when dropped, and when the host dies.

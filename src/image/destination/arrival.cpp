@@ -107,6 +107,7 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
     return fail("at the destination: {}", started.error().message);
   }
   FERRY_TRY(check_host(requirements.host, process));
+  FERRY_TRY(check_thread_ids_fit(requirements, *process.kept));
   state->tethers = std::move(berth.tethers);
   return std::make_unique<Arrival>(std::move(state));
 }

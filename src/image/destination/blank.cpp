@@ -92,6 +92,7 @@ Result<> Blank::enter_directory(Calls& calls, const std::string& path, const Lan
 Result<> Blank::restore_threads(const Image& image) {
   const int own_pid = process_.identity->pid;
   host_ids_ = FERRY_TRY(create_threads(tracee_, image.threads));
+  FERRY_TRY(process_.kept->set_last_pid(image.last_pid));
   for (std::size_t i = 0; i < image.threads.size(); ++i) {
     FERRY_TRY(restore_thread(tracee_, host_ids_.at(i), image.threads[i], own_pid, process_.cpus));
   }

@@ -43,4 +43,13 @@ Result<> check_host(const HostNeeds& needs, const Process::State& blank) {
   return raise_limits(blank.kept->pid(), needs.limits, blank.accepted);
 }
 
+Result<> check_thread_ids_fit(const Requirements& requirements, const Kept& blank) {
+  const std::int32_t pid_max = FERRY_TRY(blank.pid_counter()).pid_max;
+  if (requirements.highest_thread_id < pid_max) return {};
+  return fail(
+      "it has a thread with the id {}, and the destination's ids end at {}; run "
+      "`sysctl kernel.pid_max=4194304` there",
+      requirements.highest_thread_id, pid_max);
+}
+
 }  // namespace ferry::image

@@ -10,5 +10,6 @@ Result<> check_fit(const Requirements& requirements);
 
 // Likewise, once there is a blank process. This raises its limits.
 Result<> check_host(const HostNeeds& needs, const Process::State& blank);
+Result<> check_thread_ids_fit(const Requirements& requirements, const Kept& blank);
 
 }  // namespace ferry::image

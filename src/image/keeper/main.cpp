@@ -24,6 +24,7 @@
 #include "base/packet.h"
 #include "image/keeper/child.h"
 #include "image/keeper/namespaces.h"
+#include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
 
 namespace ferry::image::keeper {
@@ -33,6 +34,12 @@ namespace {
 template <class Message>
 void tell_host(const Message& message, std::span<const int> descriptors = {}) {
   std::ignore = send_packet(host_socket, encode(message), descriptors);
+}
+
+void answer(const AccessPidCounter& request, const Fd& pipe) {
+  const Result<PidCounter> counter = access_pid_counter(request);
+  const PidCounterReply reply = counter ? PidCounterReply(*counter) : counter.error();
+  std::ignore = write_all(pipe.get(), encode(reply));
 }
 
 class Keeper {
@@ -107,7 +114,9 @@ class Keeper {
     turn.write_end.reset();
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
     FERRY_TRY(start_probe_target());
-    return furnish_namespaces(*orders_.identity, orders_.scratch_folder);
+    FERRY_TRY(furnish_namespaces(*orders_.identity, orders_.scratch_folder));
+    if (!orders_.job_pids) return {};
+    return start_pid_counter(*orders_.job_pids, orders_.identity->pid);
   }
 
   void serve() {
@@ -125,12 +134,13 @@ class Keeper {
 
   Result<> obey() {
     const Packet packet = *FERRY_TRY(receive_packet(host_socket));
-    std::visit(Overloaded{[&](const Signal& signal) { signal_child(signal.number); },
-                          [&](const Litter& litter) { litter_.push_back(litter); },
-                          [&](KeepDirectories) {
-                            std::erase_if(litter_, std::mem_fn(&Litter::is_directory));
-                          }},
-               FERRY_TRY(decode<Request>(packet.bytes)));
+    std::visit(
+        Overloaded{
+            [&](const AccessPidCounter& request) { answer(request, packet.descriptors.at(0)); },
+            [&](const Signal& signal) { signal_child(signal.number); },
+            [&](const Litter& litter) { litter_.push_back(litter); },
+            [&](KeepDirectories) { std::erase_if(litter_, std::mem_fn(&Litter::is_directory)); }},
+        FERRY_TRY(decode<Request>(packet.bytes)));
     return {};
   }
 

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "image/keeper/pid_range.h"
 
 namespace ferry::image::keeper {
 
@@ -46,6 +47,7 @@ struct Orders {
   std::vector<std::int32_t> tether_numbers;
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;  // for a program
+  std::optional<JobPids> job_pids;     // for a program in namespaces
 };
 
 // ---- Later, from the host.
@@ -63,7 +65,19 @@ struct Litter {
 // The host has dealt with the directories among the litter. Other processes may be using them.
 struct KeepDirectories {};
 
-using Request = std::variant<Signal, Litter, KeepDirectories>;
+// Comes with the write end of a pipe, which gets a PidCounterReply.
+struct AccessPidCounter {
+  std::optional<std::int32_t> new_last_pid;
+};
+
+struct PidCounter {
+  std::int32_t last_pid = 0;
+  std::int32_t pid_max = 0;
+};
+
+using PidCounterReply = std::variant<PidCounter, Error>;
+
+using Request = std::variant<AccessPidCounter, Signal, Litter, KeepDirectories>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

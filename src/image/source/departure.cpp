@@ -191,7 +191,8 @@ Result<Manifest> Departure::inspect() {
       .files = belongings.files,
       .paths = needed_paths(belongings),
       .bystanders =
-          list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files)};
+          list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files),
+      .highest_thread_id = FERRY_TRY(highest_thread_id(process.kept->pid()))};
   Manifest manifest{used_bytes_of(belongings.layout), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail(

@@ -110,6 +110,7 @@ Result<Image> Frozen::capture(const FileTable& files) {
   image.signal_actions = FERRY_TRY(capture_signal_actions(tracee_));
   image.attributes = FERRY_TRY(capture_attributes(tracee_));
   image.cpu_times = FERRY_TRY(capture_cpu_times(image.threads));
+  image.last_pid = FERRY_TRY(process_.kept->pid_counter()).last_pid;
   FERRY_TRY(capture_timers_and_signals(image));
   return image;
 }

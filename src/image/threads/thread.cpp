@@ -64,6 +64,13 @@ Result<int> own_thread_id(int thread) {
   return static_cast<int>(leading_number(ids.back()));
 }
 
+Result<int> highest_thread_id(int pid) {
+  int highest = 0;
+  for (const int thread : FERRY_TRY(list_proc(pid, "task")))
+    highest = std::max(highest, own_thread_id(thread).value_or(0));  // it may just have ended
+  return highest;
+}
+
 Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Registers& registers) {
   struct Sequence {
     std::uint64_t version_and_flags;

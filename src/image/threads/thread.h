@@ -36,6 +36,7 @@ struct Thread {
 };
 
 Result<int> own_thread_id(int thread);
+Result<int> highest_thread_id(int pid);
 
 // A thread that is stopped in a restartable sequence must go on at the sequence's abort handler.
 Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Registers& registers);

@@ -1,0 +1,36 @@
+# The pids of a rank's children
+
+Each rank has a pid namespace, so that its pid survives a move. Each namespace numbered new threads and
+processes from 2, so the first shell of every rank had the same pid, and ranks read each other's `tmp.$$`.
+On one host under mpirun no two live processes share a pid.
+
+Options, only reasoned about:
+- One namespace for all ranks of a node. A rank's thread ids may then be taken where it arrives, and a move
+  would be refused by chance.
+- Choose each child's pid with `clone3`'s `set_tid`. That needs a capability that ranks must not have, and a
+  hook in every way to fork, static programs included.
+- Start each namespace's counter, `ns_last_pid`, at a different place. Chosen: one write by the keeper, and no cost
+  for a fork.
+
+The pids that the ranks themselves leave free are cut into equal ranges, a power of two of them.
+
+| `pid_max` | 4 ranks | 2,048 ranks | 16,384 ranks |
+|---|---|---|---|
+| 4,194,304 | 1,048,500 | 2,046 | 254 |
+| 32,768 | 8,116 | 14 | under 1 |
+
+Ranks take the ranges in bit-reversed order. Neighbours, which start on one node, are then far apart: 128 consecutive
+ranks keep 125 pids between them even in the last case. A limit between the two usual ones follows the number of CPUs, and may differ
+between the hosts of a job, so it counts as 32,768.
+
+A range is a start and not a fence. The kernel has no lower bound for a namespace, and a fence would end a long job's forks.
+Ranks that fork at the same pace keep their distance for ever. One that forks much more than others passes through their ranges.
+
+## Moves
+
+`set_tid` does not advance the counter, so a rebuilt process began at 2 again. With the ranges alone, 5 ranks that ran 20 shells before
+a move and 20 after had 125 different pids among 205. The image now carries the counter. Only a process inside the
+namespace can read or write it, so the agent asks the keeper.
+
+Thread ids can now exceed 32,768, which a destination with that `pid_max` cannot give. It refuses while it prepares, and
+names the `sysctl`. That refusal has not been seen to happen: since Linux 6.14 a new namespace has the largest limit whatever the host's.

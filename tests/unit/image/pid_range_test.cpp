@@ -1,0 +1,63 @@
+#include "image/keeper/pid_range.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace ferry::image::keeper {
+namespace {
+
+// The next `depth` pids of each process in `indices`, as the kernel would count them.
+std::set<std::int32_t> first_pids(JobPids job, std::uint32_t indices, std::int32_t pid_max,
+                                  std::int64_t depth) {
+  std::set<std::int32_t> pids;
+  for (std::uint32_t index = 0; index < indices; ++index) {
+    const std::int32_t first = first_pid_of_range(job, index, pid_max);
+    for (const std::int64_t step : {std::int64_t{0}, depth - 1})
+      pids.insert(wrap_pid(first + step, pid_max));
+  }
+  return pids;
+}
+
+void expect_outside_of_job(const std::set<std::int32_t>& pids, JobPids job, std::int32_t pid_max) {
+  EXPECT_GE(*pids.begin(), pid_after_wrap);
+  EXPECT_LT(*pids.rbegin(), pid_max);
+  EXPECT_EQ(pids.lower_bound(job.first),
+            pids.lower_bound(job.first + static_cast<std::int32_t>(job.count)));
+}
+
+TEST(PidRange, EachProcessHasItsShareOfTheFreePids) {
+  for (const std::int32_t pid_max : {32'768, 4'194'304}) {
+    for (const std::uint32_t count : {1U, 5U, 2048U, 4096U}) {
+      for (const std::int32_t first : {1000, 15'999}) {
+        const std::int64_t share = (pid_max - pid_after_wrap - count) / std::bit_ceil(count);
+        const auto pids = first_pids({first, count}, count, pid_max, share);
+        EXPECT_EQ(pids.size(), 2 * count);
+        expect_outside_of_job(pids, {first, count}, pid_max);
+      }
+    }
+  }
+}
+
+TEST(PidRange, TheLargestJobHas254ForEachProcessUnderTheUsualLimit) {
+  EXPECT_EQ(first_pids({15'999, 16'384}, 16'384, 4'194'304, 254).size(), 2 * 16'384);
+}
+
+TEST(PidRange, NeighboursStayApartWhenThereAreTooFewPidsForAll) {
+  const JobPids job{15'999, 16'384};
+  EXPECT_EQ(first_pids(job, 128, 32'768, 125).size(), 2 * 128);
+  expect_outside_of_job(first_pids(job, job.count, 32'768, 1), job, 32'768);
+}
+
+TEST(PidRange, HostsWhoseLimitsFollowTheirCpusAgree) {
+  EXPECT_EQ(first_pid_of_range({1000, 8}, 3, 49'152), first_pid_of_range({1000, 8}, 3, 131'072));
+}
+
+TEST(PidRange, ACounterFromAHostWithAHigherLimitWraps) {
+  EXPECT_EQ(wrap_pid(32'767, 32'768), 32'767);
+  EXPECT_EQ(wrap_pid(32'768, 32'768), pid_after_wrap);
+  EXPECT_LT(wrap_pid(4'000'000, 32'768), 32'768);
+}
+
+}  // namespace
+}  // namespace ferry::image::keeper
