@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -77,6 +78,27 @@ def test_what_ferry_cannot_carry_gets_one_clear_error(ferry, command, words):
     assert re.search(words, complaint)
 
 
+@pytest.mark.parametrize("mebibytes", [3, 2049])
+def test_an_accumulate_reaches_every_element(ferry, mebibytes):
+    available_kibibytes = int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1])
+    if available_kibibytes < 4 * 1024 * mebibytes:
+        pytest.skip("needs 8 GiB of memory")
+    run = ferry.run("--local", 1, "-n", 2, program("channels/long_accumulate"), mebibytes)
+    assert run.ok().stdout == "ok\n"
+
+
+def test_wrappers_see_the_variables_of_mpirun(ferry):
+    names = "RANK SIZE LOCAL_RANK LOCAL_SIZE NODE_RANK".split()
+    command = ["-n", 3, "sh", "-c", "echo " + " ".join(f"$OMPI_COMM_WORLD_{name}" for name in names)]
+    assert ferry.run("--local", 1, *command).ok().lines() == ferry.mpirun(*command).ok().lines()
+
+
+def test_wrappers_see_the_variables_of_hydra_for_their_own_node_and_none_of_srun(ferry):
+    script = "echo $PMI_RANK/$PMI_SIZE $MPI_LOCALRANKID/$MPI_LOCALNRANKS $SLURM_PROCID"
+    run = ferry.run("--local", 2, "-n", 4, "sh", "-c", script).ok()
+    assert run.lines() == ["0/4 0/2", "1/4 1/2", "2/4 0/2", "3/4 1/2"]
+
+
 def test_scripts_written_for_mpirun_find_their_rank(ferry):
     command = ["-n", 3, "sh", "-c", "echo $OMPI_COMM_WORLD_RANK/$OMPI_COMM_WORLD_SIZE"]
     assert ferry.run("--local", 2, *command).ok().lines() == ferry.mpirun(*command).ok().lines()
@@ -94,7 +116,8 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     opening = ("open{} openat{} __open{}_2 __openat{}_2 creat{} fopen{} freopen{} mkstemp{} "
                "mkstemps{} mkostemp{} mkostemps{}").split()
     assert others == {
-        "fi_prov_ini", "clock", "clock_gettime", "getrusage", "times",
+        "fi_prov_ini", "clock", "clock_gettime", "getrusage", "times", "write",
+        "mca_sharedfp_lockedfile_file_open",
         *(name.format(size) for name in opening for size in ("", 64)),
         *"mkdir mkdirat mkdtemp symlink symlinkat link linkat rename renameat renameat2".split(),
         *"mkfifo mkfifoat unlink unlinkat remove rmdir".split(),

@@ -10,6 +10,7 @@
 #include "agent/hosting/cpus.h"
 #include "agent/hosting/endings.h"
 #include "agent/hosting/rank_socket.h"
+#include "agent/hosting/rank_variables.h"
 #include "agent/hosting/scratch_folders.h"
 
 namespace ferry::agent {
@@ -42,22 +43,13 @@ Result<Fd> make_output(Fd& agent_end) {
 }
 
 image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
-  image::Launch launch{.arguments = spec.program.arguments,
-                       .environment = spec.program.environment,
-                       .working_directory = spec.program.working_directory,
-                       .job = spec.id,
-                       .index = rank,
-                       .movable = !spec.native};
-  const auto set = [&](const char* name, std::uint32_t value) {
-    const std::string prefix = fmt::format("{}=", name);
-    std::erase_if(launch.environment, [&](const auto& entry) { return entry.starts_with(prefix); });
-    launch.environment.push_back(prefix + std::to_string(value));
-  };
-  set(protocol::rank_variable, rank);
-  set("OMPI_COMM_WORLD_RANK", rank);  // for scripts that were written for mpirun
-  set(protocol::size_variable, spec.rank_count());
-  set(protocol::agent_socket_variable, agent_socket_number);
-  return launch;
+  return {.arguments = spec.program.arguments,
+          .environment = environment_of(spec, rank),
+          .working_directory = spec.program.working_directory,
+          .job = spec.id,
+          .index = rank,
+          .count = spec.rank_count(),
+          .movable = !spec.native};
 }
 
 }  // namespace

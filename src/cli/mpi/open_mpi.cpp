@@ -16,7 +16,6 @@ void use_ferry_as_launcher(const protocol::JobSpec& spec, Variables& variables) 
   variables.require(protocol::job_number_variable, std::to_string(spec.id & 0x7fff'7fff));
   variables.require("FLUX_PMI_LIBRARY_PATH", installed_file("libferry.so"));
   variables.require("OMPI_MCA_pmix", "flux");
-  variables.require("OMPI_COMM_WORLD_SIZE", std::to_string(spec.rank_count()));
 }
 
 void use_ferry_as_network(Variables& variables) {
@@ -34,6 +33,8 @@ void keep_nothing_of_the_node(Variables& variables) {
   variables.require("OMPI_MCA_memory", "^patcher");
   variables.require("OMPI_MCA_orte_create_session_dirs", "0");
   variables.suggest("OMPI_MCA_sharedfp", "^sm");
+  // It would reorder ranks for a graph by their hardware, and warns of each pair that it cannot.
+  variables.suggest("OMPI_MCA_topo", "^treematch");
 }
 
 // What mpirun would have seen of stand-in nodes.

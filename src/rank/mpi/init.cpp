@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "rank/export.h"
+#include "rank/mpi/hidden_placement.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/mpich_waits.h"
 #include "rank/mpi/plain_hardware.h"
@@ -15,6 +16,8 @@
 #include "rank/mpi/start_up.h"
 #include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/pmix.h"
+#include "rank/pmi/wire.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -37,11 +40,30 @@ std::string name_in(const std::string& version) {
   return name.empty() ? "of unknown make" : name;
 }
 
-void prepare(std::string_view version) {
+// Only the first call has an effect.
+void prepare_library(const std::string& version) {
+  static bool prepared = false;
+  if (std::exchange(prepared, true)) return;
+  name_library(name_in(version));
   if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4();
   if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5();
   if (version.starts_with("Open MPI")) refuse_library("is not of the series 4 or 5");
   prepare_mpich(version);  // most others descend from it, and end_start_up() catches the rest
+}
+
+// Open MPI 4 finds ferry's PMI library by itself.
+void serve_pmi(std::string_view version) {
+  if (version.starts_with("Open MPI v5.")) return pmi::take_over_pmix();
+  if (!version.starts_with("Open MPI")) pmi::serve_on_descriptor();
+}
+
+template <class... Arguments>
+auto* find_original(const char* name) {
+  auto* original = find_next<int(Arguments...)>(name);
+  if (original == nullptr) {
+    refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
+  }
+  return original;
 }
 
 // A profiling tool's MPI_Init calls PMPI_Init, so these calls can nest.
@@ -51,14 +73,13 @@ bool has_sessions = false;
 
 template <class... Arguments>
 int start_library(const char* name, Arguments... arguments) {
-  auto* original = find_next<int(Arguments...)>(name);
-  if (original == nullptr) {
-    refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
-  }
+  auto* original = find_original<Arguments...>(name);
   if (std::exchange(wrapped, true)) return original(arguments...);
   const std::string version = library_version();
-  begin_start_up(name_in(version));
-  prepare(version);
+  begin_start_up();
+  prepare_library(version);
+  serve_pmi(version);
+  const HiddenPlacement placement;
   std::optional<PlainHardware> hardware;
   if (!pmi::job_is_native()) hardware.emplace();
   std::optional<SegmentFolder> segments;
@@ -86,7 +107,22 @@ int open_session(const char* name, std::intptr_t info, std::intptr_t handler, vo
   return initialize(name, info, handler, session);
 }
 
+// The tool interface makes the library read its settings and list its components.
+int initialize_tools(const char* name, int required, int* provided) {
+  auto* original = find_original<int, int*>(name);
+  prepare_library(library_version());
+  return original(required, provided);
+}
+
 }  // namespace
+
+FERRY_EXPORT int MPI_T_init_thread(int required, int* provided) {
+  return initialize_tools("MPI_T_init_thread", required, provided);
+}
+
+FERRY_EXPORT int PMPI_T_init_thread(int required, int* provided) {
+  return initialize_tools("PMPI_T_init_thread", required, provided);
+}
 
 FERRY_EXPORT int MPI_Finalize() {
   return finalize("MPI_Finalize");

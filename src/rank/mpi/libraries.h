@@ -6,7 +6,8 @@
 
 namespace ferry::rank::mpi {
 
-// Just before the library initialises. `version` is all that MPI_Get_library_version says.
+// Before the library reads its settings, which may be long before MPI_Init. These do not join the
+// job. `version` is all that MPI_Get_library_version says.
 void prepare_open_mpi_4();
 void prepare_open_mpi_5();
 void prepare_mpich(std::string_view version);

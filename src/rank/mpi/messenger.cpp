@@ -10,29 +10,32 @@ class EndpointMessenger final : public Messenger {
   bool try_inject(const Label& label, ByteView message) override {
     // A larger message is better written from where it lies.
     return message.size() <= Endpoint::inject_bytes_max &&
-           endpoint_.try_inject(Lane::tagged, label, message);
+           endpoint_->try_inject(Lane::tagged, label, message);
   }
   void send(const Label& label, ByteView message, void* context) override {
-    endpoint_.send(Lane::tagged, label, message, context);
+    endpoint_->send(Lane::tagged, label, message, context);
   }
   void receive(const Pattern& pattern, MutableByteView buffer, void* context) override {
-    endpoint_.receive(Lane::tagged, pattern, buffer, context);
+    endpoint_->receive(Lane::tagged, pattern, buffer, context);
   }
-  void cancel_receive(void* context) override { endpoint_.cancel_receive(Lane::tagged, context); }
+  void cancel_receive(void* context) override { endpoint_->cancel_receive(Lane::tagged, context); }
   std::optional<Sighting> peek(const Pattern& pattern, bool claim) override {
-    return endpoint_.peek(Lane::tagged, pattern, claim);
+    return endpoint_->peek(Lane::tagged, pattern, claim);
   }
   void receive_claimed(void* claim, MutableByteView buffer, void* context) override {
-    endpoint_.receive_claimed(Lane::tagged, claim, buffer, context);
+    endpoint_->receive_claimed(Lane::tagged, claim, buffer, context);
   }
   std::size_t poll(std::span<Completion> completions) override {
-    return endpoint_.poll(Lane::tagged, completions);
+    return endpoint_->poll(Lane::tagged, completions);
   }
-  void note_chosen() override { note_channels_found(); }
+  void note_chosen() override {
+    endpoint_ = &Endpoint::instance();
+    note_channels_found();
+  }
   void refuse(std::string_view reason) override { mpi::refuse(reason); }
 
  private:
-  Endpoint& endpoint_ = Endpoint::instance();
+  Endpoint* endpoint_ = nullptr;  // a process that only uses MPI_T does not join the job
 };
 
 }  // namespace

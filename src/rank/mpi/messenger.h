@@ -16,7 +16,7 @@ class Messenger {
   virtual void receive_claimed(void* claim, MutableByteView buffer, void* context) = 0;
   virtual std::size_t poll(std::span<Completion> completions) = 0;
 
-  // The MPI library has chosen the plug-in.
+  // The MPI library has chosen the plug-in. This comes before all of the calls above.
   virtual void note_chosen() = 0;
   // Stops the job.
   virtual void refuse(std::string_view reason) = 0;

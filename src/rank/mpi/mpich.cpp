@@ -1,4 +1,4 @@
-// MPICH and its descendants speak PMI-1 on a descriptor.
+// MPICH and its descendants reach the channels through libfabric.
 #include <fmt/format.h>
 
 #include <cstdlib>
@@ -8,8 +8,6 @@
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
-#include "rank/pmi/store.h"
-#include "rank/pmi/wire.h"
 
 namespace ferry::rank::mpi {
 
@@ -30,14 +28,12 @@ void refuse_other_devices(std::string_view version) {
 }  // namespace
 
 void prepare_mpich(std::string_view version) {
-  if (!pmi::job_is_native()) {
-    refuse_other_devices(version);
-    enlarge_attached_buffers();
-    // Without remote reads it cuts its long messages into pieces, and sometimes crashes on them.
-    // Intel MPI reads in any case.
-    if (version.starts_with("MPICH")) setenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "1", 1);
-  }
-  pmi::serve_on_descriptor();
+  if (pmi::job_is_native()) return;
+  refuse_other_devices(version);
+  enlarge_attached_buffers();
+  // Without remote reads it cuts its long messages into pieces, and sometimes crashes on them.
+  // Intel MPI reads in any case.
+  if (version.starts_with("MPICH")) setenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "1", 1);
 }
 
 }  // namespace ferry::rank::mpi

@@ -14,7 +14,6 @@
 #include "rank/mpi/start_up.h"
 #include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
-#include "rank/pmi/pmix.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -34,7 +33,6 @@ void prepare_open_mpi_5() {
   name_installation();
   unsetenv("OMPI_MCA_pmix");
   unsetenv("PMI_FD");
-  pmi::take_over_pmix();
   if (pmi::job_is_native()) return;
   if (!open_mpi_5::add_component()) {
     refuse_library("has other structs than a release build; use one without --enable-debug");

@@ -42,9 +42,12 @@ void note_channels_found() {
   channels_found = true;
 }
 
-void begin_start_up(std::string_view library_name) {
+void name_library(std::string_view name) {
   library = {};
-  library_name.copy(library.data(), library.size() - 1);
+  name.copy(library.data(), library.size() - 1);
+}
+
+void begin_start_up() {
   // Programs are used to mpirun, which gives them a terminal.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   // Some libraries give up by calling exit().

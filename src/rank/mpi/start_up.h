@@ -9,8 +9,10 @@ namespace ferry::rank::mpi {
 void note_launcher_found();
 void note_channels_found();
 
+void name_library(std::string_view name);  // for refuse_library()
+
 // Around the MPI library's own initialisation. The second stops the job if either was missed.
-void begin_start_up(std::string_view library_name);
+void begin_start_up();
 void end_start_up();
 
 // When MPI has finished with its launcher, and when it asks to stop the job. Before start-up has

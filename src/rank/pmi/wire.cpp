@@ -4,11 +4,14 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 
 #include "base/deaf_thread.h"
 #include "base/fd.h"
+#include "image/guest/next.h"
 #include "rank/endpoint.h"
+#include "rank/export.h"
 #include "rank/mpi/start_up.h"
 #include "rank/pmi/line.h"
 #include "rank/pmi/placement.h"
@@ -17,10 +20,25 @@
 namespace ferry::rank::pmi {
 namespace {
 
+std::atomic<int> library_end = -1;  // of the socket
+
+auto next_write() {
+  return FERRY_NEXT(write);
+}
+
+// Signal handlers call write(), and the lookup is not safe in one.
+[[gnu::constructor]] void look_up_write() {
+  next_write();
+}
+
 std::string answer_get(const std::string& key) {
   const std::optional<std::string> value = Store::instance().get(key);
   if (!value) return "get_result rc=-1 msg=not_found value=unknown";
   return fmt::format("get_result rc=0 msg=success value={}", *value);
+}
+
+[[noreturn]] void obey_abort(std::string_view line) noexcept {
+  mpi::abort_job(std::atoi(field(line, "exitcode").c_str()));
 }
 
 std::string answer(const std::string& line) {
@@ -42,7 +60,7 @@ std::string answer(const std::string& line) {
     mpi::leave_job();
     return "finalize_ack";
   }
-  if (command == "abort") mpi::abort_job(std::atoi(field(line, "exitcode").c_str()));
+  if (command == "abort") obey_abort(line);
   if (command == "get_maxes") {
     return fmt::format("maxes kvsname_max={} keylen_max={} vallen_max={}", name_bytes_max,
                        key_bytes_max, value_bytes_max);
@@ -74,10 +92,22 @@ void serve(Fd socket) {
 void serve_on_descriptor() {
   auto ends = make_socket_pair(SOCK_STREAM);
   if (!ends) mpi::refuse(ends.error().message);
-  setenv("PMI_FD", std::to_string(ends->first.release()).c_str(), 1);
+  library_end = ends->first.release();
+  setenv("PMI_FD", std::to_string(library_end).c_str(), 1);
+  // Again, since a wrapper may have changed them.
   setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
   setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
   start_deaf_thread(serve, std::move(ends->second)).detach();
+}
+
+// MPICH writes its request to abort, awaits no answer, and returns to the program. It does so for
+// MPI_Abort and for fatal errors, and this call is the only one that both make.
+FERRY_EXPORT ssize_t write(int descriptor, const void* data, std::size_t bytes) {
+  if (descriptor == library_end && descriptor >= 0) {
+    const std::string_view line(static_cast<const char*>(data), bytes);
+    if (line.starts_with("cmd=abort ")) obey_abort(line);
+  }
+  return next_write()(descriptor, data, bytes);
 }
 
 }  // namespace ferry::rank::pmi

@@ -1,5 +1,6 @@
 #include "rank/mpi/open_mpi_4/data.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -15,7 +16,9 @@ class Convertor : public opal_convertor_t {
     OBJ_CONSTRUCT(this, opal_convertor_t);
     const auto prepare = direction == Direction::pack ? opal_convertor_copy_and_prepare_for_send
                                                       : opal_convertor_copy_and_prepare_for_recv;
-    prepare(ompi_mpi_local_convertor, &data.type->super, data.count, data.address, 0, this);
+    const int status =
+        prepare(ompi_mpi_local_convertor, &data.type->super, data.count, data.address, 0, this);
+    FERRY_CHECK(status == OPAL_SUCCESS);
   }
   Convertor(const Convertor&) = delete;
   ~Convertor() { OBJ_DESTRUCT(this); }
@@ -24,7 +27,8 @@ class Convertor : public opal_convertor_t {
     iovec piece{const_cast<std::byte*>(packed.data()), packed.size()};
     std::uint32_t pieces = 1;
     std::size_t bytes = packed.size();
-    FERRY_CHECK(step(this, &piece, &pieces, &bytes) >= 0);
+    const std::size_t wanted_bytes = std::min(bytes, local_size);
+    FERRY_CHECK(step(this, &piece, &pieces, &bytes) >= 0 && bytes == wanted_bytes);
   }
 };
 
@@ -59,7 +63,9 @@ std::vector<Run> Data::runs() const {
     std::array<iovec, 64> pieces;
     std::uint32_t filled = pieces.size();
     std::size_t covered_bytes = 0;
-    done = opal_convertor_raw(&convertor, pieces.data(), &filled, &covered_bytes) != 0;
+    const int status = opal_convertor_raw(&convertor, pieces.data(), &filled, &covered_bytes);
+    FERRY_CHECK(status >= 0);
+    done = status != 0;
     for (const iovec& piece : std::span(pieces.data(), filled)) append_run(piece, runs);
   }
   return runs;

@@ -31,16 +31,20 @@ Data data(const void* address, int count, Datatype type) {
 int update(const Data& operand, const std::optional<Data>& result, int target,
            std::ptrdiff_t displacement, const Data& layout, MPI_Op operation, Win win,
            Handle handle) {
-  Access access{{.displacement = displacement}, layout, operand, result, hand_out(win, handle)};
+  Access access{{.displacement = displacement}, layout, operand, result};
   if (operation == MPI_NO_OP || layout.bytes() == 0) {
     access.operand = {};
   } else if (operation == MPI_REPLACE) {
     access.order.kind = Order::Kind::write;
   } else {
+    const ompi_datatype_t* element =
+        ompi_datatype_get_single_predefined_type_from_args(layout.type);
+    if (element == nullptr) return MPI_ERR_TYPE;
     access.order.kind = Order::Kind::reduce;
     access.order.operation = PMPI_Op_c2f(operation);
-    access.order.element_type = ompi_datatype_get_single_predefined_type_from_args(layout.type)->id;
+    access.order.element_type = element->id;
   }
+  access.request = hand_out(win, handle);
   return window(win).access(target, access);
 }
 

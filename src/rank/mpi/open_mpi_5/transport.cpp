@@ -108,12 +108,14 @@ bool Transport::try_send_now(Peer peer, ByteView header, Convertor* source, std:
   std::array<std::byte, Endpoint::inject_bytes_max> small;
   if (header.size() + bytes <= small.size()) {
     copy_bytes(header, small.data());
-    pack_into({small.data() + header.size(), bytes}, source);
+    FERRY_CHECK(pack_into({small.data() + header.size(), bytes}, source) == bytes);
     header = {small.data(), header.size() + std::exchange(bytes, 0)};
     if (endpoint_.try_inject(Lane::tagged, {rank_of(peer), fragment_tag, kind}, header))
       return true;
   }
+  const std::size_t whole_bytes = bytes;
   Descriptor* const descriptor = packed(source, header.size(), bytes, Descriptor::transport_frees);
+  FERRY_CHECK(bytes == whole_bytes);
   copy_bytes(header, descriptor->segments->address);
   send_unawaited(peer, descriptor, kind);
   return true;

@@ -7,12 +7,17 @@
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
 
+// MPI counts in an int. This also bounds the copies that padded types need.
+constexpr std::size_t chunk_elements_max = 1 << 20;
+
 // Both are packed. Pairs such as MPI_DOUBLE_INT have padding in memory, so they are laid out first.
-void reduce(const Order& order, ByteView operand, MutableByteView current) {
-  auto* type = const_cast<ompi_datatype_t*>(ompi_datatype_basicDatatypes[order.element_type]);
+void reduce_chunk(MPI_Op operation, MPI_Datatype type, ByteView operand, MutableByteView current) {
   const std::size_t count = operand.size() / type->super.size;
   const auto apply = [&](const void* left, void* right) {
-    PMPI_Reduce_local(left, right, static_cast<int>(count), type, PMPI_Op_f2c(order.operation));
+    if (PMPI_Reduce_local(left, right, static_cast<int>(count), type, operation) == MPI_SUCCESS)
+      return;
+    messenger->refuse(
+        fmt::format("a one-sided call's operation is not defined for {}", type->name));
   };
   if (Data{nullptr, 2, type}.contiguous()) return apply(operand.data(), current.data());
   Bytes left(count * (type->super.ub - type->super.lb));
@@ -21,6 +26,15 @@ void reduce(const Order& order, ByteView operand, MutableByteView current) {
   Data{right.data(), count, type}.unpack_from(current.first(operand.size()));
   apply(left.data(), right.data());
   Data{right.data(), count, type}.pack_into(current.first(operand.size()));
+}
+
+void reduce(const Order& order, ByteView operand, MutableByteView current) {
+  auto* type = const_cast<ompi_datatype_t*>(ompi_datatype_basicDatatypes[order.element_type]);
+  const std::size_t chunk_bytes = chunk_elements_max * type->super.size;
+  for (std::size_t done = 0; done < operand.size(); done += chunk_bytes) {
+    const ByteView chunk = operand.subspan(done, std::min(chunk_bytes, operand.size() - done));
+    reduce_chunk(PMPI_Op_f2c(order.operation), type, chunk, current.subspan(done));
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "rank/mpi/open_mpi_4/window/window.h"
 
+#include <algorithm>
 #include <numeric>
 #include <utility>
 
@@ -67,6 +68,9 @@ std::vector<int> Window::ranks_of(ompi_group_t* group) const {
   std::vector<int> ranks(members.size());
   ompi_group_translate_ranks(group, static_cast<int>(members.size()), members.data(),
                              communicator_->c_local_group, ranks.data());
+  if (std::ranges::count(ranks, MPI_UNDEFINED) > 0)
+    messenger->refuse(
+        "MPI_Win_post or MPI_Win_start names a rank that is not in the window's group");
   return ranks;
 }
 

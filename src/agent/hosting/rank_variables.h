@@ -1,0 +1,11 @@
+// The environment of one rank: the job's, and the variables by which a rank finds its number.
+#pragma once
+
+#include "protocol/job_spec.h"
+
+namespace ferry::agent {
+
+// Those that wrapper scripts expect from mpirun, Hydra and srun describe the placement at launch.
+std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank);
+
+}  // namespace ferry::agent

@@ -1,0 +1,59 @@
+"""What must hold for Debian's Open MPI and for each of the others alike."""
+
+import pytest
+
+from harness import program
+from harness.other_mpis import PACKAGES, OtherMpi
+
+
+@pytest.fixture(params=["openmpi4", *PACKAGES])
+def library(request):
+    return request.param
+
+
+@pytest.fixture
+def build(ferry, library):
+    return program if library == "openmpi4" else OtherMpi(ferry, library).program
+
+
+def move_both_ranks_and_finish(ferry, job):
+    job.move([0], "local1")
+    job.move([1], "local0")
+    (ferry.folder / "stop").touch()
+    return job.wait().ok().stdout
+
+
+@pytest.mark.parametrize("mode", [[], ["--native"]], ids=["ferry", "native"])
+def test_a_rank_never_runs_on_after_it_aborts(ferry, build, mode):
+    for how, statuses in ("world", [7]), ("self", [7]), ("error", range(1, 99)):
+        run = ferry.run(*mode, "--local", 1, "-n", 2, build("lifetime/aborts"), how)
+        assert (how, run.stdout) == (how, "") and run.status in statuses, run.stderr
+
+
+@pytest.mark.parametrize("steps", ["questions tools objects", "objects", "tools close-tools"])
+def test_calls_before_mpi_init_leave_a_job_that_runs_and_moves(ferry, build, steps):
+    job = ferry.start("--local", 2, "-n", 2, build("lifetime/before_init"), *steps.split())
+    assert move_both_ranks_and_finish(ferry, job.wait_running()) == "ok\n"
+
+
+def test_a_wrapper_may_run_a_program_that_only_uses_the_tool_interface(ferry, build):
+    (ferry.folder / "stop").touch()
+    run = ferry.run("--local", 2, "-n", 2, "sh", "-c", '"$0" tools exit && exec "$0"',
+                    build("lifetime/before_init"))
+    assert run.ok().stdout == "ok\n"
+
+
+# Under their own mpiexec too, MPICH and Intel MPI give one pointer to handles opened in one second.
+@pytest.mark.parametrize("library", ["openmpi4", "openmpi5"])
+def test_two_handles_of_one_file_have_a_shared_pointer_each_and_move(ferry, build):
+    job = ferry.start("--local", 2, "-n", 2, build("lifetime/two_handles"))
+    job.wait_for_output("ready")
+    assert move_both_ranks_and_finish(ferry, job) == "ready\nok\n"
+    assert sorted(path.name for path in ferry.folder.iterdir()) == ["records", "stop"]
+
+
+def test_the_variables_for_wrappers_do_not_tell_mpi_the_placement(ferry, build):
+    runs = [ferry.run("--local", nodes, "-n", 6, build("launch/placement"),
+                      env={"SLURM_JOB_ID": "1"}).ok() for nodes in (2, 6)]
+    assert runs[0].lines() == runs[1].lines()
+    assert runs[0].stdout.count("one of 1 on its node") == 6 and runs[0].stderr == ""
