@@ -8,6 +8,7 @@ import pytest
 
 from faults.scene import Scene
 from harness import Cluster, Ferry
+from harness.paths import SCRATCH_MOUNT
 from harness.standing import StandingAgents
 
 FAILED = pytest.StashKey[bool]()
@@ -42,6 +43,16 @@ def ferry(request):
     if FAILED in request.node.stash:
         print(instance.transcript())
     instance.close(check=FAILED not in request.node.stash)
+
+
+@pytest.fixture(autouse=True)
+def host_gets_no_scratch_folder():
+    """The path of the ranks' TMPDIR must exist only in their own mount namespaces."""
+    was_there = SCRATCH_MOUNT.exists()
+    yield
+    if not was_there and SCRATCH_MOUNT.exists():
+        shutil.rmtree(SCRATCH_MOUNT, ignore_errors=True)
+        pytest.fail(f"this test, or one beside it, has made {SCRATCH_MOUNT} on the host")
 
 
 @pytest.fixture

@@ -93,7 +93,18 @@ ShortPath note_for(const Path& path) {
   return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path.view()));
 }
 
+// A process outside the keeper's namespaces, as with --native, may find a plain folder of that
+// name.
+bool has_scratch_folder() {
+  struct stat scratch{};
+  struct stat parent{};
+  return stat(scratch_mount, &scratch) == 0 &&
+         stat(ShortPath().append("{}/..", scratch_mount).c_str(), &parent) == 0 &&
+         scratch.st_dev != parent.st_dev;
+}
+
 void write_note(const ShortPath& note, const Path& path) {
+  if (!has_scratch_folder()) return;
   const auto written = [&] {
     return syscall(SYS_symlink, path.c_str(), note.c_str()) == 0 || errno == EEXIST;
   };

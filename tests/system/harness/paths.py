@@ -4,6 +4,7 @@ from pathlib import Path
 SOURCE = Path(__file__).resolve().parents[3]
 BUILD = SOURCE / os.environ.get("FERRY_BUILD", "build")
 FERRY = BUILD / "bin/ferry"
+SCRATCH_MOUNT = Path("/var/local/ferry-tmp")
 
 
 def example(name):

@@ -1,0 +1,31 @@
+"""Nothing is written on a host at the path where ranks see their TMPDIR. Only root could."""
+
+import pytest
+
+from harness import program
+from harness.paths import SCRATCH_MOUNT
+
+pytestmark = pytest.mark.privileged
+
+
+def hosts_with_private_parent(cluster):
+    nodes = cluster(2, private_folder=SCRATCH_MOUNT.parent)
+    return nodes, [nodes.network.hosts[name] for name in nodes.names]
+
+
+def test_a_rank_that_makes_its_tmpdir_again_leaves_none_where_it_moves(ferry, cluster):
+    nodes, hosts = hosts_with_private_parent(cluster)
+    script = ('mkdir $TMPDIR $TMPDIR/ $TMPDIR/.; mkdir -p $TMPDIR/a/b made; mv made $TMPDIR; '
+              f'cd $TMPDIR/a; exec 7>b/log 8<$TMPDIR {program("launch/ends")} never')
+    job = nodes.start("-n", 1, "--spares", 1, "sh", "-c", script).wait_running()
+    job.drain("host0")
+    assert [host.shell(f"ls -A {SCRATCH_MOUNT.parent}") for host in hosts] == ["", ""]
+    job.ferry("stop").ok()
+    job.wait()
+
+
+def test_a_native_rank_writes_no_notes_into_a_folder_of_that_name(cluster):
+    nodes, hosts = hosts_with_private_parent(cluster)
+    hosts[0].shell(f"mkdir {SCRATCH_MOUNT}")
+    nodes.start("--native", "-n", 1, "--spares", 1, "sh", "-c", "echo >$TMPDIR/log").wait().ok()
+    assert hosts[0].shell(f"ls -A {SCRATCH_MOUNT}") == ""
