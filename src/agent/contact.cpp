@@ -22,15 +22,15 @@ std::string jobs_folder() {
   return ferry_home() + "/jobs";
 }
 
-std::string contact_path(JobId job) {
-  return fmt::format("{}/{}.json", jobs_folder(), format_job_id(job));
-}
-
 std::string to_text(const Contact& contact) {
   Json nodes = Json::array();
-  for (const auto& [name, address, slots] : contact.nodes) {
-    nodes.push_back(
-        {{"name", name}, {"host", address.host}, {"port", address.port}, {"slots", slots}});
+  for (const protocol::NodeSpec& node : contact.nodes) {
+    nodes.push_back({{"name", node.name},
+                     {"host", node.address.host},
+                     {"port", node.address.port},
+                     {"slots", node.slots},
+                     {"runs_batch_script", node.runs_batch_script},
+                     {"may_lack_no_kill", node.may_lack_no_kill}});
   }
   const Json json = {{"job", contact.name},
                      {"id", format_job_id(contact.credentials.job)},
@@ -94,22 +94,30 @@ Result<Contact> parse_contact(std::string_view text) try {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     const auto slots = parse_number<std::uint32_t>(node.at("slots").dump());
     if (!port || !slots) return fail("a node's port or slots are out of range");
-    contact.nodes.push_back({node.at("name"), {node.at("host"), *port}, *slots});
+    contact.nodes.push_back({node.at("name"),
+                             {node.at("host"), *port},
+                             *slots,
+                             node.value("runs_batch_script", false),
+                             node.value("may_lack_no_kill", false)});
   }
   return contact;
 } catch (const Json::exception& error) {
   return fail("{}", error.what());
 }
 
-Result<> write_contact(const Contact& contact) {
+std::string contact_path(JobId job) {
+  return fmt::format("{}/{}.json", jobs_folder(), format_job_id(job));
+}
+
+Result<bool> write_contact(const Contact& contact) {
   const std::string path = contact_path(contact.credentials.job);
-  if (access(path.c_str(), F_OK) == 0) return {};
+  if (access(path.c_str(), F_OK) == 0) return false;
   FERRY_TRY(make_private_folders(jobs_folder()));
   const std::string draft = fmt::format("{}.{:x}", path, random_number());
   const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
   if (write_all(file.get(), as_bytes(to_text(contact))) &&
       rename(draft.c_str(), path.c_str()) == 0) {
-    return {};
+    return true;
   }
   auto failure = fail_errno("cannot write {}", path);
   unlink(draft.c_str());

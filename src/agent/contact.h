@@ -30,7 +30,9 @@ std::string format_job_id(JobId job);
 
 Result<Contact> parse_contact(std::string_view text);
 
-Result<> write_contact(const Contact& contact);  // unless it is there already
+std::string contact_path(JobId job);
+
+Result<bool> write_contact(const Contact& contact);  // false if it is there already
 void remove_contact(JobId job);
 
 // Those of this user, stale ones too.

@@ -15,6 +15,7 @@ constexpr Duration cordon_patience = 2s;
 struct DrainOptions : MoveOptions {
   bool no_wait = false;
   bool here = false;
+  bool stay_on = false;
 };
 
 // A node that is out of touch may have been given a rank since it last reported.
@@ -43,6 +44,17 @@ bool is_gone_and_not_missed(const Contact& contact, NodeId node, Instant limit) 
   return report.cordon == protocol::Cordon::drained || (was_heard && empty && !in_touch);
 }
 
+void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order, Summary& summary) {
+  const bool is_drained = order.wait && !order.terms.dry_run;
+  const std::string state = fmt::format("{} {} drained", node.name,
+                                        is_drained            ? "is"
+                                        : order.terms.dry_run ? "can be"
+                                                              : "is being");
+  const std::string reason = node.why_it_must_stay_on();
+  if (!reason.empty()) return summary.add_must_stay_on(node.name, state, reason);
+  summary.add_remark(is_drained ? state + ", and may lose power" : state);
+}
+
 void drain(const Contact& contact, std::span<const NodeId> nodes, const move::DrainOrder& order,
            Instant limit, Summary& summary) {
   // All are cordoned first, so that none sends its ranks to another.
@@ -54,10 +66,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
       summary.add_if_unanswered(contact.nodes[node].name, completion.error());
       completion = move::Completion{};
     }
-    if (!summary.add(contact, node, completion)) continue;
-    const char* state = order.wait ? "is drained, and may lose power" : "is being drained";
-    summary.add_remark(fmt::format("{} {}", contact.nodes[node].name,
-                                   order.terms.dry_run ? "can be drained" : state));
+    if (summary.add(contact, node, completion)) add_state(contact.nodes[node], order, summary);
   }
 }
 
@@ -74,7 +83,7 @@ Result<> check_usage(const DrainOptions& options) {
 }
 
 Result<int> run(const DrainOptions& options) {
-  Summary summary(options.json);
+  Summary summary(options.json, options.stay_on);
   if (const Result<> usage = check_usage(options); !usage)
     return give_up(exit_bad_usage, usage.error());
   auto terms = options.terms(options.here ? "ferry drain --here" : "ferry drain");
@@ -108,6 +117,8 @@ Action declare_drain(Syntax& syntax) {
   options->declare_terms(syntax);
   syntax.flag("--no-wait", options->no_wait,
               "Return once the drain has begun; `ferry status` shows when the node is drained");
+  syntax.flag("--stay-on", options->stay_on,
+              "The nodes will keep their power, so succeed even if Slurm needs them");
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "agent/daemon/request.h"
+#include "base/log.h"
 
 namespace ferry::cli {
 namespace {
@@ -99,32 +100,61 @@ std::vector<Contact> contacts_named(const std::string& name) {
   return contacts;
 }
 
+// A job that is known to be over is in neither list, and its contact file is cleared.
+struct Liveness {
+  std::vector<Contact> answering;
+  std::vector<Contact> unreachable;
+};
+
+Liveness probe(const std::vector<Contact>& contacts) {
+  net::Loop loop;
+  Liveness found;
+  std::size_t waiting = contacts.size();
+  std::vector<net::Pending> searches;
+  searches.reserve(contacts.size());
+  for (const Contact& contact : contacts) {
+    searches.push_back(reach_any_agent(loop, contact, [&](const Result<Reached>& reached) {
+      if (reached) found.answering.push_back(contact);
+      if (!reached && reached.error().error_number != ESRCH) found.unreachable.push_back(contact);
+      if (--waiting == 0) loop.stop();
+    }));
+  }
+  if (waiting > 0) loop.run();
+  return found;
+}
+
+void warn_of_unreachable(const std::vector<Contact>& contacts) {
+  for (const Contact& contact : contacts) {
+    say("ignoring job {}, which no node answers for; if it is over, remove {}", contact.name,
+        agent::contact_path(contact.credentials.job));
+  }
+}
+
 }  // namespace
 
 bool is_over(const Contact& contact) {
-  net::Loop loop;
-  bool over = false;
-  const net::Pending search = reach_any_agent(loop, contact, [&](Result<Reached> reached) {
-    over = !reached && reached.error().error_number == ESRCH;
-    loop.stop();
-  });
-  loop.run();
-  return over;
+  const auto [answering, unreachable] = probe({contact});
+  return answering.empty() && unreachable.empty();
+}
+
+bool job_answers(const std::string& name) {
+  const auto [answering, unreachable] = probe(contacts_named(name));
+  warn_of_unreachable(unreachable);
+  return !answering.empty();
 }
 
 Result<Contact> find_job(const std::string& name) {
-  std::vector<Contact> contacts = contacts_named(name);
-  if (contacts.size() > 1) std::erase_if(contacts, is_over);
+  const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
-  if (contacts.size() > 1) return fail("several jobs run; pick one with --job: {}", list(contacts));
+  const auto [answering, unreachable] = probe(contacts);
+  if (answering.size() > 1)
+    return fail("several jobs run; pick one with --job: {}", list(answering));
+  if (answering.empty() && unreachable.size() == 1) return unreachable.front();
+  warn_of_unreachable(unreachable);
+  if (!answering.empty()) return answering.front();
+  if (!unreachable.empty()) return fail("cannot reach any node of the jobs {}", list(unreachable));
   return fail("no job {}is running (looked in {})", name.empty() ? "" : "named " + name + " ",
               agent::ferry_home());
-}
-
-std::vector<Contact> running_jobs(const std::string& name) {
-  std::vector<Contact> contacts = contacts_named(name);
-  std::erase_if(contacts, is_over);
-  return contacts;
 }
 
 net::Pending reach_agent(net::Loop& loop, const Contact& contact, std::vector<NodeId> candidates,

@@ -9,14 +9,15 @@ namespace ferry::cli {
 using agent::Contact;
 
 // By name or id; with an empty name, the only job that runs. It asks the agents only if several
-// contact files fit, so the job that it yields may yet turn out to be over.
+// contact files fit, so the job that it yields may yet turn out to be over. A job that answers goes
+// before those that are out of reach, whose files a loss of power may have left.
 Result<Contact> find_job(const std::string& name);
 
 // A job whose nodes are out of reach may well run on, so it counts as running.
 bool is_over(const Contact& contact);
 
-// Those that are not known to be over. Stale contact files are cleared.
-std::vector<Contact> running_jobs(const std::string& name = "");
+// Whether some agent serves a job of that name. Warns of one that is out of reach.
+bool job_answers(const std::string& name);
 
 // A connection to an agent that serves the job. Call start() on it to set the handlers.
 struct Reached {

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/loss.h"
@@ -11,6 +12,7 @@
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
 #include "cli/seconds.h"
+#include "cli/slurm/needed_nodes.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -46,6 +48,8 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
   syntax.option("--spares", "M", job.layout.spares, "The last M nodes start empty");
   syntax.option("--slots", "N", job.slots,
                 "Slots of each node that states none (default no limit)");
+  syntax.flag("--assume-no-kill", job.assume_no_kill,
+              "Slurm was given --no-kill on its command line, where ferry cannot see it");
   syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
                 "How long a node with ranks may be silent before the job stops (default 60)");
 }
@@ -122,9 +126,18 @@ Result<> plan_streams(const Options& options, protocol::JobSpec& spec) {
   return {};
 }
 
+// To mpirun a lone colon begins another program. Passed on, it would silently run only the first.
+Result<> check_one_program(const std::vector<std::string>& command) {
+  if (std::ranges::count(command, ":") == 0) return {};
+  return fail(
+      "':' separates several programs, and ferry runs only one; start a script that execs each "
+      "rank's program by $FERRY_RANK. To pass ':' to the program, use sh -c 'exec PROGRAM :'");
+}
+
 Result<Plan> plan_job(const Options& options) {
+  FERRY_TRY(check_one_program(options.job.command));
   const std::string& name = options.job.job_name;
-  if (!name.empty() && !running_jobs(name).empty()) {
+  if (!name.empty() && job_answers(name)) {
     return fail("a job named {} is running; give this one another name", name);
   }
   if (options.timeout_seconds) FERRY_TRY(checked_seconds("--timeout", *options.timeout_seconds));
@@ -173,6 +186,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log) {
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
+  slurm::warn_of_needed_nodes(launch.spec().nodes);
   launch.watch_slurm(options.hand_back);
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",

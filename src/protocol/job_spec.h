@@ -19,6 +19,15 @@ struct NodeSpec {
   std::string name;
   Address address;
   std::uint32_t slots = 0;
+  bool runs_batch_script = false;
+  bool may_lack_no_kill = false;  // it is in a Slurm allocation
+
+  // Why the node's loss would end the job even after a drain. Empty if it would not.
+  std::string why_it_must_stay_on() const {
+    if (runs_batch_script) return "it runs the job's script, and Slurm ends a job that loses that";
+    if (!may_lack_no_kill) return "";
+    return "without --no-kill, Slurm ends a job that loses any node of its allocation";
+  }
 };
 
 struct Program {

@@ -57,7 +57,55 @@ def test_a_job_takes_its_nodes_and_ranks_from_the_allocation(slurm):
                   "ferry run sh -c 'echo $FERRY_RANK $(hostname)' && ferry run sh -c 'exit 7'")
     assert batch.sbatch.wait().status == 7, batch.read("err")
     assert sorted(batch.read("out").splitlines()) == [f"{rank} host{rank // 2}" for rank in range(6)]
-    assert len(batch.read("err").splitlines()) == 1
+    assert len([line for line in batch.read("err").splitlines() if "no-kill" not in line]) == 1
+
+
+def test_wrappers_see_the_variables_of_srun(slurm):
+    script = "echo $SLURM_PROCID $SLURM_NTASKS $SLURM_LOCALID $SLURM_NODEID $SLURM_GTIDS $SLURMD_NODENAME"
+    batch = Batch(slurm, "--nodes=2", "--ntasks-per-node=2", "--wrap",
+                  f"ferry run sh -c '{script}' >ferried && srun sh -c '{script}'")
+    assert batch.sbatch.wait().status == 0, batch.read("err")
+    assert sorted(batch.read("ferried").splitlines()) == sorted(batch.read("out").splitlines())
+
+
+def check_must_stay_on(slurm, node, words):
+    """Drains the node. No command may say that it can lose power."""
+    here = slurm.network.inside(slurm.hosts[node])
+    for options in ["--dry-run"], [], ["--no-wait"]:
+        drain = slurm.command(FERRY, "drain", "--json", node, *options)
+        assert (drain.status, drain.json()["ok"], drain.json()["must_stay_on"]) == (1, False, [node])
+        assert "but must stay on" in drain.stderr and words in drain.stderr
+    by_owner = slurm.ferry.command("drain", "--here", inside=here)
+    assert by_owner.status == 1 and words in by_owner.stderr
+    status = slurm.command(FERRY, "status", "--json").ok().json()["nodes"][int(node[1:])]
+    assert status["state"] == "drained" and words in status["must_stay_on"]
+    for command in ["drain", "--stay-on", node], ["status"], ["history"]:
+        said = slurm.command(FERRY, *command).ok().stdout
+        assert words in said and f"{node} is drained, and may lose power" not in said
+
+
+def test_without_no_kill_a_drained_node_must_stay_on(slurm):
+    batch = Batch(slurm, "--nodes=3", "--no-requeue", "--wrap",
+                  f"ferry run -n 2 --spares 1 {' '.join(map(str, TRAFFIC))} --until stop")
+    batch.wait_for_state("n1", "active")
+    check_must_stay_on(slurm, "n1", "without --no-kill")
+    assert "no node may lose power" in batch.read("err")
+    slurm.set_state("n1", "DOWN")
+    assert "JobState=RUNNING" not in slurm.command("scontrol", "show", "job").ok().stdout
+
+
+def test_with_no_kill_only_the_node_of_the_script_must_stay_on(slurm):
+    script = slurm.ferry.folder / "script"
+    script.write_text("#!/bin/sh\n#SBATCH --nodes=4 --no-kill\n"
+                      f"ferry run -n 2 --spares 2 {' '.join(map(str, TRAFFIC))} --until stop\n")
+    batch = Batch(slurm, script)
+    batch.wait_for_state("n1", "active")
+    check_must_stay_on(slurm, "n0", "runs the job's script")
+    assert batch.read("err").startswith("ferry: n0 must stay on")
+    assert "n1 is drained, and may lose power" in slurm.command(FERRY, "drain", "n1").ok().stdout
+    slurm.power_off("n1")
+    slurm.set_state("n1", "DOWN")
+    batch.finish_like_an_undisturbed_run(2)
 
 
 def test_a_node_in_drain_is_emptied_and_handed_back(slurm):
@@ -76,10 +124,10 @@ def test_a_node_in_drain_is_emptied_and_handed_back(slurm):
 
 def test_ranks_of_a_failing_node_stay_in_the_step_and_survive_its_going_down(slurm):
     batch = Batch(slurm, "--nodes=4", "--no-kill", "--wrap",
-                  f"ferry run -n 3 --spares 1 {' '.join(map(str, TRAFFIC))} --until stop")
+                  f"ferry run -n 3 --spares 1 --assume-no-kill {' '.join(map(str, TRAFFIC))} --until stop")
     batch.wait_for_state("n2", "active")
     slurm.set_state("n2", "FAIL")
-    batch.wait_for(lambda: "drained" in batch.read("err"), "n2 to be drained")
+    batch.wait_for(lambda: "n2 is drained, and may lose power" in batch.read("err"), "n2 to be drained")
     moved = slurm.command(FERRY, "status", "--json").ok().json()["ranks"][2]
     accounted = slurm.command("sstat", "--noheader", "--parsable2", "--pidformat", "--jobs=1.0").ok()
     (on_spare,) = (line for line in accounted.lines() if line.startswith("1.0|n3|"))

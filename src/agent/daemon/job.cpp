@@ -50,8 +50,7 @@ struct Job::Parts {
     output.on_settled([this] { leave_if_finished(); });
     serve_commands();
     publish_contact();
-    // Somebody may have cleaned up too eagerly.
-    contact_check.every(contact_check_period, [this] { publish_contact(); });
+    contact_check.every(contact_check_period, [this] { restore_contact(); });
   }
 
   void serve_commands() {
@@ -131,9 +130,17 @@ struct Job::Parts {
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
   }
 
-  void publish_contact() const {
-    const Result<> written = write_contact({spec.name, context.credentials, spec.nodes});
+  bool publish_contact() const {
+    const Result<bool> written = write_contact({spec.name, context.credentials, spec.nodes});
     if (!written) debug("commands will not find the job here: {}", written.error().message);
+    return written.value_or(false);
+  }
+
+  // Somebody may have cleaned up too eagerly. To a node that is cut off, the end of the job looks
+  // the same.
+  void restore_contact() {
+    const bool cut_off = ending ? tree.has_given_up() : !tree.sees_every_rank();
+    if (!cut_off && publish_contact()) restored_contact = true;
   }
 
   void end() {
@@ -175,8 +182,9 @@ struct Job::Parts {
 
   void finish() {
     contact_check.cancel();
-    // On a shared file system the contact is also that of the nodes that may be going on.
-    if (!tree.has_given_up()) remove_contact(spec.id);
+    // On a shared file system the contact is also that of the nodes that may be going on. But
+    // this node may have restored it after the job's end, before it knew that it was cut off.
+    if (!tree.has_given_up() || restored_contact) remove_contact(spec.id);
     on_over();
   }
 
@@ -185,6 +193,7 @@ struct Job::Parts {
   net::Task on_over;
   bool ending = false;
   bool leaving = false;
+  bool restored_contact = false;
   net::Mesh mesh;
   Context context;
   Commands commands;

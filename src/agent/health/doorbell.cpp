@@ -144,7 +144,8 @@ void Doorbell::obey(ByteView order_bytes, const std::shared_ptr<Fd>& answer_sock
 void Doorbell::answer(const Fd& socket, const std::string& failure) const {
   const protocol::JobSpec& spec = context_.spec;
   const DoorbellAnswer answer{spec.name.substr(0, text_bytes_max), spec.nodes[context_.self].name,
-                              failure.substr(0, text_bytes_max)};
+                              failure.substr(0, text_bytes_max),
+                              spec.nodes[context_.self].why_it_must_stay_on()};
   if (socket) std::ignore = send_packet(socket.get(), encode(answer));
 }
 

@@ -27,6 +27,7 @@ struct DoorbellAnswer {
   std::string job;
   std::string node;
   std::string failure;
+  std::string why_it_must_stay_on;
 };
 
 // The agent writes one DoorbellAnswer to `answer_sockets`, which holds one socket or none.

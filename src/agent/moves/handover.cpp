@@ -13,7 +13,8 @@ std::string Handover::advance(bool unasked) {
     left_tree_ = std::make_shared<bool>(false);
     bequest_.reset();
     site_.cordon = protocol::Cordon::drained;
-    site_.tree.record(Note{Note::Kind::drained, "", unasked});
+    const protocol::NodeSpec& node = site_.context.spec.nodes[site_.context.self];
+    site_.tree.record(Note{Note::Kind::drained, node.why_it_must_stay_on(), unasked});
     site_.switchboard.retire();
     site_.tree.retire([this, asked = std::weak_ptr(left_tree_)] {
       if (asked.expired()) return;

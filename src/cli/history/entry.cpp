@@ -98,6 +98,10 @@ std::string describe_entry(const Json& entry) {
   std::string event = text_of(entry, "event");
   if (event == "move") return describe_move(entry);
   if (!wordings.contains(event)) return event;
+  if (event == "drained" && !entry.value("text", "").empty()) {
+    return fmt::format("{} is drained, but must stay on: {}", entry.value("node", ""),
+                       entry.value("text", ""));
+  }
   return fmt::format(fmt::runtime(wordings.at(event)), entry.value("node", ""),
                      entry.value("text", ""));
 }

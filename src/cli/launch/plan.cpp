@@ -13,6 +13,7 @@
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
 #include "cli/slurm/allocation.h"
+#include "cli/slurm/needed_nodes.h"
 
 namespace ferry::cli {
 namespace {
@@ -136,6 +137,9 @@ Result<Plan> make_plan(const RunOptions& options) {
             .agent_commands = agent_commands(options, launcher, hosts),
             .common_cpu = options.common_cpu};
   plan.spec = FERRY_TRY(describe_job(options, hosts));
+  if (slurm::in_allocation() && launcher != Launcher::stand_in && !options.native) {
+    slurm::mark_needed_nodes(plan.spec.nodes, options.assume_no_kill);
+  }
   plan.spec.binding = choose_binding(options, plan.spec, launcher);
   plan.root_key = FERRY_TRY(choose_root_key(options, launcher));
   return plan;

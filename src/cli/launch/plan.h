@@ -24,6 +24,7 @@ struct RunOptions {
   std::optional<std::uint32_t> cores_per_rank;
   std::optional<double> node_timeout_seconds;
   bool native = false;
+  bool assume_no_kill = false;
   bool common_cpu = false;
 };
 

@@ -32,6 +32,13 @@ bool Summary::add_if_unanswered(const std::string& node, const Error& error) {
   return error.error_number == EINPROGRESS;
 }
 
+void Summary::add_must_stay_on(const std::string& node, std::string_view state,
+                               std::string_view reason) {
+  must_stay_on_.push_back(node);
+  (nodes_stay_on_ ? remarks_ : failures_)
+      .push_back(fmt::format("{}, but must stay on: {}", state, reason));
+}
+
 // The exit status tells of the nodes, so a reader that has gone must not change it.
 void Summary::show(const std::string& text) const {
   if (!json_) std::ignore = write_all(STDOUT_FILENO, as_bytes(text + "\n"));
@@ -69,6 +76,7 @@ std::string Summary::to_json() const {
                {"error", fmt::format("{}", fmt::join(failures_, "; "))},
                {"moves", Json::array()},
                {"turned_down", Json::array()},
+               {"must_stay_on", must_stay_on_},
                {"unanswered", unanswered_}};
   for (const auto& [move, superseded] : attempts_) {
     json[superseded ? "turned_down" : "moves"].push_back(move);

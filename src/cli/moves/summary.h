@@ -9,12 +9,16 @@ namespace ferry::cli {
 
 class Summary {
  public:
-  explicit Summary(bool json) : json_(json) {}
+  // With `nodes_stay_on` it is no failure that a drained node may not lose power.
+  explicit Summary(bool json, bool nodes_stay_on = false)
+      : json_(json), nodes_stay_on_(nodes_stay_on) {}
 
   // Whether that node has carried out its order.
   bool add(const Contact& contact, NodeId node, const Result<move::Completion>& completion);
   // Whether that node may have got its order though it did not answer.
   bool add_if_unanswered(const std::string& node, const Error& error);
+  // `state` is such as "n1 is drained".
+  void add_must_stay_on(const std::string& node, std::string_view state, std::string_view reason);
   void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
   void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
 
@@ -32,10 +36,12 @@ class Summary {
   std::string to_json() const;
 
   bool json_;
+  bool nodes_stay_on_;
   Instant began_ = Clock::now();
   std::vector<Attempt> attempts_;
   std::vector<std::string> failures_;
   std::vector<std::string> remarks_;
+  std::vector<std::string> must_stay_on_;
   std::vector<std::string> unanswered_;  // the nodes whose attempts are unknown
 };
 

@@ -122,10 +122,12 @@ class Orders {
     if (!answer) return summary_.add_failure(describe(agent, answer.error()));
     std::string who = fmt::format("job {}: {}", escaped(answer->job), escaped(answer->node));
     if (!is_trusted(agent)) who = fmt::format("user {}, {}", agent.user, who);
-    if (answer->failure.empty()) {
-      return summary_.add_remark(fmt::format("{} is {}drained", who, order_.wait ? "" : "being "));
+    if (!answer->failure.empty()) {
+      return summary_.add_failure(fmt::format("{}: {}", who, escaped(answer->failure)));
     }
-    summary_.add_failure(fmt::format("{}: {}", who, escaped(answer->failure)));
+    const std::string state = fmt::format("{} is {}drained", who, order_.wait ? "" : "being ");
+    if (answer->why_it_must_stay_on.empty()) return summary_.add_remark(state);
+    summary_.add_must_stay_on(escaped(answer->node), state, escaped(answer->why_it_must_stay_on));
   }
 
   const move::DrainOrder& order_;

@@ -9,7 +9,7 @@
 namespace ferry::cli::slurm {
 namespace {
 
-constexpr Duration sinfo_timeout = 20s;
+constexpr Duration query_timeout = 20s;
 
 // Nothing if the variable is missing, or stale because the allocation has shrunk.
 std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t node_count) {
@@ -19,20 +19,23 @@ std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t nod
 
 // A node's name in Slurm need not be one that resolves. Without an answer it has to be.
 std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names) {
-  net::Loop loop;
-  std::string output;
-  const net::Pending sinfo =
-      agent::run_program(loop, sinfo_arguments(names, "%o"), [&](auto outcome) {
-        output = outcome.value_or("");
-        loop.stop();
-      });
-  net::Timer deadline(loop);
-  deadline.after(sinfo_timeout, [&] { loop.stop(); });
-  loop.run();
-  return parse_sinfo(output);
+  return parse_sinfo(query(sinfo_arguments(names, "%o")));
 }
 
 }  // namespace
+
+std::string query(std::vector<std::string> command) {
+  net::Loop loop;
+  std::string output;
+  const net::Pending program = agent::run_program(loop, std::move(command), [&](auto outcome) {
+    output = outcome.value_or("");
+    loop.stop();
+  });
+  net::Timer deadline(loop);
+  deadline.after(query_timeout, [&] { loop.stop(); });
+  loop.run();
+  return output;
+}
 
 std::string variable(const char* name) {
   const char* value = std::getenv(name);

@@ -10,6 +10,9 @@ namespace ferry::cli::slurm {
 bool in_allocation();
 std::string variable(const char* name);  // empty if it is not set
 
+// What one of Slurm's commands prints. Empty if it fails, or takes too long.
+std::string query(std::vector<std::string> command);
+
 // "72(x2),36" is 72, 72 and 36.
 Result<std::vector<std::uint32_t>> expand_counts(std::string_view text);
 

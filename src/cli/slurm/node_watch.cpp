@@ -65,7 +65,7 @@ void NodeWatch::drain(const Names& nodes) {
   say("Slurm wants {} back, so its ranks move away", compress_hostlist(nodes));
   for (const std::string& node : nodes) dealings_[node] = {.tried = true, .next_drain = never};
   Names arguments = ferry_arguments("drain", nodes);
-  arguments.insert(arguments.end(), {"--reason", "Slurm wants the node back"});
+  arguments.insert(arguments.end(), {"--stay-on", "--reason", "Slurm wants the node back"});
   run(std::move(arguments), [this, nodes](const Result<std::string>& output) {
     relay(output);
     // A drain that fails leaves its node closed too.

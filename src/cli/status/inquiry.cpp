@@ -1,5 +1,7 @@
 #include "cli/status/inquiry.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <map>
 #include <tuple>
@@ -85,7 +87,8 @@ class Inquiry {
   // To the last agent of a job that has just ended, the others seem lost.
   bool is_left_over(const StatusReply& reply) const {
     if (reply.from_root && sees_most_ranks(reply)) return false;
-    return running_jobs(agent::format_job_id(contact_.credentials.job)).empty();
+    const std::string path = agent::contact_path(contact_.credentials.job);
+    return access(path.c_str(), F_OK) != 0 || is_over(contact_);
   }
 
   bool is_sound(const StatusReply& reply) const {

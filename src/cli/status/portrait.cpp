@@ -143,6 +143,20 @@ std::string suspect_lines(const agent::Contact& job, const Overview& overview) {
   return text;
 }
 
+std::string must_stay_on_lines(const agent::Contact& job, const Overview& overview) {
+  std::map<std::string, std::vector<std::string>> names_by_reason;
+  for (NodeId node = 0; node < job.nodes.size(); ++node) {
+    const std::string reason = job.nodes[node].why_it_must_stay_on();
+    if (!reason.empty() && overview.nodes[node].report.cordon != Cordon::open)
+      names_by_reason[reason].push_back(job.nodes[node].name);
+  }
+  std::string text;
+  for (const auto& [reason, names] : names_by_reason) {
+    text += fmt::format("{} must stay on: {}\n", compress_hostlist(names), reason);
+  }
+  return text;
+}
+
 Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
   Json list = Json::array();
   for (const Node& node : describe_nodes(job, overview)) {
@@ -151,6 +165,7 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
                     {"state", node.state},
                     {"pid", view.report.pid},
                     {"ranks", node.ranks},
+                    {"must_stay_on", job.nodes[list.size()].why_it_must_stay_on()},
                     {"in_touch", view.in_touch},
                     {"free_slots", view.report.free_slots},
                     {"free_memory_bytes", view.report.free_memory_bytes}});
@@ -185,7 +200,8 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
-         move_lines(job, overview) + suspect_lines(job, overview);
+         move_lines(job, overview) + suspect_lines(job, overview) +
+         must_stay_on_lines(job, overview);
 }
 
 std::string status_json(const agent::Contact& job, const Overview& overview) {

@@ -84,7 +84,7 @@ def hostile_agent():
     [link] = await_order(bell)
     say("asked")
     signal.sigwait([signal.SIGUSR1])
-    packet = answer(b"\x1b[2Jjob", b"node\xc2\x9b\x9b", b"oh\r\nhost1 is drained\x07")
+    packet = answer(b"\x1b[2Jjob", b"node\xc2\x9b\x9b", b"oh\r\nhost1 is drained\x07", b"")
     send_lingering_socket(lambda fd: socket.send_fds(link, [packet], [fd]))
     say("answered")
 
@@ -96,7 +96,7 @@ def crowd(process_count, socket_count):
         if os.fork() == 0:
             while True:
                 for link in await_order(bell):
-                    link.send(answer(b"false", b"false", b""))
+                    link.send(answer(b"false", b"false", b"", b""))
         os.close(kept.pop())
         kept.pop().close()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)

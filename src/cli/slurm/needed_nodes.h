@@ -1,0 +1,19 @@
+// The nodes whose loss makes Slurm end the job, even when they have no ranks.
+#pragma once
+
+#include <span>
+
+#include "protocol/job_spec.h"
+
+namespace ferry::cli::slurm {
+
+// Slurm does not tell whether a job has --no-kill. Unless the user vouches for it, ferry must find
+// it in the batch script or the environment.
+void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill);
+
+void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes);
+
+// Whether the #SBATCH lines that sbatch heeds leave --no-kill on.
+bool script_has_no_kill(std::string_view script);
+
+}  // namespace ferry::cli::slurm

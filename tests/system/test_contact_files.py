@@ -1,0 +1,37 @@
+"""A job leaves no contact file, and one that a loss of power has left is in nobody's way."""
+
+from harness import program, wait_until
+
+ENDS = program("launch/ends")
+# Longer than the 10 s after which an agent restores a missing file.
+NODE_TIMEOUT = 12
+
+
+def test_a_spare_that_is_cut_off_as_the_job_ends_leaves_no_file(ferry, cluster):
+    nodes = cluster(2)
+    job = nodes.start("-n", 1, "--spares", 1, "--node-timeout", NODE_TIMEOUT, ENDS, "never")
+    job.wait_running().wait_for(lambda: job.node("host1")["state"] == "spare", "the spare")
+
+    def serves_the_job():  # only then does an agent listen for `drain --here`
+        return "ferry" in nodes.network.hosts["host1"].shell("ss -Hax")
+
+    assert serves_the_job()
+    nodes.network.isolate("host1")
+    (ferry.folder / "stop").touch()
+    job.wait().ok()
+    wait_until(lambda: not serves_the_job(), "the spare to give the job up")
+    assert not list(ferry.home.glob("jobs/*"))
+
+
+def test_the_file_of_a_job_that_is_out_of_reach_does_not_hide_a_running_one(ferry, cluster):
+    nodes = cluster(1)
+    lost = nodes.start("--job", "model", "-n", 1, ENDS, "never").wait_running()
+    lost.process.kill()
+    nodes.power_off("host0")
+    (stale,) = ferry.home.glob("jobs/*")
+    job = ferry.start("--job", "model", "--local", 1, ENDS, "never")
+    job.wait_for_output("ready")
+    status = ferry.command("status", "--json").ok()
+    assert status.json()["nodes"][0]["name"] == "local0" and f"remove {stale}" in status.stderr
+    (ferry.folder / "stop").touch()
+    job.wait().ok()

@@ -1,0 +1,26 @@
+#include "cli/slurm/needed_nodes.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry::cli::slurm {
+namespace {
+
+TEST(NoKill, IsFoundInAnySpelling) {
+  for (const char* script :
+       {"#!/bin/sh\n#SBATCH --no-kill\nrun", "#!/bin/sh\n\n  # a remark\n#SBATCH -N 4 -k # why",
+        "#SBATCH --no-kill=off\n#SBATCH\t--no-kill"}) {
+    EXPECT_TRUE(script_has_no_kill(script)) << script;
+  }
+}
+
+TEST(NoKill, DoesNotCountWhereSbatchIgnoresOrRevokesIt) {
+  for (const char* script :
+       {"", "#SBATCH", "##SBATCH --no-kill", " #SBATCH --no-kill", "#SBATCH -N 4 # --no-kill",
+        "module load mpi\n#SBATCH --no-kill", "#SBATCH -k\n#SBATCH --no-kill=off", "#SBATCH -koff",
+        "#SBATCH -k\n#SBATCH hetjob\n#SBATCH -N 1"}) {
+    EXPECT_FALSE(script_has_no_kill(script)) << script;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::cli::slurm
