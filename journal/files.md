@@ -10,7 +10,7 @@ none, an old copy, or someone else's. Mistaking one for another gives a wrong re
 | At the destination | Known by | Then |
 |---|---|---|
 | the same file | the inode, on the same boot and device or on a networked file system | reopened, after `fsync` at the source |
-| an equal copy, and the rank only reads | a digest; size and time for data over 64 MB | reopened |
+| an equal copy, and the rank only reads | a digest; size and time for data over 64 MB, [if the times agree](staged-input.md) | reopened |
 | nothing | | it travels, unless it is code |
 | what this rank left there earlier | inode, size and time, from a list that moves with the rank | it travels and replaces that |
 | anything else | | refused |

@@ -3,23 +3,10 @@
 import pytest
 
 from harness import program
+from harness.steps import Steps
 
 INQUIRE = program("applications/inquire")
-
-# Runs each argument after the first as a step. The test moves it between steps.
-STEPS = """
-import ctypes, os, shutil, sqlite3, sys, time
-from mpi4py import MPI
-def file_id(path):
-    status = os.stat(path)
-    return status.st_dev, status.st_ino
-for number, step in enumerate(sys.argv[2:]):
-    while number > 0 and not os.path.exists(f"{sys.argv[1]}/step{number}"):
-        time.sleep(0.005)
-    exec(step)
-    print(f"step {number} done", flush=True)
-"""
-
+FILE_ID = "file_id = lambda path: (os.stat(path).st_dev, os.stat(path).st_ino)"
 
 @pytest.fixture
 def hosts(ferry, cluster):
@@ -27,14 +14,11 @@ def hosts(ferry, cluster):
 
 
 def run_steps(ferry, hosts, first, *moves_and_steps):
-    job = hosts.start("-n", 1, "--spares", 2, "/usr/bin/python3", "-c", STEPS, ferry.root, first,
-                      *(step for _, step in moves_and_steps))
-    for number, (route, _) in enumerate(moves_and_steps):
-        job.wait_for_output(f"step {number} done")
-        for host in route.split():
-            job.wait_running().move([0], host)
-        (ferry.root / f"step{number + 1}").touch()
-    job.wait().ok()
+    steps = Steps(ferry, hosts, first, *(step for _, step in moves_and_steps))
+    for route, _ in moves_and_steps:
+        steps.move(*route.split())
+        steps.advance()
+    steps.finish()
 
 
 def check_fortran_knows_its_log(ferry, hosts, folder, route):
@@ -65,7 +49,7 @@ def test_a_file_that_was_only_looked_at(ferry, hosts):
     """Every node has its own `staged`. Only the first has `single`."""
     for name, files in ("host0", "staged single"), ("host1", "other staged"):
         hosts.network.hosts[name].shell(f"cd {ferry.folder}; touch {files}")
-    run_steps(ferry, hosts, "staged, single = file_id('staged'), file_id('single')",
+    run_steps(ferry, hosts, f"{FILE_ID}; staged, single = file_id('staged'), file_id('single')",
               ("host1", "assert file_id('staged') == staged and file_id('other') not in (staged, single)"),
               ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"))
 
@@ -82,17 +66,15 @@ def test_dlopen_does_not_load_a_library_twice(ferry, hosts):
 
 def test_dlopen_does_not_take_a_new_library_for_one_that_it_has(ferry):
     """The loaded library moves with TMPDIR, and its old inode goes to another file."""
-    job = ferry.start(
-        "--local", 2, "--spares", 1, "-n", 1, "/usr/bin/python3", "-c", STEPS, ferry.root,
+    steps = Steps(
+        ferry, None,
         f"path = shutil.copy('{program('strangers/liblonely_mpi.so')}', os.environ['TMPDIR']);"
         "first = ctypes.CDLL(path)._handle",
         "assert ctypes.CDLL('./second.so')._handle != first")
-    job.wait_for_output("step 0 done")
     (old_copy,) = ferry.temporary.rglob("liblonely_mpi.so")
     (ferry.folder / "second.so").hardlink_to(old_copy)
-    job.wait_running().move([0], "local1")
-    (ferry.root / "step1").touch()
-    job.wait().ok()
+    steps.move("local1")
+    steps.finish()
 
 
 WALK = """
@@ -106,12 +88,12 @@ ctypes.CDLL(None).nftw(b".", ctypes.CFUNCTYPE(ctypes.c_int)(visit), 1, 0)
 
 
 def test_a_rank_inside_nftw_moves_once_it_has_left(ferry):
-    job = ferry.start("--local", 2, "--spares", 1, "-n", 1, "/usr/bin/python3", "-c", STEPS, ferry.root,
-                      WALK, "pass")
-    job.wait_for_output("inside")
-    assert "walking a directory tree" in job.wait_running().ferry("move", "--json", 0, "--to", "local1").stdout
+    steps = Steps(ferry, None, "pass", WALK, "pass")
+    steps.begin_next()
+    steps.job.wait_for_output("inside")
+    refused = steps.job.ferry("move", "--json", 0, "--to", "local1")
+    assert refused.status == 1 and "walking a directory tree" in refused.stdout
     (ferry.folder / "leave").touch()
-    job.wait_for_output("step 0 done")
-    job.move([0], "local1")
-    (ferry.root / "step1").touch()
-    job.wait().ok()
+    steps.job.wait_for_output("step 1 done")
+    steps.move("local1")
+    steps.finish()

@@ -8,6 +8,7 @@
 #include "image/destination/fit.h"
 #include "image/file_ids/restore.h"
 #include "image/files/client_cache.h"
+#include "image/files/conditional_notes.h"
 #include "image/files/scratch.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
@@ -130,6 +131,7 @@ Result<> Arrival::receive(Streams streams) {
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
   revalidate_paths(image.belongings.files);
   FERRY_TRY(state.files->receive(stream, image.belongings.files));
+  FERRY_TRY(renew_conditional_notes(pid(), image.belongings.files, *state.files));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
   FERRY_TRY(state.receive_sparse_blocks(stream));
   FERRY_TRY(receive_pages(state.blank->memory(), streams));

@@ -5,13 +5,12 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 
 namespace ferry::image {
 namespace {
 
 constexpr std::size_t libraries_max = 16384;
-
-using NewIds = std::map<FileId, FileId>;
 
 Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address first) {
   std::vector<Address> maps;
@@ -23,9 +22,14 @@ Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address 
 }
 
 // The field is private, and its offset differs between versions of the C library. It is where most
-// of the first libraries have the id of a file.
+// of the first libraries have the id of a file of code. Other ids, such as a root's, can be pairs
+// of small numbers that also occur by chance.
 std::optional<std::size_t> find_id_offset(const RemoteMemory& memory, std::span<const Address> maps,
-                                          const NewIds& ids) {
+                                          const FileList& list) {
+  std::set<FileId> ids;
+  for (const File& file : list.files) {
+    if (file.executed) ids.insert({file.device, file.stamp.inode});
+  }
   constexpr std::size_t samples_max = 16;
   using Words = std::array<std::uint64_t, 160>;
   std::array<int, std::tuple_size_v<Words> - 1> matches{};
@@ -41,14 +45,14 @@ std::optional<std::size_t> find_id_offset(const RemoteMemory& memory, std::span<
 
 }  // namespace
 
-Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map,
+Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map, const FileList& list,
                            const std::vector<IdPair>& pairs) {
-  NewIds ids;
+  std::map<FileId, FileId> ids;  // from the source's to this host's
   for (const IdPair& pair : pairs) {
     if (pair.at_source) ids.emplace(*pair.at_source, pair.at_destination);
   }
   const std::vector<Address> maps = FERRY_TRY(list_link_maps(memory, first_link_map));
-  const std::optional<std::size_t> offset = find_id_offset(memory, maps, ids);
+  const std::optional<std::size_t> offset = find_id_offset(memory, maps, list);
   if (!offset) return {};
   for (const Address map : maps) {
     const auto old_id = FERRY_TRY(memory.load<FileId>(map + *offset));

@@ -3,12 +3,12 @@
 #pragma once
 
 #include "image/file_ids/id_map.h"
+#include "image/files/verdict.h"
 #include "image/trace/remote_memory.h"
 
 namespace ferry::image {
 
-// `pairs` has the loaded libraries among it.
-Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map,
+Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map, const FileList& list,
                            const std::vector<IdPair>& pairs);
 
 }  // namespace ferry::image

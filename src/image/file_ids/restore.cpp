@@ -96,7 +96,8 @@ Result<> restore_file_ids(const Process::State& process, const RemoteMemory& mem
   Matcher matcher(files, FERRY_TRY(PlaceReader::open(pid)),
                   image.belongings.files.boot_id == boot_id());
   const std::vector<IdPair> pairs = FERRY_TRY(matcher.match_all(image.known_files->files));
-  FERRY_TRY(update_loader_ids(memory, guest->usage().first_link_map, pairs));
+  FERRY_TRY(
+      update_loader_ids(memory, guest->usage().first_link_map, image.belongings.files, pairs));
   return guest->write_map(pid, map_after_move(image.known_files->map, pairs),
                           read_clocks(process.identity->clocks).monotonic + lifetime);
 }

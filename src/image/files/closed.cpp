@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 
+#include "image/files/conditional_notes.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 
@@ -29,28 +30,43 @@ void add_tree(int pid, const std::string& folder, std::set<std::string>& paths) 
   }
 }
 
+void add_note(int pid, const fs::path& note, NotedPaths& paths) {
+  if (const auto conditional = read_conditional_note(note)) {
+    struct stat status{};
+    const bool unchanged = lstat(seen_by(pid, conditional->path).c_str(), &status) == 0 &&
+                           stamp_of(status) == conditional->stamp;
+    return add_path(pid, conditional->path, unchanged ? paths.unchanged : paths.written);
+  }
+  const std::string path = read_link(note).value_or("");
+  if (path.empty()) return;
+  path.ends_with('/') ? add_tree(pid, path.substr(0, path.size() - 1), paths.written)
+                      : add_path(pid, path, paths.written);
+}
+
 }  // namespace
 
 bool is_cache(std::string_view path) {
   return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;
 }
 
-Result<std::set<std::string>> written_paths(int pid) {
+Result<std::vector<fs::path>> list_notes(int pid) {
+  std::vector<fs::path> notes;
+  std::error_code error;
+  fs::directory_iterator note(seen_by(pid, notes_folder), error);
+  for (; !error && note != decltype(note)(); note.increment(error)) notes.push_back(note->path());
+  if (!error || error == std::errc::no_such_file_or_directory) return notes;
+  return fail("cannot list the files that it has written: {}", error.message());
+}
+
+Result<NotedPaths> read_notes(int pid) {
   struct stat scratch{};
   stat(seen_by(pid, scratch_mount).c_str(), &scratch);
   if ((scratch.st_mode & notes_lost_mode) != 0)
     return fail("its TMPDIR was full when it wrote a file, so ferry cannot tell which must travel");
-  std::set<std::string> paths;
-  std::error_code error;
-  fs::directory_iterator note(seen_by(pid, notes_folder), error);
-  for (; !error && note != decltype(note)(); note.increment(error)) {
-    const std::string path = read_link(note->path()).value_or("");
-    if (path.empty()) continue;
-    path.ends_with('/') ? add_tree(pid, path.substr(0, path.size() - 1), paths)
-                        : add_path(pid, path, paths);
-  }
-  if (!error || error == std::errc::no_such_file_or_directory) return paths;
-  return fail("cannot list the files that it has written: {}", error.message());
+  NotedPaths paths;
+  for (const fs::path& note : FERRY_TRY(list_notes(pid))) add_note(pid, note, paths);
+  std::erase_if(paths.unchanged, [&](const auto& path) { return paths.written.contains(path); });
+  return paths;
 }
 
 std::vector<std::string> take_crowded_folders(std::set<std::string>& paths) {

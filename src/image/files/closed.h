@@ -1,6 +1,7 @@
 // Reading a process's notes: what it has written on this host's own disks, and may have closed.
 #pragma once
 
+#include <filesystem>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,8 +16,14 @@ constexpr std::size_t written_paths_max = 4096;
 // Programs remake these, and every node has its own under the same names.
 bool is_cache(std::string_view path);
 
+Result<std::vector<std::filesystem::path>> list_notes(int pid);
+
 // Those that still exist.
-Result<std::set<std::string>> written_paths(int pid);
+struct NotedPaths {
+  std::set<std::string> written;
+  std::set<std::string> unchanged;  // though opened for writing; none is in `written`
+};
+Result<NotedPaths> read_notes(int pid);
 
 // Takes out what is in the fullest folders until few enough paths are left, and names those
 // folders.

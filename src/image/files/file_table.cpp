@@ -18,8 +18,13 @@
 namespace ferry::image {
 namespace {
 
-// Larger data files are compared by size and time: reading them would take longer than the move.
+// Reading larger data files would take longer than the move, so they are read only if the
+// destination's copy has another time.
 constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
+
+// Of closed files that the process has not changed. Others stay behind, as if opened for reading.
+constexpr std::size_t closed_inputs_max = 256;
+constexpr std::uint64_t closed_input_bytes_max = 256 * mebibyte;
 
 std::vector<std::string> parents_of(const std::set<std::string>& paths) {
   std::set<std::string> parents;
@@ -184,8 +189,27 @@ void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
   for (const LeftCopy& copy : copies) add_by_path(copy.path);
 }
 
+// One that is open and empty is no input, but output that has not begun. A mapping may be written
+// with no change of the file's time.
+void FileTable::add_unchanged(const std::set<std::string>& paths) {
+  std::size_t count = 0;
+  std::uint64_t bytes = 0;
+  for (struct stat status{}; const std::string& path : paths) {
+    if (const auto known = find(path)) {
+      File& file = files_[*known];
+      file.written &= file.stamp.size == 0 || file.mapped_shared;
+    } else if (count < closed_inputs_max && stat(seen_by(pid_, path).c_str(), &status) == 0 &&
+               bytes + status.st_size <= closed_input_bytes_max) {
+      add_by_path(path);
+      ++count;
+      bytes += status.st_size;
+    }
+  }
+}
+
 Result<> FileTable::add_closed(FileList& list) {
-  std::set<std::string> paths = FERRY_TRY(written_paths(pid_));
+  auto [paths, unchanged] = FERRY_TRY(read_notes(pid_));
+  add_unchanged(unchanged);
   list.crowded_folders = describe_folders(pid_, take_crowded_folders(paths));
   list.parents = describe_folders(pid_, parents_of(paths));
   for (const std::string& path : paths) {
@@ -273,6 +297,10 @@ Result<> FileTable::check_unchanged(const FileRequest& request) const {
       if (stat(sources_[index].c_str(), &now) != 0 || stamp_of(now) != file.stamp)
         return fail_transient("{} was written, renamed or replaced during the move", file.path);
     }
+  }
+  for (const auto& [index, digest] : request.unverified) {
+    if (index >= files_.size()) return fail("the destination names a file that is not listed");
+    if (FERRY_TRY(file_digest(sources_[index])) != digest) return different_file(files_[index]);
   }
   for (const auto& [file, working, listing] : directories_) {
     if (stat(seen_by(pid_, file.path).c_str(), &now) != 0 || !is_same_inode(file, now))

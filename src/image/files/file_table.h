@@ -49,6 +49,7 @@ class FileTable {
   void add_travelled(const std::vector<LeftCopy>& copies);
 
   // So does one that it has written on a local disk. Its folders and links go on the list.
+  // Comes after descriptors and mappings, for it knows which of their files are in fact unchanged.
   Result<> add_closed(FileList& list);
 
   std::optional<FileIndex> find(const std::string& path) const;
@@ -66,7 +67,7 @@ class FileTable {
   Result<> send(Stream& stream, const std::vector<FileIndex>& wanted) const;
 
   // An error if somebody has renamed one of the directories since they were listed, or has changed
-  // a file of which the destination has a copy.
+  // a file of which the destination has a copy, or if that copy proves to differ.
   Result<> check_unchanged(const FileRequest& request) const;
 
  private:
@@ -74,6 +75,7 @@ class FileTable {
   FileIndex add(const std::string& path, FileKind kind, const struct stat& status,
                 std::string source);
   std::optional<FileIndex> add_by_path(const std::string& path);
+  void add_unchanged(const std::set<std::string>& paths);
   Result<std::optional<FileIndex>> add_nameless(const Mapped& mapped);
   bool is_replacement(FileIndex index, std::uint64_t inode_before_look);
   FileKind kind_at(const std::string& path) const;

@@ -74,7 +74,11 @@ Result<> Landing::receive(Stream& stream, const FileList& list) {
   for (const File& file : list_.files) {
     const Place& placed = places_.emplace_back(FERRY_TRY(place(file)));
     if (placed.verdict == Verdict::same_file) continue;
-    const bool wanted = placed.verdict != Verdict::equal_copy && !placed.staged;
+    if (placed.verdict == Verdict::unverified_copy) {
+      const std::uint64_t digest = FERRY_TRY(file_digest(path_to(placed.entry.descriptor.get())));
+      request.unverified.push_back({static_cast<FileIndex>(places_.size() - 1), digest});
+    }
+    const bool wanted = travels(placed.verdict) && !placed.staged;
     (wanted ? request.wanted : request.matched).push_back(places_.size() - 1);
   }
   FERRY_TRY(open_directories());
@@ -127,7 +131,7 @@ Result<Landing::Place> Landing::place_named(const File& file) {
   place.verdict = verdict;
   place.entry = std::move(entry);
   if (travels(verdict)) place.directory = FERRY_TRY(create_directory(parent_of(file.path)));
-  if (!file.held) place.entry.descriptor.reset();
+  if (!file.held && verdict != Verdict::unverified_copy) place.entry.descriptor.reset();
   return place;
 }
 
@@ -153,6 +157,7 @@ Result<> Landing::receive_named(Stream& stream, Place& place) {
   if (place.staged != own) return {};
   // Another rank may have brought an equal file meanwhile, or a stranger may have taken the name.
   auto [verdict, entry] = FERRY_TRY(judge_name(file, list_, *tree_));
+  if (verdict == Verdict::unverified_copy) return different_file(file);
   if (verdict == Verdict::equal_copy) place = {file, verdict, std::move(entry)};
   return {};
 }

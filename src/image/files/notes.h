@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <string_view>
 
 namespace ferry::image {
 
@@ -15,6 +16,12 @@ namespace ferry::image {
 // folder, which every Linux has and hardly any uses.
 constexpr const char* scratch_mount = "/var/local/ferry-tmp";
 constexpr const char* notes_folder = "/var/local/ferry-tmp/.ferry-written";
+
+// Fortran opens its input for reading and writing. Such an open leaves a conditional note, whose
+// name has this suffix. It counts as a write only once the file differs from the link's target,
+// which has its inode number, size, time of modification in nanoseconds, and path.
+constexpr std::string_view conditional_note_suffix = ".if-changed";
+constexpr std::string_view conditional_note_format = "{} {} {} {}";
 
 // A small file system of the process's own, which starts empty on each host and does not travel.
 constexpr const char* guest_mount = "/var/local/ferry-guest";

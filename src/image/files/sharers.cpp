@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 
 #include "image/files/closed.h"
@@ -35,10 +36,19 @@ Ways open_for_writing(int pid) {
   return ways;
 }
 
-void add_noted(int pid, Ways& ways) {
-  for (const std::string& path : written_paths(pid).value_or(std::set<std::string>()))
-    ways.emplace(path, seen_by(pid, path));
-}
+// Processes with one scratch folder have the same notes, such as a keeper and its process.
+class NotesCache {
+ public:
+  const NotedPaths& of(int pid) {
+    const std::optional<Inode> folder = inode_at(seen_by(pid, notes_folder));
+    const auto [entry, is_new] = notes_.try_emplace(folder);
+    if (is_new && folder) entry->second = read_notes(pid).value_or(NotedPaths());
+    return entry->second;
+  }
+
+ private:
+  std::map<std::optional<Inode>, NotedPaths> notes_;
+};
 
 Result<> check_writes(int other, const Ways& theirs, const Files& ours) {
   if (theirs.empty()) return {};
@@ -75,13 +85,17 @@ Result<> check_unshared(int pid, const std::vector<File>& files) {
     if (file.path != unshared) ours[{file.device, file.stamp.inode}] = &file;
   }
   if (ours.empty()) return {};
-  // A keeper sees the same notes as its process.
-  std::set notes_read{std::optional<Inode>(), inode_at(seen_by(pid, notes_folder))};
+  NotesCache notes;
+  std::set notes_added{&notes.of(pid)};
   for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
     if (other == 0 || other == pid || other == getpid()) continue;
     FERRY_TRY(check_mappings(other, ours));
     Ways theirs = open_for_writing(other);
-    if (notes_read.insert(inode_at(seen_by(other, notes_folder))).second) add_noted(other, theirs);
+    const NotedPaths& noted = notes.of(other);
+    std::erase_if(theirs, [&](const auto& way) { return noted.unchanged.contains(way.first); });
+    if (notes_added.insert(&noted).second) {
+      for (const std::string& path : noted.written) theirs.emplace(path, seen_by(other, path));
+    }
     FERRY_TRY(check_writes(other, theirs, ours));
   }
   return {};
@@ -104,8 +118,7 @@ std::set<std::string> without_folders_in_use(std::set<std::string> folders,
     for (const int number : list_proc(other, "fd").value_or(std::vector<int>()))
       used(read_link(proc_path(other, fmt::format("fd/{}", number))).value_or(""));
     if (!notes_read.insert(inode_at(seen_by(other, notes_folder))).second) continue;
-    for (const std::string& path : written_paths(other).value_or(std::set<std::string>()))
-      used(path);
+    std::ranges::for_each(read_notes(other).value_or(NotedPaths()).written, used);
   }
   return folders;
 }

@@ -14,10 +14,15 @@
 namespace ferry::image {
 namespace {
 
+// Never for a file that the process has written.
+bool has_equal_size(const File& file, const DirectoryEntry& here) {
+  return S_ISREG(here.status.st_mode) && !file.written &&
+         stamp_of(here.status).size == file.stamp.size;
+}
+
 Result<bool> has_equal_contents(const File& file, const DirectoryEntry& here) {
+  if (!has_equal_size(file, here)) return false;
   File copy{.stamp = stamp_of(here.status)};
-  if (!S_ISREG(here.status.st_mode) || file.written || copy.stamp.size != file.stamp.size)
-    return false;
   if (file.digest) copy.digest = FERRY_TRY(file_digest(path_to(here.descriptor.get())));
   return is_equal_copy(file, copy);
 }
@@ -74,13 +79,18 @@ Result<Verdict> judge_other_file(const File& file, const FileList& list,
   if (FERRY_TRY(has_equal_contents(file, here))) return Verdict::equal_copy;
   if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here.status)}) > 0)
     return Verdict::left_copy;
+  if (has_equal_size(file, here) && !file.digest) return Verdict::unverified_copy;
+  return different_file(file);
+}
+
+}  // namespace
+
+tl::unexpected<Error> different_file(const File& file) {
   if (file.executed)
     return fail("the program or library {} is different at the destination", file.path);
   return fail("the destination has a different file at {}, which ferry will not overwrite",
               file.path);
 }
-
-}  // namespace
 
 // Machines made from one disk image have the same inode numbers, but on local file systems.
 bool is_same_file(const File& file, const FileList& list, int descriptor, const struct stat& here) {

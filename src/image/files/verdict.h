@@ -20,20 +20,28 @@ struct FileList {
   std::vector<HeldDirectory> held_directories;
 };
 
+// A copy at the destination that is too large to have been compared, and has another time.
+struct UnverifiedCopy {
+  FileIndex index = 0;
+  std::uint64_t digest = 0;
+};
+
 // The destination's answer to a FileList. The process goes on with a copy of each of these files.
 struct FileRequest {
-  std::vector<FileIndex> wanted;   // the source must send the contents
-  std::vector<FileIndex> matched;  // the destination has them
+  std::vector<FileIndex> wanted;           // the source must send the contents
+  std::vector<FileIndex> matched;          // the destination has them
+  std::vector<UnverifiedCopy> unverified;  // among those matched; the source must compare them
 };
 
 // Of the listed files and directories, and all directories above them.
 std::vector<uid_t> owners_of(const FileList& list);
 
 enum class Verdict {
-  same_file,   // both hosts see it
-  equal_copy,  // this host has its own, and the process only reads it
-  missing,     // so it travels
-  left_copy,   // it travels, and replaces what it left here earlier
+  same_file,        // both hosts see it
+  equal_copy,       // this host has its own, and the process only reads it
+  unverified_copy,  // likewise, if the source finds the same digest
+  missing,          // so it travels
+  left_copy,        // it travels, and replaces what it left here earlier
 };
 
 inline bool travels(Verdict verdict) {
@@ -44,6 +52,8 @@ struct Finding {
   Verdict verdict = Verdict::missing;
   DirectoryEntry entry;  // what is here under the name
 };
+
+tl::unexpected<Error> different_file(const File& file);
 
 // An error if a different file is in the way.
 Result<Finding> judge_name(const File& file, const FileList& list, DirectoryTree& tree);

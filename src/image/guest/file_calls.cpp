@@ -2,6 +2,7 @@
 // with a note of it. The library does not call its own exported names, so every one is needed.
 #undef _FORTIFY_SOURCE  // whose headers define some of these
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,29 +13,53 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
+using ferry::Duration;
 
 namespace {
+
+void note_opened(int descriptor, int flags, Duration before) {
+  if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
+    note_open_for_update(descriptor, before);
+  } else if ((flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) {
+    note_open(descriptor);
+  }
+}
 
 template <class Open>
 int opening(int folder, const char* name, int flags, Open open) {
   const FreshPath fresh(folder, name);
+  const Duration before = file_time();
   const int descriptor = open();
-  if (descriptor >= 0 && (flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) note_open(descriptor);
+  if (descriptor >= 0) note_opened(descriptor, flags, before);
   return descriptor;
+}
+
+// As far as note_opened() tells them apart.
+int flags_of(const char* mode) {
+  if (*mode != 'r') return O_WRONLY;
+  return std::strchr(mode, '+') != nullptr ? O_RDWR : O_RDONLY;
 }
 
 template <class Open>
 FILE* opening_stream(const char* name, const char* mode, Open open) {
   const FreshPath fresh(name);
+  const Duration before = file_time();
   FILE* const stream = open();
-  if (stream != nullptr && (*mode != 'r' || std::strchr(mode, '+') != nullptr))
-    note_open(fileno(stream));
+  if (stream != nullptr) note_opened(fileno(stream), flags_of(mode), before);
   return stream;
+}
+
+// A write through a mapping need not change the file's time, and mprotect may allow it later.
+void note_mapping(int flags, int descriptor) {
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) != MAP_SHARED) return;
+  const KeptErrno kept;
+  if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDWR) note_open(descriptor);
 }
 
 template <class Make>
@@ -114,6 +139,11 @@ int renaming(int old_folder, const char* old_name, int folder, const char* name,
   FILE* freopen##size(const char* path, const char* mode, FILE* stream) {                          \
     return opening_stream(path, mode,                                                              \
                           [&] { return FERRY_NEXT(freopen##size)(path, mode, stream); });          \
+  }                                                                                                \
+  void* mmap##size(void* address, size_t bytes, int protection, int flags, int descriptor,         \
+                   off##size##_t offset) noexcept {                                                \
+    note_mapping(flags, descriptor);                                                               \
+    return FERRY_NEXT(mmap##size)(address, bytes, protection, flags, descriptor, offset);          \
   }                                                                                                \
   int mkstemp##size(char* pattern) {                                                               \
     return making_temporary(pattern, [&] { return FERRY_NEXT(mkstemp##size)(pattern); });          \

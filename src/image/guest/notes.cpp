@@ -9,8 +9,10 @@
 #include <atomic>
 #include <cerrno>
 #include <climits>
+#include <ctime>
 #include <string_view>
 
+#include "base/kernel_time.h"
 #include "image/files/notes.h"
 #include "image/guest/kept_errno.h"
 
@@ -98,9 +100,19 @@ ShortPath note_for(const Path& path) {
 bool has_scratch_folder() {
   struct stat scratch{};
   struct stat parent{};
-  return stat(scratch_mount, &scratch) == 0 &&
-         stat(ShortPath().append("{}/..", scratch_mount).c_str(), &parent) == 0 &&
+  return syscall(SYS_stat, scratch_mount, &scratch) == 0 &&
+         syscall(SYS_stat, ShortPath().append("{}/..", scratch_mount).c_str(), &parent) == 0 &&
          scratch.st_dev != parent.st_dev;
+}
+
+ShortPath conditional_note_for(const Path& path) {
+  return note_for(path).append("{}", conditional_note_suffix);
+}
+
+// Whether any write from `time` on must change the file's time. Some file systems keep only
+// seconds.
+bool is_older_than(const struct stat& status, Duration time) {
+  return to_duration(status.st_mtim) + (status.st_mtim.tv_nsec == 0 ? 1s : 0s) < time;
 }
 
 void write_note(const ShortPath& note, const Path& path) {
@@ -118,6 +130,24 @@ void write_note(const ShortPath& note, const Path& path) {
 void note_open(int descriptor) {
   const KeptErrno kept;
   if (Path path; locate(descriptor, path)) write_note(note_for(path), path);
+}
+
+void note_open_for_update(int descriptor, Duration before) {
+  const KeptErrno kept;
+  Path path;
+  struct stat status{};
+  if (!locate(descriptor, path)) return;
+  if (syscall(SYS_fstat, descriptor, &status) != 0 || !is_older_than(status, before))
+    return write_note(note_for(path), path);
+  write_note(conditional_note_for(path),
+             Path().append(conditional_note_format, status.st_ino, status.st_size,
+                           to_duration(status.st_mtim).count(), path.view()));
+}
+
+Duration file_time() {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  return to_duration(now);
 }
 
 void note_name(int folder, const char* name) {
@@ -139,7 +169,8 @@ void forget_name(int folder, const char* name) {
   Path path;
   if (!locate(folder, name, path)) return;
   const ShortPath note = note_for(path);
-  if (syscall(SYS_unlink, note.c_str()) != 0) return;
+  const bool was_conditional = syscall(SYS_unlink, conditional_note_for(path).c_str()) == 0;
+  if (syscall(SYS_unlink, note.c_str()) != 0 && !was_conditional) return;
   // Another thread may have made it anew.
   if (struct stat status{}; syscall(SYS_lstat, path.c_str(), &status) == 0) write_note(note, path);
 }

@@ -2,9 +2,18 @@
 // they are as safe in a signal handler or after vfork as the calls that they accompany.
 #pragma once
 
+#include "base/time.h"
+
 namespace ferry::image {
 
 void note_open(int descriptor);
+
+// For an open that allows writing and changes nothing itself. `before` is file_time() from before
+// it.
+void note_open_for_update(int descriptor, Duration before);
+
+// No later write gives a file an earlier time than this.
+Duration file_time();
 
 // `name` is relative to the descriptor `folder`, as in openat. Call these before the name is made:
 // a move may come in between.

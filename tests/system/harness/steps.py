@@ -1,0 +1,40 @@
+"""A job of one rank that runs pieces of Python, and waits for the test between them."""
+
+SCRIPT = """
+import ctypes, mmap, os, shutil, sqlite3, sys, time
+from mpi4py import MPI
+for number, step in enumerate(sys.argv[2:]):
+    while number > 0 and not os.path.exists(f"{sys.argv[1]}/step{number}"):
+        time.sleep(0.005)
+    exec(step)
+    print(f"step {number} done", flush=True)
+"""
+
+
+class Steps:
+    """Starts on a Cluster, or on two stand-in nodes if `hosts` is None, and runs the first step."""
+
+    def __init__(self, ferry, hosts, *steps):
+        self._root, self._count, self._done = ferry.root, len(steps), 0
+        rank = ["-n", 1, "/usr/bin/python3", "-c", SCRIPT, ferry.root, *steps]
+        self.job = (hosts.start("--spares", len(hosts.names) - 1, *rank) if hosts
+                    else ferry.start("--local", 2, "--spares", 1, *rank))
+        self.job.wait_for_output("step 0 done")
+        self.job.wait_running()
+
+    def move(self, *route):
+        for node in route:
+            self.job.move([0], node)
+
+    def begin_next(self):
+        self._done += 1
+        (self._root / f"step{self._done}").touch()
+
+    def advance(self):
+        self.begin_next()
+        self.job.wait_for_output(f"step {self._done} done")
+
+    def finish(self):
+        while self._done + 1 < self._count:
+            self.advance()
+        self.job.wait().ok()
