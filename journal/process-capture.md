@@ -115,6 +115,4 @@ The kernel counts written pages of a file in hugetlbfs apart from `Anonymous`, s
 one, as libhugetlbfs makes for the heap, looked untouched. They are counted now. That was found by
 reading and has not been run: no test machine had huge pages reserved.
 
-Moves between different kernels are in scale.md. Different CPUs were only simulated, with features
-hidden by `GLIBC_TUNABLES`. `--common-cpu` binds the C library, OpenBLAS, MKL and NumPy by their own settings,
-of which only the first was tried; code that asks the CPU itself is not bound.
+Moves between different kernels are in scale.md. Moves between different CPUs are in common-cpu.md.

@@ -40,6 +40,7 @@ class Ferry(CMakePackage):
     depends_on("tl-expected")
     depends_on("xxhash")
     depends_on("zstd")
+    depends_on("zydis@4")
 
     def cmake_args(self):
         # ccache cannot see the flags that Spack's compiler wrappers add.

@@ -19,6 +19,7 @@ struct Row {
 constexpr std::array table{
     Row{Loss::attributes, "attributes"},
     Row{Loss::confinement, "confinement"},
+    Row{Loss::cpu, "cpu"},
     Row{Loss::credentials, "credentials"},
     Row{Loss::limits, "limits"},
     Row{Loss::deleted_mappings, "deleted-mappings"},

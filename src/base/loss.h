@@ -13,6 +13,7 @@ namespace ferry {
 enum class Loss : std::uint8_t {
   attributes,
   confinement,
+  cpu,
   credentials,
   limits,
   deleted_mappings,

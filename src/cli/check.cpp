@@ -19,7 +19,7 @@ struct Options {
 };
 
 Finding check_installation() {
-  for (const char* part : {"libferry.so", "ferry-keeper"}) {
+  for (const char* part : {"libferry.so", "libferry-cpuid.so", "ferry-keeper"}) {
     const std::string path = installed_file(part);
     if (access(path.c_str(), R_OK) == 0) continue;
     return {"ferry", false,

@@ -1,5 +1,5 @@
 find_library(ZSTD zstd REQUIRED)
-ferry_library(image USES ferry_base ${ZSTD} EXCEPT "^(keeper|guest)/")
+ferry_library(image USES ferry_base ${ZSTD} EXCEPT "^(keeper|guest|cpuid)/")
 
 # One runs beside every rank, so it is small and static. It is never sanitized: a sanitizer's own
 # threads would stop it from entering a user namespace.

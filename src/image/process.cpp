@@ -33,8 +33,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch, Berth bert
   state->tethers = marks_of(berth.tethers);
   state->cpus = berth.cpus;
   state->first_mounts = read_mounts(getpid()).value_or(Mounts());
-  const std::optional<CpuFeatures> limit = cpu_limit_in(launch.environment);
-  state->cpu = {limit.value_or(host_cpu_features()), limit.has_value()};
+  state->cpu = first_cpu_needs(launch.environment);
   keeper::Orders orders{.arguments = launch.arguments,
                         .environment = launch.environment,
                         .working_directory = launch.working_directory,

@@ -4,17 +4,12 @@
 #include <set>
 
 #include "base/loss.h"
-#include "image/cpu/features.h"
+#include "image/cpu/needs.h"
 #include "image/files/file.h"
 #include "image/kept.h"
 #include "image/properties/mounts.h"
 
 namespace ferry::image {
-
-struct CpuNeeds {
-  CpuFeatures features;
-  bool limited = false;  // else it may have come to use whatever its hosts had
-};
 
 struct Process::State {
   std::unique_ptr<Kept> kept;

@@ -39,6 +39,12 @@ target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 add_custom_command(TARGET libferry POST_BUILD
   COMMAND ${CMAKE_COMMAND} -E create_symlink libferry.so ${FERRY_LIB_DIR}/libferry-fi.so)
 
+find_library(ZYDIS Zydis REQUIRED)
+file(GLOB cpuid_sources CONFIGURE_DEPENDS ../image/cpuid/*.cpp)
+ferry_module(ferry-cpuid ${cpuid_sources})
+target_include_directories(libferry-cpuid PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(libferry-cpuid PRIVATE ${ZYDIS} ${CMAKE_DL_LIBS})
+
 add_subdirectory(mpi/open_mpi_4)
 
 # No function stands out on a message's path, and the calls between them are a good part of it.

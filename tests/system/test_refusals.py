@@ -130,6 +130,24 @@ def test_a_job_on_the_common_cpu_moves_anywhere(ferry, mixed_cpus):
     assert "x86-64-v2 (supported" in job.stdout and "x86-64-v3 (supported" not in job.stdout
 
 
+def test_the_common_cpu_is_all_that_a_program_sees_when_it_asks_the_cpu_itself(ferry, mixed_cpus):
+    job = mixed_cpus.start("-n", 1, "--spares", 1, "--common-cpu", program("moves/cpu_questions"), "stop")
+    job.wait_running().move([0], "host1")
+    finish(ferry, job)
+    assert job.stdout.count(" avx=1 fma=1 avx2=0 builtin_avx2=0\n") == 2
+
+
+@pytest.mark.parametrize("command, cause", [
+    ([program("moves/cramped_cpuid")], "could not hide features from the program"),
+    (["env", "-u", "LD_AUDIT", *ENDLESS], "without LD_AUDIT"),
+    (["env", "-u", "GLIBC_TUNABLES", *ENDLESS], "another variable")])
+def test_a_rank_that_sees_more_than_the_common_cpu(ferry, mixed_cpus, command, cause):
+    job = mixed_cpus.start("-n", 1, "--spares", 1, "--common-cpu", *command)
+    reason = refusal(job, "host1")
+    assert "CPU lacks AVX2" in reason and cause in reason
+    accepts_only(ferry, job, "host1", "cpu")
+
+
 def accepts_only(ferry, job, node, loss):
     """The move and its dry run are refused, and the refusal names what to accept."""
     job.wait_running()

@@ -27,11 +27,6 @@ keeper::Identity identity_here(const Requirements& requirements) {
   return identity;
 }
 
-CpuNeeds needs_after_running_here(CpuNeeds needs) {
-  if (!needs.limited) needs.features = combined_features(needs.features, host_cpu_features());
-  return needs;
-}
-
 // If memory runs out the kernel kills the largest process. That must be the newcomer, whose rank
 // can go on at its source, and not a rank that has no other copy.
 constexpr std::string_view first_to_be_killed = "1000";

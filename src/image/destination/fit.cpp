@@ -25,7 +25,7 @@ Result<> check_files(const FileList& all) {
 }  // namespace
 
 Result<> check_fit(const Requirements& requirements) {
-  FERRY_TRY(check_cpu(requirements.cpu.features));
+  FERRY_TRY(check_cpu(requirements.cpu, requirements.accepted));
   FERRY_TRY(check_protections(requirements.memory.protections, requirements.accepted));
   revalidate_paths(requirements.files);
   FERRY_TRY(check_files(requirements.files));

@@ -151,6 +151,8 @@ struct Departure::State {
 
   Result<> freeze() {
     FERRY_TRY(stop_between_locks());
+    if (current_cpu_needs(process.kept->pid(), process.cpu).limit_gap != process.cpu.limit_gap)
+      return fail_transient("it has loaded new code since the destination checked its CPU");
     Survey found = FERRY_TRY(survey(process, true, read_bookmarked_smaps()));
     image = FERRY_TRY(frozen->capture(found.table));
     image->known_files =
@@ -181,6 +183,7 @@ Result<Manifest> Departure::inspect() {
   state_->early = early_part_of(belongings.layout);
   state_->locks.observe(process.kept->pid());
   state_->sleepers.observe(process.kept->pid());
+  process.cpu = current_cpu_needs(process.kept->pid(), process.cpu);
   const Requirements requirements{
       .identity = identity,
       .clocks = read_clocks(identity.clocks),

@@ -1,0 +1,57 @@
+# `--common-cpu` and code that asks the CPU itself
+
+## The problem
+
+`--common-cpu` set `GLIBC_TUNABLES` and one variable each for OpenBLAS, MKL and NumPy, and the move then trusted
+that the rank used nothing more. In the lab a Fortran rank moved from Haswell to Sandy Bridge, and died of SIGILL in
+`MATMUL` after the commit: libgfortran runs `CPUID` itself, and has no setting.
+
+We guessed that few libraries do that. Of those that the example model loads, ten do:
+
+| Library | `CPUID`s | Library | `CPUID`s |
+|---|---|---|---|
+| libgnutls | 23 | libstdc++ | 7 |
+| libgfortran, libgcc_s | 13 each | libopen-pal, liblzma | 2 each |
+| libzstd | 12 | libhwloc, libnettle | 1 each |
+| libcrypto | 10 | | |
+
+There is a second case, with no crash. A library that asks lazily, after a move to a newer CPU, picks FMA code that an
+undisturbed run would not have used, and the result differs with exit status 0.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| More variables | libgfortran and zstd have none, and the list never ends |
+| Refuse every move to fewer features | Safe, but nothing is left of `--common-cpu` |
+| Refuse only if the loaded code has a `CPUID` | Every MPI program has one, in hwloc. A list of harmless libraries would still refuse all Fortran and all netCDF |
+| CPUID faulting, `ARCH_SET_CPUID` | Exact, but absent on most AMD CPUs and under emulation. It also needs a SIGSEGV handler, which gfortran's runtime replaces |
+| Replace `CPUID` with a trapping instruction | The same fight over handlers and signal masks |
+| **Replace it with a jump, as the file is loaded** | Chosen. It needs a disassembler, and can fail at a site; then the move is refused |
+
+## How it works
+
+- The code must change before it first runs. libgcc asks in a constructor, and ifunc resolvers ask during relocation, so a
+  preloaded library is too late. `LD_AUDIT`'s `la_objopen` comes earlier, also for `dlopen`.
+- `CPUID`'s two bytes also occur inside other instructions and in data: 15 times in libcrypto, where 10 are real. So each hit's
+  function is found in `.eh_frame_hdr`, and decoded from its start with Zydis.
+- A jump takes five bytes, so neighbouring instructions are copied out with the `CPUID`, unless a jump leads between them.
+  Jump tables are not followed. One that led into those five bytes would crash the program where it runs, with or without a move.
+- The answers are recorded when the process starts: maker, model and caches too, since libraries choose block sizes by them, and
+  so the order of sums. Leaf 7 shows only features that ferry knows, so that those of future CPUs are hidden.
+- The library reports the first file that it could not change, at a fixed address. Without a clean report the rank is judged
+  by the real CPUs that it has run on.
+
+The first version copied only instructions that work at any address. Loading all 1,109 shared libraries of a test machine
+showed that this left libstdc++, which has a `CPUID` between a conditional jump and a relative address, and libnettle, which has no unwind
+table. With those two kinds of instruction relocated, and long runs of valid code trusted, none is left.
+
+Loading libLLVM, the largest, took 0.15 s in place of 0.04 s. Nothing runs slower afterwards, except through the hidden features.
+The variables for MKL and NumPy are gone. NumPy, OpenSSL, libstdc++ and `gcc -march=native` were seen to obey the new answers; MKL was not tried.
+
+## Moves that now need `--accept cpu`
+
+Without `--common-cpu`, a move to a CPU with wider vectors or FMA used to pass. It has the second case above, so it is refused
+unless accepted. So is a move to another maker's CPU, even with `--common-cpu`: `RCPPS`, `RSQRTPS` and the x87 functions are only
+specified to an error bound. The emulator has no AVX-512 and computes those alike for all models, so the lab tests the refusals
+and not these differences.

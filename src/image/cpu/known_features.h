@@ -1,0 +1,46 @@
+// The CPU features that compilers and numerical libraries use, by the C library's names.
+#pragma once
+
+#include <sys/platform/x86.h>
+
+#include <array>
+#include <string_view>
+
+namespace ferry::image {
+
+// Holds the features of a job with --common-cpu, with commas between.
+constexpr const char* cpu_limit_variable = "FERRY_CPU_FEATURES";
+
+struct KnownFeature {
+  std::string_view name;
+  unsigned index;  // for x86_cpu_active()
+};
+
+// clang-format off
+#define FERRY_FEATURE(name) KnownFeature{#name, x86_cpu_##name}
+// clang-format on
+inline constexpr std::array known_features{
+    FERRY_FEATURE(SSE3),        FERRY_FEATURE(SSSE3),         FERRY_FEATURE(SSE4_1),
+    FERRY_FEATURE(SSE4_2),      FERRY_FEATURE(SSE4A),         FERRY_FEATURE(POPCNT),
+    FERRY_FEATURE(LZCNT),       FERRY_FEATURE(MOVBE),         FERRY_FEATURE(BMI1),
+    FERRY_FEATURE(BMI2),        FERRY_FEATURE(ADX),           FERRY_FEATURE(AES),
+    FERRY_FEATURE(PCLMULQDQ),   FERRY_FEATURE(SHA),           FERRY_FEATURE(GFNI),
+    FERRY_FEATURE(VAES),        FERRY_FEATURE(VPCLMULQDQ),    FERRY_FEATURE(RDRAND),
+    FERRY_FEATURE(RDSEED),      FERRY_FEATURE(RDTSCP),        FERRY_FEATURE(RTM),
+    FERRY_FEATURE(XSAVEC),      FERRY_FEATURE(F16C),          FERRY_FEATURE(FMA),
+    FERRY_FEATURE(FMA4),        FERRY_FEATURE(XOP),           FERRY_FEATURE(AVX),
+    FERRY_FEATURE(AVX2),        FERRY_FEATURE(AVX_VNNI),      FERRY_FEATURE(AVX512F),
+    FERRY_FEATURE(AVX512CD),    FERRY_FEATURE(AVX512BW),      FERRY_FEATURE(AVX512DQ),
+    FERRY_FEATURE(AVX512VL),    FERRY_FEATURE(AVX512ER),      FERRY_FEATURE(AVX512PF),
+    FERRY_FEATURE(AVX512_IFMA), FERRY_FEATURE(AVX512_VBMI),   FERRY_FEATURE(AVX512_VBMI2),
+    FERRY_FEATURE(AVX512_VNNI), FERRY_FEATURE(AVX512_BITALG), FERRY_FEATURE(AVX512_VPOPCNTDQ),
+    FERRY_FEATURE(AVX512_BF16), FERRY_FEATURE(AVX512_FP16),   FERRY_FEATURE(AMX_TILE),
+    FERRY_FEATURE(AMX_INT8),    FERRY_FEATURE(AMX_BF16)};
+
+// Those by which numerical code picks its vector width and its rounding.
+inline constexpr std::array arithmetic_features{FERRY_FEATURE(AVX), FERRY_FEATURE(AVX2),
+                                                FERRY_FEATURE(AVX512F), FERRY_FEATURE(FMA),
+                                                FERRY_FEATURE(FMA4)};
+#undef FERRY_FEATURE
+
+}  // namespace ferry::image

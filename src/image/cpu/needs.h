@@ -1,0 +1,27 @@
+// Which CPUs a process may move to. It picks its code by the CPU at any time, so it needs all the
+// features that it was ever shown, and may compute otherwise once it is shown more.
+#pragma once
+
+#include "base/loss.h"
+#include "image/cpu/features.h"
+
+namespace ferry::image {
+
+struct CpuNeeds {
+  std::string vendor;
+  CpuFeatures features;              // of all the hosts that it has run on
+  std::optional<CpuFeatures> limit;  // with --common-cpu
+  std::string limit_gap;             // why it may use more than `limit`; empty if it cannot
+};
+
+// For a process that starts on this host.
+CpuNeeds first_cpu_needs(const std::vector<std::string>& environment);
+CpuNeeds needs_after_running_here(CpuNeeds needs);
+
+// With `limit_gap` as it is now: the process may have loaded a library, or run another program.
+CpuNeeds current_cpu_needs(int pid, CpuNeeds needs);
+
+// For this host as the destination.
+Result<> check_cpu(const CpuNeeds& needs, const AcceptedLosses& accepted);
+
+}  // namespace ferry::image

@@ -1,0 +1,166 @@
+#include "image/cpuid/sites.h"
+
+#include <Zydis/Zydis.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <set>
+
+namespace ferry::image {
+namespace {
+
+constexpr std::array opcode{std::byte{0x0f}, std::byte{0xa2}};
+
+const std::byte* find_opcode(ByteView code) {
+  return static_cast<const std::byte*>(
+      memmem(code.data(), code.size(), opcode.data(), opcode.size()));
+}
+
+using Kind = Instruction::Kind;
+
+// Data seldom decodes for this long.
+constexpr std::size_t convincing_instructions = 64;
+
+struct Listing {
+  std::vector<Instruction> instructions;
+  std::set<const std::byte*> jump_targets;
+  ByteView undecoded;  // from the first bytes that are no instruction
+};
+
+Kind kind_of(const ZydisDecodedInstruction& found) {
+  constexpr std::array fixed{ZYDIS_CATEGORY_CALL,      ZYDIS_CATEGORY_RET,
+                             ZYDIS_CATEGORY_UNCOND_BR, ZYDIS_CATEGORY_SYSCALL,
+                             ZYDIS_CATEGORY_INTERRUPT, ZYDIS_CATEGORY_CET};
+  if (found.mnemonic == ZYDIS_MNEMONIC_CPUID) return Kind::cpuid;
+  if (std::ranges::count(fixed, found.meta.category) > 0) return Kind::fixed;
+  if (found.raw.imm[0].is_relative) {
+    const int row = found.opcode_map == ZYDIS_OPCODE_MAP_0F ? 0x80 : 0x70;  // not LOOP or JRCXZ
+    return (found.opcode & 0xf0) == row ? Kind::conditional_jump : Kind::fixed;
+  }
+  return (found.attributes & ZYDIS_ATTRIB_IS_RELATIVE) != 0 ? Kind::relative_address : Kind::plain;
+}
+
+Listing disassemble(ByteView code) {
+  ZydisDecoder decoder;
+  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  Listing listing;
+  ZydisDecodedInstruction found;
+  while (ZYAN_SUCCESS(
+      ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &found))) {
+    const bool jumps = found.raw.imm[0].is_relative;
+    const std::byte* const target =
+        code.data() + found.length + (jumps ? found.raw.imm[0].value.s : found.raw.disp.value);
+    listing.instructions.push_back({code.first(found.length), kind_of(found), target,
+                                    found.raw.disp.offset,
+                                    static_cast<std::uint8_t>(found.opcode & 0xf)});
+    if (jumps) listing.jump_targets.insert(target);
+    code = code.subspan(found.length);
+  }
+  listing.undecoded = code;
+  return listing;
+}
+
+struct Window {
+  std::size_t begin = 0, end = 0;
+};
+
+// Grows backwards first: the instructions that set up CPUID's question belong to it, while the one
+// after it is more often a place that a jump table leads to. None before `floor` is free.
+std::optional<Window> find_window(const Listing& listing, std::size_t cpuid, std::size_t floor) {
+  const auto& all = listing.instructions;
+  const auto is_target = [&](std::size_t index) {
+    return listing.jump_targets.contains(all[index].bytes.data());
+  };
+  Window window{cpuid, cpuid + 1};
+  for (std::size_t bytes = all[cpuid].bytes.size(); bytes < jump_bytes;) {
+    if (window.begin > floor && all[window.begin - 1].kind != Kind::fixed &&
+        !is_target(window.begin)) {
+      bytes += all[--window.begin].bytes.size();
+    } else if (window.end < all.size() && all[window.end].kind != Kind::fixed &&
+               !is_target(window.end)) {
+      bytes += all[window.end++].bytes.size();
+    } else {
+      return std::nullopt;
+    }
+  }
+  return window;
+}
+
+// Assembly that was written by hand may lack unwind tables, and may keep its constants among its
+// code.
+bool is_surely_code(const Function& function, const Listing& listing, std::size_t index) {
+  const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
+  return listing.instructions[index].bytes.data() <
+             function.code.data() + function.described_bytes ||
+         listing.instructions.size() - index > convincing_instructions ||
+         std::ranges::all_of(listing.undecoded, is_padding);
+}
+
+// .eh_frame_hdr, in the one encoding that linkers write. Places are relative to its start.
+struct UnwindHeader {
+  static constexpr std::array<std::uint8_t, 4> known_format{1, 0x1b, 0x03, 0x3b};
+
+  std::array<std::uint8_t, 4> format;
+  std::int32_t frames;
+  std::uint32_t entry_count;
+};
+
+struct UnwindEntry {
+  std::int32_t function, description;
+};
+
+std::span<const UnwindEntry> entries_of(const std::byte* table) {
+  const auto* header = reinterpret_cast<const UnwindHeader*>(table);
+  if (header == nullptr || header->format != UnwindHeader::known_format) return {};
+  return {reinterpret_cast<const UnwindEntry*>(header + 1), header->entry_count};
+}
+
+std::size_t function_size(const std::byte* description) {
+  constexpr std::size_t size_offset = 12;
+  std::uint32_t size = 0;
+  std::memcpy(&size, description + size_offset, sizeof size);
+  return size;
+}
+
+Function function_around(const std::byte* place, ByteView code, const std::byte* table) {
+  const auto entries = entries_of(table);
+  const auto start_of = [table](const UnwindEntry& entry) { return table + entry.function; };
+  const auto next = std::ranges::upper_bound(entries, place, {}, start_of);
+  const std::byte* end = code.data() + code.size();
+  if (next != entries.end()) end = std::min(end, start_of(*next));
+  if (next == entries.begin() || start_of(next[-1]) < code.data()) return {{code.data(), end}};
+  return {{start_of(next[-1]), end}, function_size(table + next[-1].description)};
+}
+
+}  // namespace
+
+std::optional<std::vector<Site>> find_sites(const Function& function) {
+  const Listing listing = disassemble(function.code);
+  const std::size_t decoded_bytes = function.code.size() - listing.undecoded.size();
+  const std::size_t code_bytes = std::min(function.described_bytes, function.code.size());
+  if (find_opcode(function.code.first(code_bytes).subspan(std::min(decoded_bytes, code_bytes))))
+    return std::nullopt;
+  std::vector<Site> sites;
+  const auto& all = listing.instructions;
+  for (std::size_t index = 0, floor = 0; index < all.size(); ++index) {
+    if (all[index].kind != Kind::cpuid || index < floor) continue;
+    if (!is_surely_code(function, listing, index)) return std::nullopt;
+    const std::optional<Window> window = find_window(listing, index, floor);
+    if (!window) return std::nullopt;
+    sites.emplace_back(all.data() + window->begin, all.data() + window->end);
+    floor = window->end;
+  }
+  return sites;
+}
+
+std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table) {
+  std::vector<Function> functions;
+  for (ByteView rest = code; const std::byte* const place = find_opcode(rest);) {
+    const Function& function = functions.emplace_back(function_around(place, code, unwind_table));
+    rest = {function.code.data() + function.code.size(), code.data() + code.size()};
+  }
+  return functions;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,40 @@
+// Finding the CPUID instructions in machine code, and room for a jump at each.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace ferry::image {
+
+constexpr std::size_t jump_bytes = 5;
+
+struct Instruction {
+  enum class Kind : std::uint8_t { cpuid, plain, relative_address, conditional_jump, fixed };
+
+  ByteView bytes;
+  Kind kind = Kind::fixed;
+  const std::byte* target = nullptr;  // of a relative address or jump
+  std::uint8_t distance_offset = 0;   // where in `bytes` a relative address has its 32 bits
+  std::uint8_t condition = 0;         // of a conditional jump
+};
+
+// Instructions that follow one another and are together at least as long as a jump. None is
+// `fixed`, and one or more are CPUID.
+using Site = std::vector<Instruction>;
+
+struct Function {
+  ByteView code;                    // up to the start of the next function
+  std::size_t described_bytes = 0;  // by the unwind table. The rest may be code, padding or data
+};
+
+// Nothing if the function has a CPUID that no site can cover.
+std::optional<std::vector<Site>> find_sites(const Function& function);
+
+// Those functions in `code` that contain CPUID's two bytes. `unwind_table` is the loaded
+// .eh_frame_hdr, or null.
+std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table);
+
+}  // namespace ferry::image
