@@ -12,7 +12,8 @@ from .image import run
 
 BOOT_SECONDS = 600
 DISK_GIGABYTES = 4
-KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests tsc=reliable"
+# A guest on a busy host would fail the kernel's checks of its timers.
+KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests tsc=reliable no_timer_check"
 # With a host thread for each core, QEMU 7.2 hangs now and then as the guest's kernel boots.
 ACCELERATOR = "tcg,thread=single"
 # Not even a killed test run leaves a guest behind.
