@@ -1,4 +1,4 @@
-# Files and locks
+# Files
 
 A rank knows its files by path. At the destination a path may lead to the same file, an equal one,
 none, an old copy, or someone else's. Mistaking one for another gives a wrong result in silence.
@@ -125,21 +125,9 @@ next write in a small folder. Now the folder must have 1 GiB to spare, and not b
 
 ## Locks
 
-No kernel hands a lock from one process to another. The destination takes it when the source's copy
-has died, and a third process could get in between. Three things guard that gap.
+[locks.md](locks.md) has them.
 
-1. A rank inside a critical section is thawed, and stopped again a millisecond later, for up to a
-   second. A lock counts as lasting, and gets only four stops, if 20 looks before the freeze all saw it.
-   A write lock on a part of a file never does: that is MPI-IO's, and a busy rank is nearly always in one.
-2. If another process on the node waits for the lock, the rank is not moved.
-3. What is locked is compared afterwards: every byte, or for a whole file of over 64 MB its size and
-   time, after waiting out the tick of the file system's clock. If they differ the job stops: it cannot
-   go back to the source, and must not go on.
-
-The first version stopped a rank only four times and compared only the first 64 KB. A rank that spends
-three quarters of its time in sections of 30 ms was then frozen inside one, and a writer on another
-machine could change the rest unseen. What remains is a process on another machine that only reads, in
-that instant, a file that the rank keeps locked for long.
+## Testing
 
 Nodes without a shared file system were tested as mount namespaces. No real NFS or Lustre was; two FUSE
 mounts of one folder stand in for them in the test of shared mappings.

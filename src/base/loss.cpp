@@ -28,6 +28,7 @@ constexpr std::array table{
     Row{Loss::robust_mutexes, "robust-mutexes"},
     Row{Loss::mounts, "mounts"},
     Row{Loss::namespaces, "namespaces"},
+    Row{Loss::nfs_writers, "nfs-writers"},
 };
 
 std::string known_names() {

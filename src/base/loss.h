@@ -22,6 +22,7 @@ enum class Loss : std::uint8_t {
   robust_mutexes,
   mounts,
   namespaces,
+  nfs_writers,
 };
 
 std::string_view name_of(Loss loss);

@@ -3,7 +3,9 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include "base/kernel_time.h"
 #include "image/files/notes.h"
+#include "image/files/sharers.h"
 #include "image/process_state.h"
 #include "image/threads/clocks.h"
 
@@ -22,7 +24,8 @@ keeper::Identity first_identity(const Launch& launch) {
   return {.pid = pids_of_job(launch).first + static_cast<std::int32_t>(launch.index),
           .host_name = names.nodename,
           .scratch_path = scratch_mount,
-          .clocks = host_clock_offsets()};
+          .clocks = host_clock_offsets(),
+          .started = read_clock(CLOCK_REALTIME_COARSE)};
 }
 
 }  // namespace
@@ -73,6 +76,21 @@ std::optional<int> Process::wait_status() {
 
 void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
+}
+
+Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {
+  FERRY_TRY(state_->identity);  // without namespaces it does not find the gate
+  return state_->lock_gate.block(state_->kept->scratch_folder(), inodes);
+}
+
+void Process::note_lock_waiter() {
+  state_->has_lock_waiter = true;
+}
+
+std::set<std::string> Process::written_paths() const {
+  std::set<std::string> paths;
+  for (const auto& [path, link] : open_for_writing(pid())) paths.insert(path);
+  return paths;
 }
 
 }  // namespace ferry::image

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,18 @@ class Process {
   int exit_notice() const;  // a descriptor that turns readable when the process has ended
   std::optional<int> wait_status();
   void send_signal(int number);
+
+  // These three may be called while another thread moves the process.
+
+  // See LockGate::block(). It holds for the process's children too.
+  Result<> block_lock_calls(const std::set<std::uint64_t>& inodes);
+
+  // A process on another host waits for one of its locks, so the next freeze should wait for the
+  // end of its critical section.
+  void note_lock_waiter();
+
+  // That it has open for writing. No file server is asked.
+  std::set<std::string> written_paths() const;
 
   struct State;
   explicit Process(std::unique_ptr<State> state);

@@ -1,11 +1,13 @@
 // What a host knows about a process beyond what the kernel can tell it.
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "base/loss.h"
 #include "image/cpu/needs.h"
 #include "image/files/file.h"
+#include "image/files/lock_gate.h"
 #include "image/kept.h"
 #include "image/properties/mounts.h"
 
@@ -20,8 +22,10 @@ struct Process::State {
   Mounts first_mounts;  // of the host, when the keeper copied them
   std::vector<LeftCopy> left_copies;
   std::vector<LeftFolder> left_folders;
-  std::set<Inode> replacements;    // of files that it has in use, by other machines
-  AcceptedLosses accepted;         // by the move that is under way
+  std::set<Inode> replacements;  // of files that it has in use, by other machines
+  LockGate lock_gate;
+  std::atomic<bool> has_lock_waiter = false;  // until the next freeze
+  AcceptedLosses accepted;                    // by the move that is under way
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
 };
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 
 #include "base/loss.h"
 #include "base/stream.h"
@@ -27,6 +28,18 @@ struct Headway {
   std::atomic<bool> cut_short = false;
 };
 
+// Files that the process's host must ask the other hosts about before the process may leave.
+struct SharedFiles {
+  std::map<std::string, std::uint64_t> locked;   // paths and inodes, of locks that need a fence
+  std::vector<std::string> unlocked_nfs_writes;  // that a neighbour writes too
+};
+
+// What the destination learns from the source about the process's locks.
+struct LockNews {
+  std::vector<std::string> written_by_other_ranks;  // so that a change there proves nothing
+  std::atomic<bool> source_unlocked = false;        // may be set during Arrival::release()
+};
+
 class Departure {
  public:
   explicit Departure(Process& process, AcceptedLosses accepted = {});
@@ -45,12 +58,18 @@ class Departure {
   // error the process runs.
   Result<> freeze();
 
+  // After inspect(), and again after freeze(); locks are listed only then. `neighbours` are pids.
+  SharedFiles shared_files(std::span<const int> neighbours) const;
+
   // The frozen process. When this returns, the streams are free for the host's own use.
   Result<> send(Streams streams);
 
   // After an abort at any point: the process goes on as if nothing had happened. After a commit the
-  // host drops the Process instead, which also lets go of its file locks.
+  // host calls unlock() instead, and drops the Process.
   void thaw();
+
+  // True if the frozen process had locks that others can see, and has released them all.
+  bool unlock();
 
  private:
   struct State;
@@ -65,10 +84,13 @@ class Arrival {
   ~Arrival();
 
   int pid() const;
-  std::string warning() const;  // all that prepare() and receive() have warned of, or empty
+  std::string warning() const;  // all that it has warned of so far, or empty
 
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);
+
+  // Between receive() and release(). See Process::block_lock_calls().
+  Result<> block_lock_calls(const std::set<std::uint64_t>& inodes);
 
   // Between receive() and release(): false if the process has been killed.
   bool is_whole() const;
@@ -78,9 +100,9 @@ class Arrival {
   // copy under its name while the process runs on at its source.
   Result<> publish();
 
-  // After publish() and the commit: takes the locks, and lets the threads go. It waits for locks
-  // that the source's copy still holds, so the source must be told to drop that first.
-  Result<std::unique_ptr<Process>> release();
+  // After publish() and the commit: takes the remaining locks, and lets the threads go. It waits
+  // for locks that the source's copy still holds, so the source must be told to drop that first.
+  Result<std::unique_ptr<Process>> release(const LockNews& news = {});
 
   struct State;
   explicit Arrival(std::unique_ptr<State> state);

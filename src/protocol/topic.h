@@ -6,7 +6,7 @@
 namespace ferry::protocol {
 
 // Goes up with every change to a message between processes.
-constexpr std::uint32_t wire_version = 21;
+constexpr std::uint32_t wire_version = 22;
 
 // Which conversation a control message belongs to. Each has its own variant of messages.
 enum class Topic : std::uint8_t {
@@ -20,6 +20,7 @@ enum class Topic : std::uint8_t {
   health,     // whether a node is slower than the others
   history,    // a command asks what has happened
   stop,       // a command ends the job
+  fence,      // keeping ranks from a lock that changes hosts
 };
 
 }  // namespace ferry::protocol

@@ -36,7 +36,9 @@ def test_every_first_node_is_drained_and_killed(ferry, name, settings):
         assert result["ok"] and ways(result) == [(rank, f"local{4 + index}") for rank in node["ranks"]]
         for move in result["moves"]:
             assert 0 < move["freeze_seconds"] < result["seconds"] and move["bytes"] > 0
-            assert 0 < move["control_messages"] <= 4 * move["channels"] + 32
+            # The ocean's rank 0 holds an exclusive lock: three messages for each node with ranks.
+            for_lock = 3 * 4 if (name, move["rank"]) == ("ocean", 0) else 0
+            assert 0 < move["control_messages"] <= 4 * move["channels"] + 32 + for_lock
     assert trial.job.drain("local0")["moves"] == []
     trial.wait_for_progress()
     trial.finish()

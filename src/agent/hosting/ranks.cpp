@@ -235,8 +235,6 @@ std::vector<int> Ranks::take_held_signals(Rank rank) {
 }
 
 void Ranks::forget(Rank rank) {
-  // A worker thread may still share the process, so dropping it is not enough.
-  if (Hosted* hosted = alive(rank)) hosted->process->send_signal(SIGKILL);
   if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
 }
 

@@ -55,7 +55,7 @@ class Ranks {
   // that.
   void hold_signals(Rank rank);
   std::vector<int> take_held_signals(Rank rank);
-  void forget(Rank rank);  // kills the copy here; no verdict follows
+  void forget(Rank rank);  // its move kills the copy here; no verdict follows
 
   // Arriving.
   Result<std::pair<image::Berth, Mooring>> make_berth(Rank rank);

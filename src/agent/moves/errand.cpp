@@ -221,7 +221,7 @@ void Errand::start_move(Rank rank, NodeId destination, std::span<const protocol:
       site_,
       move::Source::Plan{site_.issue_seat(), rank, here, destination, std::move(witnesses),
                          terms_.dry_run, site_.impatient_until},
-      AcceptedLosses{terms_.accepted});
+      AcceptedLosses{terms_.accepted}, fence::roster_of(nodes));
 }
 
 // A node that the user named is asked even if the survey speaks against it, and gives its reason.

@@ -121,7 +121,8 @@ void Incoming::act(Destination::Receive) {
       [cargo = cargo_]() -> Result<> {
         FERRY_TRY(cargo->arrival->receive(cargo->streams));
         cargo->luggage = FERRY_TRY(read_parcel<Luggage>(*cargo->streams.front()));
-        return {};
+        cargo->lock_news.written_by_other_ranks = cargo->luggage.written_by_other_ranks;
+        return cargo->arrival->block_lock_calls(fence::inodes_of(cargo->luggage.fences));
       },
       [this](const Result<>& received) {
         if (booked_) unpack(received);
@@ -141,7 +142,8 @@ void Incoming::unpack(const Result<>& received) {
 void Incoming::act(Destination::Run) {
   worker_.run(
       [cargo = cargo_]() -> Result<> {
-        cargo->process = FERRY_TRY(cargo->arrival->release());
+        cargo->process = FERRY_TRY(cargo->arrival->release(cargo->lock_news));
+        cargo->warning = cargo->arrival->warning();
         cargo->arrival.reset();
         return {};
       },
@@ -158,6 +160,7 @@ void Incoming::adopt() {
   bookings_.release(rank());
   const auto missed_signals = site_.tree.catch_up(luggage.signals_seen);
   site_.ranks.adopt(report, std::move(cargo_->process), std::move(mooring_));
+  site_.fences.adopt(rank(), luggage.fences);
   site_.resume(rank());
   control_messages_ += site_.switchboard.arrived(rank(), luggage.peers);
   site_.signal(rank(), missed_signals);
@@ -173,9 +176,8 @@ void Incoming::on_resumed(const protocol::Resumed& resumed) {
 
 void Incoming::confirm() {
   timer_.cancel();
-  feed([count = control_messages_](Destination& destination, Instant now) {
-    destination.on_running(count, now);
-  });
+  feed([count = control_messages_, warning = cargo_->warning](
+           Destination& destination, Instant now) { destination.on_running(count, now, warning); });
 }
 
 void Incoming::act(Destination::Discard) {
@@ -229,7 +231,7 @@ std::string_view Incoming::hold_point_before(const Action& action) const {
                         [](const move::Ready&) { return "destination.commit"; },
                         [](move::RequestCommit) { return "destination.request"; },
                         [](move::Committed) { return "destination.resume"; },
-                        [](move::Running) { return "destination.running"; },
+                        [](const move::Running&) { return "destination.running"; },
                         [](const auto&) { return ""; },
                     },
                     message->news);

@@ -17,6 +17,7 @@ class Incoming final : public Driver<move::Destination> {
 
   void receive(NodeId from, const move::ToDestination& message);
   void concede(std::string reason);
+  void on_unlocked() { cargo_->lock_news.source_unlocked = true; }
   void on_resumed(const protocol::Resumed& resumed);
 
   // Takes the stream if the ticket is this move's.
@@ -37,6 +38,8 @@ class Incoming final : public Driver<move::Destination> {
     std::unique_ptr<image::Arrival> arrival;
     std::array<std::unique_ptr<Stream>, state_streams> streams;
     Luggage luggage;
+    image::LockNews lock_news;
+    std::string warning;  // after the release
     std::unique_ptr<image::Process> process;
   };
 

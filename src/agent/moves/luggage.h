@@ -3,6 +3,7 @@
 
 #include "agent/switchboard/switchboard.h"
 #include "base/stream.h"
+#include "protocol/fence/messages.h"
 
 namespace ferry::agent {
 
@@ -11,6 +12,8 @@ struct Luggage {
   Bytes output;
   std::vector<Switchboard::Sighting> peers;
   Tree::SignalLog signals_seen;  // by the rank; its next host sends it the job's later ones
+  std::vector<protocol::fence::Fence> fences;       // that the rank is behind
+  std::vector<std::string> written_by_other_ranks;  // of the files that it has locked
 };
 
 // All that is left of a rank that has exited.

@@ -13,6 +13,10 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, Switchb
       advance_(context.loop) {
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
+  site_.fences.on_unlocked = [this](move::MoveId id) {
+    if (const auto known = incoming_.find(id); known != incoming_.end())
+      known->second.on_unlocked();
+  };
   commands.subscribe<move::Order>(
       net::Topic::drain, [this](Caller caller, const auto& order) { obey(caller, order); });
 }

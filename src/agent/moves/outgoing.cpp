@@ -17,9 +17,20 @@ constexpr Duration explanation_patience = 200ms;
 // slot waits for a heartbeat, so that a move costs no more messages in a large job.
 constexpr std::size_t prompt_report_hops_max = 2;
 
-Outgoing::Outgoing(Site& site, Source::Plan plan, AcceptedLosses accepted)
+namespace {
+
+std::set<NodeId> destinations_from(const Site& site) {
+  std::set<NodeId> nodes;
+  for (const auto& [rank, outgoing] : site.leaving) nodes.insert(outgoing->report().destination);
+  return nodes;
+}
+
+}  // namespace
+
+Outgoing::Outgoing(Site& site, Source::Plan plan, AcceptedLosses accepted, fence::Roster roster)
     : Driver(site.context.loop, Source(std::move(plan), site.timing, Clock::now())),
       site_(site),
+      file_check_(site, machine().plan(), std::move(roster), accepted),
       copy_timer_(site.context.loop),
       worker_(site.context.loop) {
   cargo_->process = site.ranks.process(rank());
@@ -50,6 +61,7 @@ void Outgoing::perform(Action& action) {
 }
 
 void Outgoing::on_rest() {
+  if (machine().done() && machine().outcome().arrived()) file_check_.lift_fence();
   if (pulse_ && machine().outcome().reason.empty()) pulse_->announce(machine().phase());
   site_.on_change();
 }
@@ -61,18 +73,28 @@ void Outgoing::act(const move::Send& send) {
 void Outgoing::act(Source::Inspect) {
   if (!cargo_->process) return abort("the rank exited", Remedy::none);
   worker_.run(
-      [cargo = cargo_]() -> Result<> {
+      [cargo = cargo_, neighbours = file_check_.neighbours()]() -> Result<> {
         cargo->departure.emplace(*cargo->process, cargo->accepted);
         cargo->manifest = FERRY_TRY(cargo->departure->inspect());
+        cargo->shared_files = cargo->departure->shared_files(neighbours);
         return {};
       },
       [this](const Result<>& inspected) {
         if (!inspected) return abort(inspected.error().message, Remedy::try_later);
-        memory_bytes_ = cargo_->manifest.memory_bytes;
-        feed([manifest = cargo_->manifest](Source& source, Instant now) {
-          source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
-        });
+        report_inspection();
       });
+}
+
+void Outgoing::report_inspection() {
+  if (!machine().preparing()) return;
+  memory_bytes_ = cargo_->manifest.memory_bytes;
+  file_check_.start(cargo_->shared_files, destinations_from(site_),
+                    [this](const Result<>& checked) {
+                      if (!checked) return abort(checked.error().message, Remedy::try_later);
+                      feed([manifest = cargo_->manifest](Source& source, Instant now) {
+                        source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
+                      });
+                    });
 }
 
 void Outgoing::act(Source::OpenPulse open) {
@@ -156,22 +178,52 @@ void Outgoing::act(Source::Flush) {
 }
 
 void Outgoing::act(Source::Freeze) {
-  worker_.run([cargo = cargo_] { return cargo->departure->freeze(); },
-              [this](const Result<>& frozen) {
-                if (!frozen) return abort(frozen.error().message, Remedy::try_later);
-                feed([](Source& source, Instant now) { source.on_frozen(now); });
-              });
+  worker_.run(
+      [cargo = cargo_, neighbours = file_check_.neighbours()]() -> Result<> {
+        FERRY_TRY(cargo->departure->freeze());
+        cargo->shared_files = cargo->departure->shared_files(neighbours);
+        return {};
+      },
+      [this](const Result<>& frozen) {
+        if (!frozen) return abort(frozen.error().message, Remedy::try_later);
+        check_frozen_files();
+        feed([](Source& source, Instant now) { source.on_frozen(now); });
+      });
+}
+
+// This goes on during the copy.
+void Outgoing::check_frozen_files() {
+  if (!machine().outcome().reason.empty()) return;
+  file_check_.start(cargo_->shared_files, destinations_from(site_),
+                    [this](const Result<>& checked) {
+                      if (!checked) return abort(checked.error().message, Remedy::try_later);
+                      files_cleared_ = true;
+                      send_luggage_if_due();
+                    });
 }
 
 void Outgoing::act(Source::Copy) {
   if (!site_.hosts(rank())) return abort("the rank exited", Remedy::none);
   output_packed_ = true;
-  Luggage luggage{site_.ranks.find(rank())->stage, site_.output.pack(rank()),
-                  site_.switchboard.known_peers(rank()), signals_seen_};
+  luggage_ = {site_.ranks.find(rank())->stage, site_.output.pack(rank()),
+              site_.switchboard.known_peers(rank()), signals_seen_};
   watch_copy();
+  worker_.run([cargo = cargo_] { return cargo->departure->send(cargo->streams); },
+              [this](const Result<>& sent) {
+                if (!sent) return await_explanation(sent.error());
+                state_sent_ = true;
+                send_luggage_if_due();
+              });
+}
+
+// Without the luggage the destination cannot get ready. A rank's own fence comes first: once the
+// rank is packed, other ranks' fences wait for its move.
+void Outgoing::send_luggage_if_due() {
+  if (!state_sent_ || !files_cleared_ || !machine().outcome().reason.empty()) return;
+  luggage_.fences = site_.fences.pack(rank());
+  luggage_.written_by_other_ranks = file_check_.written_by_other_ranks();
   worker_.run(
-      [cargo = cargo_, luggage = std::move(luggage)]() -> Result<> {
-        FERRY_TRY(cargo->departure->send(cargo->streams));
+      [cargo = cargo_, luggage = std::move(luggage_)] {
         return write_parcel(*cargo->streams.front(), luggage);
       },
       [this](const Result<>& sent) {
@@ -213,6 +265,7 @@ void Outgoing::watch_copy() {
 }
 
 void Outgoing::act(Source::Reinstate) {
+  file_check_.lift_fence();
   close_streams();
   worker_.run(
       [cargo = cargo_] {
@@ -227,6 +280,7 @@ void Outgoing::act(Source::Reinstate) {
 }
 
 void Outgoing::let_run_here() {
+  site_.fences.stay(rank());
   if (output_packed_) site_.output.resume(rank());
   if (site_.hosts(rank())) site_.resume(rank());
   site_.switchboard.release(rank());
@@ -238,6 +292,7 @@ void Outgoing::act(Source::Relinquish) {
   const Location location{plan.destination, plan.from.epoch + 1};
   site_.tree.handed_over(rank(), location);
   site_.output.forget(rank());
+  site_.fences.forget(rank());
   site_.ranks.forget(rank());
   site_.switchboard.departed(rank(), location);
   if (site_.tree.hops_to_root() <= prompt_report_hops_max) {
@@ -245,6 +300,13 @@ void Outgoing::act(Source::Relinquish) {
     tree_messages_ += site_.messages_to_root();
   }
   copy_dying_ = true;
+  worker_.run([cargo = cargo_]() -> Result<bool> { return cargo->departure->unlock(); },
+              [this](const Result<bool>& unlocked) {
+                if (!unlocked.value_or(false)) return;
+                ++tree_messages_;
+                site_.context.mesh.send(machine().plan().destination, net::Topic::fence,
+                                        fence::Message(fence::Unlocked{machine().plan().id}));
+              });
   worker_.run(
       [cargo = cargo_] {
         cargo->departure.reset();
@@ -270,7 +332,7 @@ void Outgoing::act(Source::Locate) {
 move::Outcome Outgoing::outcome() const {
   move::Outcome outcome = machine().outcome();
   outcome.bytes = meter_->bytes;
-  outcome.control_messages += tree_messages_;
+  outcome.control_messages += tree_messages_ + file_check_.messages();
   return outcome;
 }
 

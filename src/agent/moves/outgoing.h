@@ -4,6 +4,7 @@
 #include "agent/moves/driver.h"
 #include "agent/moves/luggage.h"
 #include "agent/moves/pulse.h"
+#include "agent/moves/shared_files.h"
 #include "agent/moves/site.h"
 #include "image/transfer.h"
 #include "protocol/move/orders.h"
@@ -14,7 +15,7 @@ namespace ferry::agent {
 
 class Outgoing final : public Driver<move::Source> {
  public:
-  Outgoing(Site& site, move::Source::Plan plan, AcceptedLosses accepted);
+  Outgoing(Site& site, move::Source::Plan plan, AcceptedLosses accepted, fence::Roster roster);
   ~Outgoing() override;
 
   void proceed();
@@ -41,6 +42,7 @@ class Outgoing final : public Driver<move::Source> {
     AcceptedLosses accepted;
     std::optional<image::Departure> departure;
     image::Manifest manifest;
+    image::SharedFiles shared_files;
     image::Headway headway;
     std::array<std::unique_ptr<Stream>, state_streams> streams;
   };
@@ -64,6 +66,9 @@ class Outgoing final : public Driver<move::Source> {
   void act(Source::Relinquish);
   void act(Source::Locate);
 
+  void report_inspection();
+  void check_frozen_files();
+  void send_luggage_if_due();
   void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);
   void close_streams();
   void watch_copy();
@@ -74,6 +79,10 @@ class Outgoing final : public Driver<move::Source> {
 
   Site& site_;
   std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
+  SharedFileCheck file_check_;
+  bool files_cleared_ = false;
+  bool state_sent_ = false;
+  Luggage luggage_;
   std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
   std::uint64_t memory_bytes_ = 0;
   Instant precopy_began_;

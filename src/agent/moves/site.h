@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/moves/fences.h"
 #include "agent/moves/meter.h"
 #include "agent/switchboard/switchboard.h"
 #include "protocol/directory/holders.h"
@@ -38,6 +39,7 @@ struct Site {
   std::uint64_t seats_issued = 0;
   Instant impatient_until;
 
+  Fences fences{context, ranks, tree};
   std::map<Rank, Outgoing*> leaving;
 
   // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.

@@ -85,8 +85,13 @@ struct Lock {
   Kind kind = Kind::flock;
   bool exclusive = false;
   std::int64_t start = 0;
-  std::int64_t length = 0;    // zero: to the end, however far
-  std::uint64_t guarded = 0;  // a digest of what it protects
+  std::int64_t length = 0;  // zero: to the end, however far
+  std::string path;
+  std::uint64_t inode = 0;
+  bool visible_to_others = false;  // the file has a name outside the scratch folder
+
+  // Whether the two copies of a process may be unable to hold it at the same time.
+  bool needs_fence() const { return exclusive && visible_to_others; }
 };
 
 struct Descriptor {

@@ -1,18 +1,18 @@
-// File locks. No kernel hands a lock from one process to another, so between the source's letting
-// go and the destination's taking, a third process could slip in. A process is therefore moved
-// outside its critical sections, not at all while its lock is in demand, and it does not go on if
-// what it had locked changed in the gap.
+// File locks at the source; lock_handover.h has the destination's part. An exclusive lock cannot
+// change hosts without a gap, so a process is moved outside its critical sections where possible,
+// and not at all while another process waits for its lock.
 #pragma once
 
 #include "image/descriptors/descriptor.h"
+#include "image/trace/calls.h"
 
 namespace ferry::image {
 
-Result<std::vector<Lock>> capture_locks(const Sighting& seen, bool frozen);
+Result<std::vector<Lock>> capture_locks(const Sighting& seen);
 
 enum class Locking { none, lasting, passing };
 
-// Tells the locks that a process keeps, as HDF5 does, from those of a critical section.
+// Tells the exclusive locks that a process keeps, as HDF5 does, from those of a critical section.
 class LockWatch {
  public:
   // While the process runs. Takes some milliseconds if it holds a lock.
@@ -31,10 +31,14 @@ class LockWatch {
   std::vector<Held> lasting_;
 };
 
-// Waits for the source's copy of the process to let go of them.
-Result<> take_locks(Tracee& blank, const std::vector<Descriptor>& descriptors);
+// `type` is F_RDLCK, F_WRLCK or F_UNLCK. The call does not wait.
+void add_lock_call(Calls& calls, int number, const Lock& lock, short type);
 
-// Whether some process on this machine waits for a lock on one of its files. Asking can take 0.1 s.
+// Unlike the process's death, which is slow and which an NFS client reports to its server only
+// afterwards, this is complete when it returns. False if there was nothing to release.
+Result<bool> release_visible_locks(Tracee& frozen, const std::vector<Descriptor>& descriptors);
+
+// Whether some process on this machine waits for one of its exclusive locks. Asking can take 0.1 s.
 Result<bool> has_disputed_lock(int pid);
 
 }  // namespace ferry::image

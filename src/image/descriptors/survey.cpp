@@ -51,7 +51,7 @@ class Surveyor {
       descriptor.type = seen.status.st_mode & S_IFMT;
       descriptor.special_device = seen.status.st_rdev;
       if (!std::holds_alternative<Duplicate>(descriptor.target))
-        descriptor.locks = FERRY_TRY(capture_locks(seen, frozen_));
+        descriptor.locks = FERRY_TRY(capture_locks(seen));
       descriptors.push_back(std::move(descriptor));
     }
     return descriptors;

@@ -40,6 +40,7 @@ void adjust_kill_order(int pid, std::string_view adjustment) {
 
 struct Arrival::State {
   std::unique_ptr<Process::State> process = std::make_unique<Process::State>();
+  std::string last_warning;  // once the process has been released
   std::vector<Tether> tethers;
   std::optional<Landing> files;
   std::optional<Blank> blank;
@@ -113,6 +114,7 @@ int Arrival::pid() const {
 }
 
 std::string Arrival::warning() const {
+  if (!state_->process) return state_->last_warning;
   return fmt::format("{}", fmt::join(state_->process->warnings, "; "));
 }
 
@@ -138,6 +140,7 @@ Result<> Arrival::receive(Streams streams) {
   FERRY_TRY(restore_file_ids(*state.process, state.blank->memory(), *state.files, image));
   state.process->warnings.merge(
       FERRY_TRY(state.tracer.run([&] { return state.blank->compare_memory(image); })));
+  FERRY_TRY(state.tracer.run([&] { return state.blank->take_available_locks(image); }));
   // Before the vote, after which its death would stop the job.
   adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_ready(image); }));
@@ -145,6 +148,11 @@ Result<> Arrival::receive(Streams streams) {
   state.tethers.clear();
   state.image = std::move(image);
   return {};
+}
+
+Result<> Arrival::block_lock_calls(const std::set<std::uint64_t>& inodes) {
+  Process::State& process = *state_->process;
+  return process.lock_gate.block(process.kept->scratch_folder(), inodes);
 }
 
 // Nothing but SIGKILL ends a stop by ptrace.
@@ -158,12 +166,16 @@ Result<> Arrival::publish() {
   return state_->files->publish();
 }
 
-Result<std::unique_ptr<Process>> Arrival::release() {
+Result<std::unique_ptr<Process>> Arrival::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
+  const std::string lock_warning =
+      FERRY_TRY(state.tracer.run([&] { return state.blank->take_remaining_locks(news); }));
+  if (!lock_warning.empty()) state.process->warnings.insert(lock_warning);
   std::tie(state.process->left_copies, state.process->left_folders) = state.files->keep();
   state.files.reset();
-  FERRY_TRY(state.tracer.run([&] { return state.blank->let_go(*state.image); }));
+  FERRY_TRY(state.tracer.run([&] { return state.blank->let_go(); }));
+  state.last_warning = warning();
   return std::make_unique<Process>(std::move(state.process));
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "image/descriptors/locks.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/sparse_blocks.h"
 #include "image/precopy/early_layout.h"
@@ -140,8 +139,7 @@ Result<> Blank::resume_timeouts(const Image& image) {
   return {};
 }
 
-Result<> Blank::let_go(const Image& image) {
-  FERRY_TRY(take_locks(tracee_, image.belongings.descriptors));
+Result<> Blank::let_go() {
   return tracee_.let_go();
 }
 

@@ -2,6 +2,7 @@
 // thread.
 #pragma once
 
+#include "image/descriptors/lock_handover.h"
 #include "image/descriptors/table.h"
 #include "image/destination/rebuilt_smaps.h"
 #include "image/image.h"
@@ -28,12 +29,18 @@ class Blank {
   Result<> drop_pages(const Ranges& pages);
   Result<> finish(const Image& image, const Landing& files, const std::vector<Tether>& tethers);
 
+  Result<> take_available_locks(const Image& image) {
+    return locks_.take_available(tracee_, image.belongings.descriptors);
+  }
   // Sets what would have hindered the rebuilding, and compares the result with the image.
   Result<> make_ready(const Image& image);
   Result<Warnings> compare_memory(const Image& image);
 
   // After the commit.
-  Result<> let_go(const Image& image);
+  Result<std::string> take_remaining_locks(const LockNews& news) {
+    return locks_.take_remaining(tracee_, news);
+  }
+  Result<> let_go();
 
  private:
   Result<> enter_directory(Calls& calls, const std::string& path, const Landing& files);
@@ -45,6 +52,7 @@ class Blank {
   Process::State& process_;
   Tracee tracee_;
   Lender lender_;
+  LockHandover locks_;
   std::vector<Range> parked_vdso_;
   Layout early_;
   RebuiltSmaps smaps_;

@@ -22,20 +22,6 @@ std::optional<Inode> inode_at(const std::string& path) {
 
 using Files = std::map<Inode, const File*>;
 
-// Each path as the process knows it, and where the host can reach that file.
-using Ways = std::multimap<std::string, std::string>;
-
-Ways open_for_writing(int pid) {
-  Ways ways;
-  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
-    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
-    struct stat status{};
-    if (lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0)
-      ways.emplace(read_name(pid, link).value_or(""), link);
-  }
-  return ways;
-}
-
 // Processes with one scratch folder have the same notes, such as a keeper and its process.
 class NotesCache {
  public:
@@ -77,6 +63,17 @@ Result<> check_mappings(int other, const Files& ours) {
 }
 
 }  // namespace
+
+Ways open_for_writing(int pid) {
+  Ways ways;
+  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    struct stat status{};
+    if (lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0)
+      ways.emplace(read_name(pid, link).value_or(""), link);
+  }
+  return ways;
+}
 
 Result<> check_unshared(int pid, const std::vector<File>& files) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);

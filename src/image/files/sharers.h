@@ -1,12 +1,18 @@
 // A file that two processes share on one machine would become two files if it travelled.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
 #include "image/files/file.h"
 
 namespace ferry::image {
+
+// Each path as the process knows it, and where the host can reach that file.
+using Ways = std::multimap<std::string, std::string>;
+
+Ways open_for_writing(int pid);
 
 // An error if a process other than `pid` has one of them open for writing, has noted it, or
 // shares its pages while either may write.

@@ -28,6 +28,7 @@ struct Identity {
   std::string host_name;
   std::string scratch_path;  // where the process sees its scratch folder
   ClockOffsets clocks;
+  Duration started{};  // Unix time
 };
 
 // What the kernel lays out an address space by. A keeper that gets these as its two arguments

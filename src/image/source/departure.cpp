@@ -6,6 +6,7 @@
 #include "base/catching.h"
 #include "base/check.h"
 #include "image/descriptors/locks.h"
+#include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/pages.h"
@@ -30,6 +31,7 @@ constexpr Duration between_looks = 10ms;
 constexpr int stops_for_lasting_locks = 4;
 constexpr int stops_for_passing_locks = 48;
 constexpr Duration lock_patience = 1s;
+constexpr Duration disputed_lock_patience = 5s;
 
 // A smaller process is not worth the wait.
 constexpr std::uint64_t precopy_bytes_min = 16 * mebibyte;
@@ -76,7 +78,8 @@ struct Departure::State {
 
   // Outside any critical section, and holding no lock that another process wants.
   Result<> stop_between_locks() {
-    const Instant deadline = Clock::now() + lock_patience;
+    const Instant first = Clock::now();
+    bool disputed = process.has_lock_waiter.exchange(false);
     for (int stops = 1;; ++stops) {
       const Instant began = Clock::now();
       FERRY_TRY(stop());
@@ -84,9 +87,14 @@ struct Departure::State {
       const Locking locking = locks.locking_of(process.kept->pid());
       if (locking == Locking::none) return {};
       const bool lasting = locking == Locking::lasting && stops >= stops_for_lasting_locks;
-      const bool overdue = Clock::now() > deadline && (lasting || stops >= stops_for_passing_locks);
-      if ((lasting || overdue) && !FERRY_TRY(has_disputed_lock(process.kept->pid()))) return {};
-      if (overdue) return fail("it holds a file lock that another process waits for");
+      const Duration waited = Clock::now() - first;
+      const bool last_stop = waited > disputed_lock_patience;
+      const bool overdue = waited > lock_patience && stops >= stops_for_passing_locks;
+      if (disputed ? last_stop : lasting || overdue) {
+        disputed = FERRY_TRY(has_disputed_lock(process.kept->pid()));
+        if (!disputed) return {};
+        if (last_stop) return fail_transient("it holds a file lock that another process waits for");
+      }
       frozen->thaw();
       // On a crowded node it needs as long to get a CPU again.
       std::this_thread::sleep_for(std::clamp<Duration>(stopping_time, 1ms, 100ms));
@@ -231,6 +239,19 @@ Result<> Departure::freeze() {
   return outcome;
 }
 
+SharedFiles Departure::shared_files(std::span<const int> neighbours) const {
+  const Process::State& process = state_->process;
+  SharedFiles files{.unlocked_nfs_writes = unlocked_nfs_writes(process.kept->pid(), neighbours,
+                                                               process.identity->started)};
+  if (!state_->image) return files;
+  for (const Descriptor& descriptor : state_->image->belongings.descriptors) {
+    for (const Lock& lock : descriptor.locks) {
+      if (lock.needs_fence()) files.locked[lock.path] = lock.inode;
+    }
+  }
+  return files;
+}
+
 Result<> Departure::send(Streams streams) {
   FERRY_CHECK(state_->image && !streams.empty());
   const int pid = state_->process.kept->pid();
@@ -243,6 +264,15 @@ Result<> Departure::send(Streams streams) {
   const Ranges given_up = FERRY_TRY(state_->send_memory(streams));
   FERRY_TRY(state_->files->check_unchanged(request));
   return send_message(stream, given_up);
+}
+
+bool Departure::unlock() {
+  State& state = *state_;
+  FERRY_CHECK(state.image);
+  const auto release = [&] {
+    return release_visible_locks(state.frozen->tracee(), state.image->belongings.descriptors);
+  };
+  return state.tracer->run(release).value_or(false);
 }
 
 void Departure::thaw() {

@@ -41,8 +41,9 @@ void Destination::on_received(Instant now, std::string warning) {
   announce(Step::ready, now);
 }
 
-void Destination::on_running(std::uint32_t control_messages, Instant now) {
+void Destination::on_running(std::uint32_t control_messages, Instant now, std::string warning) {
   if (step_ != Step::committed) return;
+  warning_ = std::move(warning);
   control_messages_ += control_messages;
   announce(Step::running, now);
 }
@@ -141,7 +142,7 @@ void Destination::tell_state() {
     case Step::committed:
       return tell_source(Committed{});
     case Step::running:
-      return tell_source(Running{control_messages_ + 1});
+      return tell_source(Running{control_messages_ + 1, warning_});
     case Step::conceded:
       return tell_source(concession_);
     default:

@@ -38,7 +38,8 @@ class Destination {
   void on_streams_open(Instant now);
   void on_stream_broken(std::string reason, Instant now);
   void on_received(Instant now, std::string warning = "");
-  void on_running(std::uint32_t control_messages, Instant now);  // those that resuming caused
+  void on_running(std::uint32_t control_messages, Instant now,
+                  std::string warning = {});  // those that resuming caused
   void receive(NodeId from, const ToDestination& message, Instant now);
   void tick(Instant now);
 

@@ -103,6 +103,7 @@ struct Committed {};
 
 struct Running {
   std::uint32_t control_messages = 0;  // those that the source does not count itself
+  std::string warning;                 // includes that of Ready
 };
 
 struct FromDestination {

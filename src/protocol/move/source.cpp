@@ -127,6 +127,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                  [&](const Committed&) { relinquish(now); },
                  [&](const Running& running) {
                    outcome_.control_messages += running.control_messages;
+                   if (!running.warning.empty()) outcome_.warning = running.warning;
                    confirm(now);
                  },
              },

@@ -25,6 +25,11 @@ ready(); input(); print('runs on'))",
     return attempt.commit();
   }
 
+  static bool takes_write_lock(const Fd& file) {
+    const struct flock whole{F_WRLCK};
+    return fcntl(file.get(), F_OFD_SETLK, &whole) == 0;
+  }
+
   Folder folder;
   std::string path = folder.path + "/locked";
 };
@@ -48,6 +53,50 @@ TEST_F(Locks, ChangeBesideALockedPartIsNoHarm) {
   Hosted hosted = hold(mebibyte, "4 << 20, 100");
   must(move_while_another_writes(hosted, 4 * mebibyte + 100));
   EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
+TEST_F(Locks, AppendingIsOnlyWarnedOf) {
+  for (const off_t size : {0 * mebibyte, mebibyte, 100 * gibibyte}) {
+    Hosted hosted = hold(size, "0");
+    Move attempt(hosted);
+    must(attempt.copy(Route()));
+    must(write_all(must(open_file(path, O_WRONLY | O_APPEND)).get(), as_bytes("line\n")));
+    must(attempt.commit());
+    EXPECT_THAT(attempt.arrival->warning(), HasSubstr("appended to " + path));
+  }
+}
+
+TEST_F(Locks, ChangeByAnotherRankProvesNothing) {
+  Hosted hosted = hold(mebibyte, "0");
+  Move attempt(hosted);
+  attempt.lock_news.written_by_other_ranks = {path};
+  must(attempt.copy(Route()));
+  folder.write("locked", "by a rank that takes no lock");
+  must(attempt.commit());
+  EXPECT_EQ(attempt.arrival->warning(), "");
+}
+
+TEST_F(Locks, ProcessThatTakesTheLockInTheGapIsNoticed) {
+  Hosted hosted = hold(0, "0");
+  Move attempt(hosted);
+  must(attempt.copy(Route()));
+  must(attempt.arrival->publish());
+  attempt.lock_news.source_unlocked = attempt.departure.unlock();
+  const Fd intruder = must(open_file(path, O_RDWR));
+  ASSERT_TRUE(takes_write_lock(intruder));
+  EXPECT_THAT(error_of(attempt.finish()), HasSubstr("outside the job took the lock on " + path));
+}
+
+TEST_F(Locks, SharedLockIsNeverFree) {
+  Hosted hosted = python(fmt::format(
+      "file = open('{}', 'w+'); fcntl.lockf(file, fcntl.LOCK_SH); ready(); input()", path));
+  Move attempt(hosted);
+  must(attempt.copy(Route()));
+  EXPECT_TRUE(attempt.departure.shared_files({}).locked.empty());
+  must(attempt.arrival->publish());
+  attempt.lock_news.source_unlocked = attempt.departure.unlock();
+  EXPECT_FALSE(takes_write_lock(must(open_file(path, O_RDWR))));
+  must(attempt.finish());
 }
 
 TEST_F(Locks, ProcessIsFrozenOutsideItsCriticalSections) {

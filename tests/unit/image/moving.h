@@ -83,9 +83,15 @@ struct Move {
 
   Result<> commit() {
     FERRY_TRY(arrival->publish());
+    lock_news.source_unlocked = departure.unlock();
+    return finish();
+  }
+
+  // What follows the release of the source's locks.
+  Result<> finish() {
     source.process.reset();
     destination.unread = source.unread + must(read_to_end(source.output.get()));
-    destination.process = FERRY_TRY(arrival->release());
+    destination.process = FERRY_TRY(arrival->release(lock_news));
     source = std::move(destination);
     return {};
   }
@@ -94,6 +100,7 @@ struct Move {
   Hosted destination;
   Departure departure;
   std::unique_ptr<Arrival> arrival;
+  LockNews lock_news;
 };
 
 inline void move(Hosted& hosted, const Route& route = Route()) {

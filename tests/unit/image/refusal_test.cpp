@@ -125,7 +125,8 @@ TEST(Refusals, LockThatAnotherProcessWaitsFor) {
 TEST(Refusals, NoReleaseIfALockedFileChangedInTheGap) {
   const Folder folder;
   Hosted hosted = python(fmt::format(
-      "file = open('{}/lock', 'w'); fcntl.lockf(file, fcntl.LOCK_EX){}", folder.path, runs_on));
+      "file = open('{}/lock', 'w'); file.truncate(1); fcntl.lockf(file, fcntl.LOCK_EX){}",
+      folder.path, runs_on));
   Move attempt(hosted);
   must(attempt.copy(Route()));
   folder.write("lock", "slipped in");

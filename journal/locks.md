@@ -1,0 +1,84 @@
+# File locks, and writers of one NFS file
+
+No kernel hands a lock from one process to another. The source must release an exclusive lock before the
+destination can take it, and a third process can get in between.
+
+## The first design, and how it failed
+
+It had three guards, of which the first two remain.
+
+1. A rank inside a critical section is thawed, and stopped again a millisecond later, for up to a
+   second. A lock counts as lasting, and gets only four stops, if 20 looks before the freeze all saw it.
+   A write lock on a part of a file never does: that is MPI-IO's, and a busy rank is nearly always in one.
+   An earlier version stopped a rank only four times, and froze one that spent three quarters of its time in sections of 30 ms inside one.
+2. If another process on the node waits for the lock, the rank is not moved.
+3. What is locked was compared between the freeze and the taking of the lock. A difference stopped the job.
+
+Eight ranks that counted in one SQLite file lost 12 of 121 updates. SQLite's waiters poll, so the kernel lists none, and
+its lock is on a byte past the file's end, so the comparison saw nothing. The comparison also erred the other way: locks are
+advisory, and a rank that held `flock` on a log was stopped for the lines that other ranks appended.
+
+## Options
+
+| Option | |
+|---|---|
+| Refuse if another rank has the file open | Refuses SQLite and the log, and misses a rank that opens the file in the gap |
+| Never leave it free: downgrade to a read lock, share that, upgrade | Keeps out every writer, outside the job too, but lets readers in. A descriptor opened for writing alone cannot take a POSIX read lock, and `open(name, "w")` is the usual idiom |
+| Hand over the range in two halves | SQLite's lock is one byte, and `flock` has no range |
+| A marker lock on the file's last byte, which lock calls test | No messages, but a round trip to the server in each lock call of MPI-IO. On NFS `flock` covers that byte |
+| Stop all other ranks by ptrace for the commit | Sees raw system calls, but not children, and collides with those ranks' own moves |
+| Let the call succeed, and undo it if a fence is up | The caller's earlier locks in that range are unknown by then |
+| **Make lock calls wait at a gate, and close all gates first** | Kept. It needs nothing of the file system that holds the file |
+
+All but the last were only reasoned about.
+
+## The gate
+
+The agent must know that no lock call is under way and that none can begin. A counter in shared memory would stay raised when
+a child is killed in a call. So the gate is itself a lock, on one byte of a file in the rank's `TMPDIR`: shared during each
+lock call, exclusive for the agent. The kernel does the counting, children find it, and a rank that is frozen inside a call
+takes its share along like any other lock. The byte's offset is the inode number, so other files are not held up.
+
+A rank that waits in the kernel for the lock keeps the gate open, and would be given the lock in the gap. The move is aborted
+then, and its next freeze waits up to 5 s for the end of the critical section. Turning each wait into polling would avoid that, but
+would change the order and the speed of locking in jobs that never move.
+
+## The protocol
+
+A first draft carried fences in the tree's reports and bulletins. The root then had to work out, from reports of different
+ages, whether a rank in mid-move would be covered wherever it ended up. That took 110 lines and was hard to believe. Two changes removed it:
+
+- A fence belongs to a rank, not to a node, and goes into the rank's luggage. Once a node has answered for a rank, the answer stays true.
+- The luggage is the last thing that a move sends, and waits for the mover's own fence. So the vote needs no change, and
+  a rank that is packed, and can take no more fences, waits for nobody. Two holders that move together cannot block each other.
+
+The source asks the nodes directly, while the state is copied. The price is three messages for each node with ranks, and that a
+silent node keeps a holder of an exclusive lock from moving.
+
+A fence has no timeout, because a paused destination can outlast any. It is lifted by the source, or on the root's word
+that the rank has a higher epoch, which a destination reports only once it has the locks.
+
+## Processes outside the job
+
+The source now releases its locks with explicit calls, and then says so. Killing the process, as before, frees the locks only
+after its memory, and an NFS client tells the server later still, so the destination could not tell a slow source from an intruder.
+After that message, a lock that is busy proves one.
+
+The contents are still compared, but from the end of the copy and not from the freeze. A change is no evidence if another
+rank has the file open for writing, which the poll reports. Growth is only a warning: a job script's `>> run.log` must not end a job.
+
+## Two writers of one NFS file
+
+Two ranks on one node wrote separate records of one file. After one had moved, a sixth of the records were lost.
+
+Keeping such ranks together would need one commit for several ranks: between two commits they are parted, and the second may fail.
+So the move is refused, and the work is in not refusing too much.
+
+| Safe use | Told by |
+|---|---|
+| MPI-IO | The file was opened inside `MPI_File_open`. Its locks would not do: ranks that are no aggregators never take one |
+| Locks | Both ranks have passed the gate for it. One is not enough, as the log with rank 0's `flock` shows |
+| Fortran input, opened read-write by every rank | It is older than the rank |
+| A log of a job that spans nodes already | The same poll, without a fence, finds a writer on another node |
+
+Ranks that open a log for each line are not seen. Noting every such open would also refuse ranks that take turns, which is safe.

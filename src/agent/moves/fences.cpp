@@ -1,0 +1,103 @@
+#include "agent/moves/fences.h"
+
+#include "base/log.h"
+#include "base/overloaded.h"
+
+namespace ferry::agent {
+
+Fences::Fences(Context& context, Ranks& ranks, Tree& tree)
+    : context_(context),
+      ranks_(ranks),
+      tree_(tree),
+      polls_(context.incarnation, context.spec.node_count(), context.spec.rank_count()),
+      timer_(context.loop) {
+  context.mesh.subscribe<fence::Message>(
+      net::Topic::fence, [this](NodeId from, const auto& message) { receive(from, message); });
+}
+
+void Fences::start_poll(fence::Question question, const fence::Roster& roster, OnEnd on_end) {
+  on_end_[question.fence.id] = std::move(on_end);
+  polls_.start(std::move(question), roster, Clock::now());
+  act_soon();
+}
+
+std::uint32_t Fences::end_poll(fence::PollId id) {
+  abandon_poll(id);
+  act_soon();
+  return polls_.end(id);
+}
+
+void Fences::adopt(Rank rank, std::span<const fence::Fence> fences) {
+  fenced_.adopt(rank, fences, Clock::now());
+  act_soon();
+}
+
+Fences::Blocking Fences::block_lock_calls(Rank rank, const std::set<std::uint64_t>& inodes) {
+  const auto process = ranks_.process(rank);
+  if (!process) return Blocking::impossible;  // it has not started yet
+  const Result<> blocked = process->block_lock_calls(inodes);
+  if (blocked) return Blocking::done;
+  if (blocked.error().error_number == EAGAIN) return Blocking::in_lock_call;
+  debug("rank {} cannot be put behind a lock fence: {}", rank, blocked.error().message);
+  return Blocking::impossible;
+}
+
+void Fences::receive(NodeId from, const fence::Message& message) {
+  std::visit(Overloaded{
+                 [&](const fence::Question& question) { answer(from, question); },
+                 [&](const fence::Lift& lift) { fenced_.lift(lift.id); },
+                 [&](const fence::Unlocked& unlocked) { on_unlocked(unlocked.move); },
+                 [&](const auto& for_source) { polls_.receive(from, for_source); },
+             },
+             message);
+  act_soon();
+}
+
+void Fences::answer(NodeId from, const fence::Question& question) {
+  const std::vector<protocol::RankReport> hosted = ranks_.reports();
+  fence::Answer answer = fenced_.raise(question.fence, hosted, Clock::now());
+  std::set<std::string> written;
+  for (const protocol::RankReport& report : hosted) {
+    const auto process = ranks_.process(report.rank);
+    if (process && report.rank != question.fence.rank) written.merge(process->written_paths());
+  }
+  std::ranges::copy_if(question.paths, std::back_inserter(answer.written),
+                       [&](const std::string& path) { return written.contains(path); });
+  perform({from, std::move(answer)});
+}
+
+// So that no caller is called back from within.
+void Fences::act_soon() {
+  timer_.after(0s, [this] { act(); });
+}
+
+void Fences::act() {
+  polls_.tick(Clock::now());
+  fenced_.tick(Clock::now());
+  const Instant deadline = std::min(polls_.deadline(), fenced_.deadline());
+  if (deadline != never) timer_.at(deadline, [this] { act(); });
+  for (const auto& action : fenced_.take_actions())
+    std::visit([this](const auto& kind) { perform(kind); }, action);
+  for (const auto& action : polls_.take_actions()) {
+    std::visit(Overloaded{[this](const fence::Send& send) { perform(send); },
+                          [this](const auto& ending) { report(ending.id, ending); }},
+               action);
+  }
+}
+
+void Fences::perform(const fence::Send& send) {
+  if (send.to < context_.spec.node_count())
+    context_.mesh.send(send.to, net::Topic::fence, send.message);
+}
+
+void Fences::perform(fence::FencedRanks::Locate locate) {
+  tree_.locate(locate.rank, [this, locate](Tree::Whereabouts found) {
+    fenced_.on_located(locate.rank, found.location.epoch, found.exited);
+  });
+}
+
+void Fences::report(fence::PollId id, const Ending& ending) {
+  if (const auto waiting = on_end_.extract(id)) waiting.mapped()(ending);
+}
+
+}  // namespace ferry::agent

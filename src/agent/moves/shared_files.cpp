@@ -1,0 +1,78 @@
+#include "agent/moves/shared_files.h"
+
+#include <ranges>
+
+namespace ferry::agent {
+
+SharedFileCheck::~SharedFileCheck() {
+  if (poll_) site_.fences.abandon_poll(*poll_);
+}
+
+// Stand-in nodes on one machine are one NFS client.
+std::vector<int> SharedFileCheck::neighbours() const {
+  const auto& nodes = site_.context.spec.nodes;
+  const bool same_host =
+      nodes[plan_.destination].address.host == nodes[plan_.from.node].address.host;
+  if (same_host || accepted_.has(Loss::nfs_writers)) return {};
+  std::vector<int> pids;
+  for (const protocol::RankReport& report : site_.ranks.reports()) {
+    if (report.rank != plan_.rank && site_.ranks.process(report.rank)) pids.push_back(report.pid);
+  }
+  return pids;
+}
+
+void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinations, OnEnd on_end) {
+  lift_fence();  // that of the inspection has no inodes
+  files_ = std::move(files);
+  roster_.destinations.merge(destinations);
+  if (files_.locked.empty() && files_.unlocked_nfs_writes.empty()) return on_end({});
+  poll_ = site_.issue_seat();
+  fence::Question question{{*poll_, plan_.rank, plan_.from}, files_.unlocked_nfs_writes};
+  for (const auto& [path, inode] : files_.locked) {
+    question.fence.inodes.push_back(inode);
+    question.paths.push_back(path);
+  }
+  site_.fences.start_poll(std::move(question), roster_, [this, on_end](const auto& ending) {
+    on_end(std::visit([this](const auto& poll) { return judge(poll); }, ending));
+  });
+}
+
+void SharedFileCheck::lift_fence() {
+  if (poll_) messages_ += site_.fences.end_poll(*std::exchange(poll_, std::nullopt));
+}
+
+std::vector<std::string> SharedFileCheck::written_by_other_ranks() const {
+  const auto paths = std::views::keys(writers_);
+  return {paths.begin(), paths.end()};
+}
+
+// A file that another node writes too does not rely on one host's cache.
+Result<> SharedFileCheck::judge(const fence::Polls::Complete& poll) {
+  writers_ = poll.writers;
+  for (const std::string& path : files_.unlocked_nfs_writes) {
+    const auto nodes = writers_.find(path);
+    if (nodes != writers_.end() && nodes->second != std::set{plan_.from.node}) continue;
+    return accepted_.check(Loss::nfs_writers,
+                           "it and another rank on its node write {} on NFS without locks, and "
+                           "from two nodes they would overwrite each other's records",
+                           path);
+  }
+  return {};
+}
+
+Result<> SharedFileCheck::judge(const fence::Polls::Failed& poll) {
+  if (files_.locked.empty()) {
+    return fail_transient("cannot tell whether rank {} writes {}, because its node does not answer",
+                          poll.rank, files_.unlocked_nfs_writes.front());
+  }
+  const std::string held = fmt::format("it holds a lock on {}{}", files_.locked.begin()->first,
+                                       files_.locked.size() > 1 ? " and other files" : "");
+  if (!poll.in_lock_call) {
+    return fail_transient("{}, and no node has confirmed within {} s that rank {} is kept from it",
+                          held, fence::Polls::silence_patience / 1s, poll.rank);
+  }
+  if (const auto process = site_.ranks.process(plan_.rank)) process->note_lock_waiter();
+  return fail_transient("{}, and rank {} waits for a lock there", held, poll.rank);
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,51 @@
+// Asks the job about the files that a leaving rank shares with other ranks: raises a lock fence for
+// its exclusive locks, and refuses to part the only writers of an NFS file.
+#pragma once
+
+#include "agent/moves/site.h"
+#include "image/transfer.h"
+#include "protocol/move/source.h"
+
+namespace ferry::agent {
+
+class SharedFileCheck {
+ public:
+  using OnEnd = std::function<void(Result<>)>;
+
+  SharedFileCheck(Site& site, move::Source::Plan plan, fence::Roster roster,
+                  AcceptedLosses accepted)
+      : site_(site),
+        plan_(std::move(plan)),
+        roster_(std::move(roster)),
+        accepted_(std::move(accepted)) {}
+  SharedFileCheck(const SharedFileCheck&) = delete;
+  ~SharedFileCheck();
+
+  // The pids of the ranks that this one may not be parted from if they write one NFS file.
+  std::vector<int> neighbours() const;
+
+  // Once after the inspection, and once after the freeze. With nothing to ask it ends at once.
+  // `destinations` are those of the node's moves.
+  void start(image::SharedFiles files, std::set<NodeId> destinations, OnEnd on_end);
+
+  // When the rank is known to hold its locks, here or at the destination.
+  void lift_fence();
+
+  std::vector<std::string> written_by_other_ranks() const;  // of its locked files
+  std::uint32_t messages() const { return messages_; }
+
+ private:
+  Result<> judge(const fence::Polls::Complete& poll);
+  Result<> judge(const fence::Polls::Failed& poll);
+
+  Site& site_;
+  move::Source::Plan plan_;
+  fence::Roster roster_;
+  AcceptedLosses accepted_;
+  image::SharedFiles files_;
+  std::optional<fence::PollId> poll_;
+  fence::Writers writers_;
+  std::uint32_t messages_ = 0;
+};
+
+}  // namespace ferry::agent

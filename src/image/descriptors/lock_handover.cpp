@@ -1,0 +1,145 @@
+#include "image/descriptors/lock_handover.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/kernel_time.h"
+#include "image/descriptors/locks.h"
+#include "image/proc.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+namespace {
+
+using Contents = LockHandover::Contents;
+
+// An NFS server keeps the locks of a machine that has gone silent for 90 s.
+constexpr Duration lock_timeout = 120s;
+
+// For a source that may be dead, and whose shared locks would be in the way only of an upgrade.
+constexpr Duration shared_lock_patience = 1s;
+
+// A larger range that is locked to the file's end is guarded by the file's size and time.
+constexpr std::int64_t digested_bytes_max = 64 * mebibyte;
+
+// Bytes past the file's end count as zeros, which they become when another process writes further
+// on.
+Result<std::uint64_t> digest_range(int file, std::int64_t start, std::uint64_t size) {
+  std::uint64_t digest = 0;
+  Bytes buffer;
+  for (std::uint64_t done = 0; done < size; done += buffer.size()) {
+    buffer.assign(std::min(size - done, block_bytes_max), std::byte{});
+    const auto count = pread(file, buffer.data(), buffer.size(), start + static_cast<off_t>(done));
+    if (count < 0) return fail_errno("cannot read a locked file");
+    if (count == 0) break;
+    const bool blank = std::ranges::count(buffer, std::byte{}) == std::ssize(buffer);
+    if (!blank) digest = digest_of(buffer, digest + done);
+  }
+  return digest;
+}
+
+// A write within the same tick of the file system's clock would leave the time as it is, so before
+// the gap that tick is waited out. Lustre's lasts a second.
+std::uint64_t digest_time(const struct stat& status, const std::optional<Contents>& before) {
+  if (before && status.st_size > before->file_bytes) return before->digest;
+  if (!before) std::this_thread::sleep_for(status.st_mtim.tv_nsec == 0 ? 1010ms : 10ms);
+  return digest_of(encode(to_duration(status.st_mtim)));
+}
+
+// What has been appended since `before` is left out of the digest.
+Result<Contents> read_contents(int pid, int number, const Lock& lock,
+                               const std::optional<Contents>& before = {}) {
+  const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+  struct stat status{};
+  if (stat(link.c_str(), &status) != 0) return fail_errno("cannot look at {}", lock.path);
+  if (!S_ISREG(status.st_mode)) return Contents{};
+  const Fd file = FERRY_TRY(open_file(link, O_RDONLY));
+  // Opening has made a networked file system fetch the size afresh.
+  if (fstat(file.get(), &status) != 0) return fail_errno("cannot look at {}", lock.path);
+  // Others may write beside a locked part, so there the file's size and time say nothing.
+  if (lock.length != 0)
+    return Contents{0, FERRY_TRY(digest_range(file.get(), lock.start, lock.length))};
+  const std::int64_t end = std::max(lock.start, status.st_size);
+  const std::int64_t size = (before ? before->file_bytes : end) - lock.start;
+  if (lock.start == 0 && size > digested_bytes_max)
+    return Contents{end, digest_time(status, before)};
+  return Contents{end, FERRY_TRY(digest_range(file.get(), lock.start, size))};
+}
+
+// False if another process holds it.
+Result<bool> try_lock(Tracee& blank, int number, const Lock& lock) {
+  Calls calls(blank);
+  add_lock_call(calls, number, lock, lock.exclusive ? F_WRLCK : F_RDLCK);
+  const auto taken = calls.run();
+  if (taken) return true;
+  if (taken.error().error_number == EAGAIN || taken.error().error_number == EACCES) return false;
+  return fail("at the destination: {}", taken.error().message);
+}
+
+void pause_briefly(Instant began) {
+  std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - began) / 32, 20us, 10ms));
+}
+
+Result<> await_lock(Tracee& blank, int number, const Lock& lock, const LockNews& news,
+                    Instant began) {
+  for (;; pause_briefly(began)) {
+    const bool should_be_free = news.source_unlocked;
+    if (FERRY_TRY(try_lock(blank, number, lock))) return {};
+    if (should_be_free) {
+      return fail("a process outside the job took the lock on {} while it passed between hosts",
+                  lock.path);
+    }
+    if (Clock::now() - began > lock_timeout)
+      return fail("{} was still locked after {} s", lock.path, lock_timeout / 1s);
+  }
+}
+
+}  // namespace
+
+Result<> LockHandover::take_available(Tracee& blank, const std::vector<Descriptor>& descriptors) {
+  for (const Descriptor& descriptor : descriptors) {
+    for (const Lock& lock : descriptor.locks) {
+      if (FERRY_TRY(try_lock(blank, descriptor.number, lock))) {
+        shares_with_source_ |= lock.visible_to_others && !lock.exclusive;
+      } else if (lock.needs_fence()) {
+        const Contents before = FERRY_TRY(read_contents(blank.pid(), descriptor.number, lock));
+        remaining_.push_back({descriptor.number, lock, before});
+      } else {
+        return fail_transient("another process has locked {} at the destination", lock.path);
+      }
+    }
+  }
+  return {};
+}
+
+// Logs are commonly appended to by processes that take no lock, so growth proves nothing.
+Result<std::string> LockHandover::take_remaining(Tracee& blank, const LockNews& news) const {
+  const Instant began = Clock::now();
+  for (const auto& [number, lock, before] : remaining_)
+    FERRY_TRY(await_lock(blank, number, lock, news, began));
+  std::string warning;
+  for (const auto& [number, lock, before] : remaining_) {
+    if (std::ranges::count(news.written_by_other_ranks, lock.path) > 0) continue;
+    const Result<Contents> after = read_contents(blank.pid(), number, lock, before);
+    if (after && (after->digest != before.digest || after->file_bytes < before.file_bytes))
+      return fail("another process changed {} while its lock passed between hosts", lock.path);
+    if (!after) {
+      warning =
+          fmt::format("cannot tell whether {} changed while its lock passed between hosts: {}",
+                      lock.path, after.error().message);
+    } else if (after->file_bytes > before.file_bytes) {
+      warning = fmt::format("another process appended to {} while its lock passed between hosts",
+                            lock.path);
+    }
+  }
+  while (shares_with_source_ && !news.source_unlocked &&
+         Clock::now() - began < shared_lock_patience) {
+    pause_briefly(began);
+  }
+  return warning;
+}
+
+}  // namespace ferry::image

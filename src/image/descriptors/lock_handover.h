@@ -1,0 +1,43 @@
+// Takes a process's file locks at the destination.
+//
+// Shared locks, and locks on files that the source does not see, are taken before the commit. An
+// exclusive lock on a file that both hosts see can be taken only when the source has released it,
+// and no kernel hands it over. The host keeps the other ranks out of that gap with a lock fence.
+// For any other process the gap is kept short, and one that got in is detected.
+#pragma once
+
+#include <set>
+
+#include "image/descriptors/descriptor.h"
+#include "image/trace/tracee.h"
+#include "image/transfer.h"
+
+namespace ferry::image {
+
+// Only for use on a Tracer's thread.
+class LockHandover {
+ public:
+  // Before the commit, and after the last close in the process, which would drop POSIX locks.
+  Result<> take_available(Tracee& blank, const std::vector<Descriptor>& descriptors);
+
+  // After the commit. Returns a warning, or an empty text.
+  Result<std::string> take_remaining(Tracee& blank, const LockNews& news) const;
+
+  // What a locked range held before the gap.
+  struct Contents {
+    std::int64_t file_bytes = 0;
+    std::uint64_t digest = 0;
+  };
+
+ private:
+  struct Remaining {
+    int number = 0;
+    Lock lock;
+    Contents before;
+  };
+
+  std::vector<Remaining> remaining_;
+  bool shares_with_source_ = false;  // some lock is held by both copies
+};
+
+}  // namespace ferry::image

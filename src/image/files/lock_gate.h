@@ -1,0 +1,29 @@
+// The host's side of lock_gate_file.h.
+#pragma once
+
+#include <set>
+
+#include "base/fd.h"
+#include "image/files/lock_gate_file.h"
+
+namespace ferry::image {
+
+// Dropping it lets all calls go on.
+class LockGate {
+ public:
+  // Makes lock calls wait on these files, and on no others. After an error nothing has changed; the
+  // error number is EAGAIN if a call on one of them is under way.
+  Result<> block(const std::string& scratch_folder, const std::set<std::uint64_t>& inodes);
+
+ private:
+  Result<> add(std::uint64_t inode);
+  void keep_only(const std::set<std::uint64_t>& inodes);
+
+  Fd file_;  // open while anything is blocked
+  std::set<std::uint64_t> blocked_;
+};
+
+// Whether the process is known to have used this file in that way.
+bool has_coordinated(int pid, std::uint64_t inode, Coordination kind);
+
+}  // namespace ferry::image

@@ -1,0 +1,62 @@
+// A lock fence keeps the other ranks of the job from making lock calls on some files, while a
+// moving rank's exclusive locks on them belong to neither of its copies.
+//
+// The source polls the nodes while its frozen copy still holds the locks, and finishes the copy
+// only when every rank is behind the fence. A fence belongs to the rank that it holds back, and
+// moves with that rank. It never expires: it is lifted only on proof that the locks are held again.
+//
+// These messages go on Topic::fence. Any of them may be lost, repeated or delayed.
+#pragma once
+
+#include "protocol/move/messages.h"
+
+namespace ferry::protocol::fence {
+
+using PollId = move::Seat;
+
+struct Fence {
+  PollId id;
+  Rank rank = 0;  // that moves
+  Location from;
+  std::vector<std::uint64_t> inodes;
+};
+
+// ---- From the source.
+
+// With no inodes in its fence, it only asks who writes to the files.
+struct Question {
+  Fence fence;
+  std::vector<std::string> paths;
+};
+
+struct Lift {
+  PollId id;
+};
+
+// To the destination, once the source's copy has released its locks.
+struct Unlocked {
+  move::MoveId move;
+};
+
+// ---- To the source.
+
+struct Answer {
+  PollId id;
+  std::vector<Rank> fenced;          // or exited
+  std::vector<Rank> in_lock_call;    // on one of the files, so that they cannot be fenced now
+  std::vector<std::string> written;  // of the paths, those that another rank has open for writing
+};
+
+// Answered with Lift, or not at all.
+struct IsLifted {
+  PollId id;
+};
+
+using Message = std::variant<Question, Lift, Unlocked, Answer, IsLifted>;
+
+struct Send {
+  NodeId to = 0;
+  Message message;
+};
+
+}  // namespace ferry::protocol::fence

@@ -1,0 +1,109 @@
+#include "protocol/fence/polls.h"
+
+namespace ferry::protocol::fence {
+
+Roster roster_of(std::span<const NodeView> nodes) {
+  Roster roster;
+  for (const auto& [report, in_touch] : nodes) {
+    for (const RankReport& rank : report.ranks) {
+      if (rank.exited) roster.exited.push_back(rank.rank);
+    }
+    const bool has_ranks = std::ranges::count(report.ranks, false, &RankReport::exited) > 0;
+    if (has_ranks) roster.hosts.push_back(report.node);
+    for (const MoveReport& move : report.moves) roster.destinations.insert(move.destination);
+  }
+  return roster;
+}
+
+void Polls::start(Question question, const Roster& roster, Instant now) {
+  const PollId id = question.fence.id;
+  Poll& poll = polls_[id] = {std::move(question), now};
+  for (Rank rank = 0; rank < rank_count_; ++rank) poll.missing.insert(rank);
+  for (const Rank rank : roster.exited) poll.missing.erase(rank);
+  poll.missing.erase(poll.question.fence.rank);
+  poll.destinations = roster.destinations;
+  poll.retry.start(now);
+  complete_if_all_answered(poll);
+  if (!poll.is_asking()) return;
+  for (const NodeId node : roster.hosts) ask(poll, node);
+}
+
+std::uint32_t Polls::end(PollId id) {
+  auto ended = polls_.extract(id);
+  if (!ended) return 0;
+  Poll& poll = ended.mapped();
+  if (poll.question.fence.inodes.empty()) return poll.messages;
+  poll.holders.merge(poll.unfinished);
+  for (const NodeId node : poll.holders) actions_.emplace_back(Send{node, Lift{id}});
+  return poll.messages + poll.holders.size();
+}
+
+void Polls::receive(NodeId from, const Answer& answer) {
+  const auto found = polls_.find(answer.id);
+  if (found == polls_.end()) return;
+  Poll& poll = found->second;
+  ++poll.messages;
+  if (answer.in_lock_call.empty()) poll.unfinished.erase(from);
+  if (!answer.fenced.empty()) poll.holders.insert(from);
+  if (!poll.is_asking()) return;
+  for (const std::string& path : answer.written) poll.writers[path].insert(from);
+  for (const Rank rank : answer.in_lock_call) {
+    if (poll.missing.contains(rank)) poll.in_lock_call.insert(rank);
+  }
+  for (const Rank rank : answer.fenced) {
+    poll.missing.erase(rank);
+    poll.in_lock_call.erase(rank);
+  }
+  complete_if_all_answered(poll);
+}
+
+// A node that has restarted does not know how the moves of its earlier life have ended.
+void Polls::receive(NodeId from, const IsLifted& query) {
+  if (const auto found = polls_.find(query.id); found != polls_.end()) {
+    ++found->second.messages;
+    found->second.holders.insert(from);  // a fenced rank may have moved there
+  } else if (query.id.incarnation == self_) {
+    actions_.emplace_back(Send{from, Lift{query.id}});
+  }
+}
+
+void Polls::tick(Instant now) {
+  for (auto& [id, poll] : polls_) {
+    if (poll.retry.fires(now)) ask_again_or_fail(poll, now);
+  }
+}
+
+Instant Polls::deadline() const {
+  Instant first = never;
+  for (const auto& [id, poll] : polls_) first = std::min(first, poll.retry.due());
+  return first;
+}
+
+void Polls::ask(Poll& poll, NodeId node) {
+  ++poll.messages;
+  poll.unfinished.insert(node);
+  actions_.emplace_back(Send{node, poll.question});
+}
+
+void Polls::ask_again_or_fail(Poll& poll, Instant now) {
+  if (!poll.in_lock_call.empty() && now - poll.began >= lock_call_patience)
+    return fail(poll, *poll.in_lock_call.begin());
+  if (now - poll.began >= silence_patience) return fail(poll, *poll.missing.begin());
+  for (NodeId node = 0; node < node_count_; ++node) {
+    const bool likely = poll.unfinished.contains(node) || poll.destinations.contains(node);
+    if (likely || now - poll.began >= ask_all_after) ask(poll, node);
+  }
+}
+
+void Polls::complete_if_all_answered(Poll& poll) {
+  if (!poll.missing.empty()) return;
+  poll.retry.stop();
+  actions_.emplace_back(Complete{poll.question.fence.id, std::move(poll.writers)});
+}
+
+void Polls::fail(Poll& poll, Rank rank) {
+  poll.retry.stop();
+  actions_.emplace_back(Failed{poll.question.fence.id, rank, poll.in_lock_call.contains(rank)});
+}
+
+}  // namespace ferry::protocol::fence

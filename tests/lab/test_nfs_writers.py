@@ -1,0 +1,65 @@
+"""Ranks that write one NFS file are parted only if that is safe between two clients."""
+
+import pytest
+
+from harness.scripted_ranks import ScriptedRanks
+
+APPEND = "file = open('log', 'a')"
+APPEND_LOCKED = "; fcntl.flock(file, fcntl.LOCK_EX); file.write('x'); file.flush(); fcntl.flock(file, fcntl.LOCK_UN)"
+
+
+def start(ferry, hosts, folder, *layout):
+    orders = ferry.make_folder(ferry.root / "orders")
+    return ScriptedRanks(orders, lambda *words: hosts.start(*layout, *words, cwd=folder))
+
+
+def refusal(ranks, *options):
+    """Of a move of rank 1 to host1, or an empty text."""
+    answer = ranks.job.ferry("move", 1, "--to", "host1", "--json", *options).json()
+    assert answer["moves"][-1]["outcome"] in ("refused", "planned", "committed")
+    return answer["moves"][-1]["reason"]
+
+
+def on_both(ranks, statements):
+    orders = [ranks.begin(rank, statements) for rank in (0, 1)]
+    assert [ranks.result_of(order) for order in orders] == ["None"] * 2
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_only_unsafe_writers_are_refused(ferry, site, version):
+    hosts = site(2)
+    folder, unlocked_folder = hosts.nfs(version), hosts.nfs(3, "nolock")
+    hosts.shell("head", "echo 1 >input; touch -d yesterday input", cwd=hosts.exported)
+    ranks = start(ferry, hosts, folder, "-n", 2, "--spares", 1)
+
+    def check(statements, refused):
+        on_both(ranks, statements)
+        assert ("--accept nfs-writers" in refusal(ranks, "--dry-run")) == refused, statements
+        assert refused or refusal(ranks, "--dry-run") == ""
+
+    check("file = open('input', 'r+')", False)
+    check("file = open(f'own{rank}', 'w')", False)
+    check("file = os.fdopen(os.open('records', os.O_RDWR | os.O_CREAT), 'r+'); os.pwrite(file.fileno(), b'x', rank)", True)
+    check(APPEND, True)
+    check("if rank == 0: fcntl.flock(file, fcntl.LOCK_EX); fcntl.flock(file, fcntl.LOCK_UN)", True)
+    check(APPEND + APPEND_LOCKED, False)
+    check(f"file = open('{unlocked_folder}/other', 'a')" + APPEND_LOCKED, True)
+    check("file = sqlite3.connect('base', timeout=600); file.execute(f'create table t{rank} (n)')", False)
+    check("file = MPI.File.Open(MPI.COMM_WORLD, 'parallel', MPI.MODE_RDWR | MPI.MODE_CREATE)", False)
+
+    on_both(ranks, "log = open('second', 'a')")
+    assert f"{folder}/second" in refusal(ranks)
+    assert refusal(ranks, "--accept", "nfs-writers") == ""
+    on_both(ranks, "file.Write_at_all(rank, str(rank).encode()); file.Close()")
+    ranks.finish()
+    assert hosts.shell("head", "cat parallel", cwd=hosts.exported) == "01"
+
+
+def test_log_that_another_node_writes_too_is_no_obstacle(ferry, site):
+    hosts = site(2)
+    ranks = start(ferry, hosts, hosts.nfs(4), "-n", 4)
+    on_both(ranks, APPEND)
+    assert "nfs-writers" in refusal(ranks, "--dry-run")
+    ranks.must(3, APPEND)
+    assert refusal(ranks) == ""
+    ranks.finish()
