@@ -33,4 +33,4 @@ a move and 20 after had 125 different pids among 205. The image now carries the 
 namespace can read or write it, so the agent asks the keeper.
 
 Thread ids can now exceed 32,768, which a destination with that `pid_max` cannot give. It refuses while it prepares, and
-names the `sysctl`. That refusal has not been seen to happen: since Linux 6.14 a new namespace has the largest limit whatever the host's.
+names the `sysctl`. Only a unit test with a forged id has met that refusal: since Linux 6.14 a new namespace has the largest limit whatever the host's.

@@ -48,8 +48,9 @@ struct NodeReport {
   std::uint64_t free_memory_bytes = 0;
   std::vector<RankReport> ranks;
   std::vector<MoveReport> moves;
-  std::string suspicion;  // why it seems to hold the job back, if it does
-  bool quitting = false;  // its agent has had SIGTERM
+  std::string suspicion;         // why it seems to hold the job back, if it does
+  bool quitting = false;         // its agent has had SIGTERM
+  bool drain_under_way = false;  // a failed drain leaves the cordon as it is
   bool operator==(const NodeReport&) const = default;
 };
 

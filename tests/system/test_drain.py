@@ -151,6 +151,23 @@ def test_drain_of_a_destination_sends_the_arriving_rank_elsewhere(ferry):
     trial.finish()
 
 
+def test_status_tells_a_drain_that_has_failed_from_one_under_way(ferry):
+    trial = Trial(ferry, "-n 2 --local 3 --spares 1")
+    trial.holds.arm("source.copy")
+    drain = trial.begin("drain", "local0", "--to", "local2")
+    trial.holds.wait("source.copy")
+    assert not trial.job.node("local0")["drain_stopped"]
+    trial.job.kill_node("local2")
+    trial.holds.release("source.copy")
+    assert drain.wait().status == 1
+    node = trial.job.node("local0")
+    assert (node["state"], node["drain_stopped"]) == ("draining", True)
+    assert "the drain of local0 has stopped" in trial.job.ferry("status").ok().stdout
+    trial.job.ferry("undrain", "local0").ok()
+    assert not trial.job.node("local0")["drain_stopped"]
+    trial.finish()
+
+
 def test_drain_outlives_its_command_and_can_be_joined(ferry):
     trial = Trial(ferry, "-n 2 --local 3 --spares 1")
     trial.holds.arm("source.copy")

@@ -122,6 +122,7 @@ void Moves::on_rank_change(Rank rank) {
 
 void Moves::describe(protocol::NodeReport& report) const {
   report.cordon = site_.cordon;
+  report.drain_under_way = std::ranges::any_of(errands_, &Errand::is_drain);
   report.free_slots = bookings_.free_slots();
   report.free_memory_bytes = bookings_.free_memory_bytes();
   for (const auto& [rank, outgoing] : site_.leaving) {

@@ -143,6 +143,22 @@ std::string suspect_lines(const agent::Contact& job, const Overview& overview) {
   return text;
 }
 
+bool has_stopped_draining(const protocol::NodeView& view) {
+  return view.in_touch && view.report.cordon == Cordon::draining && !view.report.drain_under_way;
+}
+
+std::string stopped_drain_line(const agent::Contact& job, const Overview& overview) {
+  std::vector<std::string> names;
+  for (NodeId node = 0; node < job.nodes.size(); ++node) {
+    if (has_stopped_draining(overview.nodes[node])) names.push_back(job.nodes[node].name);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "the drain of {0} has stopped, and `ferry history` says why; `ferry drain {0}` tries again, "
+      "and `ferry undrain {0}` lets ranks in\n",
+      compress_hostlist(names));
+}
+
 std::string must_stay_on_lines(const agent::Contact& job, const Overview& overview) {
   std::map<std::string, std::vector<std::string>> names_by_reason;
   for (NodeId node = 0; node < job.nodes.size(); ++node) {
@@ -166,6 +182,7 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
                     {"pid", view.report.pid},
                     {"ranks", node.ranks},
                     {"must_stay_on", job.nodes[list.size()].why_it_must_stay_on()},
+                    {"drain_stopped", has_stopped_draining(view)},
                     {"in_touch", view.in_touch},
                     {"free_slots", view.report.free_slots},
                     {"free_memory_bytes", view.report.free_memory_bytes}});
@@ -201,7 +218,7 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
          move_lines(job, overview) + suspect_lines(job, overview) +
-         must_stay_on_lines(job, overview);
+         must_stay_on_lines(job, overview) + stopped_drain_line(job, overview);
 }
 
 std::string status_json(const agent::Contact& job, const Overview& overview) {

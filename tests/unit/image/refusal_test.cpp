@@ -107,6 +107,11 @@ std::string refusal_if(const std::function<void(Requirements&)>& change) {
   return error_of(Arrival::prepare(manifest, Hosted().make_berth()));
 }
 
+TEST(Refusals, ThreadIdBeyondPidMax) {
+  EXPECT_THAT(refusal_if([](Requirements& needs) { needs.highest_thread_id = 5'000'000; }),
+              HasSubstr("kernel.pid_max"));
+}
+
 TEST(Refusals, LesserCpu) {
   EXPECT_THAT(refusal_if([](Requirements& needs) { needs.cpu.features.emplace_back("ZZZ"); }),
               HasSubstr("CPU lacks ZZZ"));
