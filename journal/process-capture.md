@@ -104,7 +104,7 @@ It found more that was dropped, and now travels:
 | Scheduling policy | From outside. One that the agent has too is the node's, and stays | `SCHED_DEADLINE`, and a priority that the destination denies |
 
 At first a destination whose kernel lacks guards or seals took the rank without them, since the C library may have set them unasked.
-Now it [refuses, unless the user accepts that](comparing-mappings.md). NUMA policies name the source's nodes, mean nothing certain elsewhere, and stay behind.
+Now it [refuses, unless the user accepts that](comparing-mappings.md). NUMA policies stayed behind too, and [now move](numa.md).
 A small rank's freeze (medians of 60 moves, three runs, on a shared machine) was 16.7 to 17.5 ms before, and 16.6 to 17.3 ms after.
 
 `mlockall(MCL_FUTURE)` travelled too in 3d7175d, and was taken out again. ferry's own rings are made anew after a move, and were then locked:

@@ -42,3 +42,17 @@ through the mapping, and reading a hole allocates it. A large unused one was boo
 
 `mincore` cannot tell a hole from a page in swap. So the source reads `smaps` again afterwards if the host has anything in swap, and
 copies all of a mapping that has a page there.
+
+## A count of zero in smaps proves nothing
+
+The source searched a mapping for pages only if `smaps` counted some. In the lab, one of the first few moves ended in a crash
+inside `dlclose`, at address -0x2a4. That is where glibc's walk over its list of threads arrives from a null link, so a thread's stack had come as zeros.
+
+**Wrong guesses:** the failed `mmap` of hugetlb pages in that test, and the new page tables of sparse blocks. Eight more runs of the test passed.
+A second crash had a stack whose top was aligned to 2 MiB, and so could be a single huge page. Debian's kernel 6.1 leaves such a page out of `smaps`
+while it is inaccessible, and NUMA balancing makes pages inaccessible all the time. With `mprotect` in its place the loss happens on every move.
+No machine with one node or a newer kernel could have shown it.
+
+Every anonymous mapping that is large enough for a huge page is now searched. With `PAGEMAP_SCAN` an empty one costs one call. Older kernels
+read 2 MB of `pagemap` for each GiB of address space. Trusting `smaps` by the kernel's version was rejected, since distributions port such changes back.
+The booking takes the kernel's running total, `RssAnon`, if that is larger than the sum from `smaps`.

@@ -179,7 +179,7 @@ Step times drift too much here to show 2%, so we compared what the kernel counts
 | Faults | | 70 in the first half second | as before |
 
 - **Pages arrived on the wrong NUMA node.** The kernel places a page by the thread that first touches it, and
-  that was the agent's. Its threads now take the nodes of the rank's cores (`memory/near_memory.h`). We saw that the
+  that was the agent's. Its threads now take the nodes of the rank's cores (`numa/near_memory.h`). We saw that the
   writer's policy decides, for 102,400 pages of 102,400, but had no machine with two nodes. An unbound rank
   is not helped, and one that spans nodes gets them interleaved.
 - **A huge page that is written after it was protected is split,** and after an abort stays so until the kernel

@@ -10,8 +10,8 @@
 #include "image/files/client_cache.h"
 #include "image/files/conditional_notes.h"
 #include "image/files/scratch.h"
-#include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
+#include "image/numa/near_memory.h"
 #include "image/proc.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
@@ -66,7 +66,7 @@ struct Arrival::State {
   }
 
   // Takes in whatever comes ahead of the image.
-  Result<Image> await_image(Streams streams) {
+  Result<Image> await_image(Streams streams, const NearMemory& near) {
     Stream& stream = *streams.front();
     for (;;) {
       Stage stage = FERRY_TRY(receive_message<Stage>(stream));
@@ -75,7 +75,7 @@ struct Arrival::State {
         FERRY_TRY(tracer.run([&] { return blank->make_early_room(std::move(*early), *files); }));
         FERRY_TRY(receive_sparse_blocks(stream));
       } else {
-        FERRY_TRY(receive_pages(blank->memory(), streams));
+        FERRY_TRY(receive_pages(blank->memory(), near, streams));
         FERRY_TRY(send_message(stream, true));
       }
     }
@@ -122,8 +122,8 @@ Result<> Arrival::receive(Streams streams) {
   FERRY_CHECK(!streams.empty());
   State& state = *state_;
   Stream& stream = *streams.front();
-  const NearMemory near(state.process->cpus);
-  Image image = FERRY_TRY(state.await_image(streams));
+  const NearMemory near(state.process->cpus, state.blank->node_map());
+  Image image = FERRY_TRY(state.await_image(streams, near));
   FERRY_TRY(receive_folder(
       stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
   revalidate_paths(image.belongings.files);
@@ -131,15 +131,14 @@ Result<> Arrival::receive(Streams streams) {
   FERRY_TRY(renew_conditional_notes(pid(), image.belongings.files, *state.files));
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
   FERRY_TRY(state.receive_sparse_blocks(stream));
-  FERRY_TRY(receive_pages(state.blank->memory(), streams));
+  FERRY_TRY(receive_pages(state.blank->memory(), near, streams));
   const auto given_up = FERRY_TRY(receive_message<Ranges>(stream));
   if (!given_up.empty())
     FERRY_TRY(state.tracer.run([&] { return state.blank->drop_pages(given_up); }));
   FERRY_TRY(
       state.tracer.run([&] { return state.blank->finish(image, *state.files, state.tethers); }));
   FERRY_TRY(restore_file_ids(*state.process, state.blank->memory(), *state.files, image));
-  state.process->warnings.merge(
-      FERRY_TRY(state.tracer.run([&] { return state.blank->compare_memory(image); })));
+  FERRY_TRY(state.tracer.run([&] { return state.blank->compare_memory(image); }));
   FERRY_TRY(state.tracer.run([&] { return state.blank->take_available_locks(image); }));
   // Before the vote, after which its death would stop the job.
   adjust_kill_order(pid(), read_proc(getpid(), "oom_score_adj").value_or("0"));

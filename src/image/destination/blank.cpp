@@ -5,6 +5,7 @@
 
 #include "image/memory/future_locking.h"
 #include "image/memory/sparse_blocks.h"
+#include "image/numa/restore_policies.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"
@@ -13,6 +14,7 @@
 namespace ferry::image {
 
 Result<> Blank::empty(const MemoryNeeds& needs) {
+  node_map_ = NodeMap(needs.topology, read_topology(process_.cpus));
   FERRY_TRY(tracee_.stop());
   FERRY_TRY(tracee_.plant_stub());
   parked_vdso_ = FERRY_TRY(clear_address_space(tracee_));
@@ -66,18 +68,26 @@ Result<> Blank::finish(const Image& image, const Landing& files,
   FERRY_TRY(calls.run());
   FERRY_TRY(memory().store(stub::cpu_times, image.cpu_times));
   FERRY_TRY(restore_threads(image));
+  FERRY_TRY(restore_numa_policies(image));
   FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
   const DescriptorSources sources{tethers, files, now() - image.frozen_at.monotonic};
   return restore_descriptors(tracee_, image.belongings.descriptors, sources, lender_);
 }
 
-Result<Warnings> Blank::compare_memory(const Image& image) {
+Result<> Blank::restore_numa_policies(const Image& image) {
+  PolicyRestorer policies(tracee_, node_map_, image.belongings.layout, process_.warnings);
+  for (std::size_t i = 0; i < image.threads.size(); ++i)
+    FERRY_TRY(policies.restore_thread(host_ids_[i], image.threads[i].numa_policy));
+  return policies.restore_ranges();
+}
+
+Result<> Blank::compare_memory(const Image& image) {
   const Layout& layout = image.belongings.layout;
   const Range vdso{image.landmarks.vdso.address, image.landmarks.vdso.elf.size()};
   const std::string smaps = FERRY_TRY(smaps_.read(tracee_, layout));
-  Warnings warnings = FERRY_TRY(compare_mappings(layout, smaps, vdso, process_.accepted));
-  if (layout.locks_future_mappings) warnings.emplace(future_locking_warning);
-  return warnings;
+  process_.warnings.merge(FERRY_TRY(compare_mappings(layout, smaps, vdso, process_.accepted)));
+  if (layout.locks_future_mappings) process_.warnings.emplace(future_locking_warning);
+  return {};
 }
 
 Result<> Blank::enter_directory(Calls& calls, const std::string& path, const Landing& files) {

@@ -6,7 +6,6 @@
 #include "image/descriptors/table.h"
 #include "image/destination/rebuilt_smaps.h"
 #include "image/image.h"
-#include "image/memory/compare.h"
 
 namespace ferry::image {
 
@@ -25,6 +24,7 @@ class Blank {
 
   // The pages come here.
   const RemoteMemory& memory() const { return tracee_.memory(); }
+  const NodeMap& node_map() const { return node_map_; }
 
   Result<> drop_pages(const Ranges& pages);
   Result<> finish(const Image& image, const Landing& files, const std::vector<Tether>& tethers);
@@ -34,7 +34,7 @@ class Blank {
   }
   // Sets what would have hindered the rebuilding, and compares the result with the image.
   Result<> make_ready(const Image& image);
-  Result<Warnings> compare_memory(const Image& image);
+  Result<> compare_memory(const Image& image);
 
   // After the commit.
   Result<std::string> take_remaining_locks(const LockNews& news) {
@@ -45,6 +45,7 @@ class Blank {
  private:
   Result<> enter_directory(Calls& calls, const std::string& path, const Landing& files);
   Result<> restore_threads(const Image& image);
+  Result<> restore_numa_policies(const Image& image);
   Result<> compare_threads_with(const Image& image);
   Result<> resume_timeouts(const Image& image);
   Duration now() const { return read_clocks(process_.identity->clocks).monotonic; }
@@ -54,6 +55,7 @@ class Blank {
   Lender lender_;
   LockHandover locks_;
   std::vector<Range> parked_vdso_;
+  NodeMap node_map_;
   Layout early_;
   RebuiltSmaps smaps_;
   std::vector<int> host_ids_;

@@ -12,13 +12,34 @@ bool is_changed(std::uint64_t entry) {
   return (entry >> 62) != 0 && (entry >> 61 & 1) == 0 && (entry >> 58 & 1) == 0;
 }
 
+bool is_exclusive(std::uint64_t entry) {
+  return (entry >> 56 & 1) != 0;
+}
+
+Result<Ranges> read_pagemap(int pagemap, Range range, Doubtful doubtful) {
+  Ranges runs;
+  std::vector<std::uint64_t> entries;
+  for (Address page = range.start; page < range.end();) {
+    entries.resize(std::min<std::uint64_t>((range.end() - page) / page_bytes, 16 * kibibyte));
+    const auto size = static_cast<ssize_t>(std::span(entries).size_bytes());
+    if (pread(pagemap, entries.data(), size, static_cast<off_t>(page / page_bytes * 8)) != size)
+      return fail("the process has ended");
+    for (const std::uint64_t entry : entries) {
+      if (is_changed(entry) && (doubtful == Doubtful::included || is_exclusive(entry)))
+        append_page(runs, page);
+      page += page_bytes;
+    }
+  }
+  return runs;
+}
+
 }  // namespace
 
-Result<Ranges> changed_pages(int pagemap, const Ranges& within) {
+Result<Ranges> changed_pages(int pagemap, const Ranges& within, Doubtful doubtful) {
   Ranges pages;
   for (const Range& range : within) {
     auto found = scan_changed_pages(pagemap, range);
-    if (!found) found = read_changed_pages(pagemap, range);
+    if (!found) found = read_pagemap(pagemap, range, doubtful);
     for (const Range& run : FERRY_TRY(std::move(found))) append(pages, run);
   }
   return pages;
@@ -33,19 +54,7 @@ Result<Ranges> scan_changed_pages(int pagemap, Range range) {
 }
 
 Result<Ranges> read_changed_pages(int pagemap, Range range) {
-  Ranges runs;
-  std::vector<std::uint64_t> entries;
-  for (Address page = range.start; page < range.end();) {
-    entries.resize(std::min<std::uint64_t>((range.end() - page) / page_bytes, 16 * kibibyte));
-    const auto size = static_cast<ssize_t>(std::span(entries).size_bytes());
-    if (pread(pagemap, entries.data(), size, static_cast<off_t>(page / page_bytes * 8)) != size)
-      return fail("the process has ended");
-    for (const std::uint64_t entry : entries) {
-      if (is_changed(entry)) append_page(runs, page);
-      page += page_bytes;
-    }
-  }
-  return runs;
+  return read_pagemap(pagemap, range, Doubtful::included);
 }
 
 }  // namespace ferry::image

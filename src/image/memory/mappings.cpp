@@ -44,6 +44,18 @@ bool may_have_guards(const SmapsEntry& entry) {
          (entry.has("nh") && entry.inode == 0 && entry.private_bytes <= stacks_bytes_max);
 }
 
+bool is_anonymous(const SmapsEntry& entry) {
+  return !entry.shared() && (!entry.name.starts_with('/') || entry.name == "/dev/zero" ||
+                             entry.name == "/anon_hugepage (deleted)");
+}
+
+// From Linux 6.1 to 6.5, smaps does not count a transparent huge page that is inaccessible, by
+// mprotect() or for the moment by NUMA balancing. So a count of zero proves nothing where one fits.
+bool may_have_own_pages(const SmapsEntry& entry) {
+  return entry.private_bytes > 0 ||
+         (is_anonymous(entry) && !entry.has("ht") && entry.range.size >= huge_page_bytes);
+}
+
 Mapping shape_of(const SmapsEntry& entry) {
   Mapping mapping{.range = entry.range,
                   .protection = entry.protection(),
@@ -55,7 +67,7 @@ Mapping shape_of(const SmapsEntry& entry) {
   for (const VmFlag& flag : known_vm_flags()) {
     if (flag.advice && entry.has(flag.name)) mapping.advice.push_back(*flag.advice);
   }
-  if (entry.private_bytes > 0) mapping.contents = Contents::changed_pages;
+  if (may_have_own_pages(entry)) mapping.contents = Contents::changed_pages;
   return mapping;
 }
 
@@ -63,11 +75,6 @@ Mapping with_hugetlb_pages(Mapping mapping, const SmapsEntry& entry) {
   if (!entry.has("ht")) return mapping;
   mapping.flags |= MAP_HUGETLB | std::countr_zero(entry.page_size_bytes) << MAP_HUGE_SHIFT;
   return mapping;
-}
-
-bool is_anonymous(const SmapsEntry& entry) {
-  return !entry.shared() && (!entry.name.starts_with('/') || entry.name == "/dev/zero" ||
-                             entry.name == "/anon_hugepage (deleted)");
 }
 
 class MappingSurvey {
@@ -150,6 +157,13 @@ Ranges ranges_of(const Layout& layout) {
   Ranges ranges;
   for (const Mapping& mapping : layout.mappings) append(ranges, mapping.range);
   return ranges;
+}
+
+std::vector<Address> starts_of(const Layout& layout) {
+  std::vector<Address> starts;
+  starts.reserve(layout.mappings.size());
+  for (const Mapping& mapping : layout.mappings) starts.push_back(mapping.range.start);
+  return starts;
 }
 
 std::uint64_t used_bytes_of(const Layout& layout) {

@@ -4,6 +4,7 @@
 #include "base/loss.h"
 #include "image/files/file_table.h"
 #include "image/memory/ranges.h"
+#include "image/numa/policy.h"
 
 namespace ferry::image {
 
@@ -22,7 +23,8 @@ struct Mapping {
   bool may_have_guards = false;
   Ranges guards;  // once they have been sought
   bool may_have_holes = false;
-  Ranges holes;  // likewise
+  Ranges holes;            // likewise
+  NumaPolicy numa_policy;  // known only in the freeze
   Contents contents = Contents::none;
   std::uint64_t used_bytes = 0;  // what its pages will take at the destination
 };
@@ -34,6 +36,7 @@ struct Layout {
   bool locks_future_mappings = false;  // known only in the freeze
 };
 Ranges ranges_of(const Layout& layout);
+std::vector<Address> starts_of(const Layout& layout);
 std::uint64_t used_bytes_of(const Layout& layout);
 
 // An error names a mapping that cannot move. Transient ones are overlooked unless `frozen`.

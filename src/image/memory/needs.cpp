@@ -5,6 +5,7 @@
 
 #include "image/memory/guards.h"
 #include "image/memory/vm_flags.h"
+#include "image/proc.h"
 
 namespace ferry::image {
 
@@ -15,6 +16,12 @@ Protections protections_in(const Layout& layout) {
     found.seals |= has_flag(mapping.vm_flags, "sl");
   }
   return found;
+}
+
+// The kernel's running total has the huge pages that smaps may leave out.
+std::uint64_t memory_to_book(int pid, const Layout& layout) {
+  const std::string status = read_proc(pid, "status").value_or("");
+  return std::max(used_bytes_of(layout), leading_number(value_after(status, "RssAnon")) * kibibyte);
 }
 
 // A kernel that knows the calls accepts them for no bytes.

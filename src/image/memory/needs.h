@@ -17,9 +17,13 @@ Protections protections_in(const Layout& layout);
 // Fails if this host's kernel lacks one of them, unless that is accepted.
 Result<> check_protections(Protections needed, const AcceptedLosses& accepted);
 
+// What the pages of a running process will take.
+std::uint64_t memory_to_book(int pid, const Layout& layout);
+
 struct MemoryNeeds {
   MmapBase mmap_base;
   Protections protections;
+  Topology topology;
 };
 
 }  // namespace ferry::image

@@ -13,10 +13,12 @@ namespace {
 // A block with their contents follows.
 struct Pages {
   Ranges runs;
+  PageNodes nodes;
   std::optional<std::uint64_t> unpacked_digest;  // if that block is packed
 };
 struct Prefault {
   Ranges runs;
+  std::vector<PageNodes> nodes;  // for each batch of them
 };
 struct End {};
 using Message = std::variant<Pages, Prefault, End>;
@@ -38,14 +40,15 @@ Result<> check_pages(const Ranges& runs, std::uint64_t bytes_max) {
 
 class PageReceiver {
  public:
-  PageReceiver(const RemoteMemory& memory, Stream& stream) : memory_(memory), stream_(stream) {}
+  PageReceiver(const RemoteMemory& memory, const NearMemory& near, Stream& stream)
+      : memory_(memory), near_(near), stream_(stream) {}
 
   Result<> run() {
     for (;;) {
       const auto message = FERRY_TRY(receive_message<Message>(stream_));
       if (std::holds_alternative<End>(message)) return {};
       const auto* pages = std::get_if<Pages>(&message);
-      FERRY_TRY(pages != nullptr ? store(*pages) : prefault(std::get<Prefault>(message).runs));
+      FERRY_TRY(pages != nullptr ? store(*pages) : prefault(std::get<Prefault>(message)));
     }
   }
 
@@ -61,14 +64,23 @@ class PageReceiver {
         return fail("the image was damaged on its way: unpacked pages do not match their digest");
     }
     if (contents.size() != size) return fail("the image's pages do not match their list");
+    place_like(pages.nodes);
     return memory_.scatter(pages.runs, contents);
   }
 
-  Result<> prefault(const Ranges& runs) {
-    FERRY_TRY(check_pages(runs, prefault_bytes_max));
+  void place_like(const PageNodes& nodes) {
+    if (nodes != std::exchange(last_nodes_, nodes)) near_.place_like(nodes);
+  }
+
+  Result<> prefault(const Prefault& pages) {
+    FERRY_TRY(check_pages(pages.runs, prefault_bytes_max));
     if (prefault_time_ > prefault_time_max) return {};
     const Instant began = Clock::now();
-    for (const Ranges& batch : cut_into_batches(runs, block_bytes_max)) FERRY_TRY(touch(batch));
+    const std::vector<Ranges> batches = cut_into_batches(pages.runs, block_bytes_max);
+    for (std::size_t i = 0; i < std::min(batches.size(), pages.nodes.size()); ++i) {
+      place_like(pages.nodes[i]);
+      FERRY_TRY(touch(batches[i]));
+    }
     prefault_time_ += Clock::now() - began;
     return {};
   }
@@ -84,7 +96,9 @@ class PageReceiver {
   }
 
   const RemoteMemory& memory_;
+  const NearMemory& near_;
   Stream& stream_;
+  std::optional<PageNodes> last_nodes_;
   Bytes buffer_;
   std::optional<Unpacker> unpacker_;
   Duration prefault_time_{};
@@ -113,6 +127,7 @@ Result<> on_each(Streams streams, const std::function<Result<>(Stream&)>& work) 
 
 Result<> PageSender::read(const RemoteMemory& memory, const Ranges& pages) {
   if (buffer_.size() < size_of(pages)) buffer_.resize(size_of(pages));
+  pid_ = memory.pid();
   return memory.gather(pages, std::span(buffer_).first(size_of(pages)));
 }
 
@@ -134,7 +149,7 @@ Result<> PageSender::send(const Ranges& pages, const Needed& needed) {
 
 Result<> PageSender::send_batch(const Ranges& pages, ByteView contents) {
   const ByteView block = FERRY_TRY(pack_if_it_pays(contents));
-  Pages message{pages};
+  Pages message{pages, find_page_nodes(pid_, pages)};
   if (block.data() != contents.data()) message.unpacked_digest = digest_of(contents);
   const Instant began = Clock::now();
   const Duration cpu_time_before = read_clock(CLOCK_THREAD_CPUTIME_ID);
@@ -164,8 +179,12 @@ Result<ByteView> PageSender::pack_if_it_pays(ByteView contents) {
   return shrunk ? packed : contents;
 }
 
-Result<> PageSender::prefault(const Ranges& pages) {
-  return pages.empty() ? Result<>() : send_message(stream_, Message(Prefault{pages}));
+Result<> PageSender::prefault(const RemoteMemory& memory, const Ranges& pages) {
+  if (pages.empty()) return {};
+  Prefault message{pages};
+  for (const Ranges& batch : cut_into_batches(pages, block_bytes_max))
+    message.nodes.push_back(find_page_nodes(memory.pid(), batch));
+  return send_message(stream_, Message(std::move(message)));
 }
 
 Result<> PageSender::end() {
@@ -182,8 +201,8 @@ Result<> send_batches(Streams streams, PageSender::Packing packing, std::size_t 
   });
 }
 
-Result<> receive_pages(const RemoteMemory& memory, Streams streams) {
-  return on_each(streams, [&](Stream& stream) { return PageReceiver(memory, stream).run(); });
+Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams) {
+  return on_each(streams, [&](Stream& stream) { return PageReceiver(memory, near, stream).run(); });
 }
 
 }  // namespace ferry::image

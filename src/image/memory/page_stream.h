@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "image/memory/packing.h"
 #include "image/memory/ranges.h"
+#include "image/numa/near_memory.h"
 #include "image/transfer.h"
 #include "image/wire.h"
 
@@ -30,7 +31,7 @@ class PageSender {
   Result<> send(const Ranges& pages, const Needed& needed);
 
   // Has the destination allocate pages that it holds nothing for yet.
-  Result<> prefault(const Ranges& pages);
+  Result<> prefault(const RemoteMemory& memory, const Ranges& pages);
 
   Result<> end();
 
@@ -40,6 +41,7 @@ class PageSender {
 
   Stream& stream_;
   Packing packing_;
+  int pid_ = 0;  // whose pages were last read
   Bytes buffer_;
   std::optional<Packer> packer_;
   Duration idle_{};  // spent waiting for the link, and not yet used for packing
@@ -53,6 +55,6 @@ Result<> send_batches(Streams streams, PageSender::Packing packing, std::size_t 
                       const SendBatch& send);
 
 // All that one send_batches() sends.
-Result<> receive_pages(const RemoteMemory& memory, Streams streams);
+Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams);
 
 }  // namespace ferry::image

@@ -129,7 +129,7 @@ Result<> Precopy::prefault(PageSender& sender, const Ranges& pages) {
   if (passes_ > 0) return {};
   Ledger::Entries empty = ledger_.entries_in(pages);
   std::erase_if(empty, [](const Ledger::Entry* entry) { return entry->filled; });
-  return sender.prefault(pages_of(empty));
+  return sender.prefault(memory_, pages_of(empty));
 }
 
 // One call for their whole span, as each interrupts the process's cores. That hides earlier writes

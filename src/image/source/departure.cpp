@@ -121,7 +121,7 @@ struct Departure::State {
   Result<> begin_precopy(Tracking tracking) {
     const int pid = process.kept->pid();
     const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
-    Ranges pages = FERRY_TRY(changed_pages(pagemap.get(), ranges_of(early)));
+    Ranges pages = FERRY_TRY(changed_pages(pagemap.get(), ranges_of(early), Doubtful::left_out));
     if (size_of(pages) < precopy_bytes_min) return {};
     auto tracker = tracking == Tracking::off ? std::nullopt : track_writes(pages);
     precopy.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker));
@@ -197,14 +197,15 @@ Result<Manifest> Departure::inspect() {
       .clocks = read_clocks(identity.clocks),
       .cpu = process.cpu,
       .accepted = process.accepted,
-      .memory = {FERRY_TRY(read_mmap_base(process.kept->pid())), protections_in(belongings.layout)},
+      .memory = {FERRY_TRY(read_mmap_base(process.kept->pid())), protections_in(belongings.layout),
+                 read_topology(process.cpus)},
       .host = FERRY_TRY(read_host_needs(*process.kept)),
       .files = belongings.files,
       .paths = needed_paths(belongings),
       .bystanders =
           list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files),
       .highest_thread_id = FERRY_TRY(highest_thread_id(process.kept->pid()))};
-  Manifest manifest{used_bytes_of(belongings.layout), encode(requirements)};
+  Manifest manifest{memory_to_book(process.kept->pid(), belongings.layout), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail(
       "the list of its files and of their copies on earlier nodes has {} bytes, and may have {}; "

@@ -120,6 +120,8 @@ Result<> Frozen::finish_layout(Image& image) {
   FERRY_TRY(check_robust_mutexes(memory(), image.threads, layout, image.belongings.files.files,
                                  process_.accepted));
   layout.locks_future_mappings = FERRY_TRY(locks_future_mappings(tracee_));
+  const auto policies = FERRY_TRY(read_policies(tracee_, starts_of(layout)));
+  for (std::size_t i = 0; i < policies.size(); ++i) layout.mappings[i].numa_policy = policies[i];
   return find_holes(tracee_, layout);
 }
 

@@ -18,14 +18,14 @@ std::vector<int> cpus_of(int thread) {
   return cpus;
 }
 
-std::vector<int> or_all(const std::vector<int>& cpus) {
+}  // namespace
+
+std::vector<int> offered_cpus(const std::vector<int>& cpus) {
   return cpus.empty() ? cpus_of(getpid()) : cpus;
 }
 
-}  // namespace
-
 std::vector<std::uint32_t> capture_binding(int thread, const std::vector<int>& cpus) {
-  const std::vector<int> offered = or_all(cpus);
+  const std::vector<int> offered = offered_cpus(cpus);
   const std::vector<int> taken = cpus_of(thread);
   std::vector<std::uint32_t> places;
   for (std::uint32_t place = 0; place < offered.size(); ++place) {
@@ -37,7 +37,7 @@ std::vector<std::uint32_t> capture_binding(int thread, const std::vector<int>& c
 
 void restore_binding(int thread, const std::vector<std::uint32_t>& places,
                      const std::vector<int>& cpus) {
-  const std::vector<int> offered = or_all(cpus);
+  const std::vector<int> offered = offered_cpus(cpus);
   if (places.empty() || offered.empty()) return;
   cpu_set_t set{};
   for (const std::uint32_t place : places) CPU_SET(offered[place % offered.size()], &set);

@@ -7,6 +7,8 @@
 
 namespace ferry::image {
 
+std::vector<int> offered_cpus(const std::vector<int>& cpus);
+
 // Places in `cpus`; none if the thread may run on all of them.
 std::vector<std::uint32_t> capture_binding(int thread, const std::vector<int>& cpus);
 void restore_binding(int thread, const std::vector<std::uint32_t>& places,

@@ -31,6 +31,7 @@ Result<> capture_from_inside(Tracee& tracee, int host_id, Thread& thread) {
   const Address list = calls.place(thread.robust_list);
   const Address name = calls.place(std::array<char, 16>{});
   const Address cpu_time = calls.place(timespec{});
+  const PolicyQuery policy(calls);
   calls.add("read a signal stack", SYS_sigaltstack, 0, stack);
   calls.add("read a thread's id address", SYS_prctl, PR_GET_TID_ADDRESS, id_address);
   calls.add("read a robust list", SYS_get_robust_list, 0, list, list + offsetof(Range, size));
@@ -40,6 +41,7 @@ Result<> capture_from_inside(Tracee& tracee, int host_id, Thread& thread) {
   thread.timer_slack_nanoseconds = FERRY_TRY(calls.run());
   thread.signal_stack = calls.fetch<decltype(thread.signal_stack)>(stack);
   thread.signal_stack[1] &= ~std::uint64_t{SS_ONSTACK};  // the kernel tells by the stack pointer
+  thread.numa_policy = policy.answer(calls);
   thread.id_address = calls.fetch<Address>(id_address);
   thread.robust_list = calls.fetch<Range>(list);
   thread.name = calls.fetch<std::array<char, 16>>(name).data();

@@ -1,6 +1,7 @@
 // What the kernel keeps for each thread.
 #pragma once
 
+#include "image/numa/policy.h"
 #include "image/properties/property.h"
 #include "image/threads/scheduling.h"
 #include "image/threads/signals.h"
@@ -30,6 +31,7 @@ struct Thread {
   std::vector<std::uint32_t> cpu_places;  // in its host's list of CPUs; none: all of them
   std::int32_t niceness = 0;
   std::optional<Scheduling> scheduling;
+  NumaPolicy numa_policy;
   std::uint64_t timer_slack_nanoseconds = 0;
   Duration cpu_time{};  // on this host
   Properties properties;

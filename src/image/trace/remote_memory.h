@@ -18,6 +18,8 @@ class RemoteMemory {
  public:
   static Result<RemoteMemory> open(int pid);
 
+  int pid() const { return pid_; }
+
   Result<> read(Address address, MutableByteView bytes) const;
   Result<> write(Address address, ByteView bytes) const;
 

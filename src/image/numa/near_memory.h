@@ -1,0 +1,36 @@
+// The kernel puts a page next to the CPU that first touches it. A process's own first touch is
+// right for it, but an arriving one's pages are touched by the host's threads, wherever those run.
+// So the source says on which nodes each batch of pages lies, and those threads ask for the
+// counterparts.
+#pragma once
+
+#include "image/memory/ranges.h"
+#include "image/numa/topology.h"
+
+namespace ferry::image {
+
+// In ascending order. Empty if they are not known, or if the host has only one node.
+using PageNodes = std::vector<std::int32_t>;
+
+// From a sample of the pages.
+PageNodes find_page_nodes(int pid, const Ranges& pages);
+
+// While this lives, pages that its thread touches first come from next to `cpus`, as do those of
+// the threads that it starts. It gives way to a policy that the host was started with.
+class NearMemory {
+ public:
+  NearMemory(const std::vector<int>& cpus, NodeMap node_map);
+  NearMemory(const NearMemory&) = delete;
+  NearMemory& operator=(const NearMemory&) = delete;
+  ~NearMemory();
+
+  // For the pages that the calling thread touches from now on.
+  void place_like(const PageNodes& source_nodes) const;
+
+ private:
+  Nodes cpu_nodes_;
+  NodeMap node_map_;
+  bool may_set_policy_ = false;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,82 @@
+"""NUMA policies, the places of pages, and huge pages, on machines that have two nodes."""
+
+import pytest
+
+from harness import program, wait_until
+from lab import Machine
+
+ON_SOCKET_1 = ["numactl", "--cpunodebind", 1, "--membind", 1]
+
+
+def move_once(ferry, hosts, name, wrapper=()):
+    """Returns the program's lines and the move's warning."""
+    request = ferry.root / "move-request"
+    job = hosts.start("-n", 1, "--spares", 1, "--bind-to", "none", *wrapper, program(f"lab/{name}"),
+                      env={"MOVE_REQUEST": request})
+    wait_until(lambda: request.exists() or not job.is_running(), "a request to move")
+    moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1").ok()
+    request.unlink()
+    return job.wait().ok().stdout.splitlines(), moved.json()["moves"][0]["warning"]
+
+
+def without_numa_balancing(hosts):
+    """The kernel would move pages after the threads that use them."""
+    setting = "/proc/sys/kernel/numa_balancing"
+    for name in hosts.names:
+        hosts.hosts[name].change(f"echo 0 >{setting}", undo=f"echo 1 >{setting}")
+    return hosts
+
+
+# Each line has the thread's policy, and then the policy and the share on node 1 of three arrays.
+# A policy is a mode and a mask of nodes.
+@pytest.mark.parametrize("wrapper, line", [
+    pytest.param([], "default/0 default/0:0 default/0:100 interleave/3:50", id="first-touch"),
+    pytest.param(ON_SOCKET_1, "bind/2 default/0:100 default/0:100 interleave/3:50", id="numactl")])
+def test_pages_and_policies_stay_on_their_nodes(ferry, site, wrapper, line):
+    assert move_once(ferry, without_numa_balancing(site(2)), "numa_placement", wrapper) == ([line, line], "")
+
+
+def test_memory_follows_a_rank_to_the_other_socket(ferry, site):
+    hosts = site(2)
+    for name, socket in ("host0", 1), ("host1", 0):
+        hosts.kill(name)
+        hosts.start_agent(name, ["numactl", "--cpunodebind", socket])
+    lines, warning = move_once(ferry, hosts, "numa_placement", ON_SOCKET_1)
+    assert (lines[1], warning) == ("bind/1 default/0:0 default/0:0 interleave/3:50", "")
+
+
+def test_a_machine_with_one_node_warns(ferry, site):
+    hosts = site(Machine(), Machine(numa_nodes=1, megabytes_per_node=2048))
+    lines, warning = move_once(ferry, hosts, "numa_placement", ON_SOCKET_1)
+    assert lines[1] == "bind/1 default/0:0 default/0:0 interleave/1:0"
+    assert "bind=1 is now bind=0" in warning and "interleave=0,1 is now interleave=0," in warning
+
+
+def test_a_rank_is_not_bound_to_a_node_that_is_full(ferry, site):
+    hosts = site(2)
+    pool = "/sys/devices/system/node/node1/hugepages/hugepages-2048kB/nr_hugepages"
+    hosts.hosts["host1"].change(f"echo 1024 >{pool}", undo=f"echo 0 >{pool}")
+    lines, warning = move_once(ferry, hosts, "numa_placement", ON_SOCKET_1)
+    assert lines[1].startswith("preferred/2 ") and "too little free memory" in warning
+
+
+def test_hugetlb_pages_are_kept(ferry, site):
+    assert move_once(ferry, site(2, huge_pages=4), "hugetlb") == (["2048 2048 2048"], "")
+
+
+def test_an_empty_pool_of_hugetlb_pages_warns(ferry, site):
+    lines, warning = move_once(ferry, site(2, huge_pages=[4, 0]), "hugetlb")
+    assert lines == ["4 4 4"] and "8192 KiB of its memory lost hugetlb pages" in warning
+
+
+def test_pages_of_zeros_and_pages_in_swap(ferry, site):
+    hosts = site(2)
+    hosts.hosts["host0"].change(
+        "modprobe zram; echo 8M >/sys/block/zram0/disksize; mkswap /dev/zram0; swapon /dev/zram0",
+        undo="swapoff /dev/zram0; echo 1 >/sys/block/zram0/reset")
+    move_once(ferry, hosts, "absent_pages")
+
+
+@pytest.mark.short
+def test_a_huge_page_that_smaps_does_not_count_is_moved(ferry, site):
+    move_once(ferry, site(2), "inaccessible_huge_page")
