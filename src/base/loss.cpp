@@ -21,6 +21,7 @@ constexpr std::array table{
     Row{Loss::confinement, "confinement"},
     Row{Loss::cpu, "cpu"},
     Row{Loss::credentials, "credentials"},
+    Row{Loss::epoll_events, "epoll-events"},
     Row{Loss::limits, "limits"},
     Row{Loss::deleted_mappings, "deleted-mappings"},
     Row{Loss::guard_pages, "guard-pages"},

@@ -15,6 +15,7 @@ enum class Loss : std::uint8_t {
   confinement,
   cpu,
   credentials,
+  epoll_events,
   limits,
   deleted_mappings,
   guard_pages,

@@ -3,6 +3,7 @@
 
 #include <charconv>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,6 +17,12 @@ inline std::vector<std::string_view> split(std::string_view text, std::string_vi
     start += pieces.back().size();
   }
   return pieces;
+}
+
+// What two messages have in common if they differ only in ranks, pids and the like.
+inline std::string without_digits(std::string text) {
+  std::erase_if(text, [](char letter) { return letter >= '0' && letter <= '9'; });
+  return text;
 }
 
 // Nothing unless all of the text is one number that fits.

@@ -3,11 +3,14 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include "base/codec.h"
 #include "base/kernel_time.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/process_state.h"
+#include "image/source/process_checks.h"
 #include "image/threads/clocks.h"
+#include "image/threads/signals.h"
 
 namespace ferry::image {
 namespace {
@@ -91,6 +94,18 @@ std::set<std::string> Process::written_paths() const {
   std::set<std::string> paths;
   for (const auto& [path, link] : open_for_writing(pid())) paths.insert(path);
   return paths;
+}
+
+void Process::mark_as_wrapper() {
+  state_->is_wrapper = true;
+}
+
+Result<> Process::check_start() const {
+  return image::check_start(*state_);
+}
+
+Result<> Process::deliver(ByteView late_signals) {
+  return send_signals(state_->kept->pidfd(), FERRY_TRY(decode<PendingSignals>(late_signals)));
 }
 
 }  // namespace ferry::image

@@ -46,6 +46,10 @@ class Process {
   int exit_notice() const;  // a descriptor that turns readable when the process has ended
   std::optional<int> wait_status();
   void send_signal(int number);
+  Result<> deliver(ByteView late_signals);  // from Departure::late_signals() on the last host
+
+  void mark_as_wrapper();        // the program that matters is one of its descendants
+  Result<> check_start() const;  // an error says why it can never move
 
   // These three may be called while another thread moves the process.
 

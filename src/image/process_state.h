@@ -16,6 +16,7 @@ namespace ferry::image {
 struct Process::State {
   std::unique_ptr<Kept> kept;
   Result<keeper::Identity> identity;  // or why the process cannot move
+  std::atomic<bool> is_wrapper = false;
   std::vector<TetherMark> tethers;
   std::vector<int> cpus;
   CpuNeeds cpu;

@@ -48,6 +48,9 @@ class Departure {
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
 
+  // For a dry run, after inspect(): stops the process for a moment, to check what only shows then.
+  Result<> try_capture();
+
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
   // and is not cut short. Without tracking, which older kernels lack anyway, the freeze has to read
   // all those pages once more.
@@ -63,6 +66,10 @@ class Departure {
 
   // The frozen process. When this returns, the streams are free for the host's own use.
   Result<> send(Streams streams);
+
+  // Just before the frozen process is dropped: the signals that its image lacks, for
+  // Process::deliver() on the new host. Empty if there are none.
+  Bytes late_signals();
 
   // After an abort at any point: the process goes on as if nothing had happened. After a commit the
   // host calls unlock() instead, and drops the Process.

@@ -36,7 +36,11 @@ struct Welcome {
 
 // ---- From the rank.
 
-struct Initialized {};  // once, first: the channels and the capture thread are up
+// Once, first: the channels and the capture thread are up.
+struct Initialized {
+  bool wrapped = false;  // it is not the process that the agent started, but a descendant of that
+};
+
 struct Finalized {};
 
 // MPI_Abort, or libferry has found something that must stop the job.
@@ -102,6 +106,11 @@ struct DialFailed {
 struct Flush {};
 struct Resume {};
 
-using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume>;
+// The rank starts no first child process for that long, or until Resume.
+struct CloseForkGate {
+  Duration lease{};
+};
+
+using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate>;
 
 }  // namespace ferry::protocol

@@ -10,17 +10,18 @@ constexpr std::uint32_t wire_version = 24;
 
 // Which conversation a control message belongs to. Each has its own variant of messages.
 enum class Topic : std::uint8_t {
-  launch,     // handing the job to agents
-  tree,       // heartbeats, reports, signals and the job's end
-  output,     // standard output, error and input
-  directory,  // where ranks run
-  move,       // source, destination and witness
-  status,     // a command asks how the job is
-  drain,      // a command asks for moves
-  health,     // whether a node is slower than the others
-  history,    // a command asks what has happened
-  stop,       // a command ends the job
-  fence,      // keeping ranks from a lock that changes hosts
+  launch,        // handing the job to agents
+  tree,          // heartbeats, reports, signals and the job's end
+  output,        // standard output, error and input
+  directory,     // where ranks run
+  move,          // source, destination and witness
+  status,        // a command asks how the job is
+  drain,         // a command asks for moves
+  health,        // whether a node is slower than the others
+  history,       // a command asks what has happened
+  stop,          // a command ends the job
+  fence,         // keeping ranks from a lock that changes hosts
+  late_signals,  // those that came too late for a move
 };
 
 }  // namespace ferry::protocol

@@ -11,6 +11,7 @@
 #include "agent/health/doorbell.h"
 #include "agent/health/farewell.h"
 #include "agent/health/health_command.h"
+#include "agent/health/obstacle_watch.h"
 #include "agent/health/slow_node.h"
 #include "agent/hosting/ranks.h"
 #include "agent/moves/moves.h"
@@ -43,6 +44,7 @@ struct Job::Parts {
         switchboard(context, ranks, tree),
         moves(context, ranks, output, tree, switchboard, commands),
         slow_node_watch(context, ranks, tree, moves),
+        obstacle_watch(context, ranks, tree),
         health_command(context, tree, moves),
         doorbell(context, moves),
         contact_check(loop),
@@ -105,6 +107,7 @@ struct Job::Parts {
   void note_change(Rank rank) {
     switchboard.on_rank_change(rank);
     moves.on_rank_change(rank);
+    obstacle_watch.on_rank_change(rank);
     if (ranks.find(rank)) tree.report_now();  // a move decides when to report a departure
     leave_if_finished();
   }
@@ -203,6 +206,7 @@ struct Job::Parts {
   Switchboard switchboard;
   Moves moves;
   SlowNodeWatch slow_node_watch;
+  ObstacleWatch obstacle_watch;
   HealthCommand health_command;
   Doorbell doorbell;
   std::optional<Farewell> farewell;

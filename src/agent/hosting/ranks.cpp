@@ -149,7 +149,12 @@ void Ranks::inherit(const protocol::RankReport& exited) {
 }
 
 void Ranks::hear(Rank rank, const protocol::FromRank& message) {
-  const bool initialized = std::holds_alternative<protocol::Initialized>(message);
+  const auto* initialized = std::get_if<protocol::Initialized>(&message);
+  if (Hosted* hosted = alive(rank); hosted != nullptr && initialized != nullptr) {
+    if (initialized->wrapped) hosted->process->mark_as_wrapper();
+    if (const Result<> movable = hosted->process->check_start(); !movable)
+      hosted->report.obstacle = movable.error().message;
+  }
   if (initialized || std::holds_alternative<protocol::Finalized>(message)) {
     using Stage = protocol::RankStage;
     hosted_.at(rank)->report.stage = initialized ? Stage::initialized : Stage::finalized;
@@ -210,6 +215,13 @@ void Ranks::signal_now(int number) {
   for (const auto& [rank, hosted] : hosted_) {
     if (hosted->process) hosted->process->send_signal(number);
   }
+}
+
+void Ranks::set_obstacle(Rank rank, std::string obstacle) {
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr || hosted->report.obstacle == obstacle) return;
+  hosted->report.obstacle = std::move(obstacle);
+  handlers_.on_change(rank);
 }
 
 void Ranks::signal_all(int number) {

@@ -41,6 +41,8 @@ class Ranks {
   void tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors = {});
   std::size_t backlog(Rank rank) const;
 
+  void set_obstacle(Rank rank, std::string obstacle);  // for its report
+
   void signal_all(int number);
 
   // After the verdict: a moment to end by themselves, then SIGTERM, then SIGKILL.

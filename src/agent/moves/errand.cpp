@@ -15,9 +15,13 @@ using move::Remedy;
 constexpr std::uint32_t attempts_max = 24;
 constexpr std::uint32_t aborts_max = 4;  // each has stalled the job
 
-// What keeps a rank from moving often passes: MPI_Init opens a socket, a program calls system().
+// Any obstacle may pass soon: a name lookup opens a socket for a moment. An order with a timeout
+// waits for a transient obstacle until that timeout.
 constexpr std::uint32_t postponements_max = 4;
 constexpr Duration first_postponement = 100ms;
+constexpr Duration waiting_postponement = 200ms;
+
+constexpr Duration fork_gate_lease = 1s;  // renewed at every tick
 
 // A survey can be a heartbeat old, and a node that has just started may be missing from it.
 constexpr std::uint32_t surveys_without_room_max = 10;
@@ -52,6 +56,7 @@ Errand::Errand(Site& site, std::optional<std::vector<Rank>> ranks, Handover* han
   amend(terms);
   tick_.every(tick_interval, [this] {
     oversee_precopies();
+    close_fork_gates();
     report_progress();
     site_.on_change();
   });
@@ -101,8 +106,10 @@ bool Errand::advance() {
 
 void Errand::collect_outcomes() {
   moves_.remove_if([this](const Outgoing& outgoing) {
-    if (outgoing.finished()) note(outgoing.outcome());
-    return outgoing.finished();
+    if (!outgoing.finished()) return false;
+    records_[outgoing.rank()].forks = outgoing.found_child();
+    note(outgoing.outcome());
+    return true;
   });
 }
 
@@ -115,8 +122,16 @@ void Errand::note(move::Outcome outcome) {
   const bool again = plan_another_attempt(outcome);
   if (!again) records_[outcome.rank].closed_at = Clock::now();
   uncharged_messages_ += outcome.control_messages;
-  const bool postponed = again && outcome.remedy == Remedy::try_later;
-  if (postponed && outcome.ending == Ending::refused) return;
+  Record& record = records_[outcome.rank];
+  record.postponed.reset();
+  if (again && postpones(outcome.remedy) && outcome.ending == Ending::refused) {
+    record.postponed = std::move(outcome);
+  } else {
+    publish(std::move(outcome));
+  }
+}
+
+void Errand::publish(move::Outcome outcome) {
   outcome.cause = terms_.cause;
   outcome.control_messages = std::exchange(uncharged_messages_, 0);
   if (!terms_.dry_run) site_.tree.record(outcome);
@@ -125,11 +140,14 @@ void Errand::note(move::Outcome outcome) {
 
 bool Errand::plan_another_attempt(const move::Outcome& outcome) {
   Record& record = records_[outcome.rank];
-  record.attempts += 1;
+  const bool waits = outcome.remedy == Remedy::wait && due_ != never;
+  record.attempts += waits ? 0 : 1;
   record.aborts += outcome.ending == Ending::aborted ? 1 : 0;
   record.last_reason = outcome.reason;
   if (outcome.remedy == Remedy::try_elsewhere) record.shunned.insert(outcome.destination);
-  if (outcome.remedy == Remedy::try_later) {
+  if (waits) {
+    record.next_attempt = Clock::now() + waiting_postponement;
+  } else if (postpones(outcome.remedy)) {
     if (record.postponements == postponements_max) return false;
     record.next_attempt = Clock::now() + first_postponement * (1 << record.postponements++);
   }
@@ -244,6 +262,17 @@ void Errand::lack_room(Rank rank, bool has_slot) {
   } else {
     refuse(rank,
            "no room: no other node has a free slot; undrain one, or start with more --spares");
+  }
+}
+
+// A rank that was found with a child must not start the next one before it is frozen.
+void Errand::close_fork_gates() {
+  for (const Rank rank : remaining()) {
+    const auto leaving = site_.leaving.find(rank);
+    const bool flushed = leaving != site_.leaving.end() && leaving->second->has_flushed();
+    if (called_off() || flushed || !records_.contains(rank) || !records_.at(rank).forks) continue;
+    if (site_.ranks.backlog(rank) == 0)
+      site_.ranks.tell(rank, protocol::CloseForkGate{fork_gate_lease});
   }
 }
 

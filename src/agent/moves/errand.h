@@ -47,11 +47,14 @@ class Errand {
     std::uint32_t surveys_without_room = 0;
     Instant next_attempt;
     std::string last_reason;
-    std::optional<Instant> closed_at;  // when it arrived, or was given up
+    std::optional<move::Outcome> postponed;  // the last attempt, if it is not in outcomes_
+    bool forks = false;                      // the last attempt found a child process
+    std::optional<Instant> closed_at;        // when it arrived, or was given up
   };
 
   void collect_outcomes();
   void note(move::Outcome outcome);
+  void publish(move::Outcome outcome);
   bool plan_another_attempt(const move::Outcome& outcome);
   void refuse(Rank rank, std::string reason);
   std::vector<Rank> wanted() const;
@@ -62,6 +65,7 @@ class Errand {
   std::optional<NodeId> named_but_untried(Rank rank) const;
   void lack_room(Rank rank, bool has_slot);
   void oversee_precopies();
+  void close_fork_gates();
   void freeze_together();
   std::string find_obstacle();
   bool may_be_exiting(Rank rank) const;

@@ -14,6 +14,8 @@ std::string Errand::find_obstacle() {
   if (surveying_) return "the root of the job to answer";
   for (const Rank rank : remaining()) {
     if (site_.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
+    if (records_.contains(rank) && records_.at(rank).postponed)
+      return fmt::format("rank {}: {}", rank, records_.at(rank).last_reason);
     const bool starting = site_.ranks.find(rank)->stage == protocol::RankStage::started;
     if (!starting && !site_.tree.sees_every_rank()) return "nodes that are out of touch";
     return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
@@ -56,6 +58,9 @@ void Errand::report_progress() {
 }
 
 void Errand::complete() {
+  for (auto& [rank, record] : records_) {
+    if (record.postponed && site_.hosts(rank)) publish(*record.postponed);
+  }
   move::Completion completion{find_failure(), outcomes_};
   if (called_off() && (is_drain() || !completion.failure.empty())) {
     completion.failure =

@@ -17,6 +17,10 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, Switchb
     if (const auto known = incoming_.find(id); known != incoming_.end())
       known->second.on_unlocked();
   };
+  context.mesh.subscribe<move::SignalMessage>(
+      net::Topic::late_signals, [this](NodeId from, const auto& message) {
+        std::visit([&](const auto& kind) { receive(from, kind); }, message);
+      });
   commands.subscribe<move::Order>(
       net::Topic::drain, [this](Caller caller, const auto& order) { obey(caller, order); });
 }
@@ -58,9 +62,26 @@ void Moves::receive(NodeId from, const move::Message& message) {
   witness_.receive(from, message);
 }
 
-void Moves::receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message) {
+void Moves::receive(NodeId from, const move::LateSignals& late) {
+  const auto incoming = incoming_.find(late.move);
+  if (incoming != incoming_.end() && !incoming->second.adopted()) return;  // they come again
+  const move::SignalMessage receipt = move::SignalReceipt{late.move, late_signals_.deliver(late)};
+  site_.context.mesh.send(from, net::Topic::late_signals, receipt);
+}
+
+void Moves::receive(NodeId, const move::SignalReceipt& receipt) {
+  if (Outgoing* outgoing = find_outgoing(receipt.move)) outgoing->on_receipt(receipt);
+}
+
+Outgoing* Moves::find_outgoing(move::MoveId id) const {
   for (const auto& [rank, outgoing] : site_.leaving) {
-    if (outgoing->machine().plan().id != id) continue;
+    if (outgoing->machine().plan().id == id) return outgoing;
+  }
+  return nullptr;
+}
+
+void Moves::receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message) {
+  if (Outgoing* outgoing = find_outgoing(id)) {
     return outgoing->feed(
         [=](move::Source& source, Instant now) { source.receive(from, message, now); });
   }

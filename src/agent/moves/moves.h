@@ -33,6 +33,9 @@ class Moves {
   void receive(NodeId from, const move::Message& message);
   void receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message);
   void receive_as_destination(NodeId from, move::MoveId id, const move::ToDestination& message);
+  void receive(NodeId from, const move::LateSignals& late);
+  void receive(NodeId from, const move::SignalReceipt& receipt);
+  Outgoing* find_outgoing(move::MoveId id) const;
 
   void obey(Caller caller, const move::Order& order);
   void obey(Caller caller, const move::SurveyOrder&);
@@ -53,6 +56,7 @@ class Moves {
   Site site_;
   Bookings bookings_;
   WitnessPost witness_;
+  LateSignalReceiver late_signals_{site_};
   std::map<move::MoveId, Incoming> incoming_;
   std::list<Inheritance> inheritances_;
   Handover handover_;

@@ -73,14 +73,15 @@ void Outgoing::act(const move::Send& send) {
 void Outgoing::act(Source::Inspect) {
   if (!cargo_->process) return abort("the rank exited", Remedy::none);
   worker_.run(
-      [cargo = cargo_, neighbours = file_check_.neighbours()]() -> Result<> {
+      [cargo = cargo_, dry_run = machine().plan().dry_run,
+       neighbours = file_check_.neighbours()]() -> Result<> {
         cargo->departure.emplace(*cargo->process, cargo->accepted);
         cargo->manifest = FERRY_TRY(cargo->departure->inspect());
         cargo->shared_files = cargo->departure->shared_files(neighbours);
-        return {};
+        return dry_run ? cargo->departure->try_capture() : Result<>();
       },
       [this](const Result<>& inspected) {
-        if (!inspected) return abort(inspected.error().message, Remedy::try_later);
+        if (!inspected) return refuse(inspected.error());
         report_inspection();
       });
 }
@@ -90,11 +91,16 @@ void Outgoing::report_inspection() {
   memory_bytes_ = cargo_->manifest.memory_bytes;
   file_check_.start(cargo_->shared_files, destinations_from(site_),
                     [this](const Result<>& checked) {
-                      if (!checked) return abort(checked.error().message, Remedy::try_later);
+                      if (!checked) return refuse(checked.error());
                       feed([manifest = cargo_->manifest](Source& source, Instant now) {
                         source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
                       });
                     });
+}
+
+void Outgoing::refuse(const Error& obstacle) {
+  found_child_ = obstacle.error_number == ECHILD;
+  abort(obstacle.message, obstacle.transient ? Remedy::wait : Remedy::remove_obstacle);
 }
 
 void Outgoing::act(Source::OpenPulse open) {
@@ -185,7 +191,7 @@ void Outgoing::act(Source::Freeze) {
         return {};
       },
       [this](const Result<>& frozen) {
-        if (!frozen) return abort(frozen.error().message, Remedy::try_later);
+        if (!frozen) return refuse(frozen.error());
         check_frozen_files();
         feed([](Source& source, Instant now) { source.on_frozen(now); });
       });
@@ -196,7 +202,7 @@ void Outgoing::check_frozen_files() {
   if (!machine().outcome().reason.empty()) return;
   file_check_.start(cargo_->shared_files, destinations_from(site_),
                     [this](const Result<>& checked) {
-                      if (!checked) return abort(checked.error().message, Remedy::try_later);
+                      if (!checked) return refuse(checked.error());
                       files_cleared_ = true;
                       send_luggage_if_due();
                     });
@@ -309,14 +315,31 @@ void Outgoing::act(Source::Relinquish) {
               });
   worker_.run(
       [cargo = cargo_] {
+        Result<Bytes> signals = cargo->departure->late_signals();
         cargo->departure.reset();
         cargo->process.reset();
-        return Result<>();
+        return signals;
       },
-      [this](const Result<>&) {
+      [this](const Result<Bytes>& signals) {
         copy_dying_ = false;
+        if (signals && !signals->empty()) forward(*signals);
         site_.on_change();
       });
+}
+
+void Outgoing::forward(Bytes signals) {
+  const Source::Plan& plan = machine().plan();
+  move::LateSignals late{plan.id, rank(), plan.from.epoch + 1, std::move(signals)};
+  late_signals_.emplace(site_, plan.destination, std::move(late));
+}
+
+void Outgoing::on_receipt(const move::SignalReceipt& receipt) {
+  if (late_signals_) late_signals_->on_receipt(receipt);
+}
+
+bool Outgoing::finished() const {
+  return machine().done() && at_rest() && !copy_dying_ &&
+         (!late_signals_ || late_signals_->finished());
 }
 
 void Outgoing::act(Source::Locate) {
@@ -333,6 +356,10 @@ move::Outcome Outgoing::outcome() const {
   move::Outcome outcome = machine().outcome();
   outcome.bytes = meter_->bytes;
   outcome.control_messages += tree_messages_ + file_check_.messages();
+  if (late_signals_ && late_signals_->failed()) {
+    outcome.warning += outcome.warning.empty() ? "" : "; ";
+    outcome.warning += "a signal that was sent to its old pid may not have reached it";
+  }
   return outcome;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/moves/driver.h"
+#include "agent/moves/late_signals.h"
 #include "agent/moves/luggage.h"
 #include "agent/moves/pulse.h"
 #include "agent/moves/shared_files.h"
@@ -23,8 +24,12 @@ class Outgoing final : public Driver<move::Source> {
   void cut_precopy_short() { cargo_->headway.cut_short = true; }
   void abort(std::string reason, move::Remedy remedy);
 
-  // The move is over, and a copy that was given up is gone.
-  bool finished() const { return machine().done() && at_rest() && !copy_dying_; }
+  void on_receipt(const move::SignalReceipt& receipt);
+
+  // The move is over, a copy that was given up is gone, and its late signals have been passed on.
+  bool finished() const;
+  bool has_flushed() const { return flush_sent_; }
+  bool found_child() const { return found_child_; }  // and was refused for that
   move::Outcome outcome() const;
 
   Rank rank() const { return machine().plan().rank; }
@@ -75,6 +80,8 @@ class Outgoing final : public Driver<move::Source> {
   bool blame_large_packets();
   void await_explanation(const Error& error);
   void let_run_here();
+  void refuse(const Error& obstacle);
+  void forward(Bytes signals);
   void lose_destination(const Error& error);
 
   Site& site_;
@@ -97,6 +104,8 @@ class Outgoing final : public Driver<move::Source> {
   bool flush_sent_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;
+  bool found_child_ = false;
+  std::optional<LateSignalSender> late_signals_;
   Tree::SignalLog signals_seen_;
   std::shared_ptr<Outgoing*> alive_ = std::make_shared<Outgoing*>(this);
   net::Worker worker_;

@@ -32,6 +32,9 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
   if (outcome.reason.empty()) return "";
   if (outcome.ending == move::Ending::committed) return "see `ferry status`";
   if (outcome.remedy == move::Remedy::try_later) return "try again when that has passed";
+  if (outcome.remedy == move::Remedy::wait)
+    return "if that ends by itself, give a --timeout that allows for it";
+  if (outcome.remedy == move::Remedy::remove_obstacle) return "it cannot move while that is so";
   if (outcome.remedy == move::Remedy::none) return "remove that cause, and give the order again";
   return fmt::format("try another node, or run `ferry check` on {}", destination);
 }
@@ -48,6 +51,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"cut", "{0} cannot connect to {1}"},
     {"mended", "{0} is connected to {1} again"},
     {"stalled", "{0} can connect to {1}"},
+    {"unmovable", "{0} could not be drained now: {1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 
 #include "base/log.h"
+#include "base/text.h"
 #include "cli/history/entry.h"
 
 namespace ferry::cli {
+
+constexpr std::size_t obstacles_max = 32;
 
 Result<EventLog> EventLog::open(const std::string& path) {
   EventLog log;
@@ -23,7 +26,13 @@ void EventLog::add(const protocol::history::Event& event) {
   const Json entry = make_entry(job_, nodes_, event);
   write(to_line(entry));
   const auto* note = std::get_if<protocol::history::Note>(&event.content);
-  if (note != nullptr && note->unasked) say("{}", describe_entry(entry));
+  if (note == nullptr || !note->unasked) return;
+  if (note->kind != protocol::history::Note::Kind::unmovable) {
+    say("{}", describe_entry(entry));
+  } else if (obstacles_.size() < obstacles_max &&
+             obstacles_.insert(without_digits(note->text)).second) {
+    say("{} (`ferry status` lists all such ranks)", describe_entry(entry));
+  }
 }
 
 void EventLog::end(const protocol::Verdict& verdict) {

@@ -2,6 +2,8 @@
 // all of them to the file of --event-log.
 #pragma once
 
+#include <set>
+
 #include "base/fd.h"
 #include "protocol/history/event.h"
 #include "protocol/job_spec.h"
@@ -24,6 +26,7 @@ class EventLog {
   Fd file_;
   std::string job_;
   std::vector<protocol::NodeSpec> nodes_;
+  std::set<std::string> obstacles_;  // that it has said; many nodes may report the same one
 };
 
 }  // namespace ferry::cli

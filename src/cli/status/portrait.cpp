@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hostlist.h"
+#include "base/text.h"
 #include "cli/history/entry.h"
 
 namespace ferry::cli {
@@ -173,6 +174,30 @@ std::string must_stay_on_lines(const agent::Contact& job, const Overview& overvi
   return text;
 }
 
+std::map<Rank, std::string> find_obstacles(const Overview& overview) {
+  std::map<Rank, std::string> obstacles;
+  for (const protocol::NodeView& view : overview.nodes) {
+    for (const protocol::RankReport& rank : view.report.ranks) {
+      if (view.in_touch && !rank.exited && !rank.obstacle.empty())
+        obstacles[rank.rank] = rank.obstacle;
+    }
+  }
+  return obstacles;
+}
+
+// Ranks whose reasons differ only in numbers share a line, with the reason of the first.
+std::string obstacle_lines(const Overview& overview) {
+  const auto obstacles = find_obstacles(overview);
+  std::map<std::string, std::vector<Rank>> groups;
+  for (const auto& [rank, obstacle] : obstacles) groups[without_digits(obstacle)].push_back(rank);
+  std::string text;
+  for (const auto& [kind, ranks] : groups) {
+    text += fmt::format("{} {} cannot move: {}\n", ranks.size() == 1 ? "rank" : "ranks",
+                        compress_ranges(ranks), obstacles.at(ranks.front()));
+  }
+  return text;
+}
+
 Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
   Json list = Json::array();
   for (const Node& node : describe_nodes(job, overview)) {
@@ -192,12 +217,17 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
 
 Json ranks_as_json(const agent::Contact& job, const Overview& overview) {
   Json list = Json::array();
+  auto obstacles = find_obstacles(overview);
   for (const RankView& rank : overview.ranks) {
+    const bool starting = rank_state(rank) == "starting";
+    const std::string obstacle = starting ? "it has not called MPI_Init" : obstacles[list.size()];
     list.push_back({{"rank", list.size()},
                     {"node", job.nodes[rank.location.node].name},
                     {"epoch", rank.location.epoch},
                     {"pid", rank.pid},
-                    {"state", rank_state(rank)}});
+                    {"state", rank_state(rank)},
+                    {"movable", obstacle.empty()},
+                    {"obstacle", obstacle}});
   }
   return list;
 }
@@ -217,7 +247,7 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
-         move_lines(job, overview) + suspect_lines(job, overview) +
+         move_lines(job, overview) + obstacle_lines(overview) + suspect_lines(job, overview) +
          must_stay_on_lines(job, overview) + stopped_drain_line(job, overview);
 }
 

@@ -1,6 +1,7 @@
 // eventfd, timerfd, signalfd and epoll. /proc tells all their state.
 #pragma once
 
+#include "base/loss.h"
 #include "image/descriptors/descriptor.h"
 
 namespace ferry::image {
@@ -13,6 +14,10 @@ Result<Fd> make_event_source(const SignalReader& reader);
 Result<Fd> make_event_source(const Epoll& epoll);
 
 // A watch belongs to a descriptor's number, so the process itself must add it.
+// A watch that is added anew reports what its file has ready. Fails if that could repeat an event.
+Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
+                       const AcceptedLosses& accepted);
+
 void restore_watches(Calls& calls, int number, const Epoll& epoll);
 
 }  // namespace ferry::image

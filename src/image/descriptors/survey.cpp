@@ -12,6 +12,7 @@
 #include "image/descriptors/table.h"
 #include "image/files/devices.h"
 #include "image/files/names.h"
+#include "image/files/notes.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -134,6 +135,18 @@ Result<std::vector<Descriptor>> survey_descriptors(const Kept& process,
     if (seen || frozen) all.push_back(FERRY_TRY(std::move(seen)));  // else it was just closed
   }
   return Surveyor(std::move(all), tethers, files, frozen).run();
+}
+
+Result<> check_descriptors(const Kept& process, const std::vector<TetherMark>& tethers,
+                           const std::vector<int>& numbers) {
+  std::vector<Sighting> all;
+  for (const int number : numbers) {
+    if (Result<Sighting> seen = sight(process, number)) all.push_back(std::move(*seen));
+  }
+  std::set<Inode> replacements;
+  FileTable unused(process.pid(), scratch_mount, replacements);
+  FERRY_TRY(Surveyor(std::move(all), tethers, unused, false).run());
+  return {};
 }
 
 }  // namespace ferry::image

@@ -14,6 +14,10 @@ Result<std::vector<Descriptor>> survey_descriptors(const Kept& process,
                                                    const std::vector<TetherMark>& tethers,
                                                    FileTable& files, bool frozen);
 
+// Likewise for only some descriptors of a running process. None may be a file or a folder.
+Result<> check_descriptors(const Kept& process, const std::vector<TetherMark>& tethers,
+                           const std::vector<int>& numbers);
+
 struct DescriptorSources {
   const std::vector<Tether>& tethers;
   const Landing& files;

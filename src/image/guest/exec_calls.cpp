@@ -9,6 +9,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "base/fork_gate.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 
@@ -78,6 +79,7 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name)                                                           \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
+    ferry::fork_gate::pass();                                                       \
     return preloaded(path, environment, [&](Words mended) {                         \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
     });                                                                             \

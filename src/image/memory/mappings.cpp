@@ -194,6 +194,14 @@ Result<Layout> survey_mappings(int pid, std::string_view smaps, FileTable& files
   return layout;
 }
 
+Result<> check_mapping_kinds(int pid) {
+  const std::string text = FERRY_TRY(read_proc(pid, "maps"));
+  for (const SmapsEntry& entry : parse_smaps(text)) {
+    if (!entry.belongs_to_host()) FERRY_TRY(check_movable(entry));
+  }
+  return {};
+}
+
 Result<std::vector<Range>> anonymous_mappings(int pid) {
   const std::string text = FERRY_TRY(read_proc(pid, "maps"));
   std::vector<Range> ranges;

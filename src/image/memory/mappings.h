@@ -59,4 +59,7 @@ std::vector<SharedMapping> shared_mappings(int pid);
 // The vDSO, and the kernel's data that lie at a fixed distance from it. The vDSO comes first.
 Result<std::vector<Range>> kernel_mappings(int pid);
 
+// Finds the mappings that cannot move and that show without smaps, which is slow to read.
+Result<> check_mapping_kinds(int pid);
+
 }  // namespace ferry::image

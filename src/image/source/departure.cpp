@@ -16,6 +16,7 @@
 #include "image/precopy/precopy.h"
 #include "image/proc.h"
 #include "image/source/frozen.h"
+#include "image/source/process_checks.h"
 #include "image/source/survey.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
@@ -157,11 +158,12 @@ struct Departure::State {
     return send_pages(process.kept->pid(), frozen->memory(), layout, ledger, settled, streams);
   }
 
-  Result<> freeze() {
+  // In a trial the process still has its transient links.
+  Result<> freeze(bool trial) {
     FERRY_TRY(stop_between_locks());
     if (current_cpu_needs(process.kept->pid(), process.cpu).limit_gap != process.cpu.limit_gap)
       return fail_transient("it has loaded new code since the destination checked its CPU");
-    Survey found = FERRY_TRY(survey(process, true, read_bookmarked_smaps()));
+    Survey found = FERRY_TRY(survey(process, !trial, read_bookmarked_smaps()));
     image = FERRY_TRY(frozen->capture(found.table));
     image->known_files =
         FERRY_TRY(capture_known_files(process.kept->pid(), frozen->memory(), found.belongings.files,
@@ -181,7 +183,8 @@ Departure::~Departure() = default;
 
 Result<Manifest> Departure::inspect() {
   Process::State& process = state_->process;
-  const keeper::Identity identity = FERRY_TRY(process.identity);
+  FERRY_TRY(check_start(process));
+  const keeper::Identity identity = *process.identity;
   Result<Survey> found = survey(process, false);
   for (int looks = 1; !found && looks < looks_max; ++looks) {
     std::this_thread::sleep_for(between_looks);
@@ -213,6 +216,12 @@ Result<Manifest> Departure::inspect() {
       manifest.requirements.size(), requirements_bytes_max);
 }
 
+Result<> Departure::try_capture() {
+  Result<> outcome = state_->tracer.emplace().run([this] { return state_->freeze(true); });
+  thaw();
+  return outcome;
+}
+
 Result<> Departure::send_ahead(Streams streams, Headway& headway, Tracking tracking) {
   FERRY_CHECK(!state_->precopy && !state_->tracer && !streams.empty());
   FERRY_TRY(state_->begin_precopy(tracking));
@@ -233,9 +242,9 @@ Result<> Departure::send_ahead(Streams streams, Headway& headway, Tracking track
 }
 
 Result<> Departure::freeze() {
-  FERRY_TRY(state_->process.identity);
+  FERRY_TRY(check_start(state_->process));
   FERRY_CHECK(!state_->tracer);
-  Result<> outcome = state_->tracer.emplace().run([this] { return state_->freeze(); });
+  Result<> outcome = state_->tracer.emplace().run([this] { return state_->freeze(false); });
   if (!outcome) thaw();
   return outcome;
 }
@@ -274,6 +283,13 @@ bool Departure::unlock() {
     return release_visible_locks(state.frozen->tracee(), state.image->belongings.descriptors);
   };
   return state.tracer->run(release).value_or(false);
+}
+
+Bytes Departure::late_signals() {
+  FERRY_CHECK(state_->image);
+  const auto late =
+      state_->tracer->run([this] { return state_->frozen->late_signals(*state_->image); });
+  return late && !late->empty() ? encode(*late) : Bytes();  // a copy that was killed has none
 }
 
 void Departure::thaw() {

@@ -59,21 +59,33 @@ Result<std::vector<Thread>> Frozen::capture_threads(const Properties& inherited)
   return threads;
 }
 
+// One for each thread, and last the queue that they share.
+Result<std::vector<PendingSignals>> Frozen::read_signal_queues() {
+  std::vector<PendingSignals> queues;
+  for (const int id : host_ids()) queues.push_back(FERRY_TRY(capture_pending_signals(id, false)));
+  queues.push_back(FERRY_TRY(capture_pending_signals(tracee_.pid(), true)));
+  return queues;
+}
+
+Result<PendingSignals> Frozen::late_signals(const Image& image) {
+  const auto queues = FERRY_TRY(read_signal_queues());
+  PendingSignals late = sent_since(image.pending_signals, queues.back());
+  for (std::size_t i = 0; i < image.threads.size(); ++i) {
+    std::ranges::copy(sent_since(image.threads[i].pending_signals, queues.at(i)),
+                      std::back_inserter(late));
+  }
+  return late;
+}
+
 // Timers run on. One that expires in between would be seen twice or not at all, so they count only
 // when the same signals are pending before and after.
 Result<> Frozen::capture_timers_and_signals(Image& image) {
-  const auto pending_signals = [&]() -> Result<std::vector<PendingSignals>> {
-    std::vector<PendingSignals> queues;
-    for (const int id : host_ids()) queues.push_back(FERRY_TRY(capture_pending_signals(id, false)));
-    queues.push_back(FERRY_TRY(capture_pending_signals(tracee_.pid(), true)));
-    return queues;
-  };
   constexpr int attempts_max = 100;
   for (int attempt = 0; attempt < attempts_max; ++attempt) {
-    const auto queues = FERRY_TRY(pending_signals());
+    const auto queues = FERRY_TRY(read_signal_queues());
     image.timers = FERRY_TRY(capture_timers(tracee_));
     image.frozen_at = now();
-    const auto later = FERRY_TRY(pending_signals());
+    const auto later = FERRY_TRY(read_signal_queues());
     if (!std::ranges::equal(queues, later, {}, &PendingSignals::size, &PendingSignals::size))
       continue;
     for (std::size_t i = 0; i < image.threads.size(); ++i)

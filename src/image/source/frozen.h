@@ -22,11 +22,15 @@ class Frozen {
   // Adds to the image's layout what only the frozen process can tell.
   Result<> finish_layout(Image& image);
 
+  // Those that other processes have sent since capture() made the image.
+  Result<PendingSignals> late_signals(const Image& image);
+
   Tracee& tracee() { return tracee_; }
   const RemoteMemory& memory() const { return tracee_.memory(); }
 
  private:
   Result<std::vector<Thread>> capture_threads(const Properties& inherited);
+  Result<std::vector<PendingSignals>> read_signal_queues();
   Result<> capture_timers_and_signals(Image& image);
   Result<CpuTimes> capture_cpu_times(const std::vector<Thread>& threads);
   std::vector<int> host_ids();

@@ -13,9 +13,9 @@ Result<> check_childless(int pid, int parent) {
       const int child = static_cast<int>(leading_number(word));
       if (child == pid) continue;
       const std::string status = read_proc(child, "status").value_or("");
-      return fail(
-          "it has a child process ({}, pid {}); a wrapper script must start the program with exec",
-          value_after(status, "Name"), child);
+      return tl::unexpected(Error{
+          fmt::format("it has a child process ({}, pid {})", value_after(status, "Name"), child),
+          ECHILD, true});
     }
   }
   return {};
@@ -23,16 +23,22 @@ Result<> check_childless(int pid, int parent) {
 
 }  // namespace
 
+Result<> check_start(const Process::State& process) {
+  FERRY_TRY(process.identity);
+  if (!process.is_wrapper) return {};
+  return fail("a wrapper has started it as a child process; start the program with exec");
+}
+
 // The other threads are checked when the process is frozen.
-Result<> check_process(const Process::State& process) {
+Result<> check_process(const Process::State& process, const AcceptedLosses& accepted) {
   const int pid = process.kept->pid();
   const int keeper_pid = process.kept->keeper_pid();
   if (value_after(FERRY_TRY(read_proc(pid, "status")), "State").starts_with('Z'))
     return fail("its main thread has ended");
   const Properties properties = FERRY_TRY(read_properties(pid, pid, keeper_pid));
   const Properties inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
-  FERRY_TRY(check_restorable({properties, inherited}, process.accepted));
-  FERRY_TRY(check_no_own_mounts(pid, process.first_mounts, process.accepted));
+  FERRY_TRY(check_restorable({properties, inherited}, accepted));
+  FERRY_TRY(check_no_own_mounts(pid, process.first_mounts, accepted));
   FERRY_TRY(check_childless(pid, pid));
   return check_childless(pid, keeper_pid);  // which adopts the orphans that its children have left
 }

@@ -5,7 +5,11 @@
 
 namespace ferry::image {
 
+// An error names what in the way that it was started keeps it from ever moving.
+Result<> check_start(const Process::State& process);
+
 // An error names the tie, such as a child or a namespace of its own. The process may be running.
-Result<> check_process(const Process::State& process);
+// A child is a transient obstacle, with the error number ECHILD.
+Result<> check_process(const Process::State& process, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

@@ -1,5 +1,6 @@
 #include "image/source/survey.h"
 
+#include "image/descriptors/events.h"
 #include "image/descriptors/table.h"
 #include "image/files/names.h"
 #include "image/files/own_folders.h"
@@ -11,11 +12,12 @@ namespace ferry::image {
 
 Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::string> smaps) {
   const int pid = process.kept->pid();
-  FERRY_TRY(check_process(process));
+  FERRY_TRY(check_process(process, process.accepted));
   FileTable table(pid, process.identity->scratch_path, process.replacements);
   Belongings belongings;
   belongings.descriptors =
       FERRY_TRY(survey_descriptors(*process.kept, process.tethers, table, frozen));
+  FERRY_TRY(check_watches(process.kept->pidfd(), belongings.descriptors, process.accepted));
   if (!smaps) smaps = FERRY_TRY(read_proc(pid, "smaps"));
   belongings.layout = FERRY_TRY(survey_mappings(pid, *smaps, table, process.accepted, frozen));
   FERRY_TRY(find_guards(pid, belongings.layout));

@@ -22,40 +22,74 @@ Result<> continue_buffer(const RemoteMemory& memory, Registers& registers) {
   return count_done(memory, registers);
 }
 
-// The program's own list of buffers stays as it is.
-Result<> continue_vector(const RemoteMemory& memory, Registers& registers) {
-  std::vector<Range> rest(registers.rdx);
-  FERRY_TRY(memory.read(registers.rsi, std::as_writable_bytes(std::span(rest))));
-  std::uint64_t done = registers.rax;
+// What is left of a list of buffers.
+Result<std::vector<Range>> read_rest(const RemoteMemory& memory, Address list, std::size_t count,
+                                     std::uint64_t done) {
+  std::vector<Range> rest(count);
+  FERRY_TRY(memory.read(list, std::as_writable_bytes(std::span(rest))));
   for (Range& buffer : rest) {
     const std::uint64_t part = std::min(done, buffer.size);
     buffer = {buffer.start + part, buffer.size - part};
     done -= part;
   }
   std::erase_if(rest, [](const Range& buffer) { return buffer.size == 0; });
-  if (rest.empty()) return {};
-  const ByteView list = std::as_bytes(std::span(rest));
+  return rest;
+}
+
+// The program's own arguments stay as they are. Behind the Detour go a msghdr, for the calls that
+// take one, and then the list. Returns the list's address.
+Result<Address> place_rest(const RemoteMemory& memory, Registers& registers,
+                           std::span<const Range> rest) {
   if (!on_detour(registers))
-    FERRY_TRY(take_detour(memory, registers, Duration::max(), list.size()));
-  FERRY_TRY(memory.write(registers.rsp + sizeof(Detour), list));
-  registers.rsi = registers.rsp + sizeof(Detour);
+    FERRY_TRY(take_detour(memory, registers, Duration::max(), sizeof(msghdr) + rest.size_bytes()));
+  const Address list = registers.rsp + sizeof(Detour) + sizeof(msghdr);
+  FERRY_TRY(memory.write(list, std::as_bytes(rest)));
+  return list;
+}
+
+Result<> continue_vector(const RemoteMemory& memory, Registers& registers) {
+  const auto rest = FERRY_TRY(read_rest(memory, registers.rsi, registers.rdx, registers.rax));
+  if (rest.empty()) return {};
+  registers.rsi = FERRY_TRY(place_rest(memory, registers, rest));
   registers.rdx = rest.size();
   return count_done(memory, registers);
+}
+
+// The address and the control messages have gone with the first byte. A receive that has taken
+// descriptors ends there by itself.
+Result<> continue_message(const RemoteMemory& memory, Registers& registers) {
+  const auto message = FERRY_TRY(memory.load<msghdr>(registers.rsi));
+  if (registers.orig_rax == SYS_recvmsg && message.msg_controllen > 0) return {};
+  const auto rest = FERRY_TRY(read_rest(memory, reinterpret_cast<Address>(message.msg_iov),
+                                        message.msg_iovlen, registers.rax));
+  if (rest.empty()) return {};
+  const Address list = FERRY_TRY(place_rest(memory, registers, rest));
+  registers.rsi = list - sizeof(msghdr);
+  FERRY_TRY(memory.store(
+      registers.rsi, msghdr{.msg_iov = reinterpret_cast<iovec*>(list), .msg_iovlen = rest.size()}));
+  return count_done(memory, registers);
+}
+
+bool waits_for_all(std::uint64_t flags) {
+  return (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL;
 }
 
 }  // namespace
 
 Result<> continue_transfer(const RemoteMemory& memory, Registers& registers) {
   if (result_of(registers) <= 0) return {};
-  const bool waits_for_all = (registers.r10 & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL;
   switch (registers.orig_rax) {
     case SYS_write:
     case SYS_sendto:
       return continue_buffer(memory, registers);
     case SYS_recvfrom:
-      return waits_for_all ? continue_buffer(memory, registers) : Result<>();
+      return waits_for_all(registers.r10) ? continue_buffer(memory, registers) : Result<>();
     case SYS_writev:
       return continue_vector(memory, registers);
+    case SYS_sendmsg:
+      return continue_message(memory, registers);
+    case SYS_recvmsg:
+      return waits_for_all(registers.rdx) ? continue_message(memory, registers) : Result<>();
     default:
       return {};
   }

@@ -1,5 +1,8 @@
 #include "image/threads/signals.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <bit>
 
 namespace ferry::image {
@@ -61,6 +64,29 @@ void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pi
       calls.add("queue a signal", SYS_rt_sigqueueinfo, pid, number, calls.place(signal));
     }
   }
+}
+
+PendingSignals sent_since(PendingSignals captured, const PendingSignals& pending) {
+  PendingSignals sent;
+  for (const auto& signal : pending) {
+    const int code = std::bit_cast<siginfo_t>(signal).si_code;
+    if (const auto known = std::ranges::find(captured, signal); known != captured.end()) {
+      captured.erase(known);
+    } else if (code == SI_USER || code == SI_QUEUE || code == SI_TKILL) {
+      sent.push_back(signal);
+    }
+  }
+  return sent;
+}
+
+Result<> send_signals(int pidfd, const PendingSignals& signals) {
+  for (const auto& signal : signals) {
+    const auto details = std::bit_cast<siginfo_t>(signal);
+    if (syscall(SYS_pidfd_send_signal, pidfd, details.si_signo,
+                details.si_code == SI_QUEUE ? &details : nullptr, 0) != 0)
+      return fail_errno("cannot send signal {}", details.si_signo);
+  }
+  return {};
 }
 
 }  // namespace ferry::image

@@ -23,4 +23,11 @@ Result<PendingSignals> capture_pending_signals(int thread, bool shared);
 void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pid,
                              std::optional<int> thread);
 
+// Those in `pending` that another process has sent since `captured` was read from the same queue.
+// Signals from timers are left out, because the timers run on at the destination.
+PendingSignals sent_since(PendingSignals captured, const PendingSignals& pending);
+
+// To a process that runs, as kill(2) or sigqueue(3) would send them.
+Result<> send_signals(int pidfd, const PendingSignals& signals);
+
 }  // namespace ferry::image

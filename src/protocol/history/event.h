@@ -19,9 +19,10 @@ struct Note {
     stayed,  // it should be drained, and is not
     cut,     // it cannot connect to another node
     mended,
-    stalled,  // it can connect to another node, but its ranks get nothing across
+    stalled,    // it can connect to another node, but its ranks get nothing across
+    unmovable,  // one of its ranks has a lasting obstacle
   };
-  static constexpr std::size_t kind_count = 10;
+  static constexpr std::size_t kind_count = 11;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -30,8 +31,8 @@ struct Note {
 
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
-      "draining", "drained", "drain_failed", "reopened", "suspected",
-      "cleared",  "stayed",  "cut",          "mended",   "stalled"};
+      "draining", "drained", "drain_failed", "reopened", "suspected", "cleared",
+      "stayed",   "cut",     "mended",       "stalled",  "unmovable"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

@@ -23,7 +23,17 @@ constexpr std::string_view name_of(Ending ending) {
 }
 
 // What might help after an attempt that failed.
-enum class Remedy : std::uint8_t { none, try_elsewhere, try_later };
+enum class Remedy : std::uint8_t {
+  none,
+  try_elsewhere,
+  try_later,        // the destination or the network is not ready
+  wait,             // the rank is in the middle of something that usually ends
+  remove_obstacle,  // the rank holds something that cannot move, and may do so for good
+};
+
+constexpr bool postpones(Remedy remedy) {
+  return remedy >= Remedy::try_later;
+}
 
 struct Outcome {
   Rank rank = 0;

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/deaf_thread.h"
+#include "base/fork_gate.h"
 #include "base/overloaded.h"
 #include "rank/engine/engine.h"
 
@@ -51,9 +52,13 @@ bool Engine::answer_agent() {
     std::visit(
         Overloaded{on_incoming, on_connected,
                    [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
+                   [](CloseForkGate close) { fork_gate::close_for(close.lease); },
                    [&](Flush) { channels_.on_flush(); }, [&](Resume) { channels_.on_resume(); }},
         call->message);
-    if (std::holds_alternative<Resume>(call->message)) show_waiting_clock();
+    if (std::holds_alternative<Resume>(call->message)) {
+      show_waiting_clock();
+      fork_gate::open();
+    }
     links_.release_closed();
     any = true;
   }

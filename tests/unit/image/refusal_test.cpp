@@ -34,6 +34,14 @@ INSTANTIATE_TEST_SUITE_P(
              "r, w = os.pipe()\nif os.fork() == 0: os.close(w); os.read(r, 1); os._exit(0)",
              "child process (python3"},
         Case{"Orphan", "os.system('sleep 1000 >/dev/null 2>&1 &')", "child process"},
+        Case{"ReportedEdge",
+             "e = select.epoll(); e.register(os.eventfd(1), select.EPOLLIN | select.EPOLLET); "
+             "e.poll()",
+             "--accept epoll-events"},
+        Case{"FiredOneShot",
+             "e = select.epoll(); e.register(os.pipe()[1], select.EPOLLOUT | select.EPOLLONESHOT); "
+             "e.poll()",
+             "--accept epoll-events"},
         Case{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
         Case{"Inotify", "ctypes.CDLL(None).inotify_init()", "inotify"},
         Case{"NamedPipe", "p = os.environ['TMPDIR'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",

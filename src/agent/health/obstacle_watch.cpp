@@ -1,0 +1,96 @@
+#include "agent/health/obstacle_watch.h"
+
+#include "base/text.h"
+
+namespace ferry::agent {
+namespace {
+
+using protocol::history::Note;
+
+// Between two rounds passes at least this multiple of the CPU time that a round takes.
+constexpr int idle_factor = 250;
+constexpr Duration period_min = 1s;
+constexpr Duration period_max = 64s;
+
+// A child process that stays for longer than this is unlikely to be a call of system().
+constexpr Duration transient_time_max = 15s;
+
+constexpr std::size_t announcements_max = 16;
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+ObstacleWatch::ObstacleWatch(Context& context, Ranks& ranks, Tree& tree)
+    : context_(context), ranks_(ranks), tree_(tree), timer_(context.loop), worker_(context.loop) {
+  if (!context.spec.native) schedule(0s);
+}
+
+void ObstacleWatch::on_rank_change(Rank rank) {
+  const auto process = ranks_.process(rank);
+  if (!process) findings_.erase(rank);
+  if (!process || context_.spec.native) return;
+  if (const Result<> movable = process->check_start(); !movable)
+    announce(rank, movable.error().message);
+}
+
+// A round may take a core from a rank, and the whole job then waits for that rank. So all nodes
+// begin their rounds together, at multiples of a power of two seconds on the wall clock.
+void ObstacleWatch::schedule(Duration last_cpu_time) {
+  Duration period = period_min;
+  while (period < std::min(idle_factor * last_cpu_time, period_max)) period *= 2;
+  timer_.after(period - unix_time() % period, [this] { check_ranks(); });
+}
+
+void ObstacleWatch::check_ranks() {
+  Round round;
+  for (const protocol::RankReport& report : ranks_.reports()) {
+    auto process = ranks_.process(report.rank);
+    if (!process || report.stage != protocol::RankStage::initialized || !process->check_start())
+      continue;
+    round.findings.push_back(
+        {report.rank, report.epoch, std::move(process), findings_[report.rank].check});
+  }
+  worker_.run(
+      [round = std::make_shared<Round>(std::move(round)),
+       accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
+        const Duration began = thread_cpu_time();
+        for (Finding& finding : round->findings) {
+          const Result<> checked = finding.check.run(*std::exchange(finding.process, {}), accepted);
+          if (!checked) finding.obstacle = checked.error();
+        }
+        round->cpu_time = thread_cpu_time() - began;
+        return std::move(*round);
+      },
+      [this](const Result<Round>& done) {
+        schedule(done ? done->cpu_time : period_max);
+        for (const Finding& finding : done.value_or(Round()).findings) take(finding);
+      });
+}
+
+// An obstacle counts once two rounds in a row have seen it.
+void ObstacleWatch::take(Finding finding) {
+  const auto report = ranks_.find(finding.rank);
+  if (!report || report->epoch != finding.epoch || !ranks_.process(finding.rank)) return;
+  Finding& last = findings_[finding.rank];
+  const std::string& text = finding.obstacle.message;
+  const bool stays = !text.empty() && text == last.obstacle.message;
+  finding.since = stays ? last.since : Clock::now();
+  last = finding;
+  ranks_.set_obstacle(finding.rank, stays ? text : "");
+  if (stays && (!finding.obstacle.transient || Clock::now() - finding.since > transient_time_max))
+    announce(finding.rank, text);
+}
+
+void ObstacleWatch::announce(Rank rank, const std::string& obstacle) {
+  if (announced_.size() == announcements_max || !announced_.insert(without_digits(obstacle)).second)
+    return;
+  tree_.record(
+      Note{Note::Kind::unmovable, fmt::format("rank {} cannot move: {}", rank, obstacle), true});
+}
+
+}  // namespace ferry::agent

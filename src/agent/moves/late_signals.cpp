@@ -1,0 +1,34 @@
+#include "agent/moves/late_signals.h"
+
+namespace ferry::agent {
+
+constexpr Duration repeat_interval = 50ms;
+
+LateSignalSender::LateSignalSender(Site& site, NodeId destination, move::LateSignals late)
+    : site_(site), repeat_(site.context.loop) {
+  const auto send = [this, destination, message = move::SignalMessage(std::move(late))] {
+    site_.context.mesh.send(destination, net::Topic::late_signals, message);
+  };
+  send();
+  const Instant limit = Clock::now() + site.timing.node_timeout;
+  repeat_.every(repeat_interval, [this, limit, send] {
+    if (finished()) return;
+    Clock::now() < limit ? send() : on_receipt({.delivered = false});
+  });
+}
+
+void LateSignalSender::on_receipt(const move::SignalReceipt& receipt) {
+  if (!finished()) delivered_ = receipt.delivered;
+  site_.on_change();
+}
+
+bool LateSignalReceiver::deliver(const move::LateSignals& late) {
+  const auto earlier = delivered_.find(late.rank);
+  if (earlier != delivered_.end() && earlier->second >= late.epoch) return true;
+  const auto process = site_.ranks.process(late.rank);
+  if (!process) return false;
+  delivered_[late.rank] = late.epoch;
+  return process->deliver(late.signals).has_value();
+}
+
+}  // namespace ferry::agent

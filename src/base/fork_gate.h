@@ -1,0 +1,33 @@
+// Makes a rank wait before it starts a child process, so that a move can catch it without one.
+//
+// A program that calls system() at every step is childless for only a moment at a time. The gate is
+// closed by a lease that the agent must keep renewing, so it opens by itself if the agent goes.
+#pragma once
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "base/time.h"
+
+namespace ferry::fork_gate {
+
+inline std::atomic<Instant> opens_at;
+
+inline void close_for(Duration lease) {
+  opens_at = Clock::now() + lease;
+}
+
+inline void open() {
+  opens_at = Instant();
+}
+
+// A rank that already has a child passes, because that child may be waiting for the next one, as in
+// a pipeline. kill(-1, 0) looks for any other process in the rank's pid namespace.
+inline void pass() {
+  const int saved_errno = errno;
+  while (Clock::now() < opens_at.load() && kill(-1, 0) != 0) std::this_thread::sleep_for(2ms);
+  errno = saved_errno;
+}
+
+}  // namespace ferry::fork_gate

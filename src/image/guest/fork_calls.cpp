@@ -1,0 +1,46 @@
+// The C library's ways to start a child process, each of which waits at the fork gate. posix_spawn
+// is in exec_calls.cpp.
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/fork_gate.h"
+#include "image/guest/next.h"
+
+namespace {
+
+[[gnu::constructor]] void gate_fork() {
+  pthread_atfork(ferry::fork_gate::pass, nullptr, nullptr);
+}
+
+}  // namespace
+
+extern "C" [[gnu::used]] void* ferry_before_vfork() {
+  ferry::fork_gate::pass();
+  // NOLINTNEXTLINE(bugprone-unsafe-functions): it is the program that calls it
+  return reinterpret_cast<void*>(FERRY_NEXT(vfork));
+}
+
+#pragma GCC visibility push(default)
+
+// The child runs on its caller's stack, so no frame of a wrapper may stay there.
+[[gnu::naked]] pid_t vfork() noexcept {
+  asm("sub $8, %rsp\n"
+      "call ferry_before_vfork\n"
+      "add $8, %rsp\n"
+      "jmp *%rax");
+}
+
+int system(const char* command) {
+  ferry::fork_gate::pass();
+  return FERRY_NEXT(system)(command);
+}
+
+FILE* popen(const char* command, const char* mode) {
+  ferry::fork_gate::pass();
+  return FERRY_NEXT(popen)(command, mode);
+}
+
+#pragma GCC visibility pop

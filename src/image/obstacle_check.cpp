@@ -1,0 +1,42 @@
+#include "image/obstacle_check.h"
+
+#include <fcntl.h>
+
+#include "image/descriptors/table.h"
+#include "image/memory/mappings.h"
+#include "image/proc.h"
+#include "image/source/process_checks.h"
+
+namespace ferry::image {
+namespace {
+
+bool is_file_or_folder(const std::string& link, std::string_view name) {
+  struct statx status{};
+  if (!name.starts_with('/')) return false;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0) return true;
+  return S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode);
+}
+
+}  // namespace
+
+Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted) {
+  const Process::State& state = process.state();
+  const int pid = process.pid();
+  std::vector<int> numbers;
+  std::string names;
+  for (const int number : FERRY_TRY(list_proc(pid, "fd"))) {
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    const Result<std::string> name = read_link(link);
+    if (!name || is_file_or_folder(link, *name)) continue;
+    numbers.push_back(number);
+    names += *name;
+  }
+  // A child comes first, as it explains the pipes that lead to it.
+  FERRY_TRY(check_process(state, accepted));
+  if (names != movable_descriptors_)
+    FERRY_TRY(check_descriptors(*state.kept, state.tethers, numbers));
+  movable_descriptors_ = std::move(names);
+  return check_mapping_kinds(pid);
+}
+
+}  // namespace ferry::image

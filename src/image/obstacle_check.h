@@ -1,0 +1,22 @@
+// Looks for what keeps a running process from moving, cheaply enough to do so all the time.
+//
+// It neither stops the process nor asks a file server, so it finds less than Departure::inspect():
+// nothing about files, and nothing that depends on the destination.
+#pragma once
+
+#include "base/loss.h"
+#include "image/process.h"
+
+namespace ferry::image {
+
+class ObstacleCheck {
+ public:
+  // An error names an obstacle. It may block, and may run beside a Departure.
+  Result<> run(Process& process, const AcceptedLosses& accepted);
+
+ private:
+  // Looking into a socket keeps it open for a moment, so only new descriptors are looked into.
+  std::string movable_descriptors_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,24 @@
+// Signals that reached a rank's old process after its image was taken, on Topic::late_signals. They
+// are sent after the commit, so the state machines take no part.
+#pragma once
+
+#include "protocol/move/messages.h"
+
+namespace ferry::protocol::move {
+
+// From the source, until it has a receipt.
+struct LateSignals {
+  MoveId move;
+  Rank rank = 0;
+  Epoch epoch = 0;  // that the rank has at the destination
+  Bytes signals;
+};
+
+struct SignalReceipt {
+  MoveId move;
+  bool delivered = false;  // false if the rank has exited or moved on
+};
+
+using SignalMessage = std::variant<LateSignals, SignalReceipt>;
+
+}  // namespace ferry::protocol::move
