@@ -92,6 +92,11 @@ bool locate(int folder, const char* name, Path& path) {
   return found && path.view() != scratch_mount;
 }
 
+bool exists(const Path& path) {
+  struct stat status{};
+  return syscall(SYS_lstat, path.c_str(), &status) == 0;
+}
+
 ShortPath note_for(const Path& path) {
   return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path.view()));
 }
@@ -169,12 +174,13 @@ void note_tree(int folder, const char* name) {
 void forget_name(int folder, const char* name) {
   const KeptErrno kept;
   Path path;
-  if (!locate(folder, name, path)) return;
+  // After a call that has failed, the note stays as it is: it may stand for a whole tree.
+  if (!locate(folder, name, path) || exists(path)) return;
   const ShortPath note = note_for(path);
   const bool was_conditional = syscall(SYS_unlink, conditional_note_for(path).c_str()) == 0;
   if (syscall(SYS_unlink, note.c_str()) != 0 && !was_conditional) return;
   // Another thread may have made it anew.
-  if (struct stat status{}; syscall(SYS_lstat, path.c_str(), &status) == 0) write_note(note, path);
+  if (exists(path)) write_note(note, path);
 }
 
 }  // namespace ferry::image

@@ -21,6 +21,7 @@ static void write_files(int round, char* unique) {
   CHECK(rename("restart.new", "restart") == 0);
   CHECK(mkdir("draft", 0700) == 0 && close(create_file("draft/part", "part")) == 0);
   CHECK(rename("draft", numbered("set", round)) == 0);
+  CHECK(mkdir(numbered("set", round), 0700) != 0 && rmdir(numbered("set", round)) != 0);
   CHECK(mkdir(numbered("empty", round), 0700) == 0);
   CHECK(close(creat(numbered("marker", round), 0600)) == 0);
   CHECK(round == 0 || unlink(numbered("marker", round - 1)) == 0);
