@@ -50,6 +50,7 @@ struct SocketEnd {
   Duration receive_timeout{};
   Duration send_timeout{};
   std::uint8_t shut_down = 0;  // bit 0: for reading; bit 1: for writing
+  bool is_reset = false;       // its peer was closed with data unread
   std::vector<Bytes> unread;
 };
 

@@ -1,4 +1,5 @@
 // Building the table of descriptors at the destination. The host opens each, and lends it.
+#include <dirent.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -49,8 +50,10 @@ class Opener {
   }
 
   Result<Fd> open_target(const OpenDirectory& directory) const {
-    return at_offset(FERRY_TRY(sources_.files.open_directory(directory.path, flags_)),
-                     directory.offset);
+    Fd opened = FERRY_TRY(sources_.files.open_directory(directory.path, flags_));
+    // If the first read on ext4 is at the end, a listing stays empty after rewinddir().
+    if (dirent64 first{}; directory.offset != 0) getdents64(opened.get(), &first, sizeof first);
+    return at_offset(std::move(opened), directory.offset);
   }
 
   Result<Fd> open_target(const OpenPath& named) const {

@@ -6,6 +6,7 @@
 #include <linux/sock_diag.h>
 #include <linux/unix_diag.h>
 #include <netdb.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -91,12 +92,36 @@ Result<> ask_kernel_about(SocketEnd& end) {
   return {};
 }
 
-std::vector<Bytes> read_messages(int socket, int flags, std::size_t size_max) {
+int unread_bytes(int socket) {
+  int bytes = 0;
+  ioctl(socket, FIONREAD, &bytes);
+  return bytes;
+}
+
+// Stops short of the end, where even a peek would take a pending error.
+std::vector<Bytes> peek_into_stream(int socket) {
+  std::vector<Bytes> pieces;
+  const int peek_offset = option_of(socket, SO_PEEK_OFF);
+  set_option(socket, SO_PEEK_OFF, 0);
+  for (ssize_t left = unread_bytes(socket), size = 0; left > 0; left -= size) {
+    Bytes piece(std::min<std::size_t>(left, 64 * kibibyte));
+    size = recv(socket, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
+    if (size <= 0) break;
+    pieces.emplace_back(piece.begin(), piece.begin() + size);
+  }
+  set_option(socket, SO_PEEK_OFF, peek_offset);
+  return pieces;
+}
+
+bool has_pending_error(int socket) {
+  pollfd state{socket};
+  return poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0;
+}
+
+std::vector<Bytes> read_messages(int socket, std::size_t size_max) {
   std::vector<Bytes> messages;
   Bytes buffer(size_max);
-  for (ssize_t size = 0;
-       (size = recv(socket, buffer.data(), size_max, flags | MSG_DONTWAIT)) >= 0;) {
-    if (size == 0 && flags == MSG_PEEK) break;  // a stream's end
+  for (ssize_t size = 0; (size = recv(socket, buffer.data(), size_max, MSG_DONTWAIT)) >= 0;) {
     messages.emplace_back(buffer.begin(), buffer.begin() + size);
   }
   return messages;
@@ -116,22 +141,18 @@ Result<> fill(const SocketEnd& end, int sender) {
 // kernel shows an empty one only once: those are taken out and sent again.
 Result<> capture_unread(SocketEnd& end, int socket, const Sighting* peer) {
   if (end.type == SOCK_STREAM) {
-    const int peek_offset = option_of(socket, SO_PEEK_OFF);
-    set_option(socket, SO_PEEK_OFF, 0);
-    end.unread = read_messages(socket, MSG_PEEK, 64 * kibibyte);
-    set_option(socket, SO_PEEK_OFF, peek_offset);
+    end.unread = peek_into_stream(socket);
     return {};
   }
   SocketEnd other{.self = end.peer};
   if (peer != nullptr) FERRY_TRY(ask_kernel_about(other));
   if (peer == nullptr || (end.shut_down & 1) != 0 || (other.shut_down & 2) != 0) {
-    int waiting = 0;
-    ioctl(socket, FIONREAD, &waiting);
-    if (waiting > 0) return fail("it has unread datagrams in a socket that was shut down");
+    if (unread_bytes(socket) > 0)
+      return fail("it has unread datagrams in a socket that was shut down");
     return {};
   }
   const Fd sender = FERRY_TRY(borrow(peer->pidfd, peer->number));
-  end.unread = read_messages(socket, 0, option_of(sender.get(), SO_SNDBUF));
+  end.unread = read_messages(socket, option_of(sender.get(), SO_SNDBUF));
   return fill(end, sender.get());
 }
 
@@ -174,7 +195,8 @@ Result<Target> capture_socket(const Sighting& seen, const std::vector<Sighting>&
                 .type = option_of(socket.get(), SO_TYPE),
                 .send_buffer_bytes = option_of(socket.get(), SO_SNDBUF),
                 .receive_timeout = to_duration(option_of<timeval>(socket.get(), SO_RCVTIMEO)),
-                .send_timeout = to_duration(option_of<timeval>(socket.get(), SO_SNDTIMEO))};
+                .send_timeout = to_duration(option_of<timeval>(socket.get(), SO_SNDTIMEO)),
+                .is_reset = has_pending_error(socket.get())};
   FERRY_TRY(ask_kernel_about(end));
   const auto peer = std::ranges::find(all, fmt::format("socket:[{}]", end.peer), &Sighting::name);
   if (end.peer != 0 && peer == all.end()) return foreign();
@@ -195,6 +217,8 @@ Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>
     FERRY_TRY(fill(*peer, first.get()));
     finish(*peer, second.get());
     second_ends_[end.peer] = std::move(second);
+  } else if (end.is_reset) {
+    send(first.get(), "", 1, MSG_DONTWAIT);  // which the other end is closed on
   }
   finish(end, first.get());
   return std::move(first);

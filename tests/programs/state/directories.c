@@ -1,4 +1,4 @@
-// The working directory, the umask, and a directory stream that is half read.
+// The working directory, the umask, and directory streams that are half read and fully read.
 #include <dirent.h>
 
 #include "state.h"
@@ -26,6 +26,8 @@ int main(void) {
   const char* before = get_current_dir_name();
   DIR* stream = opendir(".");
   read_entries(stream, 10);
+  DIR* finished = opendir("..");
+  CHECK(readdir(finished));
   umask(0057);
   be_moved();
 
@@ -33,5 +35,8 @@ int main(void) {
   CHECK(access("0", F_OK) == 0 && faccessat(parent, "with space/0", F_OK, 0) == 0);
   read_entries(stream, 2 * file_count);
   for (int i = 0; i < file_count; i++) CHECK(times_seen[i] == 1);
+  while (readdir(finished)) continue;
+  rewinddir(finished);
+  CHECK(readdir(finished));
   return pass();
 }
