@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "image/files/devices.h"
 #include "image/memory/shared_holes.h"
@@ -11,6 +12,7 @@
 #include "image/memory/vm_flags.h"
 #include "image/proc.h"
 #include "image/process.h"
+#include "image/trace/remote_memory.h"
 
 namespace ferry::image {
 namespace {
@@ -99,6 +101,7 @@ class MappingSurvey {
     if (mapping.file) return mapping;
     // Its file is gone, as a library is after an upgrade, or it never had one.
     mapping.contents = Contents::all_pages;
+    mapping.bytes_sent_whole = FERRY_TRY(bytes_within_file(entry));
     mapping.may_have_holes = may_have_holes(pid_, entry);
     mapping.used_bytes = mapping.may_have_holes ? entry.resident_bytes : entry.range.size;
     if (entry.shared()) return describe_shared(std::move(mapping), entry, mapped);
@@ -106,6 +109,23 @@ class MappingSurvey {
   }
 
  private:
+  // The size of a file that is only mapped cannot be asked, but a page past its end cannot be read.
+  // An inaccessible private mapping, such as a gap in a library, often reaches that far.
+  Result<std::uint64_t> bytes_within_file(const SmapsEntry& entry) const {
+    const Range range = entry.range;
+    if (entry.resident_bytes == range.size || entry.has("ht") || entry.has("gu")) return range.size;
+    const RemoteMemory memory = FERRY_TRY(RemoteMemory::open(pid_));
+    const auto is_readable = [&](std::uint64_t page) {
+      return memory.load<std::byte>(range.start + page * page_bytes).has_value();
+    };
+    const auto pages = std::views::iota(std::uint64_t{0}, range.size / page_bytes);
+    if (is_readable(pages.back())) return range.size;
+    if (entry.protection() == PROT_NONE && !entry.shared())
+      return *std::ranges::partition_point(pages, is_readable) * page_bytes;
+    return fail("its mapping at {:#x} reaches past the end of {}, which it no longer has open",
+                range.start, entry.name);
+  }
+
   // Hugetlb pages are kept only where no file is needed to tie two mappings together.
   Mapping describe_shared(Mapping mapping, const SmapsEntry& entry,
                           const FileTable::Mapped& mapped) {
@@ -123,7 +143,7 @@ class MappingSurvey {
   Result<Mapping> describe_private(Mapping mapping, const SmapsEntry& entry,
                                    const FileTable::Mapped& mapped) {
     if (entry.private_bytes == 0 && !entry.has("ht")) {
-      mapping.file = files_.add_stand_in(mapped, entry.offset + entry.range.size);
+      mapping.file = files_.add_stand_in(mapped, entry.offset + mapping.bytes_sent_whole);
       return mapping;
     }
     if (!is_program(entry)) {

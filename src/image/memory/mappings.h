@@ -26,7 +26,8 @@ struct Mapping {
   Ranges holes;            // likewise
   NumaPolicy numa_policy;  // known only in the freeze
   Contents contents = Contents::none;
-  std::uint64_t used_bytes = 0;  // what its pages will take at the destination
+  std::uint64_t bytes_sent_whole = 0;  // of all_pages: up to the end of its file
+  std::uint64_t used_bytes = 0;        // what its pages will take at the destination
 };
 
 struct Layout {

@@ -15,31 +15,12 @@ namespace {
 // then mix with pages that go, and the link stays busy.
 constexpr std::size_t lanes = 16;
 
-// A private mapping that is inaccessible, such as a gap in a library, may reach past its file's
-// end.
-std::uint64_t bytes_sent_whole(const RemoteMemory& memory, const Mapping& mapping) {
-  if (mapping.contents != Contents::all_pages) return 0;
-  if (mapping.protection != PROT_NONE || (mapping.flags & MAP_SHARED) != 0)
-    return mapping.range.size;
-  std::uint64_t inside = 0;
-  for (std::uint64_t beyond = mapping.range.size / page_bytes; inside < beyond;) {
-    const std::uint64_t middle = inside + (beyond - inside) / 2;
-    if (memory.load<std::byte>(mapping.range.start + middle * page_bytes)) {
-      inside = middle + 1;
-    } else {
-      beyond = middle;
-    }
-  }
-  return inside * page_bytes;
-}
-
-Result<Ranges> find_pages(int pid, const RemoteMemory& memory, const Layout& layout,
-                          const Ranges& settled) {
+Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled) {
   const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
   Ranges pages;
   for (const Mapping& mapping : layout.mappings) {
     if (mapping.contents == Contents::none) continue;
-    const Range whole{mapping.range.start, bytes_sent_whole(memory, mapping)};
+    const Range whole{mapping.range.start, mapping.bytes_sent_whole};
     for (const Range& run : difference({whole}, mapping.holes)) append(pages, run);
     if (whole.end() == mapping.range.end()) continue;
     const Ranges unknown = difference({{whole.end(), mapping.range.size - whole.size}}, settled);
@@ -58,7 +39,7 @@ bool starts_as_zeros(const Layout& layout, Address page) {
 
 Result<Ranges> send_pages(int pid, const RemoteMemory& memory, const Layout& layout, Ledger& ledger,
                           const Ranges& settled, Streams streams) {
-  const Ranges pages = FERRY_TRY(find_pages(pid, memory, layout, settled));
+  const Ranges pages = FERRY_TRY(find_pages(pid, layout, settled));
   // A search of a process that has been killed finds no pages, rather than failing.
   FERRY_TRY(memory.load<std::byte>(stub::code));
   FERRY_TRY(send_message(*streams.front(), find_sparse_blocks(layout, pages, settled)));

@@ -22,6 +22,8 @@ int main(void) {
   be_moved();
 
   CHECK(mprotect(hidden, bytes, PROT_READ) == 0 && is_filled(hidden, bytes, 2));
+  CHECK(mprotect(hidden + bytes, page, PROT_READ) == 0);
+  CHECK(access(hidden + bytes, F_OK) != 0 && errno == EFAULT);
   memset(discarded, 0, page);
   CHECK(madvise(discarded, bytes, MADV_DONTNEED) == 0 && is_filled(discarded, bytes, 1));
   return pass();

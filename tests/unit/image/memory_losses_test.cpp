@@ -58,6 +58,15 @@ TEST(MemoryLosses, GuardsNeedAKernelThatHasThem) {
   EXPECT_THAT(prepare_without(SYS_madvise, attempt), testing::Not(HasSubstr("guard")));
 }
 
+TEST(MemoryLosses, AMappingPastTheEndOfAClosedFileIsRefused) {
+  Hosted hosted = memory_script(R"(
+file = os.memfd_create('short'); os.ftruncate(file, PAGE)
+call('mmap', BASE, 2 * PAGE, 3, 0x11, file, 0); os.close(file)
+ready(); input()
+)");
+  EXPECT_THAT(error_of(Move(hosted).prepare()), HasSubstr("reaches past the end of /memfd:short"));
+}
+
 const std::string seals_its_vdso = R"(
 libc.getauxval.restype = ctypes.c_long
 vdso = libc.getauxval(33)
