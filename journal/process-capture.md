@@ -57,7 +57,7 @@ A time namespace keeps the monotonic clocks going. Its offsets must be set befor
 exists, which is before the freeze, so the destination checks afterwards that it is not behind and
 waits if it is. No namespace covers the time of day: skew up to a second is waited out, more is not
 hidden. CPU time cannot be set at all, so libferry.so adds the earlier hosts' share in `clock`,
-`clock_gettime`, `getrusage` and `times`.
+`clock_gettime`, `getrusage` and `times`, with the children's share and the other counters. A child starts without it.
 
 ## Cost
 

@@ -65,6 +65,8 @@ Result<> Blank::finish(const Image& image, const Landing& files,
   for (const Descriptor& descriptor : image.belongings.descriptors)
     numbers.insert(descriptor.number);
   lender_.make_way(calls, numbers);
+  calls.add("keep the CPU times from its children", SYS_madvise, stub::cpu_times,
+            stub::call_data - stub::cpu_times, MADV_WIPEONFORK);
   FERRY_TRY(calls.run());
   FERRY_TRY(memory().store(stub::cpu_times, image.cpu_times));
   FERRY_TRY(restore_threads(image));

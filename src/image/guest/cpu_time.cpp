@@ -94,8 +94,8 @@ int getrusage(int whose, rusage* usage) noexcept {
   return with_carried_times([&](const CpuTimes& carried) {
     if (syscall(SYS_getrusage, whose, usage) != 0) return -1;
     if (whose == RUSAGE_THREAD) add(usage->ru_utime, carried.of_thread(gettid()));
-    if (whose == RUSAGE_SELF) add(usage->ru_utime, carried.user);
-    if (whose == RUSAGE_SELF) add(usage->ru_stime, carried.system);
+    if (whose == RUSAGE_SELF) carried.own.add_to(*usage);
+    if (whose == RUSAGE_CHILDREN) carried.children.add_to(*usage);
     return 0;
   });
 }
@@ -105,8 +105,10 @@ clock_t times(tms* used) noexcept {
   with_carried_times([&](const CpuTimes& carried) {
     tms own{};
     syscall(SYS_times, &own);
-    own.tms_utime += carried.user / tick;
-    own.tms_stime += carried.system / tick;
+    own.tms_utime += carried.own.user / tick;
+    own.tms_stime += carried.own.system / tick;
+    own.tms_cutime += carried.children.user / tick;
+    own.tms_cstime += carried.children.system / tick;
     if (used != nullptr) *used = own;
     return 0;
   });

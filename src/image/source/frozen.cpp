@@ -99,15 +99,17 @@ Result<> Frozen::capture_timers_and_signals(Image& image) {
 Result<CpuTimes> Frozen::capture_cpu_times(const std::vector<Thread>& threads) {
   Calls calls(tracee_);
   const Address usage = calls.place(rusage{});
+  const Address children = calls.place(rusage{});
   const Address total = calls.place(timespec{});
   calls.add("read the CPU time", SYS_getrusage, RUSAGE_SELF, usage);
+  calls.add("read the children's CPU time", SYS_getrusage, RUSAGE_CHILDREN, children);
   calls.add("read the CPU time", SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, total);
   FERRY_TRY(calls.run());
   const CpuTimes earlier = FERRY_TRY(memory().load<CpuTimes>(stub::cpu_times));
   CpuTimes times{CpuTimes::valid, earlier.moves + 1,
                  earlier.total + to_duration(calls.fetch<timespec>(total)),
-                 earlier.user + to_duration(calls.fetch<rusage>(usage).ru_utime),
-                 earlier.system + to_duration(calls.fetch<rusage>(usage).ru_stime)};
+                 earlier.own.plus(calls.fetch<rusage>(usage)),
+                 earlier.children.plus(calls.fetch<rusage>(children))};
   for (std::size_t i = 0; i < std::min(threads.size(), times.threads.size()); ++i) {
     times.threads[i] = {threads[i].id, threads[i].cpu_time + earlier.of_thread(threads[i].id)};
   }

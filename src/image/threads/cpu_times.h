@@ -1,13 +1,41 @@
-// The CPU time that a process used on earlier hosts. A kernel's own count cannot be set, so this
-// lies at stub::cpu_times, for guest/cpu_time.cpp to add to what the kernel says.
+// The CPU time and other resources that a process used on earlier hosts. A kernel's own counts
+// cannot be set, so this lies at stub::cpu_times, for guest/cpu_time.cpp to add to them.
 #pragma once
 
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <array>
 
-#include "base/time.h"
+#include "base/kernel_time.h"
 #include "image/trace/stub.h"
 
 namespace ferry::image {
+
+// What Linux fills in of a struct rusage.
+struct ResourceUsage {
+  static constexpr std::array counters{&rusage::ru_minflt,  &rusage::ru_majflt, &rusage::ru_inblock,
+                                       &rusage::ru_oublock, &rusage::ru_nvcsw,  &rusage::ru_nivcsw};
+
+  Duration user{};
+  Duration system{};
+  long peak_resident_kibibytes = 0;
+  std::array<long, counters.size()> counts{};
+
+  void add_to(rusage& usage) const {
+    usage.ru_utime = to_timeval(to_duration(usage.ru_utime) + user);
+    usage.ru_stime = to_timeval(to_duration(usage.ru_stime) + system);
+    usage.ru_maxrss = std::max(usage.ru_maxrss, peak_resident_kibibytes);
+    for (std::size_t i = 0; i < counts.size(); ++i) usage.*counters[i] += counts[i];
+  }
+
+  ResourceUsage plus(rusage usage) const {
+    add_to(usage);
+    ResourceUsage sum{to_duration(usage.ru_utime), to_duration(usage.ru_stime), usage.ru_maxrss};
+    for (std::size_t i = 0; i < counts.size(); ++i) sum.counts[i] = usage.*counters[i];
+    return sum;
+  }
+};
 
 struct CpuTimes {
   struct OfThread {
@@ -20,8 +48,8 @@ struct CpuTimes {
   std::uint64_t mark = 0;
   std::uint64_t moves = 0;  // a reader that sees this change must read again
   Duration total{};
-  Duration user{};
-  Duration system{};
+  ResourceUsage own;
+  ResourceUsage children;
   std::array<OfThread, 1022> threads{};
 
   Duration of_thread(std::int64_t id) const {
