@@ -3,6 +3,9 @@
 A rank knows its files by path. At the destination a path may lead to the same file, an equal one,
 none, an old copy, or someone else's. Mistaking one for another gives a wrong result in silence.
 
+[files-at-the-destination.md](files-at-the-destination.md) has later decisions, which replace what this page says of when files get
+their names, of old copies, links, modes and warnings on a return, and of where the notes are.
+
 ## Telling them apart
 
 `files/verdict.cpp` decides, once before the freeze so as to refuse early, and again in it.

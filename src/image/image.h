@@ -63,6 +63,7 @@ struct Requirements {
   MemoryNeeds memory;
   HostNeeds host;
   FileList files;
+  Usage scratch;
   std::vector<std::string> paths;  // that must exist
   Bystanders bystanders;
   std::int32_t highest_thread_id = 0;

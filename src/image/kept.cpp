@@ -17,6 +17,7 @@
 #include "base/packet.h"
 #include "base/random.h"
 #include "base/spawn.h"
+#include "image/files/notes.h"
 
 namespace ferry::image {
 namespace {
@@ -38,6 +39,7 @@ void reap(int pid) {
 void bury(int keeper_pid, const std::filesystem::path& scratch_folder) {
   if (keeper_pid != 0) reap(keeper_pid);
   std::error_code ignored;
+  std::filesystem::remove_all(scratch_folder.native() + notes_suffix, ignored);
   if (std::filesystem::remove_all(scratch_folder, ignored) > 0) {
     rmdir(scratch_folder.parent_path().c_str());
   }

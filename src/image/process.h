@@ -1,6 +1,7 @@
 // A process that can be moved, as the agent that hosts it sees it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -17,11 +18,15 @@ struct Tether {
   Fd descriptor;
 };
 
+// In bytes. It is called on the thread that receives a process.
+using FreeMemory = std::function<std::uint64_t()>;
+
 // What a host gives a process, at its start and again after each move.
 struct Berth {
   std::vector<Tether> tethers;  // standard input, output and error among them
   std::vector<int> cpus;        // empty: wherever the host may run
   std::string scratch_folder;   // this host's own, and gone with the Process; the program's TMPDIR
+  FreeMemory free_memory;       // if the host can tell
 };
 
 struct Launch {

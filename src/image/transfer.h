@@ -9,6 +9,7 @@
 
 #include "base/loss.h"
 #include "base/stream.h"
+#include "image/files/file.h"
 #include "image/process.h"
 
 namespace ferry::image {
@@ -71,6 +72,13 @@ class Departure {
   // Process::deliver() on the new host. Empty if there are none.
   Bytes late_signals();
 
+  // After send(): the copies that a commit leaves here of the files that the process has written.
+  struct LeftBehind {
+    std::vector<LeftCopy> being_written;  // through a descriptor that only writes
+    std::vector<LeftCopy> others;
+  };
+  LeftBehind left_behind() const;
+
   // After an abort at any point: the process goes on as if nothing had happened. After a commit the
   // host calls unlock() instead, and drops the Process.
   void thaw();
@@ -91,7 +99,8 @@ class Arrival {
   ~Arrival();
 
   int pid() const;
-  std::string warning() const;  // all that it has warned of so far, or empty
+  std::uint64_t file_memory_bytes() const;  // what its files will take on tmpfs and in memfds
+  std::string warning() const;              // all that it has warned of so far, or empty
 
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
   Result<> receive(Streams streams);

@@ -1,9 +1,10 @@
 """A destination promises its memory once, and counts it once."""
 
+import os
 import re
 from pathlib import Path
 
-from harness import HoldPoints, Trial
+from harness import FERRY, HoldPoints, Trial, program
 
 STATE_BYTES = 32 << 20
 
@@ -38,3 +39,34 @@ def test_memory_that_is_allocated_ahead_counts_once(ferry, cluster):
         holds.release(point)
         move.wait().ok()
     trial.finish()
+
+
+def test_files_on_tmpfs_count_as_memory_when_booked_and_again_when_they_arrive(ferry, cluster):
+    """The destination's control group is a stand-in, with room for the rank and 24 MiB."""
+    holds = HoldPoints(ferry)
+    hosts = cluster(2, agent_env=holds.environment)
+    hosts.network.make_private("host1", ferry.temporary)
+    hosts.network.make_private("host1", "/sys/fs/cgroup")
+    job = hosts.start("-n", 1, "--spares", 1, "sh", "-c", 'touch $TMPDIR/file; exec "$@"', "sh",
+                      program("launch/ends"), "never").wait_running()
+    pid = job.rank(0)["pid"]
+    limit = anonymous_bytes(pid) + (24 << 20)
+    hosts.network.hosts["host1"].shell(f"echo {limit} > /sys/fs/cgroup/memory.max")
+    file = Path(f"/proc/{pid}/root/var/local/ferry-tmp/file")
+
+    file.write_bytes(bytes(limit))
+    assert "files on tmpfs" in job.ferry("move", "--dry-run", 0, "--to", "host1").stderr
+
+    file.write_bytes(b"")
+    holds.arm("source.freeze")
+    move = ferry.spawn(FERRY, "move", 0, "--to", "host1", inside=job.inside)
+    holds.wait("source.freeze")
+    file.write_bytes(bytes(2 * limit))
+    holds.release("source.freeze")
+    assert "its files in memory need" in move.wait().stderr
+
+    file.write_bytes(bytes(8 << 20))
+    os.truncate(file, 100 * limit)
+    job.move([0], "host1")
+    (ferry.folder / "stop").touch()
+    job.wait().ok()

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness import FERRY, program, wait_until
+from harness import FERRY, HoldPoints, program, wait_until
 
 LOGGER = program("moves/reopened_log")
 
@@ -33,7 +33,10 @@ code = mmap.mmap(files[0], 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_EX
 
 @pytest.fixture
 def hosts(ferry, cluster):
-    return cluster(4, slots=2, private_folder=ferry.folder)
+    holds = HoldPoints(ferry)
+    nodes = cluster(4, slots=2, private_folder=ferry.folder, agent_env=holds.environment)
+    nodes.holds = holds
+    return nodes
 
 
 def start(ferry, hosts, script=":"):
@@ -54,6 +57,16 @@ def files_on(ferry, hosts, name):
     return hosts.network.hosts[name].shell(f"ls -A {ferry.folder}").split()
 
 
+def refusal(job, node, *options):
+    """The reason, which a dry run must give too."""
+    dry, real = (job.ferry("move", "--json", 0, "--to", node, *more, *options)
+                 for more in (["--dry-run"], []))
+    assert dry.status == real.status == 1, (dry, real)
+    (planned,), (tried,) = dry.json()["moves"], real.json()["moves"]
+    assert planned["outcome"] == tried["outcome"] == "refused"
+    return tried["reason"]
+
+
 def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry, hosts):
     job = start(ferry, hosts, "echo ready > prepared.$FERRY_RANK")
     job.move([0], "host1")
@@ -69,11 +82,10 @@ def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry,
 
 @pytest.mark.parametrize("script, name, reason", [
     ("echo $FERRY_RANK >> both", "both", "here writes to it"),
-    ("ln -s log.$FERRY_RANK latest$FERRY_RANK", "latest0", "has made the link"),
-    (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK", "b0", "has made the link"),
+    (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK", "b0", "has made the hard link"),
     ("mkfifo pipe$FERRY_RANK", "pipe0", "named pipe"),
     ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch", "many0", "more than 4096"),
-], ids=["two writers", "symbolic link", "hard link", "named pipe", "too many"])
+], ids=["two writers", "hard link", "named pipe", "too many"])
 def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, script, name, reason):
     job = start(ferry, hosts, script)
     moved = job.ferry("move", "--json", 0, "--to", "host1")
@@ -113,22 +125,28 @@ def start_consumer(ferry, hosts, script, removal):
     return job.wait_running()
 
 
-def consume_and_return(ferry, job, node="host0"):
+def consume(ferry, job):
     (ferry.root / "consume").touch()
     job.wait_for_output("consumed")
-    (move,) = job.move([0], node)["moves"]
+
+
+def consume_and_return(ferry, job, node="host0", *options):
+    consume(ferry, job)
+    (move,) = job.move([0], node, *options)["moves"]
     (ferry.root / "stop").touch()
     job.wait().ok()
     return move
 
 
 def test_an_input_whose_copy_is_gone_stays_on_its_node_and_is_named(ferry, hosts):
-    hosts.network.hosts["host0"].shell(f"cd {ferry.folder}; echo data > input")
+    hosts.network.hosts["host0"].shell(f"cd {ferry.folder}; echo data > input; chown --reference={ferry.root} input")
     job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')")
     job.move([0], "host1")
     assert job.move([0], "host0")["moves"][0]["warning"] == ""
     job.move([0], "host1")
-    assert f"still has {ferry.folder}/input," in consume_and_return(ferry, job)["warning"]
+    consume(ferry, job)
+    assert f"still has {ferry.folder}/input," in refusal(job, "host0")
+    consume_and_return(ferry, job, "host0", "--accept", "removed-files")
     assert files_on(ferry, hosts, "host0") == ["input"]
 
 
@@ -141,16 +159,13 @@ def test_a_return_removes_only_folders_that_were_the_ranks_alone(ferry, hosts):
     job.move([0], "host1")
     first.shell(f"touch {ferry.folder}/filled/theirs")
     second.shell(f"rmdir {ferry.folder}/cleaned")
-    consume_and_return(ferry, job)
-    assert files_on(ferry, hosts, "host0") == ["both", "cleaned", "filled", "users"]
-
-
-def test_a_folder_arrives_private(ferry, hosts):
-    """Other groups, or an ACL, could make its mode mean more at the destination."""
-    job = start(ferry, hosts, "mkdir -m 755 open$FERRY_RANK")
-    job.move([0], "host1")
-    assert hosts.network.hosts["host1"].shell(f"stat -c %a {ferry.folder}/open0").strip() == "700"
-    finish(ferry, job)
+    consume(ferry, job)
+    for name in "users", "filled", "both":
+        assert f"still has the folder {ferry.folder}/{name}," in refusal(job, "host0")
+        first.shell(f"mv {ferry.folder}/{name} {ferry.folder}/{name}.aside")
+    first.shell(f"cd {ferry.folder}; for name in users filled both; do mv $name.aside $name; done")
+    consume_and_return(ferry, job, "host0", "--accept", "removed-files")
+    assert files_on(ferry, hosts, "host0") == ["both", "filled", "users"]
 
 
 @pytest.mark.parametrize("hindrance", ["size=4m", "noexec"])
@@ -158,11 +173,9 @@ def test_nameless_files_avoid_a_folder_that_would_hinder_them(ferry, hosts, hind
     hosts.network.hosts["host1"].shell(
         f"mount -t tmpfs -o mode=777,{hindrance} private {ferry.folder}")
     job = start_consumer(ferry, hosts, "true", NAMELESS_FILES)
-    (ferry.root / "consume").touch()
-    job.wait_for_output("consumed")
-    job.move([0], "host1")
-    (ferry.root / "stop").touch()
-    job.wait().ok()
+    consume(ferry, job)
+    assert "linkat cannot name it" in refusal(job, "host1")
+    consume_and_return(ferry, job, "host1", "--accept", "nameless-files")
 
 
 def test_a_closed_file_does_not_replace_a_strangers(ferry, hosts):
@@ -206,11 +219,15 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, fo
                          ids=["folders", "working directory"])
 def test_a_folder_that_the_destination_cannot_create_costs_only_the_move(ferry, hosts, script):
     destination = hosts.network.hosts["host1"]
-    destination.shell(f"mount -o remount,nr_inodes=2 {ferry.folder}")
     job = start_consumer(ferry, hosts, script, "")
-    moved = job.ferry("move", "--json", 0, "--to", "host1")
-    assert moved.status == 1 and ferry.folder.name in moved.stdout
+    hosts.holds.arm("source.freeze")
+    move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", inside=job.inside)
+    hosts.holds.wait("source.freeze")
+    destination.shell(f"mount -o remount,nr_inodes=2 {ferry.folder}")
+    hosts.holds.release("source.freeze")
+    assert "cannot create the directory" in move.wait().stdout
     wait_until(lambda: files_on(ferry, hosts, "host1") == [], "the first folder to be removed")
+    assert "inodes" in refusal(job, "host1")
     consume_and_return(ferry, job, "host2")
 
 

@@ -26,11 +26,21 @@ std::optional<move::Conceded> Bookings::book(Rank rank, std::uint64_t memory_byt
   return std::nullopt;
 }
 
+Result<> Bookings::add_files(Rank rank, std::uint64_t memory_bytes) {
+  if (memory_bytes == 0) return {};
+  if (const std::uint64_t free = free_memory_bytes(); free < memory_bytes) {
+    return fail(
+        "too little memory: the rank's files on tmpfs or in memory need {} MiB, and {} MiB "
+        "are left beside the rank itself; remove files, or give the agent a TMPDIR on a disk",
+        memory_bytes / mebibyte, free / mebibyte);
+  }
+  bookings_.at(rank).memory_bytes += memory_bytes;
+  return {};
+}
+
 std::uint32_t Bookings::free_slots() const {
-  const std::size_t running =
-      std::ranges::count(site_.ranks.reports(), false, &protocol::RankReport::exited);
   const std::size_t slots = site_.context.spec.nodes[site_.context.self].slots;
-  return slots - std::min(slots, running + bookings_.size());
+  return slots - std::min(slots, site_.running_ranks() + bookings_.size());
 }
 
 std::uint64_t Bookings::free_memory_bytes() const {

@@ -12,6 +12,8 @@ class Bookings {
 
   // The refusal, if any.
   std::optional<move::Conceded> book(Rank rank, std::uint64_t memory_bytes);
+  // Only this host can tell which of the files would be in its memory, and only after book().
+  Result<> add_files(Rank rank, std::uint64_t memory_bytes);
   // The process that takes the memory up. What it has already is no longer free, and not owed.
   void assign(Rank rank, int pid) { bookings_.at(rank).pid = pid; }
   void release(Rank rank) { bookings_.erase(rank); }

@@ -1,5 +1,6 @@
 #include "agent/moves/incoming.h"
 
+#include "agent/moves/memory.h"
 #include "base/overloaded.h"
 
 namespace ferry::agent {
@@ -78,6 +79,7 @@ void Incoming::act(Destination::GetReady) {
   auto place = site_.ranks.make_berth(rank());
   if (!place) return concede(place.error().message);
   cargo_->berth = std::move(place->first);
+  cargo_->berth.free_memory = [] { return available_memory_bytes(); };
   mooring_ = std::move(place->second);
   const image::Manifest manifest{request_.memory_bytes, request_.requirements};
   worker_.run(
@@ -89,6 +91,8 @@ void Incoming::act(Destination::GetReady) {
         if (!prepared) return concede(prepared.error().message);
         if (!booked_) return;
         bookings_.assign(rank(), cargo_->arrival->pid());
+        const Result<> added = bookings_.add_files(rank(), cargo_->arrival->file_memory_bytes());
+        if (!added) return concede(added.error().message);
         feed([warning = cargo_->arrival->warning()](Destination& destination, Instant now) {
           destination.on_prepared(now, warning);
         });
@@ -156,6 +160,7 @@ void Incoming::adopt() {
   const Luggage& luggage = cargo_->luggage;
   const protocol::RankReport report{rank(), request_.epoch, cargo_->process->pid(), luggage.stage};
   adopted_ = true;
+  site_.left_copies.forget(rank());
   booked_ = false;
   bookings_.release(rank());
   const auto missed_signals = site_.tree.catch_up(luggage.signals_seen);

@@ -48,6 +48,7 @@ bool Moves::is_busy() const {
 
 void Moves::end() {
   ended_ = true;
+  LeftCopies::rename(site_.left_copies.take_all());
   for (Errand& errand : errands_) errand.call_off("the job is ending");
   for (auto& [id, incoming] : incoming_) incoming.concede("the job is ending");
 }
@@ -135,6 +136,7 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 void Moves::on_rank_change(Rank rank) {
   site_.on_change();
   if (site_.hosts(rank)) return;
+  if (site_.running_ranks() == 0) LeftCopies::rename(site_.left_copies.take_all());
   site_.unanswered_resumes.erase(rank);
   if (site_.leaving.contains(rank)) {
     site_.leaving.at(rank)->abort("the rank exited", move::Remedy::none);

@@ -293,9 +293,18 @@ void Outgoing::let_run_here() {
   site_.signal(rank(), site_.ranks.take_held_signals(rank()));
 }
 
+LeftCopies::Copies Outgoing::take_stale_copies() {
+  auto [stale, others] = cargo_->departure->left_behind();
+  site_.left_copies.add(rank(), std::move(others));
+  if (site_.running_ranks() == (site_.hosts(rank()) ? 1 : 0))
+    std::ranges::move(site_.left_copies.take_all(), std::back_inserter(stale));
+  return std::move(stale);
+}
+
 void Outgoing::act(Source::Relinquish) {
   const Source::Plan& plan = machine().plan();
   const Location location{plan.destination, plan.from.epoch + 1};
+  const LeftCopies::Copies stale = take_stale_copies();
   site_.tree.handed_over(rank(), location);
   site_.output.forget(rank());
   site_.fences.forget(rank());
@@ -323,8 +332,13 @@ void Outgoing::act(Source::Relinquish) {
       [this](const Result<Bytes>& signals) {
         copy_dying_ = false;
         if (signals && !signals->empty()) forward(*signals);
-        site_.on_change();
       });
+  worker_.run(
+      [stale] {
+        LeftCopies::rename(stale);
+        return Result<>();
+      },
+      [this](const Result<>&) { site_.on_change(); });
 }
 
 void Outgoing::forward(Bytes signals) {

@@ -82,6 +82,7 @@ class Outgoing final : public Driver<move::Source> {
   void let_run_here();
   void refuse(const Error& obstacle);
   void forward(Bytes signals);
+  LeftCopies::Copies take_stale_copies();
   void lose_destination(const Error& error);
 
   Site& site_;

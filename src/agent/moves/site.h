@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "agent/moves/fences.h"
+#include "agent/moves/left_copies.h"
 #include "agent/moves/meter.h"
 #include "agent/switchboard/switchboard.h"
 #include "protocol/directory/holders.h"
@@ -41,6 +42,7 @@ struct Site {
 
   Fences fences{context, ranks, tree};
   std::map<Rank, Outgoing*> leaving;
+  LeftCopies left_copies;
 
   // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
   std::map<Rank, std::uint32_t> unanswered_resumes;
@@ -71,6 +73,10 @@ struct Site {
   bool hosts(Rank rank) const {
     const auto report = ranks.find(rank);
     return report && !report->exited;
+  }
+
+  std::size_t running_ranks() const {
+    return std::ranges::count(ranks.reports(), false, &protocol::RankReport::exited);
   }
 
   std::string name_of(NodeId node) const {

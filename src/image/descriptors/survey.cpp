@@ -105,7 +105,8 @@ class Surveyor {
           .path = seen.name,
           .status = seen.status,
           .inode_before_look = leading_number(value_after(seen.info, "ino")),
-          .written = (seen.flags & O_ACCMODE) != O_RDONLY};
+          .written = (seen.flags & O_ACCMODE) != O_RDONLY,
+          .write_only = (seen.flags & O_ACCMODE) == O_WRONLY};
       return OpenFile{FERRY_TRY(files_.add_open(opened)), offset};
     }
     if (!of_kernel && !S_ISDIR(mode) &&

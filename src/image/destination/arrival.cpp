@@ -9,7 +9,6 @@
 #include "image/file_ids/restore.h"
 #include "image/files/client_cache.h"
 #include "image/files/conditional_notes.h"
-#include "image/files/scratch.h"
 #include "image/memory/page_stream.h"
 #include "image/numa/near_memory.h"
 #include "image/proc.h"
@@ -42,6 +41,7 @@ struct Arrival::State {
   std::unique_ptr<Process::State> process = std::make_unique<Process::State>();
   std::string last_warning;  // once the process has been released
   std::vector<Tether> tethers;
+  SpaceBooking space;
   std::optional<Landing> files;
   std::optional<Blank> blank;
   std::optional<Image> image;  // once all has been received
@@ -54,7 +54,7 @@ struct Arrival::State {
     process->kept = FERRY_TRY(Kept::start({.identity = *process->identity}, bare,
                                           exec_settings_for(memory.mmap_base, hard_stack_limit())));
     adjust_kill_order(process->kept->pid(), first_to_be_killed);
-    files.emplace(*process->kept, process->identity->scratch_path);
+    files.emplace(*process, berth.free_memory);
     blank.emplace(*process, FERRY_TRY(RemoteMemory::open(process->kept->pid())), std::move(ours));
     return tracer.run([&] { return blank->empty(memory); });
   }
@@ -93,8 +93,7 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   process.identity = identity_here(requirements);
   FERRY_TRY(check_fit(requirements));
   process.accepted = requirements.accepted;
-  process.warnings = {describe_missing(requirements.bystanders, requirements.files),
-                      describe_outlived(requirements.files)};
+  process.warnings = {describe_missing(requirements.bystanders, requirements.files)};
   process.warnings.erase("");
   process.tethers = marks_of(berth.tethers);
   process.cpus = berth.cpus;
@@ -105,12 +104,17 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   }
   FERRY_TRY(check_host(requirements.host, process));
   FERRY_TRY(check_thread_ids_fit(requirements, *process.kept));
+  state->space = FERRY_TRY(book_files(requirements, process));
   state->tethers = std::move(berth.tethers);
   return std::make_unique<Arrival>(std::move(state));
 }
 
 int Arrival::pid() const {
   return state_->process->kept->pid();
+}
+
+std::uint64_t Arrival::file_memory_bytes() const {
+  return state_->space.memory_bytes;
 }
 
 std::string Arrival::warning() const {
@@ -124,11 +128,10 @@ Result<> Arrival::receive(Streams streams) {
   Stream& stream = *streams.front();
   const NearMemory near(state.process->cpus, state.blank->node_map());
   Image image = FERRY_TRY(state.await_image(streams, near));
-  FERRY_TRY(receive_folder(
-      stream, seen_by(state.process->kept->pid(), state.process->identity->scratch_path)));
   revalidate_paths(image.belongings.files);
   FERRY_TRY(state.files->receive(stream, image.belongings.files));
   FERRY_TRY(renew_conditional_notes(pid(), image.belongings.files, *state.files));
+  state.space.promises.clear();
   FERRY_TRY(state.tracer.run([&] { return state.blank->make_room(image, *state.files); }));
   FERRY_TRY(state.receive_sparse_blocks(stream));
   FERRY_TRY(receive_pages(state.blank->memory(), near, streams));
@@ -168,10 +171,11 @@ Result<> Arrival::publish() {
 Result<std::unique_ptr<Process>> Arrival::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
-  const std::string lock_warning =
-      FERRY_TRY(state.tracer.run([&] { return state.blank->take_remaining_locks(news); }));
-  if (!lock_warning.empty()) state.process->warnings.insert(lock_warning);
+  const Result<std::string> lock_warning =
+      state.tracer.run([&] { return state.blank->take_remaining_locks(news); });
+  // Also if the job must stop, since the source's copies lose their names.
   std::tie(state.process->left_copies, state.process->left_folders) = state.files->keep();
+  if (!FERRY_TRY(lock_warning).empty()) state.process->warnings.insert(*lock_warning);
   state.files.reset();
   FERRY_TRY(state.tracer.run([&] { return state.blank->let_go(); }));
   state.last_warning = warning();

@@ -3,24 +3,67 @@
 #include <unistd.h>
 
 #include "image/files/client_cache.h"
+#include "image/files/nameless.h"
+#include "image/files/notes.h"
+#include "image/files/own_folders.h"
 #include "image/files/staged_file.h"
 #include "image/properties/compare.h"
 
 namespace ferry::image {
 namespace {
 
-Result<> check_files(const FileList& all) {
-  const FileList list = without_shared_folders(all);
-  DirectoryTree tree(getpid(), list.owners);
-  std::set<DirectoryPtr> receiving;
-  for (const File& file : list.files) {
-    if (file.kind == FileKind::named && travels(FERRY_TRY(judge(file, list, tree)).verdict))
-      receiving.insert(FERRY_TRY(tree.writable_ancestor(file.path)));
+// Finds out what a Landing would refuse, and how much room it would take, and creates nothing.
+class FileFit {
+ public:
+  FileFit(const Requirements& requirements, Process::State& blank)
+      : list_(without_shared_folders(requirements.files)),
+        tree_(blank.kept->pid(), list_.owners),
+        policy_{blank.accepted, blank.warnings} {}
+
+  Result<SpaceBooking> run(Usage scratch_usage) {
+    const DirectoryPtr scratch = FERRY_TRY(tree_.open(scratch_mount));
+    needs_.add(scratch, "", scratch_usage);
+    for (const File& file : list_.files) FERRY_TRY(add_file(file));
+    for (const DirectoryPtr& directory : receiving_) remove_orphaned_staged_files(*directory);
+    FERRY_TRY(check_folders_and_links(list_, tree_));
+    FERRY_TRY(check_held_directories(list_, tree_));
+    FERRY_TRY(check_outlived(list_, policy_.accepted));
+    FERRY_TRY(find_outdated_folders(list_, inode_of(scratch->status), policy_.accepted));
+    FERRY_TRY(add_missing_directories());
+    return needs_.book();
   }
-  for (const DirectoryPtr& directory : receiving) remove_orphaned_staged_files(*directory);
-  FERRY_TRY(check_folders_and_links(list, tree));
-  return check_held_directories(list, tree);
-}
+
+ private:
+  Result<> add_file(const File& file) {
+    if (file.kind == FileKind::memfd) needs_.add(nullptr, "", file.usage);
+    if (file.kind == FileKind::unlinked)
+      needs_.add(FERRY_TRY(choose_nameless_directory(file, list_, tree_, policy_.accepted)), "",
+                 file.usage);
+    if (file.kind != FileKind::named || !travels(FERRY_TRY(judge(file, list_, tree_)).verdict))
+      return {};
+    const DirectoryPtr directory = FERRY_TRY(tree_.writable_ancestor(file.path));
+    receiving_.insert(directory);
+    needs_.add(directory, file.path, file.usage);
+    if (file.link) return check_link_target(file, list_, policy_.accepted);
+    return try_metadata(directory->get(), file.path, file.written, file.metadata, policy_);
+  }
+
+  Result<> add_missing_directories() {
+    for (const File& each : FERRY_TRY(choose_directories_to_restore(list_, tree_, policy_))) {
+      if (tree_.open(each.path)) continue;
+      const DirectoryPtr above = FERRY_TRY(tree_.writable_ancestor(each.path));
+      needs_.add(above, each.path, each.usage);
+      FERRY_TRY(try_metadata(above->get(), each.path, each.written, each.metadata, policy_));
+    }
+    return {};
+  }
+
+  const FileList list_;
+  DirectoryTree tree_;
+  MetadataPolicy policy_;
+  SpaceNeeds needs_;
+  std::set<DirectoryPtr> receiving_;
+};
 
 }  // namespace
 
@@ -28,12 +71,15 @@ Result<> check_fit(const Requirements& requirements) {
   FERRY_TRY(check_cpu(requirements.cpu, requirements.accepted));
   FERRY_TRY(check_protections(requirements.memory.protections, requirements.accepted));
   revalidate_paths(requirements.files);
-  FERRY_TRY(check_files(requirements.files));
   for (const std::string& path : requirements.paths) {
     if (access(path.c_str(), F_OK) != 0)
       return fail_errno("it has {} open, which the destination cannot reach", path);
   }
   return {};
+}
+
+Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& blank) {
+  return FileFit(requirements, blank).run(requirements.scratch);
 }
 
 Result<> check_host(const HostNeeds& needs, const Process::State& blank) {

@@ -1,6 +1,7 @@
 // Whether this host can run a process, found out while that still runs at its source.
 #pragma once
 
+#include "image/files/space.h"
 #include "image/image.h"
 
 namespace ferry::image {
@@ -11,5 +12,8 @@ Result<> check_fit(const Requirements& requirements);
 // Likewise, once there is a blank process. This raises its limits.
 Result<> check_host(const HostNeeds& needs, const Process::State& blank);
 Result<> check_thread_ids_fit(const Requirements& requirements, const Kept& blank);
+
+// Likewise for its files and directories. The result holds their room.
+Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& blank);
 
 }  // namespace ferry::image

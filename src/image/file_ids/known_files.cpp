@@ -105,7 +105,6 @@ void add_scratch_folder(int pid, Collector& collector) {
   std::filesystem::recursive_directory_iterator entry(root, error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
     const std::string path = scratch_mount + entry->path().native().substr(root.size());
-    if (path == notes_folder) entry.disable_recursion_pending();
     collector.add(place_of(path), false);
   }
 }

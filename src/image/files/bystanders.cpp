@@ -7,6 +7,7 @@
 
 #include "image/files/closed.h"
 #include "image/files/notes.h"
+#include "image/files/stale_copy.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -41,7 +42,8 @@ Bystanders list_bystanders(int pid, const std::string& folder, const FileList& t
   for (; !error && entry != decltype(entry)() && found.names.size() < names_max;
        entry.increment(error)) {
     const fs::path path = folder / entry->path().filename();
-    if (!known.contains(path) && !is_cache(path.native() + "/"))
+    if (!known.contains(path) && !is_cache(path.native() + "/") &&
+        !is_stale_name(path.filename().native()))
       found.names.push_back(path.filename());
   }
   return found;
@@ -62,7 +64,7 @@ std::string describe_missing(const Bystanders& bystanders, const FileList& trave
       name_some(std::move(missing)), folder.native());
 }
 
-std::string describe_outlived(const FileList& travelling) {
+Result<> check_outlived(const FileList& travelling, const AcceptedLosses& accepted) {
   std::set<std::string_view> current;
   for (const File& file : travelling.files) current.insert(file.path);
   std::vector<std::string> outlived;
@@ -71,9 +73,11 @@ std::string describe_outlived(const FileList& travelling) {
     if (stat(copy.path.c_str(), &here) == 0 && stamp_of(here) == copy.stamp)
       outlived.push_back(copy.path);
   }
-  if (outlived.empty()) return "";
-  return fmt::format("the destination still has {}, which the rank had read and no longer has",
-                     name_some(std::move(outlived)));
+  if (outlived.empty()) return {};
+  return accepted.check(Loss::removed_files,
+                        "the destination still has {}, which the rank had read there and has since "
+                        "removed; remove that too",
+                        name_some(std::move(outlived)));
 }
 
 }  // namespace ferry::image

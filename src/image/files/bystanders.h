@@ -17,8 +17,8 @@ Bystanders list_bystanders(int pid, const std::string& folder, const FileList& t
 // At the destination. Empty if it sees the same folder, or has something under each name.
 std::string describe_missing(const Bystanders& bystanders, const FileList& travelling);
 
-// Likewise: files that the process read there, and whose copies are gone from the source. They may
-// be the user's only ones, or another rank's input, so they stay.
-std::string describe_outlived(const FileList& travelling);
+// An error for files that the process read here, and whose copies are gone from the source. They
+// may be the user's only ones, or another rank's input, so they stay.
+Result<> check_outlived(const FileList& travelling, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

@@ -59,9 +59,9 @@ Result<std::vector<fs::path>> list_notes(int pid) {
 }
 
 Result<NotedPaths> read_notes(int pid) {
-  struct stat scratch{};
-  stat(seen_by(pid, scratch_mount).c_str(), &scratch);
-  if ((scratch.st_mode & notes_lost_mode) != 0)
+  struct stat folder{};
+  stat(seen_by(pid, notes_folder).c_str(), &folder);
+  if ((folder.st_mode & notes_lost_mode) != 0)
     return fail("its TMPDIR was full when it wrote a file, so ferry cannot tell which must travel");
   NotedPaths paths;
   for (const fs::path& note : FERRY_TRY(list_notes(pid))) add_note(pid, note, paths);

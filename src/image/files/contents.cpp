@@ -13,42 +13,61 @@ namespace {
 // Each block follows its offset. None ends the file.
 using Offset = std::optional<off_t>;
 
-Offset next_data(int file, off_t from, off_t size) {
-  off_t offset = lseek(file, from, SEEK_DATA);
-  if (offset < 0 && errno != ENXIO) offset = lseek(file, from, SEEK_SET);  // it knows no holes
-  return offset >= 0 && offset < size ? Offset(offset) : std::nullopt;
+Result<> send_extent(Stream& stream, int descriptor, Extent extent, Bytes& buffer,
+                     const std::string& name) {
+  if (lseek(descriptor, extent.start, SEEK_SET) < 0) return fail_errno("cannot read {}", name);
+  for (; extent.size() > 0; extent.start += std::ssize(buffer)) {
+    buffer.resize(std::min<std::size_t>(block_bytes_max, extent.size()));
+    if (const auto read = read_exactly(descriptor, buffer); !read)
+      return fail("{}: {}", name, read.error().message);
+    FERRY_TRY(send_message(stream, Offset(extent.start)));
+    FERRY_TRY(send_block(stream, buffer));
+  }
+  return {};
+}
+
+// What fallocate() has reserved looks like a hole, but a write to it must not fail.
+Result<> reserve_holes(int descriptor, const File& file, std::uint64_t received_bytes) {
+  const std::uint64_t size = file.stamp.size;
+  if (received_bytes >= size || file.usage.bytes < size) return {};
+  if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) == 0 || errno == EOPNOTSUPP) return {};
+  return fail_errno("cannot store {}", file.path);
 }
 
 }  // namespace
 
-Result<> send_contents(Stream& stream, int file, std::uint64_t size, const std::string& name) {
+Extent next_extent(int descriptor, off_t from, off_t size) {
+  const off_t start = lseek(descriptor, from, SEEK_DATA);
+  if (start < 0) return {errno == ENXIO ? size : from, size};  // or it knows no holes
+  const off_t end = lseek(descriptor, start, SEEK_HOLE);
+  return {std::min(start, size), end > start ? std::min(end, size) : size};
+}
+
+Result<> send_contents(Stream& stream, int descriptor, const File& file) {
+  keep_access_time(descriptor);
+  const auto size = static_cast<off_t>(file.stamp.size);
   Bytes buffer;
-  for (Offset offset = 0; (offset = next_data(file, *offset, static_cast<off_t>(size)));) {
-    buffer.resize(std::min(block_bytes_max, size - *offset));
-    if (const auto read = read_exactly(file, buffer); !read) {
-      return fail("{}: {}", name, read.error().message);
-    }
-    FERRY_TRY(send_message(stream, offset));
-    FERRY_TRY(send_block(stream, buffer));
-    *offset += std::ssize(buffer);
-  }
+  for (Extent extent; (extent = next_extent(descriptor, extent.end, size)).size() > 0;)
+    FERRY_TRY(send_extent(stream, descriptor, extent, buffer, file.path));
   return send_message(stream, Offset());
 }
 
-Result<> receive_contents(Stream& stream, int file, const Stamp& stamp, const std::string& name) {
-  if (ftruncate(file, static_cast<off_t>(stamp.size)) != 0)
-    return fail_errno("cannot store {}", name);
+Result<> receive_contents(Stream& stream, int descriptor, const File& file) {
+  if (ftruncate(descriptor, static_cast<off_t>(file.stamp.size)) != 0)
+    return fail_errno("cannot store {}", file.path);
   Bytes buffer;
+  std::uint64_t received_bytes = 0;
   while (const Offset offset = FERRY_TRY(receive_message<Offset>(stream))) {
     const ByteView bytes = FERRY_TRY(receive_block(stream, buffer));
-    if (lseek(file, *offset, SEEK_SET) < 0) return fail_errno("cannot store {}", name);
-    if (const auto written = write_all(file, bytes); !written) {
-      return fail("cannot store {}: {}", name, std::strerror(written.error().error_number));
-    }
+    if (lseek(descriptor, *offset, SEEK_SET) < 0) return fail_errno("cannot store {}", file.path);
+    if (const auto written = write_all(descriptor, bytes); !written)
+      return fail("cannot store {}: {}", file.path, std::strerror(written.error().error_number));
+    received_bytes += bytes.size();
   }
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, to_timespec(stamp.modified)}};
-  futimens(file, times.data());
-  return {};
+  FERRY_TRY(reserve_holes(descriptor, file, received_bytes));
+  const std::array times{to_timespec(file.accessed), to_timespec(file.stamp.modified)};
+  if (futimens(descriptor, times.data()) == 0) return {};
+  return fail_errno("cannot set the times of {}", file.path);
 }
 
 }  // namespace ferry::image

@@ -70,19 +70,18 @@ Fd open_name(const Directory& directory, const std::string& name, int flags) {
   return Fd(openat(directory.get(), name.c_str(), flags | O_PATH | O_NOFOLLOW | O_CLOEXEC));
 }
 
-Result<std::string> link_target(const DirectoryEntry& link, const std::string& path) {
-  std::string target(PATH_MAX, '\0');
-  const ssize_t size = readlinkat(link.descriptor.get(), "", target.data(), target.size());
-  if (size <= 0) return fail_errno("cannot read the link {}", path);
-  target.resize(size);
-  return target.starts_with('/') ? target : parent_of(path) + "/" + target;
-}
-
 }  // namespace
 
 Result<DirectoryEntry> open_entry(const Directory& directory, const std::string& name) {
   const std::string path = std::filesystem::path(directory.path) / name;
   return with_status(open_name(directory, name, 0), path);
+}
+
+std::string read_link(const DirectoryEntry& link) {
+  std::string target(PATH_MAX, '\0');
+  const ssize_t size = readlinkat(link.descriptor.get(), "", target.data(), target.size());
+  target.resize(std::max<ssize_t>(size, 0));
+  return target;
 }
 
 // The kernel gives out the lowest free number.
@@ -132,7 +131,9 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
     errno = ENOTDIR;
     if (!S_ISLNK(entry.status.st_mode)) return fail_errno("the destination cannot reach {}", path);
     if (links_followed == links_followed_max) return fail("{} has too many links", path);
-    const std::string target_path = FERRY_TRY(link_target(entry, path));
+    const std::string text = read_link(entry);
+    if (text.empty()) return fail_errno("cannot read the link {}", path);
+    const std::string target_path = text.starts_with('/') ? text : parent_of(path) + "/" + text;
     const auto target = FERRY_TRY(open(target_path, links_followed + 1));
     if (trusted) trusted = target->trusted;
     entry = FERRY_TRY(with_status(Fd(fcntl(target->get(), F_DUPFD_CLOEXEC, 0)), path));

@@ -42,6 +42,9 @@ struct DirectoryEntry {
 // Does not follow a symbolic link. A missing name gives the error number ENOENT.
 Result<DirectoryEntry> open_entry(const Directory& directory, const std::string& name);
 
+// Empty if it is no symbolic link.
+std::string read_link(const DirectoryEntry& link);
+
 // An error if the host is left with few descriptors, which it needs for the ranks that it has.
 Result<> check_descriptors_left(int newest, const std::string& path);
 

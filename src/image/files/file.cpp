@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/fd.h"
+#include "image/files/contents.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
@@ -45,8 +46,14 @@ class DigestCache {
   std::map<Key, std::uint64_t> digests_;
 };
 
+std::uint64_t in_whole_blocks(std::uint64_t bytes) {
+  constexpr std::uint64_t block_bytes = 4096;
+  return (bytes + block_bytes - 1) / block_bytes * block_bytes;
+}
+
 Result<std::uint64_t> read_digest(const std::string& path, std::uint64_t size) {
   const Fd file = FERRY_TRY(open_file(path, O_RDONLY));
+  keep_access_time(file.get());
   Bytes buffer(std::min(size, block_bytes_max));
   std::uint64_t digest = 0;
   for (std::uint64_t done = 0; done < size; done += buffer.size()) {
@@ -63,9 +70,40 @@ Stamp stamp_of(const struct stat& status) {
   return {status.st_ino, static_cast<std::uint64_t>(status.st_size), to_duration(status.st_mtim)};
 }
 
-void set_modified(const std::string& path, Duration time) {
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, to_timespec(time)}};
-  utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+Usage usage_of(const std::string& path, const struct stat& status) {
+  if (!S_ISREG(status.st_mode)) return {0, 1};
+  const std::uint64_t whole = in_whole_blocks(status.st_size);
+  const std::uint64_t allocated = status.st_blocks * S_BLKSIZE;
+  if (allocated >= static_cast<std::uint64_t>(status.st_size)) return {whole, 1};
+  // It has holes, or its file system compresses.
+  const Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK);
+  if (!file) return {whole, 1};
+  std::uint64_t data = 0;
+  for (Extent extent; (extent = next_extent(file->get(), extent.end, status.st_size)).size() > 0;)
+    data += in_whole_blocks(extent.size());
+  return {std::max(data, allocated), 1};
+}
+
+File file_from(const std::string& path, const struct stat& status) {
+  return {.path = path,
+          .stamp = stamp_of(status),
+          .device = status.st_dev,
+          .metadata = metadata_of(status),
+          .accessed = to_duration(status.st_atim),
+          .usage = {in_whole_blocks(status.st_size), 1}};
+}
+
+Result<> add_details(File& file, const std::string& source, const struct stat& status) {
+  file.usage = usage_of(source, status);
+  file.metadata = FERRY_TRY(read_metadata(source, status));
+  if (!S_ISLNK(status.st_mode)) return {};
+  std::string target = FERRY_TRY(read_link(source));
+  file.link = {std::move(target), access(source.c_str(), F_OK) != 0};
+  return {};
+}
+
+void keep_access_time(int descriptor) {
+  fcntl(descriptor, F_SETFL, O_NOATIME);
 }
 
 bool is_networked(const std::string& path) {
@@ -88,6 +126,8 @@ std::string path_to(int descriptor) {
 }
 
 bool is_equal_copy(const File& file, const File& other) {
+  if (file.link || other.link)
+    return file.link && other.link && file.link->target == other.link->target;
   if (file.written || other.written || file.stamp.size != other.stamp.size) return false;
   return file.digest ? file.digest == other.digest : file.stamp.modified == other.stamp.modified;
 }

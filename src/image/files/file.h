@@ -1,4 +1,4 @@
-// A regular file that a process has open or mapped.
+// A file that a process has open or mapped, or has written.
 #pragma once
 
 #include <sys/stat.h>
@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "image/files/metadata.h"
 
 namespace ferry::image {
 
@@ -36,22 +37,55 @@ struct Stamp {
   bool operator==(const Stamp&) const = default;
 };
 Stamp stamp_of(const struct stat& status);
-void set_modified(const std::string& path, Duration time);
+
+// The room that files take on a file system.
+struct Usage {
+  std::uint64_t bytes = 0;
+  std::uint64_t inodes = 0;
+
+  void operator+=(Usage other) { *this = {bytes + other.bytes, inodes + other.inodes}; }
+};
+
+// Holes take none.
+Usage usage_of(const std::string& path, const struct stat& status);
+
+struct SymbolicLink {
+  std::string target;
+  bool dangling = false;
+};
+
+// What an unlinked file needs of its next file system, beyond room for its contents.
+struct NamelessNeeds {
+  std::uint64_t spare_bytes = 0;  // to grow
+  bool executable = false;
+};
 
 struct File {
   std::string path;
   FileKind kind = FileKind::named;
   Stamp stamp;
   std::uint64_t device = 0;
-  std::uint32_t mode = 0;
+  Metadata metadata;
+  Duration accessed{};
+  Usage usage;
   std::uint32_t seals = 0;
   bool networked = false;
   bool written = false;   // the process can
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
   bool held = false;  // open or mapped
+  bool open_write_only = false;
   std::optional<std::uint64_t> digest;
+  std::optional<SymbolicLink> link;  // if it is one
+  NamelessNeeds nameless;
 };
+
+// As far as `status` tells. add_details() reads the rest from `source`, where the host reaches it.
+File file_from(const std::string& path, const struct stat& status);
+Result<> add_details(File& file, const std::string& source, const struct stat& status);
+
+// Asks that reading leave the file's time of access alone. Only its owner may.
+void keep_access_time(int descriptor);
 
 // Whether a process that has `file` could use a copy of `other` in its place.
 bool is_equal_copy(const File& file, const File& other);
@@ -95,19 +129,20 @@ struct Birth {
 // That the process has made, or tried to.
 struct OwnFolder {
   File file;
-  std::optional<Birth> birth;  // if that was since the process came to the source
-  bool shared = false;         // the destination sees this very one
+  Birth birth;
+  bool made = false;    // since the process came to the source
+  bool shared = false;  // the destination sees this very one
 };
 
-// A folder that came to be on an earlier host while the process was there.
+// An OwnFolder on an earlier host.
 struct LeftFolder {
   std::string path;
   Birth birth;
+  bool made = false;     // while the process was there
   bool removed = false;  // the process no longer has it
 };
 
-// A symbolic link or named pipe that the process has made, or a file's second name. These do not
-// travel.
+// A named pipe that the process has made, or a file's second name. These do not travel.
 struct Link {
   std::string path;
   std::uint64_t inode = 0;

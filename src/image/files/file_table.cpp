@@ -10,6 +10,7 @@
 #include "image/files/closed.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
+#include "image/files/nameless.h"
 #include "image/files/names.h"
 #include "image/files/own_folders.h"
 #include "image/files/sharers.h"
@@ -63,12 +64,10 @@ FileIndex FileTable::add(const std::string& path, FileKind kind, const struct st
     return file.stamp.inode == status.st_ino && file.device == status.st_dev;
   });
   if (known != files_.end()) return known - files_.begin();
-  files_.push_back({.path = path,
-                    .kind = kind,
-                    .stamp = stamp_of(status),
-                    .device = status.st_dev,
-                    .mode = status.st_mode & ALLPERMS,
-                    .networked = is_networked(source)});
+  File& file = files_.emplace_back(file_from(path, status));
+  file.kind = kind;
+  file.networked = is_networked(source);
+  if (kind == FileKind::unlinked) file.nameless = nameless_needs_at(source);
   sources_.push_back(std::move(source));
   return files_.size() - 1;
 }
@@ -93,7 +92,7 @@ bool FileTable::is_replacement(FileIndex index, std::uint64_t inode_before_look)
 }
 
 Result<FileIndex> FileTable::add_open(const Opened& opened) {
-  const auto& [number, path, status, inode_before_look, written] = opened;
+  const auto& [number, path, status, inode_before_look, written, write_only] = opened;
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
@@ -108,6 +107,7 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   if (inode_before_look != 0 && is_replacement(index, inode_before_look) && is_on_fuse(source))
     return fail("it has {} open, which another machine has replaced", path);
   files_[index].written |= written;
+  files_[index].open_write_only |= write_only;
   files_[index].held = true;
   if (kind == FileKind::memfd) {
     files_[index].seals =
@@ -218,8 +218,14 @@ Result<> FileTable::add_closed(FileList& list) {
     if (lstat(source.c_str(), &status) != 0) continue;
     if (S_ISDIR(status.st_mode)) {
       list.folders.push_back(describe_folder(pid_, path, status));
-    } else if (S_ISLNK(status.st_mode) || S_ISFIFO(status.st_mode)) {
+    } else if (S_ISFIFO(status.st_mode)) {
       list.links.push_back({path, status.st_ino});
+    } else if (S_ISLNK(status.st_mode)) {
+      File link = file_from(path, status);
+      link.written = true;
+      if (!add_details(link, source, status)) continue;  // it has just been removed
+      files_.push_back(std::move(link));
+      sources_.push_back(source);
     } else if (S_ISREG(status.st_mode)) {
       File& file = files_[add(path, FileKind::named, status, source)];
       if (file.kind == FileKind::shared_memory && file.written)
@@ -241,6 +247,10 @@ Result<std::vector<File>> FileTable::describe() const {
   std::vector<File> files = files_;
   for (FileIndex index = 0; index < files.size(); ++index) {
     File& file = files[index];
+    struct stat status{};
+    const bool may_travel = file.kind != FileKind::scratch && !travels_as_pages(file);
+    if (may_travel && !file.networked && !file.link && stat(sources_[index].c_str(), &status) == 0)
+      FERRY_TRY(add_details(file, sources_[index], status));
     if (file.kind != FileKind::named || file.written) continue;
     if (file.executed || file.stamp.size <= digested_bytes_max)
       file.digest = FERRY_TRY(file_digest(sources_[index]));
@@ -272,8 +282,9 @@ Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) c
   }
   FERRY_TRY(check_unshared(pid_, named));
   for (const FileIndex index : wanted) {
+    if (files_[index].link) continue;
     const Fd source = FERRY_TRY(open_source(index, O_RDONLY));
-    FERRY_TRY(send_contents(stream, source.get(), files_[index].stamp.size, files_[index].path));
+    FERRY_TRY(send_contents(stream, source.get(), files_[index]));
   }
   return {};
 }
@@ -294,7 +305,8 @@ Result<> FileTable::check_unchanged(const FileRequest& request) const {
     for (const FileIndex index : *indexes) {
       if (index >= files_.size()) return fail("the destination names a file that is not listed");
       const File& file = files_[index];
-      if (stat(sources_[index].c_str(), &now) != 0 || stamp_of(now) != file.stamp)
+      const auto look = file.link ? lstat : stat;
+      if (look(sources_[index].c_str(), &now) != 0 || stamp_of(now) != file.stamp)
         return fail_transient("{} was written, renamed or replaced during the move", file.path);
     }
   }

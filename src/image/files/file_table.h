@@ -21,6 +21,7 @@ class FileTable {
     struct stat status{};
     std::uint64_t inode_before_look = 0;  // if the kernel tells
     bool written = false;
+    bool write_only = false;
   };
   // Descriptors come before mappings, for only through a descriptor can an unlinked file be read.
   Result<FileIndex> add_open(const Opened& opened);

@@ -1,45 +1,22 @@
 #include "image/files/landing.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/mman.h>
-#include <sys/statvfs.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <set>
 
 #include "base/check.h"
+#include "image/files/bystanders.h"
 #include "image/files/contents.h"
+#include "image/files/nameless.h"
+#include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image {
 namespace {
-
-std::string memfd_name(std::string_view path) {
-  if (path.starts_with("/memfd:")) path.remove_prefix(path.find(':') + 1);
-  return std::string(path.substr(0, std::min<std::size_t>(path.rfind(" (deleted)"), 200)));
-}
-
-// The files may be run, and may grow.
-bool suits_nameless_files(const Directory& directory, const FileList& list) {
-  std::uint64_t bytes_needed = 1024 * mebibyte;
-  for (const File& file : list.files) {
-    if (file.kind == FileKind::unlinked) bytes_needed += file.stamp.size;
-  }
-  struct statfs disk{};
-  return fstatfs(directory.get(), &disk) == 0 && disk.f_type != HUGETLBFS_MAGIC &&
-         (disk.f_flags & ST_NOEXEC) == 0 && disk.f_bavail * disk.f_frsize >= bytes_needed;
-}
-
-// The kernel calls such a file after its inode.
-bool has_never_had_a_name(const File& file) {
-  return file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode));
-}
 
 Result<Fd> reopen(int descriptor, int flags, const std::string& name) {
   Fd file(::open(path_to(descriptor).c_str(), flags | O_CLOEXEC));
@@ -67,10 +44,37 @@ void Landing::keep_directories_in_use() {
 Result<> Landing::receive(Stream& stream, const FileList& list) {
   list_ = list;
   tree_.emplace(blank_.pid(), list.owners);
-  scratch_inode_ = inode_of(FERRY_TRY(tree_->open(scratch_path_))->status);
+  FERRY_TRY(receive_scratch_folder(stream));
   FERRY_TRY(check_folders_and_links(list_, *tree_));
   FERRY_TRY(check_held_directories(list_, *tree_));
+  FERRY_TRY(check_outlived(list_, policy_.accepted));
+  folders_.emplace(list_,
+                   FERRY_TRY(find_outdated_folders(list_, scratch_inode_, policy_.accepted)));
+  const FileRequest request = FERRY_TRY(place_all());
+  FERRY_TRY(open_directories());
+  FERRY_TRY(send_message(stream, request));
+  for (const FileIndex index : request.wanted) {
+    Place& place = places_[index];
+    FERRY_TRY(place.file.kind == FileKind::named
+                  ? receive_named(stream, place)
+                  : receive_contents(stream, place.entry.descriptor.get(), place.file));
+  }
+  return find_stale_copies();
+}
+
+Result<> Landing::receive_scratch_folder(Stream& stream) {
+  const DirectoryPtr folder = FERRY_TRY(tree_->open(scratch_mount));
+  scratch_inode_ = inode_of(folder->status);
+  scratch_ = FERRY_TRY(receive_message<std::vector<ScratchItem>>(stream));
+  SpaceNeeds needs;
+  needs.add(folder, "", usage_of(scratch_));
+  FERRY_TRY(check_room(needs));
+  return receive_scratch(stream, scratch_, blank_.pid());
+}
+
+Result<FileRequest> Landing::place_all() {
   FileRequest request;
+  SpaceNeeds needs;
   for (const File& file : list_.files) {
     const Place& placed = places_.emplace_back(FERRY_TRY(place(file)));
     if (placed.verdict == Verdict::same_file) continue;
@@ -80,17 +84,20 @@ Result<> Landing::receive(Stream& stream, const FileList& list) {
     }
     const bool wanted = travels(placed.verdict) && !placed.staged;
     (wanted ? request.wanted : request.matched).push_back(places_.size() - 1);
+    if (wanted) needs.add(placed.directory, "", file.usage);
   }
-  FERRY_TRY(open_directories());
-  FERRY_TRY(send_message(stream, request));
-  for (const FileIndex index : request.wanted) {
-    Place& place = places_[index];
-    const File& file = place.file;
-    FERRY_TRY(place.directory
-                  ? receive_named(stream, place)
-                  : receive_contents(stream, place.entry.descriptor.get(), file.stamp, file.path));
-  }
-  return find_stale_copies();
+  FERRY_TRY(check_room(needs));
+  return request;
+}
+
+// The files may have grown since their room was booked. The kernel cannot take memory back from a
+// file by killing the new process, so it would kill the others too.
+Result<> Landing::check_room(const SpaceNeeds& needs) const {
+  const std::uint64_t bytes = FERRY_TRY(needs.check());
+  const std::uint64_t free = bytes > 0 && free_memory_ ? free_memory_() : bytes;
+  if (bytes <= free) return {};
+  return fail("too little memory: its files in memory need {} MiB, and {} MiB are free",
+              bytes / mebibyte, free / mebibyte);
 }
 
 Result<DirectoryPtr> Landing::create_directory(const std::string& path) {
@@ -99,7 +106,6 @@ Result<DirectoryPtr> Landing::create_directory(const std::string& path) {
 }
 
 Result<> Landing::open_directories() {
-  folders_.emplace(list_);
   FERRY_TRY(folders_->create([this](const auto& path) { return create_directory(path); }));
   for (const HeldDirectory& held : list_.held_directories) {
     const std::string& path = held.file.path;
@@ -108,6 +114,7 @@ Result<> Landing::open_directories() {
     FERRY_TRY(check_held_directory(held, list_, *directory));
     held_directories_[path] = directory;
   }
+  directories_to_restore_ = FERRY_TRY(choose_directories_to_restore(list_, *tree_, policy_));
   return {};
 }
 
@@ -131,6 +138,7 @@ Result<Landing::Place> Landing::place_named(const File& file) {
   place.verdict = verdict;
   place.entry = std::move(entry);
   if (travels(verdict)) place.directory = FERRY_TRY(create_directory(parent_of(file.path)));
+  if (travels(verdict) && file.link) FERRY_TRY(check_link_target(file, list_, policy_.accepted));
   if (!file.held && verdict != Verdict::unverified_copy) place.entry.descriptor.reset();
   return place;
 }
@@ -147,11 +155,7 @@ Result<> Landing::receive_named(Stream& stream, Place& place) {
   const std::string hidden = staging_name();
   blank_.ask(keeper::Litter{place.directory->path + "/" + hidden});
   const auto own = std::make_shared<StagedFile>(place.directory, hidden, file, list_.boot_id);
-  const Fd copy(openat(place.directory->get(), hidden.c_str(),
-                       O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  struct stat status{};
-  if (!copy || fstat(copy.get(), &status) != 0) return fail_errno("cannot store {}", file.path);
-  FERRY_TRY(receive_contents(stream, copy.get(), file.stamp, file.path));
+  const struct stat status = FERRY_TRY(fill_staged(stream, place, hidden));
   const auto reserved = FERRY_TRY(StagedFile::reserve(own, status));
   FERRY_TRY(use_staged(place, reserved));
   if (place.staged != own) return {};
@@ -162,30 +166,31 @@ Result<> Landing::receive_named(Stream& stream, Place& place) {
   return {};
 }
 
-// Through the process's own mounts, for linkat() works only within one.
-Fd Landing::make_nameless(const std::string& directory) {
-  const Result<DirectoryPtr> opened = tree_->open(directory);
-  return opened ? Fd(openat((*opened)->get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)) : Fd();
+Result<struct stat> Landing::fill_staged(Stream& stream, const Place& place,
+                                         const std::string& name) const {
+  const File& file = place.file;
+  const int directory = place.directory->get();
+  if (file.link) {
+    if (symlinkat(file.link->target.c_str(), directory, name.c_str()) != 0)
+      return fail_errno("cannot store {}", file.path);
+    set_times(path_to(directory) + "/" + name, file.accessed, file.stamp.modified);
+    return FERRY_TRY(open_entry(*place.directory, name)).status;
+  }
+  const Fd copy(
+      openat(directory, name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct stat status{};
+  if (!copy || fstat(copy.get(), &status) != 0) return fail_errno("cannot store {}", file.path);
+  FERRY_TRY(receive_contents(stream, copy.get(), file));
+  return status;
 }
 
+// Through the process's own mounts, for linkat() works only within one.
 Result<Landing::Place> Landing::place_nameless(const File& file) {
-  DirectoryEntry entry;
-  Fd& made = entry.descriptor;
-  if (file.kind == FileKind::unlinked) {
-    if (has_never_had_a_name(file) && !file.path.starts_with(scratch_path_)) {
-      const Result<DirectoryPtr> own = tree_->writable_ancestor(file.path);
-      if (own && suits_nameless_files(**own, list_)) made = make_nameless((*own)->path);
-    }
-    if (!made) made = make_nameless(scratch_path_);
-  }
-  if (!made)
-    made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0 ||
-      fstat(made.get(), &entry.status) != 0) {
-    return fail_errno("cannot store {}", file.path);
-  }
-  return Place{file, travels_as_pages(file) ? Verdict::same_file : Verdict::missing,
-               std::move(entry)};
+  Place place{file, travels_as_pages(file) ? Verdict::same_file : Verdict::missing};
+  if (file.kind == FileKind::unlinked)
+    place.directory = FERRY_TRY(choose_nameless_directory(file, list_, *tree_, policy_.accepted));
+  place.entry = FERRY_TRY(create_nameless(file, place.directory.get()));
+  return place;
 }
 
 // Each copy that is found here leaves the list. Another host's copy may have the very same stamp,
@@ -234,14 +239,14 @@ Result<struct stat> Landing::status_of_directory(const std::string& path) const 
 
 Result<> Landing::restrict_access() {
   for (const Place& place : places_) {
-    if (!travels(place.verdict)) continue;
+    if (!travels(place.verdict) || place.file.link) continue;
     const int copy = place.entry.descriptor.get();
-    if (chmod(path_to(copy).c_str(), place.file.mode) != 0)
-      return fail_errno("cannot set the mode of {}", place.file.path);
+    FERRY_TRY(apply_metadata({path_to(copy), place.file.path, place.file.written},
+                             place.file.metadata, policy_));
     if (place.file.seals != 0 && fcntl(copy, F_ADD_SEALS, place.file.seals) != 0)
       return fail_errno("cannot seal {}", place.file.path);
   }
-  return {};
+  return restrict_scratch(scratch_, blank_.pid(), policy_);
 }
 
 Result<> Landing::publish() {
@@ -250,6 +255,7 @@ Result<> Landing::publish() {
     if (place.staged) FERRY_TRY(place.staged->publish());
   }
   FERRY_TRY(check_names());
+  FERRY_TRY(folders_->restore(directories_to_restore_, *tree_, policy_));
   published_ = true;
   return {};
 }

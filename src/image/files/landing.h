@@ -4,22 +4,26 @@
 
 #include "base/stream.h"
 #include "image/files/own_folders.h"
+#include "image/files/scratch.h"
+#include "image/files/space.h"
 #include "image/files/staged_file.h"
 #include "image/files/stale_copy.h"
 #include "image/files/verdict.h"
-#include "image/kept.h"
+#include "image/process_state.h"
 
 namespace ferry::image {
 
 class Landing {
  public:
-  Landing(const Kept& blank, std::string scratch_path)
-      : blank_(blank), scratch_path_(std::move(scratch_path)) {}
+  Landing(Process::State& blank, FreeMemory free_memory)
+      : blank_(*blank.kept),
+        policy_{blank.accepted, blank.warnings},
+        free_memory_(std::move(free_memory)) {}
   Landing(const Landing&) = delete;
   ~Landing();
 
-  // After the scratch folder has arrived. Creates the missing directories, tells the source which
-  // files it must send, and takes them in.
+  // Takes in the scratch folder, creates the missing directories, tells the source which files it
+  // must send, and takes them in.
   Result<> receive(Stream& stream, const FileList& list);
 
   // These open the very file that receive() has checked, whatever has become of its name.
@@ -45,7 +49,7 @@ class Landing {
     File file;
     Verdict verdict = Verdict::same_file;
     DirectoryEntry entry;    // without a descriptor if the process neither has it open nor mapped
-    DirectoryPtr directory;  // if it is staged
+    DirectoryPtr directory;  // in which it is created, unless it is a memfd
     std::shared_ptr<StagedFile> staged;
   };
 
@@ -54,7 +58,11 @@ class Landing {
   Result<Place> place(const File& file);
   Result<Place> place_named(const File& file);
   Result<Place> place_nameless(const File& file);
-  Fd make_nameless(const std::string& directory);
+  Result<struct stat> fill_staged(Stream& stream, const Place& place,
+                                  const std::string& name) const;
+  Result<> receive_scratch_folder(Stream& stream);
+  Result<FileRequest> place_all();
+  Result<> check_room(const SpaceNeeds& needs) const;
   Result<> receive_named(Stream& stream, Place& place);
   Result<> use_staged(Place& place, std::shared_ptr<StagedFile> staged) const;
   Result<> find_stale_copies();
@@ -62,14 +70,17 @@ class Landing {
   void keep_directories_in_use();
 
   const Kept& blank_;
-  std::string scratch_path_;
-  std::optional<Inode> scratch_inode_;
+  MetadataPolicy policy_;
+  FreeMemory free_memory_;
+  Inode scratch_inode_;
+  std::vector<ScratchItem> scratch_;
   FileList list_;
   std::optional<DirectoryTree> tree_;
   std::map<std::string, DirectoryPtr> held_directories_;
-  std::optional<FolderLanding> folders_;
+  std::vector<File> directories_to_restore_;
   std::vector<std::unique_ptr<StaleCopy>> stale_copies_;  // get their names back after places_ go
   std::vector<Place> places_;
+  std::optional<FolderLanding> folders_;  // opens the directories before places_ go
   bool published_ = false;
 };
 

@@ -5,77 +5,111 @@
 
 #include <filesystem>
 #include <map>
+#include <ranges>
 
 #include "image/files/contents.h"
+#include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image {
 namespace {
 
-struct Item {
-  std::string path;  // within the folder
-  std::uint32_t mode = 0;
-  Stamp stamp;
-  std::string target;  // of a symbolic link, or an earlier name of the same file
+bool is_mount_point(const std::string& path) {
+  return path == scratch_mount || path == notes_folder;
+}
 
-  bool has_contents() const { return S_ISREG(mode) && target.empty(); }
-};
+// As the process knows them, each folder before what is in it.
+std::vector<std::string> list_paths(int pid, std::error_code& error) {
+  std::vector<std::string> paths;
+  for (const std::string folder : {scratch_mount, notes_folder}) {
+    if (error) break;
+    paths.push_back(folder);
+    const std::string source = seen_by(pid, folder);
+    std::filesystem::recursive_directory_iterator entry(source, error);
+    for (; !error && entry != decltype(entry)(); entry.increment(error))
+      paths.push_back(folder + entry->path().native().substr(source.size()));
+  }
+  return paths;
+}
 
-Result<std::vector<Item>> list_items(const std::string& folder) {
-  std::vector<Item> items;
+Result<std::vector<ScratchItem>> list_items(int pid) {
+  std::vector<ScratchItem> items;
   std::map<ino_t, std::string> first_names;
   std::error_code error;
-  std::filesystem::recursive_directory_iterator entry(folder, error);
-  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    const std::string& path = entry->path().native();
-    struct stat status{};
-    if (lstat(path.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
-    Item& item =
-        items.emplace_back(Item{path.substr(folder.size()), status.st_mode, stamp_of(status)});
-    if (S_ISLNK(item.mode)) item.target = FERRY_TRY(read_link(path));
-    if (S_ISREG(item.mode) && !first_names.emplace(status.st_ino, item.path).second) {
-      item.target = first_names[status.st_ino];
-    }
+  for (struct stat status{}; const std::string& path : list_paths(pid, error)) {
+    const std::string source = seen_by(pid, path);
+    if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
+    ScratchItem item{file_from(path, status), status.st_mode & S_IFMT};
+    FERRY_TRY(add_details(item.file, source, status));
+    if (S_ISREG(item.type) && !first_names.emplace(status.st_ino, path).second)
+      item.first_name = first_names[status.st_ino];
+    items.push_back(std::move(item));
   }
   if (error) return fail("cannot list its TMPDIR: {}", error.message());
   return items;
 }
 
-int make_item(const std::string& folder, const Item& item) {
-  const std::string path = folder + item.path;
-  if (S_ISDIR(item.mode)) return mkdir(path.c_str(), 0700);
-  if (S_ISLNK(item.mode)) return symlink(item.target.c_str(), path.c_str());
-  if (!item.target.empty()) return link((folder + item.target).c_str(), path.c_str());
-  return mknod(path.c_str(), (item.mode & S_IFMT) | 0600, 0);
+int make_item(int pid, const ScratchItem& item) {
+  const std::string path = seen_by(pid, item.file.path);
+  if (is_mount_point(item.file.path)) return 0;
+  if (S_ISDIR(item.type)) return mkdir(path.c_str(), S_IRWXU);
+  if (item.file.link) return symlink(item.file.link->target.c_str(), path.c_str());
+  if (!item.first_name.empty()) return link(seen_by(pid, item.first_name).c_str(), path.c_str());
+  return mknod(path.c_str(), item.type | S_IRUSR | S_IWUSR, 0);
 }
 
 }  // namespace
 
-Result<> send_folder(Stream& stream, const std::string& folder) {
-  const std::vector<Item> items = FERRY_TRY(list_items(folder));
+Usage measure_scratch(int pid) {
+  Usage usage;
+  std::set<ino_t> counted;
+  std::error_code ignored;
+  for (struct stat status{}; const std::string& path : list_paths(pid, ignored)) {
+    const std::string source = seen_by(pid, path);
+    if (!is_mount_point(path) && lstat(source.c_str(), &status) == 0 &&
+        counted.insert(status.st_ino).second)
+      usage += usage_of(source, status);
+  }
+  return usage;
+}
+
+Result<> send_scratch(Stream& stream, int pid) {
+  const std::vector<ScratchItem> items = FERRY_TRY(list_items(pid));
   FERRY_TRY(send_message(stream, items));
-  for (const Item& item : items) {
+  for (const ScratchItem& item : items) {
     if (!item.has_contents()) continue;
-    const Fd file = FERRY_TRY(open_file(folder + item.path, O_RDONLY));
-    FERRY_TRY(send_contents(stream, file.get(), item.stamp.size, "$TMPDIR" + item.path));
+    const Fd file = FERRY_TRY(open_file(seen_by(pid, item.file.path), O_RDONLY));
+    FERRY_TRY(send_contents(stream, file.get(), item.file));
   }
   return {};
 }
 
-Result<> receive_folder(Stream& stream, const std::string& folder) {
-  const auto items = FERRY_TRY(receive_message<std::vector<Item>>(stream));
-  for (const Item& item : items) {
-    const std::string name = "$TMPDIR" + item.path;
-    if (make_item(folder, item) != 0) return fail_errno("cannot make {}", name);
-    if (!item.has_contents()) continue;
-    const Fd file = FERRY_TRY(open_file(folder + item.path, O_WRONLY));
-    FERRY_TRY(receive_contents(stream, file.get(), item.stamp, name));
+Usage usage_of(const std::vector<ScratchItem>& items) {
+  Usage usage;
+  for (const ScratchItem& item : items) {
+    if (item.first_name.empty() && !is_mount_point(item.file.path)) usage += item.file.usage;
   }
-  // A folder's own permissions last, as they may bar the way to what is in it.
-  for (auto item = items.rbegin(); item != items.rend(); ++item) {
-    if (!S_ISLNK(item->mode)) chmod((folder + item->path).c_str(), item->mode & ALLPERMS);
-    if (S_ISDIR(item->mode)) set_modified(folder + item->path, item->stamp.modified);
+  return usage;
+}
+
+Result<> receive_scratch(Stream& stream, const std::vector<ScratchItem>& items, int pid) {
+  for (const ScratchItem& item : items) {
+    if (make_item(pid, item) != 0) return fail_errno("cannot make {}", item.file.path);
+    if (!item.has_contents()) continue;
+    const Fd file = FERRY_TRY(open_file(seen_by(pid, item.file.path), O_WRONLY));
+    FERRY_TRY(receive_contents(stream, file.get(), item.file));
+  }
+  return {};
+}
+
+// A folder's own permissions come last, as they may bar the way to what is in it.
+Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
+                          const MetadataPolicy& policy) {
+  for (const auto& [file, type, first_name] : std::views::reverse(items)) {
+    const std::string path = seen_by(pid, file.path);
+    if (!file.link) FERRY_TRY(apply_metadata({path, file.path, true}, file.metadata, policy));
+    set_times(path, file.accessed, file.stamp.modified);
   }
   return {};
 }

@@ -98,14 +98,13 @@ Result<> check_unshared(int pid, const std::vector<File>& files) {
   return {};
 }
 
-std::set<std::string> without_folders_in_use(std::set<std::string> folders,
-                                             std::optional<Inode> ignored_scratch) {
+std::set<std::string> without_folders_in_use(std::set<std::string> folders, Inode ignored_scratch) {
   const auto others = list_proc(getpid(), "..");
   if (!others) return {};
   std::set notes_read{std::optional<Inode>()};
   for (const int other : *others) {
     if (other == getpid()) continue;
-    if (ignored_scratch && inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;
+    if (inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;
     // A process with other mounts may have another folder under that path.
     const auto used = [&](const std::string& path) {
       if (folders.contains(path) && inode_at(seen_by(other, path)) == inode_at(path))

@@ -18,10 +18,8 @@ Ways open_for_writing(int pid);
 // shares its pages while either may write.
 Result<> check_unshared(int pid, const std::vector<File>& files);
 
-// Leaves out those that a process here has noted, has open or works in. An arriving process counts
-// too: its note outlasts a folder that somebody else, such as a cleaner of /tmp, has removed.
-// The host does not count, and neither do the processes with that scratch folder.
-std::set<std::string> without_folders_in_use(std::set<std::string> folders,
-                                             std::optional<Inode> ignored_scratch = {});
+// Leaves out those that a process here has noted, has open or works in. The host does not count,
+// and neither do the processes with that scratch folder.
+std::set<std::string> without_folders_in_use(std::set<std::string> folders, Inode ignored_scratch);
 
 }  // namespace ferry::image

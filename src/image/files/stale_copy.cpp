@@ -3,10 +3,14 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <mutex>
+
 #include "image/files/staged_file.h"
 
 namespace ferry::image {
 namespace {
+
+constexpr std::string_view stale_prefix = ".ferry-stale-";
 
 Result<bool> is_there(const Directory& directory, const std::string& name, const LeftCopy& copy) {
   struct stat status{};
@@ -16,12 +20,49 @@ Result<bool> is_there(const Directory& directory, const std::string& name, const
   return fail_errno("the destination cannot reach {}", copy.path);
 }
 
+// A copy that has changed is somebody else's file now, and stays. The mutex keeps a returning
+// process from putting its new copy there between the look and the renaming.
+Result<bool> rename_if_unchanged(const Directory& directory, const LeftCopy& copy) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  const std::string name = base_name(copy.path);
+  if (!FERRY_TRY(is_there(directory, name, copy))) return false;
+  if (renameat(directory.get(), name.c_str(), directory.get(),
+               stale_name(copy.path, copy.stamp).c_str()) == 0)
+    return true;
+  return fail_errno("cannot rename the old copy of {}", copy.path);
+}
+
 }  // namespace
+
+bool is_stale_name(std::string_view name) {
+  return name.starts_with(stale_prefix);
+}
+
+Result<> rename_left_copies(const std::vector<LeftCopy>& copies) {
+  std::map<std::string, std::vector<LeftCopy>> by_directory;
+  for (const LeftCopy& copy : copies) by_directory[parent_of(copy.path)].push_back(copy);
+  Result<> outcome;
+  for (const auto& [path, inside] : by_directory) {
+    const Directory directory{path, Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC))};
+    if (!directory.descriptor) continue;
+    for (const LeftCopy& copy : inside) {
+      if (const auto renamed = rename_if_unchanged(directory, copy); !renamed)
+        outcome = tl::unexpected(renamed.error());
+    }
+  }
+  // Only now, so that a journal commits all at once.
+  for (const auto& [path, inside] : by_directory) {
+    if (const auto directory = open_file(path, O_RDONLY | O_DIRECTORY)) fsync(directory->get());
+  }
+  return outcome;
+}
 
 // The inode number keeps it apart from the stale copies of other jobs.
 std::string stale_name(const std::string& path, const Stamp& stamp) {
   constexpr std::size_t kept_bytes_max = 200;
-  return fmt::format(".ferry-stale-{}-{}", stamp.inode, base_name(path).substr(0, kept_bytes_max));
+  return fmt::format("{}{}-{}", stale_prefix, stamp.inode,
+                     base_name(path).substr(0, kept_bytes_max));
 }
 
 Result<std::unique_ptr<StaleCopy>> StaleCopy::find(DirectoryTree& tree, const LeftCopy& copy) {
@@ -31,24 +72,17 @@ Result<std::unique_ptr<StaleCopy>> StaleCopy::find(DirectoryTree& tree, const Le
   const bool visible = FERRY_TRY(is_there(*directory, base_name(copy.path), copy));
   if (!visible && !FERRY_TRY(is_there(*directory, stale_name(copy.path, copy.stamp), copy)))
     return nullptr;
-  return std::make_unique<StaleCopy>(directory, copy, !visible);
+  return std::make_unique<StaleCopy>(directory, copy);
 }
 
 StaleCopy::~StaleCopy() {
-  if (renamed_) rename_without_replacing(directory_->get(), present_name(), base_name(copy_.path));
+  if (!renamed_) return;
+  rename_without_replacing(directory_->get(), stale_name(copy_.path, copy_.stamp),
+                           base_name(copy_.path));
 }
 
-std::string StaleCopy::present_name() const {
-  return was_hidden_ || renamed_ ? stale_name(copy_.path, copy_.stamp) : base_name(copy_.path);
-}
-
-// A copy that has changed meanwhile is somebody else's file now, and stays.
 Result<> StaleCopy::hide() {
-  const std::string name = base_name(copy_.path);
-  if (!FERRY_TRY(is_there(*directory_, name, copy_))) return {};
-  if (rename_without_replacing(directory_->get(), name, stale_name(copy_.path, copy_.stamp)) != 0)
-    return fail_errno("cannot rename the old copy of {}", copy_.path);
-  renamed_ = true;
+  renamed_ = FERRY_TRY(rename_if_unchanged(*directory_, copy_));
   return {};
 }
 

@@ -10,6 +10,12 @@ namespace ferry::image {
 // The name that the copy of `path` with that stamp gets, in the same directory.
 std::string stale_name(const std::string& path, const Stamp& stamp);
 
+bool is_stale_name(std::string_view name);
+
+// At the source, after the commit: gives these their stale names, unless they have changed. The new
+// names have reached the disk when it returns. An error names one that keeps its own.
+Result<> rename_left_copies(const std::vector<LeftCopy>& copies);
+
 // At a destination: a copy that the process left here earlier, and has since replaced or removed.
 // Dropping it undoes hide(), unless remove() was called.
 class StaleCopy {
@@ -17,8 +23,8 @@ class StaleCopy {
   // Nothing unless the copy is here unchanged, under its own name or its stale name.
   static Result<std::unique_ptr<StaleCopy>> find(DirectoryTree& tree, const LeftCopy& copy);
 
-  StaleCopy(DirectoryPtr directory, LeftCopy copy, bool hidden)
-      : directory_(std::move(directory)), copy_(std::move(copy)), was_hidden_(hidden) {}
+  StaleCopy(DirectoryPtr directory, LeftCopy copy)
+      : directory_(std::move(directory)), copy_(std::move(copy)) {}
   StaleCopy(const StaleCopy&) = delete;
   ~StaleCopy();
 
@@ -28,13 +34,9 @@ class StaleCopy {
   // After hide(). A failure only leaves the copy under its stale name.
   void remove();
 
-  const LeftCopy& copy() const { return copy_; }
-  std::string present_name() const;
-
  private:
   DirectoryPtr directory_;
   LeftCopy copy_;
-  bool was_hidden_;
   bool renamed_ = false;  // by hide(), and not yet removed
 };
 

@@ -21,6 +21,7 @@ bool has_equal_size(const File& file, const DirectoryEntry& here) {
 }
 
 Result<bool> has_equal_contents(const File& file, const DirectoryEntry& here) {
+  if (file.link) return read_link(here) == file.link->target;
   if (!has_equal_size(file, here)) return false;
   File copy{.stamp = stamp_of(here.status)};
   if (file.digest) copy.digest = FERRY_TRY(file_digest(path_to(here.descriptor.get())));
@@ -58,14 +59,6 @@ Result<DirectoryPtr> place_to_create(const File& file, DirectoryTree& tree) {
   DirectoryPtr directory = FERRY_TRY(tree.writable_ancestor(file.path));
   if (!file.networked || !is_networked(directory->get())) return directory;
   return fail_transient("the destination does not see {} on the shared file system yet", file.path);
-}
-
-Result<> check_room(const File& file, const Directory& directory) {
-  std::error_code error;
-  const std::uintmax_t room = std::filesystem::space(path_to(directory.get()), error).available;
-  if (room >= file.stamp.size) return {};
-  return fail("{} needs {} bytes, and {} at the destination has room for {}", file.path,
-              file.stamp.size, directory.path, room);
 }
 
 Result<> check_not_listing(const HeldDirectory& held) {
@@ -119,6 +112,31 @@ std::vector<uid_t> owners_of(const FileList& list) {
   return {owners.begin(), owners.end()};
 }
 
+Result<std::vector<File>> describe_directories(const FileList& list) {
+  std::set<std::string_view> paths;
+  std::set<std::string_view> own;
+  for (const OwnFolder& folder : list.folders) {
+    add_with_folders(folder.file.path, paths);
+    if (folder.made) own.insert(folder.file.path);
+  }
+  for (const auto& [file, working, listing] : list.held_directories) {
+    if (!file.networked) add_with_folders(file.path, paths);
+  }
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named && !file.networked && !file.executed)
+      add_with_folders(std::string_view(file.path).substr(0, file.path.rfind('/')), paths);
+  }
+  std::vector<File> directories;
+  for (struct stat status{}; const std::string_view each : paths) {
+    const std::string path(each);
+    if (is_at_or_below(path, scratch_mount) || stat(path.c_str(), &status) != 0) continue;
+    File& directory = directories.emplace_back(file_from(path, status));
+    directory.written = own.contains(path);
+    FERRY_TRY(add_details(directory, path, status));
+  }
+  return directories;
+}
+
 FileList without_shared_folders(FileList list) {
   std::set<std::filesystem::path> shared;
   for (const File& folder : list.parents) {
@@ -149,11 +167,30 @@ Result<> check_folders_and_links(const FileList& list, DirectoryTree& tree) {
   for (struct stat here{}; const Link& link : list.links) {
     if (lstat(link.path.c_str(), &here) == 0 && here.st_ino == link.inode) continue;
     return fail(
-        "it has made the link or named pipe {}, which the destination cannot see; remove it, or "
+        "it has made the hard link or named pipe {}, which the destination cannot see; remove it, "
+        "or "
         "use a shared file system",
         link.path);
   }
   return {};
+}
+
+Result<> check_link_target(const File& link, const FileList& list, const AcceptedLosses& accepted) {
+  const std::filesystem::path whole =
+      parent_of(link.path) / std::filesystem::path(link.link->target);
+  std::string target = whole.lexically_normal();
+  if (target.ends_with('/')) target.pop_back();
+  const auto leads_there = [&](const File& file) {
+    return file.link && is_at_or_below(target, file.path);
+  };
+  if (link.link->dangling || access(whole.c_str(), F_OK) == 0 ||
+      access(target.c_str(), F_OK) == 0 || is_at_or_below(target, scratch_mount) ||
+      will_be_created(target, list) || std::ranges::any_of(list.files, leads_there))
+    return {};
+  return accepted.check(
+      Loss::dangling_links,
+      "its symbolic link {} leads to {}, which the destination lacks; copy that there", link.path,
+      target);
 }
 
 Result<> check_held_directory(const HeldDirectory& held, const FileList& list,
@@ -191,7 +228,7 @@ Result<Finding> judge_name(const File& file, const FileList& list, DirectoryTree
   if (is_missing(found)) return Finding{};
   DirectoryEntry here = FERRY_TRY(std::move(found));
   const struct stat named = here.status;
-  here = follow(std::move(here), **directory, name);
+  if (!file.link) here = follow(std::move(here), **directory, name);
   if (is_same_file(file, list, here.descriptor.get(), here.status))
     return Finding{Verdict::same_file, std::move(here)};
   FERRY_TRY((*directory)->trusted);
@@ -205,8 +242,7 @@ Result<Finding> judge(const File& file, const FileList& list, DirectoryTree& tre
   if (!travels(finding.verdict)) return finding;
   if (finding.verdict == Verdict::missing && file.executed)
     return fail("the destination lacks the program or library {}", file.path);
-  const DirectoryPtr directory = FERRY_TRY(place_to_create(file, tree));
-  FERRY_TRY(check_room(file, *directory));
+  FERRY_TRY(place_to_create(file, tree));
   return finding;
 }
 

@@ -18,6 +18,7 @@ struct FileList {
   std::vector<File> crowded_folders;  // with too many of its files to list, let alone send
   std::vector<File> parents;          // of all else that it has written
   std::vector<HeldDirectory> held_directories;
+  std::vector<File> directories;  // that a move may have to create, each after those above it
 };
 
 // A copy at the destination that is too large to have been compared, and has another time.
@@ -35,6 +36,9 @@ struct FileRequest {
 
 // Of the listed files and directories, and all directories above them.
 std::vector<uid_t> owners_of(const FileList& list);
+
+// For FileList::directories.
+Result<std::vector<File>> describe_directories(const FileList& list);
 
 enum class Verdict {
   same_file,        // both hosts see it
@@ -68,8 +72,11 @@ bool is_seen_here(const File& folder, const FileList& list);
 // since the list was made, and it would pass for somebody else's.
 FileList without_shared_folders(FileList list);
 
-// An error if this host does not see a link or a crowded folder, or cannot make a folder.
+// An error if this host does not see a hard link or a crowded folder, or cannot make a folder.
 Result<> check_folders_and_links(const FileList& list, DirectoryTree& tree);
+
+// For a symbolic link that travels. An error if it would lead to nothing here.
+Result<> check_link_target(const File& link, const FileList& list, const AcceptedLosses& accepted);
 
 // An error if one is missing and will not be created, or cannot serve. Leaves out the scratch
 // folder.

@@ -101,16 +101,6 @@ ShortPath note_for(const Path& path) {
   return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path.view()));
 }
 
-// A process outside the keeper's namespaces, as with --native, may find a plain folder of that
-// name.
-bool has_scratch_folder() {
-  struct stat scratch{};
-  struct stat parent{};
-  return syscall(SYS_stat, scratch_mount, &scratch) == 0 &&
-         syscall(SYS_stat, ShortPath().append("{}/..", scratch_mount).c_str(), &parent) == 0 &&
-         scratch.st_dev != parent.st_dev;
-}
-
 ShortPath conditional_note_for(const Path& path) {
   return note_for(path).append("{}", conditional_note_suffix);
 }
@@ -122,13 +112,8 @@ bool is_older_than(const struct stat& status, Duration time) {
 }
 
 void write_note(const ShortPath& note, const Path& path) {
-  if (!has_scratch_folder()) return;
-  const auto written = [&] {
-    return syscall(SYS_symlink, path.c_str(), note.c_str()) == 0 || errno == EEXIST;
-  };
-  if (written()) return;
-  syscall(SYS_mkdir, notes_folder, S_IRWXU);
-  if (!written()) syscall(SYS_chmod, scratch_mount, S_IRWXU | notes_lost_mode);
+  if (syscall(SYS_symlink, path.c_str(), note.c_str()) != 0 && errno != EEXIST)
+    syscall(SYS_chmod, notes_folder, S_IRWXU | notes_lost_mode);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@
 #include "base/folders.h"
 #include "base/overloaded.h"
 #include "base/packet.h"
+#include "image/files/notes.h"
 #include "image/keeper/child.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/pid_counter.h"
@@ -70,6 +71,7 @@ class Keeper {
     const std::filesystem::path folder = orders_.scratch_folder;
     std::error_code ignored;
     std::filesystem::remove_all(folder, ignored);
+    std::filesystem::remove_all(orders_.scratch_folder + notes_suffix, ignored);
     rmdir(folder.parent_path().c_str());
   }
 
@@ -96,7 +98,10 @@ class Keeper {
       if (!scratch_lock_ || fstat(scratch_lock_.get(), &status) != 0) continue;
       if (status.st_uid != geteuid()) return fail("{} belongs to user {}", parent, status.st_uid);
       flock(scratch_lock_.get(), LOCK_SH);
-      if (mkdirat(scratch_lock_.get(), path.filename().c_str(), S_IRWXU) == 0) return {};
+      const auto make = [&](const std::string& name) {
+        return mkdirat(scratch_lock_.get(), name.c_str(), S_IRWXU) == 0;
+      };
+      if (make(path.filename()) && make(path.filename().native() + notes_suffix)) return {};
     }
     return fail_errno("cannot make a scratch folder in {}", parent);
   }

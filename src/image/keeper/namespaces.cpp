@@ -65,21 +65,24 @@ Result<> mount_guest_file_system() {
 }
 
 // Gives `folder` a name where the user may make none: the parent is covered, in this namespace
-// alone, by a read-only likeness with two entries more: this one, and `guest_mount`.
+// alone, by a read-only likeness with three entries more: this one, `notes_folder` and
+// `guest_mount`.
 Result<> graft(const std::string& folder, const fs::path& path) {
   const fs::path parent = path.parent_path();
   const Fd covered = FERRY_TRY(open_file(parent, O_PATH | O_DIRECTORY));
   const Fd scion = FERRY_TRY(open_file(folder, O_PATH | O_DIRECTORY));
+  const Fd notes = FERRY_TRY(open_file(folder + notes_suffix, O_PATH | O_DIRECTORY));
   if (mount("ferry", parent.c_str(), "tmpfs", 0, "mode=755") != 0) {
     return fail_errno("cannot mount on {}", parent.native());
   }
   FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", scion.get()), path));
+  FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", notes.get()), notes_folder));
   FERRY_TRY(mount_guest_file_system());
   std::error_code error;
   for (const auto& entry :
        fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {
     const fs::path twin = parent / entry.path().filename();
-    if (twin == path || twin == guest_mount) continue;
+    if (twin == path || twin == notes_folder || twin == guest_mount) continue;
     if (entry.is_symlink(error)) {
       fs::copy_symlink(entry, twin, error);
     } else {

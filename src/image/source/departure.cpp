@@ -66,6 +66,7 @@ struct Departure::State {
   Bookmarks bookmarks;
   std::optional<Frozen> frozen;
   std::optional<FileTable> files;
+  std::vector<FileIndex> sent_files;
   std::optional<Image> image;
   std::optional<Tracer> tracer;  // whose end kills a process that is still frozen
 
@@ -204,6 +205,7 @@ Result<Manifest> Departure::inspect() {
                  read_topology(process.cpus)},
       .host = FERRY_TRY(read_host_needs(*process.kept)),
       .files = belongings.files,
+      .scratch = measure_scratch(process.kept->pid()),
       .paths = needed_paths(belongings),
       .bystanders =
           list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files),
@@ -268,11 +270,12 @@ Result<> Departure::send(Streams streams) {
   Stream& stream = *streams.front();
   FERRY_TRY(state_->files->sync());
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
-  FERRY_TRY(send_folder(stream, seen_by(pid, state_->process.identity->scratch_path)));
+  FERRY_TRY(send_scratch(stream, pid));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
   FERRY_TRY(state_->files->send(stream, request.wanted));
   const Ranges given_up = FERRY_TRY(state_->send_memory(streams));
   FERRY_TRY(state_->files->check_unchanged(request));
+  state_->sent_files = request.wanted;
   return send_message(stream, given_up);
 }
 
@@ -290,6 +293,16 @@ Bytes Departure::late_signals() {
   const auto late =
       state_->tracer->run([this] { return state_->frozen->late_signals(*state_->image); });
   return late && !late->empty() ? encode(*late) : Bytes();  // a copy that was killed has none
+}
+
+Departure::LeftBehind Departure::left_behind() const {
+  LeftBehind left;
+  for (const FileIndex index : state_->sent_files) {
+    const File& file = state_->image->belongings.files.files[index];
+    if (file.kind == FileKind::named && file.written)
+      (file.open_write_only ? left.being_written : left.others).push_back({file.path, file.stamp});
+  }
+  return left;
 }
 
 void Departure::thaw() {

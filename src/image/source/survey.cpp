@@ -33,6 +33,7 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
     return fail("its working directory has been removed");
   FERRY_TRY(table.add_directory(belongings.working_directory, proc_path(pid, "cwd"), true, false));
   belongings.files.held_directories = table.directories();
+  belongings.files.directories = FERRY_TRY(describe_directories(belongings.files));
   belongings.files.owners = owners_of(belongings.files);
   return Survey{std::move(belongings), std::move(table)};
 }

@@ -1,4 +1,4 @@
-// Folders keep their times, those in TMPDIR their modes too, and none comes back that was removed.
+// Folders keep their times and modes, and none comes back that was removed.
 #include "state.h"
 
 static const struct timespec long_ago[] = {{1000, 1}, {2000, 2}};
@@ -18,7 +18,7 @@ int main(void) {
   char* temporary;
   CHECK(asprintf(&temporary, "%s/folder", getenv("TMPDIR")) > 0 && mkdir(temporary, 0700) == 0);
   CHECK(mkdir("kept", 0700) == 0 && close(create_file("kept/file", "")) == 0);
-  mark("kept", 0700);
+  mark("kept", 0750);
   mark(temporary, 0755);
   for (int round = 0; round < 4; round++) {
     const char *made = round % 2 ? "odd" : "even", *removed = round % 2 ? "even" : "odd";
@@ -28,7 +28,8 @@ int main(void) {
 
     CHECK(access(removed, F_OK) != 0);
     CHECK(is_marked(temporary, 0755));
-    CHECK(round > 0 || is_marked("kept", 0700));  // later the node has it, and a file arrives in it
+    CHECK(is_marked("kept", round % 2 ? 0711 : 0750));
+    mark("kept", round % 2 ? 0750 : 0711);
     CHECK(chdir(made) == 0 && unlink("inner/file") == 0 && rmdir("inner") == 0);
     CHECK(chdir("..") == 0 && rmdir(made) == 0);
   }

@@ -77,7 +77,7 @@ class Tables : public testing::Test {
     const auto before = must(survey_descriptors(*process.kept, process.tethers, files, false));
     must(write_all(hosted.input.get(), as_bytes("\n")));
     EXPECT_EQ(hosted.read_line(), "ready");
-    const Landing landing(*process.kept, "");
+    const Landing landing(process, {});
     return compare_descriptors(hosted.process->pid(), before, {{}, landing});
   }
 };

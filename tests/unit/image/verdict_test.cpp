@@ -56,8 +56,6 @@ TEST_F(Verdicts, DataTravelsButCodeDoesNot) {
   EXPECT_THAT(error_of(verdict()), HasSubstr("lacks the program or library"));
   file.executed = false;
   EXPECT_EQ(verdict(), Verdict::missing);
-  file.stamp.size = 1ULL << 60;
-  EXPECT_THAT(error_of(verdict()), HasSubstr("has room for"));
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+// The copies that the files of departed ranks have left on this node, and that still have their
+// names. Ranks that stay may need them, such as input that a neighbour's script has staged. So a
+// copy gets its stale name when the node has no rank left, or at once if its rank was writing it.
+#pragma once
+
+#include <map>
+
+#include "image/transfer.h"
+#include "protocol/ids.h"
+
+namespace ferry::agent {
+
+class LeftCopies {
+ public:
+  using Copies = std::vector<image::LeftCopy>;
+
+  void add(Rank rank, Copies copies) { by_rank_[rank] = std::move(copies); }
+  void forget(Rank rank) { by_rank_.erase(rank); }  // it is back, and has replaced them
+  Copies take_all();
+
+  // Blocks.
+  static void rename(const Copies& copies);
+
+ private:
+  std::map<Rank, Copies> by_rank_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,62 @@
+// Who may use a file or directory, and what else it has besides its contents.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/loss.h"
+#include "base/time.h"
+
+namespace ferry::image {
+
+struct ExtendedAttribute {
+  std::string name;
+  std::string value;
+
+  auto operator<=>(const ExtendedAttribute&) const = default;
+};
+
+struct Metadata {
+  std::uint32_t mode = 0;  // without the type
+  std::uint32_t owner = 0;
+  std::uint32_t group = 0;
+  std::vector<ExtendedAttribute> attributes;  // ACLs and the user's own, sorted
+
+  bool operator==(const Metadata&) const = default;
+  bool has_access_acl() const;
+};
+
+// Without the attributes.
+Metadata metadata_of(const struct stat& status);
+Result<Metadata> read_metadata(const std::string& path, const struct stat& status);
+
+// Decides what follows when a copy cannot have the metadata of its original.
+struct MetadataPolicy {
+  const AcceptedLosses& accepted;
+  std::set<std::string>& warnings;
+
+  // A refusal if the process has written the file. Input that it only reads gets a warning.
+  Result<> report(bool written, const std::string& text) const;
+};
+
+struct MetadataTarget {
+  std::string path;  // where the host reaches the copy
+  std::string name;  // for messages
+  bool written = false;
+};
+
+// A copy that cannot have its group gives nobody more rights than the original did.
+Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
+                        const MetadataPolicy& policy);
+
+// Finds out what apply_metadata() would say of a copy in that directory, and leaves no trace.
+Result<> try_metadata(int directory, const std::string& name, bool written, Metadata wanted,
+                      const MetadataPolicy& policy);
+
+// Does not follow a symbolic link. No file system that can hold a copy refuses this to its owner.
+void set_times(const std::string& path, Duration accessed, Duration modified);
+
+}  // namespace ferry::image

@@ -1,0 +1,88 @@
+#include "image/files/nameless.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/statvfs.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "base/bytes.h"
+#include "image/files/notes.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr std::uint64_t spare_bytes_max = 1024 * mebibyte;
+
+std::string memfd_name(std::string_view path) {
+  if (path.starts_with("/memfd:")) path.remove_prefix(path.find(':') + 1);
+  return std::string(path.substr(0, std::min<std::size_t>(path.rfind(" (deleted)"), 200)));
+}
+
+// The kernel calls such a file after its inode.
+bool has_never_had_a_name(const File& file) {
+  return file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode));
+}
+
+Fd open_nameless(const Directory& directory) {
+  return Fd(openat(directory.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+}
+
+Result<> check_suits(const Directory& directory, const File& file, const FileList& list) {
+  std::uint64_t bytes_needed = file.nameless.spare_bytes;
+  for (const File& other : list.files) {
+    if (other.kind == FileKind::unlinked && other.device == file.device)
+      bytes_needed += other.usage.bytes;
+  }
+  struct statfs disk{};
+  if (fstatfs(directory.get(), &disk) != 0 || disk.f_type == HUGETLBFS_MAGIC ||
+      !open_nameless(directory))
+    return fail("{} cannot hold nameless files", directory.path);
+  if (file.nameless.executable && (disk.f_flags & ST_NOEXEC) != 0)
+    return fail("{} is mounted noexec", directory.path);
+  const std::uint64_t room = disk.f_bavail * disk.f_frsize;
+  if (disk.f_blocks == 0 || room >= bytes_needed) return {};
+  return fail("{} has room for {} bytes and not {}", directory.path, room, bytes_needed);
+}
+
+}  // namespace
+
+NamelessNeeds nameless_needs_at(const std::string& path) {
+  struct statfs disk{};
+  if (statfs(path.c_str(), &disk) != 0) return {spare_bytes_max, true};
+  return {std::min<std::uint64_t>(spare_bytes_max, disk.f_bavail * disk.f_frsize / 2),
+          (disk.f_flags & ST_NOEXEC) == 0};
+}
+
+Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList& list,
+                                               DirectoryTree& tree,
+                                               const AcceptedLosses& accepted) {
+  if (file.path.starts_with(scratch_mount)) return tree.open(scratch_mount);
+  Result<DirectoryPtr> own = tree.writable_ancestor(file.path);
+  const Result<> suits = own.and_then([&](auto& found) { return check_suits(*found, file, list); });
+  if (suits) return own;
+  if (has_never_had_a_name(file)) {
+    FERRY_TRY(accepted.check(Loss::nameless_files,
+                             "it has a file from O_TMPFILE that would go to its TMPDIR, where "
+                             "linkat cannot name it, because at the destination {}",
+                             suits.error().message));
+  }
+  return tree.open(scratch_mount);
+}
+
+// A scratch folder on NFS has no O_TMPFILE.
+Result<DirectoryEntry> create_nameless(const File& file, const Directory* directory) {
+  DirectoryEntry entry;
+  Fd& made = entry.descriptor;
+  if (directory != nullptr) made = open_nameless(*directory);
+  if (directory == nullptr || (!made && errno == EOPNOTSUPP))
+    made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0 ||
+      fstat(made.get(), &entry.status) != 0) {
+    return fail_errno("cannot store {}", file.path);
+  }
+  return entry;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,40 @@
+// The room that a process's files take at the destination, on its disks and in its memory.
+#pragma once
+
+#include "image/files/directory_tree.h"
+
+namespace ferry::image {
+
+// Takes room that this host has promised to an arrival away from later ones, until it is dropped.
+class SpacePromise;
+
+struct SpaceBooking {
+  std::vector<std::shared_ptr<SpacePromise>> promises;
+  std::uint64_t memory_bytes = 0;  // of those on tmpfs, and of memfds
+};
+
+class SpaceNeeds {
+ public:
+  // `directory` is the nearest that exists, or none for a memfd. Arrivals that bring one `path`
+  // need its room once. An empty path is never shared.
+  void add(DirectoryPtr directory, std::string path, Usage usage);
+
+  // An error if a file system lacks the room. Returns the bytes that would be in memory.
+  Result<std::uint64_t> check() const;
+
+  // As check(), but counts what earlier bookings have been promised.
+  Result<SpaceBooking> book() const;
+
+ private:
+  struct Item {
+    DirectoryPtr directory;
+    std::string path;
+    Usage usage;
+  };
+  Result<std::uint64_t> check(const std::map<dev_t, Usage>& promised) const;
+
+  std::vector<Item> items_;
+  std::uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace ferry::image

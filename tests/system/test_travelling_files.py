@@ -1,0 +1,139 @@
+"""What a file that travels keeps, the room that it needs, and what it leaves on its old node."""
+
+import os
+
+import pytest
+
+from harness import FERRY, wait_until
+from test_local_files import (consume, consume_and_return, files_on, finish, hosts, refusal, start,
+                              start_consumer)
+
+FOREIGN_GROUP = 65533
+
+# An ACL, as the kernel stores it, that names the rank's user: its namespace knows no other.
+MAKE_FILES = """
+import struct
+ANYONE = 0xffffffff
+ACL = struct.pack("I" + "HHI" * 5, 2, 1, 7, ANYONE, 2, 4, os.getuid(), 4, 0, ANYONE, 16, 4, ANYONE, 32, 0, ANYONE)
+for top in "out", os.environ["TMPDIR"] + "/out":
+    os.makedirs(top + "/sealed")
+    with open(top + "/sparse", "wb") as file:
+        for offset in 0, 3 << 12, 1 << 20:
+            os.pwrite(file.fileno(), b"x", offset)
+    with open(top + "/sealed/reserved", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, 1 << 20)
+    os.symlink("sparse", top + "/latest")
+    os.setxattr(top + "/sparse", "system.posix_acl_access", ACL)
+    os.setxattr(top, "system.posix_acl_default", ACL)
+    os.chmod(top + "/sealed", 0o555)
+    os.utime(top + "/sparse", (1000, 2000))
+"""
+NAMES = "out", "out/sparse", "out/sealed", "out/sealed/reserved", "out/latest"
+
+
+def describe(path):
+    status = os.lstat(path)
+    attributes = {name: os.getxattr(path, name) for name in os.listxattr(path, follow_symlinks=False)}
+    found = [status.st_mode, status.st_gid, status.st_mtime_ns, attributes]
+    if os.path.islink(path):
+        return [*found, os.readlink(path)]
+    return found if os.path.isdir(path) else [*found, status.st_atime_ns, status.st_blocks]
+
+
+def test_files_folders_and_links_keep_their_modes_acls_times_and_holes(ferry, hosts):
+    for name in "host0", "host1":
+        hosts.network.make_private(name, ferry.temporary)
+    job = start_consumer(ferry, hosts, "true", MAKE_FILES)
+    consume(ferry, job)
+
+    def describe_all():
+        root = f"/proc/{job.rank(0)['pid']}/root"
+        return [describe(f"{root}{top}/{name}") for top in (ferry.folder, "/var/local/ferry-tmp")
+                for name in NAMES]
+
+    before = describe_all()
+    job.move([0], "host1")
+    assert describe_all() == before
+    (ferry.root / "stop").touch()
+    job.wait().ok()
+
+
+def test_a_group_that_the_copy_cannot_have_is_a_loss(ferry, hosts):
+    if not ferry.unprivileged:
+        pytest.skip("root can give any group")
+    job = start_consumer(ferry, hosts, "umask 027; touch file$FERRY_RANK", "")
+    hosts.network.hosts["host0"].shell(f"chgrp {FOREIGN_GROUP} {ferry.folder}/file0")
+    assert f"the group {FOREIGN_GROUP}" in refusal(job, "host1")
+    consume_and_return(ferry, job, "host1", "--accept", "file-attributes")
+    assert hosts.network.hosts["host1"].shell(f"stat -c %a {ferry.folder}/file0") == "600\n"
+
+
+def test_a_folder_stays_private_where_those_above_it_are_more_open(ferry, hosts):
+    ferry.root.chmod(0o755)
+    for name, mode in ("host0", 700), ("host1", 755):
+        hosts.network.hosts[name].shell(
+            f"cd {ferry.folder}; mkdir -m {mode} above; chown --reference={ferry.root} above")
+    job = start_consumer(ferry, hosts, "mkdir -m 755 above/open$FERRY_RANK", "")
+    assert "would stay private" in refusal(job, "host1")
+    consume_and_return(ferry, job, "host1", "--accept", "file-attributes")
+    assert hosts.network.hosts["host1"].shell(f"stat -c %a {ferry.folder}/above/open0") == "700\n"
+
+
+def test_a_link_is_replaced_on_a_return_and_must_not_lose_its_target(ferry, hosts):
+    first, second = (hosts.network.hosts[name] for name in ("host0", "host1"))
+    first.shell(f"cd {ferry.folder}; touch tides winds")
+    job = start_consumer(ferry, hosts, "ln -s tides forcing$FERRY_RANK",
+                         "os.remove('forcing0'); os.symlink('winds', 'forcing0')")
+    assert f"leads to {ferry.folder}/tides" in refusal(job, "host1")
+    second.shell(f"touch {ferry.folder}/tides")
+    job.move([0], "host1")
+    consume_and_return(ferry, job)
+    assert first.shell(f"readlink {ferry.folder}/forcing0") == "winds\n"
+
+
+def test_a_rank_that_empties_its_tmpdir_still_takes_its_files(ferry, hosts):
+    job = start(ferry, hosts, "echo early > early$FERRY_RANK; find $TMPDIR -mindepth 1 -delete")
+    job.move([0], "host1")
+    assert files_on(ferry, hosts, "host1") == ["early0", "log.0"]
+    finish(ferry, job)
+
+
+@pytest.mark.parametrize("folder", [".", "$TMPDIR"])
+def test_files_that_fit_only_one_by_one_are_refused_before_the_freeze(ferry, hosts, folder):
+    disk = ferry.folder if folder == "." else ferry.temporary
+    hosts.network.hosts["host1"].shell(f"mount -t tmpfs -o mode=777,size=3m small {disk}")
+    job = start(ferry, hosts, f"for n in 1 2; do head -c 2M /dev/zero > {folder}/$n.$FERRY_RANK; done")
+    assert "has room for" in refusal(job, "host1")
+    finish(ferry, job)
+
+
+def test_room_on_a_disk_is_promised_once(ferry, hosts):
+    hosts.network.hosts["host1"].shell(f"mount -o remount,size=3m {ferry.folder}")
+    job = start(ferry, hosts, "head -c 2M /dev/zero > restart.$FERRY_RANK")
+    hosts.holds.arm("source.freeze")
+    first = ferry.spawn(FERRY, "move", 1, "--to", "host1", inside=job.inside)
+    hosts.holds.wait("source.freeze")
+    assert "has room for" in refusal(job, "host1")
+    hosts.holds.release("source.freeze")
+    first.wait().ok()
+    finish(ferry, job)
+
+
+def visible_on(ferry, hosts, name):
+    return [each for each in files_on(ferry, hosts, name) if not each.startswith(".ferry-stale-")]
+
+
+def test_old_copies_lose_their_names_and_go_when_the_rank_returns(ferry, hosts):
+    job = start(ferry, hosts, "exec 7> stream$FERRY_RANK; echo input > staged$FERRY_RANK")
+    job.move([0], "host1")
+    left = visible_on(ferry, hosts, "host0")
+    assert "stream0" not in left and "staged0" in left  # rank 1 may yet read that
+    job.drain("host0", "--to", "host2")
+    assert visible_on(ferry, hosts, "host0") == [] and len(files_on(ferry, hosts, "host0")) == 6
+    job.move([0], "host2")
+    job.move([0], "host1")
+    assert files_on(ferry, hosts, "host1") == ["log.0", "staged0", "stream0"]
+    finish(ferry, job)
+    wait_until(lambda: visible_on(ferry, hosts, "host2") == ["log.1", "staged1", "stream1"],
+               "rank 0's copies to lose their names")
+    assert visible_on(ferry, hosts, "host1") == ["log.0", "staged0", "stream0"]
