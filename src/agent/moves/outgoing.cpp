@@ -330,7 +330,6 @@ void Outgoing::act(Source::Relinquish) {
         return signals;
       },
       [this](const Result<Bytes>& signals) {
-        copy_dying_ = false;
         if (signals && !signals->empty()) forward(*signals);
       });
   worker_.run(
@@ -338,7 +337,10 @@ void Outgoing::act(Source::Relinquish) {
         LeftCopies::rename(stale);
         return Result<>();
       },
-      [this](const Result<>&) { site_.on_change(); });
+      [this](const Result<>&) {
+        copy_dying_ = false;
+        site_.on_change();
+      });
 }
 
 void Outgoing::forward(Bytes signals) {
