@@ -51,6 +51,16 @@ one path need its room once. Files may grow during a pre-copy, so the sums are c
 first that the kernel kills, but that frees none of its files. While an arrival writes, its files count twice, as used and
 as promised. That can only refuse a later move for the moment.
 
+## Dry runs
+
+A dry run released each booking as soon as it was made, so two ranks that fit only one at a time both passed. Now its moves wait for each
+other, as real ones do. And the search for other writers of a file ran only in the freeze, once the destination had asked for the file. Now the source also
+searches beforehand and marks the file, and the destination refuses if that file would travel.
+
+A rank that only reads what a neighbour has written is refused too, and that made a common job script undrainable: the refusal
+struck the one spare from the drain's list. Allowing it would part the reader from a log that the writer reopens for each line. So the refusal counts as
+passing, and the drain tries again once the writer has left.
+
 ## The old copy
 
 | Option | |

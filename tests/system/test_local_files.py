@@ -88,9 +88,8 @@ def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry,
 ], ids=["two writers", "hard link", "named pipe", "too many"])
 def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, script, name, reason):
     job = start(ferry, hosts, script)
-    moved = job.ferry("move", "--json", 0, "--to", "host1")
-    assert moved.status == 1 and reason in moved.stdout, moved
-    assert f"{ferry.folder}/{name}" in moved.stdout
+    given = refusal(job, "host1")
+    assert reason in given and f"{ferry.folder}/{name}" in given
     hosts.network.hosts["host0"].shell(f"rm -r {ferry.folder}/{name}")
     job.move([0], "host1")
     finish(ferry, job)

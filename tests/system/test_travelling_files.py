@@ -119,6 +119,33 @@ def test_room_on_a_disk_is_promised_once(ferry, hosts):
     finish(ferry, job)
 
 
+def test_a_dry_run_books_room_for_all_the_ranks_of_a_drain_at_once(ferry, hosts):
+    hosts.network.hosts["host1"].shell(f"mount -o remount,size=3m {ferry.folder}")
+    job = start(ferry, hosts, "head -c 2M /dev/zero > restart.$FERRY_RANK")
+    hosts.holds.arm("source.prepare")
+    drain = ferry.spawn(FERRY, "drain", "host0", "--to", "host1", "--dry-run", inside=job.inside)
+    hosts.holds.wait("source.prepare")
+    wait_until(lambda: len(hosts.network.processes("host1")) > 1, "the other rank's new process")
+    hosts.holds.release("source.prepare")
+    assert "has room for" in drain.wait().stderr
+    finish(ferry, job)
+
+
+def test_a_rank_is_not_parted_from_another_that_follows_its_output(ferry, hosts):
+    hosts.network.hosts["host0"].shell(f"cd {ferry.folder}; touch feed; chown --reference={ferry.root} feed")
+    job = start(ferry, hosts, "if [ $FERRY_RANK = 0 ]; then exec 7>> feed; else exec 7< feed; fi")
+    assert f"{ferry.folder}/feed, which it is writing" in refusal(job, "host1")
+    finish(ferry, job)
+
+
+def test_a_node_drains_whose_ranks_read_what_one_of_them_has_staged(ferry, hosts):
+    job = start(ferry, hosts, "[ $FERRY_RANK = 1 ] || { echo data > draft; mv draft input; }; "
+                              "until [ -e input ]; do sleep 0.01; done; exec 7< input")
+    job.drain("host0", "--to", "host1")
+    assert len({os.stat(f"/proc/{job.rank(rank)['pid']}/fd/7").st_ino for rank in (0, 1)}) == 1
+    finish(ferry, job)
+
+
 def visible_on(ferry, hosts, name):
     return [each for each in files_on(ferry, hosts, name) if not each.startswith(".ferry-stale-")]
 

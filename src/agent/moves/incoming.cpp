@@ -40,7 +40,7 @@ void Incoming::receive(NodeId from, const move::ToDestination& message) {
 void Incoming::publish_and_commit(NodeId voter, move::Grant grant) {
   worker_.run([cargo = cargo_] { return cargo->arrival->publish(); },
               [=, this](const Result<>& published) {
-                if (!published) return concede(published.error().message);
+                if (!published) return concede(published.error());
                 feed([=, this](Destination& destination, Instant now) {
                   if (!destination.is_valid_grant(voter, grant)) return;
                   if (cargo_->arrival->is_whole()) return destination.receive(voter, grant, now);
@@ -50,8 +50,13 @@ void Incoming::publish_and_commit(NodeId voter, move::Grant grant) {
 }
 
 void Incoming::concede(std::string reason) {
-  reason = fmt::format("{}: {}", site_.name_of(site_.context.self), reason);
-  feed([=](Destination& destination, Instant now) { destination.concede({reason}, now); });
+  concede(Error{std::move(reason)});
+}
+
+void Incoming::concede(const Error& error) {
+  const move::Conceded why{fmt::format("{}: {}", site_.name_of(site_.context.self), error.message),
+                           error.transient};
+  feed([=](Destination& destination, Instant now) { destination.concede(why, now); });
 }
 
 void Incoming::perform(Action& action) {
@@ -77,7 +82,7 @@ void Incoming::act(Destination::Book) {
 
 void Incoming::act(Destination::GetReady) {
   auto place = site_.ranks.make_berth(rank());
-  if (!place) return concede(place.error().message);
+  if (!place) return concede(place.error());
   cargo_->berth = std::move(place->first);
   cargo_->berth.free_memory = [] { return available_memory_bytes(); };
   mooring_ = std::move(place->second);
@@ -88,11 +93,11 @@ void Incoming::act(Destination::GetReady) {
         return {};
       },
       [this](const Result<>& prepared) {
-        if (!prepared) return concede(prepared.error().message);
+        if (!prepared) return concede(prepared.error());
         if (!booked_) return;
         bookings_.assign(rank(), cargo_->arrival->pid());
         const Result<> added = bookings_.add_files(rank(), cargo_->arrival->file_memory_bytes());
-        if (!added) return concede(added.error().message);
+        if (!added) return concede(added.error());
         feed([warning = cargo_->arrival->warning()](Destination& destination, Instant now) {
           destination.on_prepared(now, warning);
         });
@@ -136,7 +141,7 @@ void Incoming::act(Destination::Receive) {
 void Incoming::unpack(const Result<>& received) {
   const Result<> unpacked =
       received ? site_.output.unpack(rank(), cargo_->luggage.output) : received;
-  if (!unpacked) return concede(unpacked.error().message);
+  if (!unpacked) return concede(unpacked.error());
   unpacked_ = true;
   feed([warning = cargo_->arrival->warning()](Destination& destination, Instant now) {
     destination.on_received(now, warning);

@@ -56,6 +56,7 @@ class Incoming final : public Driver<move::Destination> {
   void act(Destination::Discard);
   void act(Destination::StopJob);
 
+  void concede(const Error& error);
   void hear_pulse(const Result<protocol::MovePhase>& beat);
   void unpack(const Result<>& received);
   void publish_and_commit(NodeId voter, move::Grant grant);

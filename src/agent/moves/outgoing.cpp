@@ -244,7 +244,8 @@ void Outgoing::await_explanation(const Error& error) {
   if (error.error_number == ETIMEDOUT && blame_large_packets()) return;
   if (pulse_) pulse_->beat_now();
   copy_timer_.after(explanation_patience, [this, error] {
-    abort("the copy failed: " + error.message, Remedy::try_elsewhere);
+    abort("the copy failed: " + error.message,
+          error.transient ? Remedy::try_later : Remedy::try_elsewhere);
   });
 }
 

@@ -78,6 +78,7 @@ struct File {
   std::optional<std::uint64_t> digest;
   std::optional<SymbolicLink> link;  // if it is one
   NamelessNeeds nameless;
+  std::optional<Error> obstacle;  // to its travelling, if known before the freeze
 };
 
 // As far as `status` tells. add_details() reads the rest from `source`, where the host reaches it.

@@ -36,30 +36,55 @@ class NotesCache {
   std::map<std::optional<Inode>, NotedPaths> notes_;
 };
 
-Result<> check_writes(int other, const Ways& theirs, const Files& ours) {
-  if (theirs.empty()) return {};
-  for (const auto& [inode, file] : ours) {
-    for (auto [way, end] = theirs.equal_range(file->path); way != end; ++way) {
-      if (inode_at(way->second) != inode) continue;
-      if (file->networked)
-        return fail("it has mapped {}, and process {} here writes to it", file->path, other);
-      return fail(
-          "the destination cannot see {}, and process {} here writes to it; put the file on a "
-          "shared file system, or remove it if it is not needed",
-          file->path, other);
-    }
-  }
-  return {};
+// A process that only reads the file can follow the writer, once that has moved.
+Error describe_writer(const File& file, int other) {
+  if (file.networked)
+    return fail("it has mapped {}, and process {} here writes to it", file.path, other).value();
+  const std::string text = fmt::format(
+      "the destination cannot see {}, and process {} here writes to it", file.path, other);
+  if (!file.written)
+    return fail_transient("{}; a drain moves that one first if it is a rank", text).value();
+  return fail("{}; put the file on a shared file system, or remove it if it is not needed", text)
+      .value();
 }
 
-Result<> check_mappings(int other, const Files& ours) {
-  for (const auto& [device, inode, writable] : shared_mappings(other)) {
-    const auto found = ours.find({device, inode});
-    if (found == ours.end() || !(writable || found->second->written)) continue;
-    return fail("it shares memory ({}) with process {}; ranks that move must use messages instead",
-                found->second->path, other);
+void find_writes(int other, const Ways& theirs, const Files& ours, FileObstacles& found) {
+  if (theirs.empty()) return;
+  for (const auto& [inode, file] : ours) {
+    for (auto [way, end] = theirs.equal_range(file->path); way != end; ++way) {
+      if (inode_at(way->second) == inode)
+        found.try_emplace(file->path, describe_writer(*file, other));
+    }
   }
-  return {};
+}
+
+void find_mappings(int other, const Files& ours, FileObstacles& found) {
+  for (const auto& [device, inode, writable] : shared_mappings(other)) {
+    const auto ours_too = ours.find({device, inode});
+    if (ours_too == ours.end() || !(writable || ours_too->second->written)) continue;
+    const std::string& path = ours_too->second->path;
+    found.try_emplace(
+        path,
+        Error{fmt::format(
+            "it shares memory ({}) with process {}; ranks that move must use messages instead",
+            path, other)});
+  }
+}
+
+// Another rank that follows a file as it grows would miss the rest. A user's `tail -f` may.
+void find_readers(int other, const Files& ours, FileObstacles& found) {
+  for (const int number : list_proc(other, "fd").value_or(std::vector<int>())) {
+    const std::string link = proc_path(other, fmt::format("fd/{}", number));
+    const std::string path = read_link(link).value_or("");
+    for (const auto& [inode, file] : ours) {
+      if (!file->open_write_only || file->path != path || inode_at(link) != inode) continue;
+      found.try_emplace(
+          path, Error{fmt::format(
+                    "the destination cannot see {}, which it is writing and process {} here "
+                    "reads; put the file on a shared file system",
+                    path, other)});
+    }
+  }
 }
 
 }  // namespace
@@ -75,25 +100,47 @@ Ways open_for_writing(int pid) {
   return ways;
 }
 
-Result<> check_unshared(int pid, const std::vector<File>& files) {
+Result<FileObstacles> find_shared(int pid, const std::vector<File>& files) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
   for (const File& file : files) {
     if (file.path != unshared) ours[{file.device, file.stamp.inode}] = &file;
   }
-  if (ours.empty()) return {};
+  FileObstacles found;
+  if (ours.empty()) return found;
   NotesCache notes;
   std::set notes_added{&notes.of(pid)};
   for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
     if (other == 0 || other == pid || other == getpid()) continue;
-    FERRY_TRY(check_mappings(other, ours));
+    find_mappings(other, ours, found);
     Ways theirs = open_for_writing(other);
     const NotedPaths& noted = notes.of(other);
     std::erase_if(theirs, [&](const auto& way) { return noted.unchanged.contains(way.first); });
     if (notes_added.insert(&noted).second) {
       for (const std::string& path : noted.written) theirs.emplace(path, seen_by(other, path));
     }
-    FERRY_TRY(check_writes(other, theirs, ours));
+    find_writes(other, theirs, ours, found);
+    if (inode_at(seen_by(other, notes_folder)) && &noted != &notes.of(pid))
+      find_readers(other, ours, found);
+  }
+  return found;
+}
+
+Result<> check_unshared(int pid, const std::vector<File>& files) {
+  const FileObstacles found = FERRY_TRY(find_shared(pid, files));
+  if (found.empty()) return {};
+  return tl::unexpected(found.begin()->second);
+}
+
+Result<> mark_shared(int pid, std::vector<File>& files) {
+  std::vector<File> candidates;
+  std::ranges::copy_if(files, std::back_inserter(candidates), [](const File& file) {
+    return file.kind == FileKind::named && !file.networked && !file.executed &&
+           (file.written || file.metadata.owner == geteuid());
+  });
+  FileObstacles found = FERRY_TRY(find_shared(pid, candidates));
+  for (File& file : files) {
+    if (found.contains(file.path)) file.obstacle = found[file.path];
   }
   return {};
 }

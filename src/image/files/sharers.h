@@ -14,9 +14,16 @@ using Ways = std::multimap<std::string, std::string>;
 
 Ways open_for_writing(int pid);
 
-// An error if a process other than `pid` has one of them open for writing, has noted it, or
-// shares its pages while either may write.
+// Those that a process other than `pid` has open for writing, has noted, shares pages of while
+// either may write, or reads while `pid` writes. Each path leads to a refusal.
+using FileObstacles = std::map<std::string, Error>;
+Result<FileObstacles> find_shared(int pid, const std::vector<File>& files);
+
+// An error if there is one.
 Result<> check_unshared(int pid, const std::vector<File>& files);
+
+// Fills in File::obstacle for the files that may travel and that the user can write.
+Result<> mark_shared(int pid, std::vector<File>& files);
 
 // Leaves out those that a process here has noted, has open or works in. The host does not count,
 // and neither do the processes with that scratch folder.

@@ -242,6 +242,7 @@ Result<Finding> judge(const File& file, const FileList& list, DirectoryTree& tre
   if (!travels(finding.verdict)) return finding;
   if (finding.verdict == Verdict::missing && file.executed)
     return fail("the destination lacks the program or library {}", file.path);
+  if (file.obstacle) return tl::unexpected(*file.obstacle);
   FERRY_TRY(place_to_create(file, tree));
   return finding;
 }

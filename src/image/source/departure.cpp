@@ -8,6 +8,7 @@
 #include "image/descriptors/locks.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
+#include "image/files/sharers.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/pages.h"
 #include "image/memory/sparse_blocks.h"
@@ -191,7 +192,8 @@ Result<Manifest> Departure::inspect() {
     std::this_thread::sleep_for(between_looks);
     found = survey(process, false);
   }
-  const Belongings belongings = FERRY_TRY(std::move(found)).belongings;
+  Belongings belongings = FERRY_TRY(std::move(found)).belongings;
+  FERRY_TRY(mark_shared(process.kept->pid(), belongings.files.files));
   state_->early = early_part_of(belongings.layout);
   state_->locks.observe(process.kept->pid());
   state_->sleepers.observe(process.kept->pid());

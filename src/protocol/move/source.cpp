@@ -40,11 +40,8 @@ void Source::on_streams_open(Instant now) {
 
 void Source::precopy_if_seated(Instant now) {
   if (step_ != Step::seating || invited_) return;
-  if (plan_.dry_run) {
-    reinstate(now);
-    outcome_.ending = Ending::planned;
-    return;
-  }
+  // It keeps its booking until the drain's other moves have theirs, as a real move does.
+  if (plan_.dry_run) return enter(Step::gathering, now);
   enter(Step::precopying, now);
   enter(MovePhase::precopy, now);
   actions_.emplace_back(Precopy{});
@@ -60,6 +57,11 @@ void Source::keep_waiting(Instant now) {
 
 void Source::proceed(Instant now) {
   if (step_ != Step::gathering) return;
+  if (plan_.dry_run) {
+    reinstate(now);
+    outcome_.ending = Ending::planned;
+    return;
+  }
   flush_began_ = now;
   enter(Step::flushing, now);
   enter(MovePhase::flush, now);
