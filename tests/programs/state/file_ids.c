@@ -98,6 +98,8 @@ int main(void) {
   CHECK(pipe(ends) == 0);
   remember("log", create_file("log", "text"));
   remember(".", -1);
+  CHECK(mkdir("made", 0700) == 0);
+  remember("made", -1);
   remember(getenv("TMPDIR"), -1);
   remember("/etc/passwd", -1);
   remember("", ends[0]);
