@@ -16,6 +16,24 @@ Neighbours may have joined, since that only lets more calls succeed. A mapping t
 Files are compared by offset, and by whether the same mappings share an inode. Comparing each inode with `fstat` was rejected by
 reasoning: overlayfs and btrfs may give other numbers in `smaps` than in `stat`, which would refuse every move in a container.
 
+## What it costs
+
+Only `smaps` shows a mapping's flags, and it first counts every page. The source avoids that with [bookmarks](state-copy.md#the-freeze-of-an-idle-rank),
+and the destination now uses the same code. It places them while its mappings are still empty, and splits off a page with `MADV_DONTFORK`.
+
+One idle Open MPI rank, on three cores of a machine at a load average of 63. Medians in milliseconds, timed inside the agents.
+
+| | Moves | Freeze | Reading and comparing `smaps` | NUMA policies, and the source's other new calls |
+|---|---|---|---|---|
+| Small | 60 | 19.5 | 0.9 | 0.3 |
+| 1.5 GB in small pages, plain `smaps` | 9 | 61.8 | 22.7 | 0.4 |
+| **The same with bookmarks** | 9 | 30.3 | 1.3 | 0.3 |
+
+So the checks add 6% to the shortest freezes. The small rank also spent 0.2 ms to learn that it needed no bookmark, which it no longer does.
+Memory outside the eight fullest mappings, or in one whose range has changed since the pre-copy began, still costs about 15 ms a GB.
+
+Reading the flags before the pages come would cost nothing without a pre-copy. But it would miss locks and seals, which come last, and was not built.
+
 ## What is refused, and what is not
 
 | Case | Decision |

@@ -29,9 +29,11 @@ bool is_inherited_by_children(const Layout& layout, Range page) {
 // Only the amount matters, and not where in a mapping its pages will be.
 void RebuiltSmaps::prepare(int pid, const Layout& layout) {
   Ranges pages;
-  for (const Mapping& mapping : layout.mappings)
-    append(pages, {mapping.range.start, std::min(mapping.used_bytes, mapping.range.size)});
-  bookmarks_ = Bookmarks(pid, pages, {});
+  for (const Mapping& mapping : layout.mappings) {
+    if (mapping.used_bytes >= marked_bytes_min)
+      append(pages, {mapping.range.start, std::min(mapping.used_bytes, mapping.range.size)});
+  }
+  bookmarks_ = pages.empty() ? Bookmarks() : Bookmarks(pid, pages, {});
 }
 
 // MADV_DONTFORK splits a page off, and MADV_DOFORK joins it again.

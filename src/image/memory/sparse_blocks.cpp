@@ -3,7 +3,7 @@
 #include <sys/prctl.h>
 
 #include "image/memory/page_stream.h"
-#include "image/trace/calls.h"
+#include "image/threads/attributes.h"
 
 namespace ferry::image {
 namespace {
@@ -53,8 +53,7 @@ Result<> make_page_tables(Tracee& blank, const Ranges& blocks) {
   calls.add("switch off huge pages", SYS_prctl, PR_SET_THP_DISABLE, 1);
   FERRY_TRY(calls.run());
   FERRY_TRY(read_first_bytes(blank.memory(), blocks));
-  calls.add("restore the setting for huge pages", SYS_prctl, PR_SET_THP_DISABLE, setting & 1,
-            setting & ~1UL);
+  restore_huge_page_setting(calls, setting);
   FERRY_TRY(calls.run());
   return {};
 }

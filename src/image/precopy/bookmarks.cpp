@@ -11,8 +11,6 @@
 namespace ferry::image {
 namespace {
 
-// The kernel needs a tenth of a millisecond for so much.
-constexpr std::uint64_t marked_bytes_min = 4 * mebibyte;
 constexpr std::size_t marks_max = 8;
 
 // Less than any entry has, since the kernel makes the next as soon as one has been read to its end.

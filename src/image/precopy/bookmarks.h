@@ -15,6 +15,9 @@
 
 namespace ferry::image {
 
+// The kernel needs a tenth of a millisecond for so much.
+constexpr std::uint64_t marked_bytes_min = 4 * mebibyte;
+
 class Bookmarks {
  public:
   Bookmarks() = default;

@@ -27,18 +27,25 @@ Result<Attributes> capture_attributes(Tracee& tracee) {
   const Address permitted = calls.place(attributes.permitted_registers);
   calls.attempt(SYS_arch_prctl, get_permitted_registers, permitted);
   calls.attempt(SYS_prctl, PR_GET_THP_DISABLE);
-  attributes.no_huge_pages = FERRY_TRY(calls.run()) == 1;
+  attributes.huge_page_setting = FERRY_TRY(calls.run());
   calls.attempt(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED);
   attributes.uses_barriers = FERRY_TRY(calls.run()) == 0;
   attributes.permitted_registers = calls.fetch<std::uint64_t>(permitted);
   return attributes;
 }
 
+// The lowest bit switches huge pages off, and since Linux 6.18 the others are exceptions. A kernel
+// without exceptions leaves huge pages on, so that advice for them still holds.
+void restore_huge_page_setting(Calls& calls, std::uint64_t setting) {
+  calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, setting == 1);
+  if (setting > 1) calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, 1, setting & ~1UL);
+}
+
 Result<> restore_attributes(Tracee& blank, const Attributes& attributes) {
   Calls calls(blank);
   calls.add("set the umask", SYS_umask, attributes.file_mode_mask);
   calls.attempt(SYS_personality, attributes.personality);
-  calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, attributes.no_huge_pages);
+  restore_huge_page_setting(calls, attributes.huge_page_setting);
   if (attributes.no_new_privileges)
     calls.add("forgo privileges", SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
   if (attributes.uses_barriers) {

@@ -11,12 +11,14 @@ struct Attributes {
   std::uint32_t file_mode_mask = 0;
   std::uint32_t personality = 0;
   bool no_new_privileges = false;
-  bool no_huge_pages = false;
+  std::uint64_t huge_page_setting = 0;    // from PR_GET_THP_DISABLE
   bool uses_barriers = false;             // membarrier(2), as garbage collectors do
   std::uint64_t permitted_registers = 0;  // XSAVE components; AMX must be asked for
 };
 
 Result<Attributes> capture_attributes(Tracee& tracee);
+
+void restore_huge_page_setting(Calls& calls, std::uint64_t setting);
 
 // First, as threads inherit some. All but the limits.
 Result<> restore_attributes(Tracee& blank, const Attributes& attributes);

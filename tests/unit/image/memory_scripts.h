@@ -12,8 +12,8 @@ PAGE, M, BASE = 4096, 1 << 20, 0x3000_0000_0000
 libc = ctypes.CDLL(None, use_errno=True)
 libc.syscall.restype = ctypes.c_long
 NUMBERS = dict(mmap=9, mprotect=10, munmap=11, mremap=25, madvise=28, mlock=149, mlockall=151,
-               mbind=237, set_mempolicy=238, get_mempolicy=239, mlock2=325, pkey_mprotect=329,
-               pkey_alloc=330, mseal=462)
+               mbind=237, set_mempolicy=238, get_mempolicy=239, mlock2=325, mseal=462,
+               prctl=157)
 def call(name, *words):
     return libc.syscall(*(ctypes.c_long(word) if isinstance(word, int) else word
                           for word in (NUMBERS[name], *words)))

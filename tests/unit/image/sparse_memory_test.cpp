@@ -44,6 +44,19 @@ print('hg' in flags(BASE), entry(BASE)['AnonHugePages'] > 0 or not had_huge_page
   EXPECT_EQ(finish(hosted), "True\nTrue True\n");
 }
 
+// The destination changes this setting while it makes page tables.
+TEST_P(SparseMemory, HugePagesStaySwitchedOffExceptWhereAdvised) {
+  Hosted hosted = memory_script(R"(
+SET, GET, EXCEPT_ADVISED = 41, 42, 2
+if call('prctl', SET, 1, EXCEPT_ADVISED, 0, 0) != 0: call('prctl', SET, 1, 0, 0, 0)
+before = call('prctl', GET, 0, 0, 0, 0)
+allocate(BASE, 30 * M); fill(BASE, 21 * M)
+ready(); input(); print(before > 0, call('prctl', GET, 0, 0, 0, 0) == before)
+)");
+  move(hosted, GetParam());
+  EXPECT_EQ(finish(hosted), "True True\n");
+}
+
 class SharedMemoryWithHoles : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(
     Kinds, SharedMemoryWithHoles,
