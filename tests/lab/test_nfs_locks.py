@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import FERRY, HoldPoints, wait_until
+from harness import FERRY, HoldPoints
 from harness.scripted_ranks import ScriptedRanks
 
 OPEN = "file = open('{}', 'a+'); "
@@ -28,21 +28,21 @@ def test_a_rank_that_polls_never_gets_a_lock_that_moves(ferry, site, version):
     hosts = site(3, agent_env=holds.environment)
     folder, orders = hosts.nfs(version), ferry.make_folder(ferry.root / "orders")
     ranks = ScriptedRanks(orders, lambda *words: hosts.start("-n", 2, "--spares", 1, *words, cwd=folder))
-    place = "host0"
+    source, destination = "host0", "host2"
     for call, held, wanted in [("flock", "EX", "SH"), ("lockf", "EX", "EX"), ("flock", "SH", "EX")]:
         ranks.must(0, OPEN.format(call) + TAKE[call].format(held))
         polling = ranks.begin(1, OPEN.format(call) + POLL.format(TAKE[call].format(wanted)))
-        place = "host2" if place == "host0" else "host0"
+        old_copy, agent = ranks.job.rank(0)["pid"], ranks.job.node(destination)["pid"]
 
-        # The destination stands still from its commit until the source has let go.
+        # The destination stands still from its commit until the source's copy is gone.
         holds.arm("source.resume")
-        command = ferry.spawn(FERRY, "move", 0, "--to", place, "--json")
+        command = ferry.spawn(FERRY, "move", 0, "--to", destination, "--json")
         holds.wait("source.resume")
-        hosts.shell(place, "pkill -STOP -x ferry")
+        hosts.shell(destination, f"kill -STOP {agent}")
         holds.release("source.resume")
-        source = "host0" if place == "host2" else "host2"
-        wait_until(lambda: hosts.shell(source, "grep -c ADVISORY.*EOF /proc/locks || true") == hosts.shell(source, "pgrep -c ferry-keeper || true") == "0\n", "the source's copy to end")
-        hosts.shell(place, "pkill -CONT -x ferry")
+        hosts.shell(source, f"while test -e /proc/{old_copy}; do sleep 0.1; done")
+        hosts.shell(destination, f"kill -CONT {agent}")
+        source, destination = destination, source
         assert [move["warning"] for move in command.wait().ok().json()["moves"]] == [""]
 
         (orders / "enough").touch()

@@ -13,6 +13,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
@@ -24,6 +25,7 @@ using ferry::Duration;
 namespace {
 
 void note_opened(int descriptor, int flags, Duration before) {
+  if (in_mpi_file_open) note_mpi_file(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
     note_open_for_update(descriptor, before);
   } else if ((flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) {

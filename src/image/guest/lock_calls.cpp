@@ -93,6 +93,7 @@ int lock_section(decltype(&lockf) next, int descriptor, int command, off_t lengt
 }  // namespace
 
 void note_mpi_file(int descriptor) {
+  const KeptErrno kept;
   close_gate(open_gate(descriptor, Coordination::mpi_io));
 }
 

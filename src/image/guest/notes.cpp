@@ -14,7 +14,6 @@
 
 #include "base/kernel_time.h"
 #include "image/files/notes.h"
-#include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
@@ -120,7 +119,6 @@ void write_note(const ShortPath& note, const Path& path) {
 
 void note_open(int descriptor) {
   const KeptErrno kept;
-  if (in_mpi_file_open) note_mpi_file(descriptor);
   if (Path path; locate(descriptor, path)) write_note(note_for(path), path);
 }
 

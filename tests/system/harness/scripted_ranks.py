@@ -7,8 +7,8 @@ PROGRAM = """
 import fcntl, os, sqlite3, struct, subprocess, sys, time
 from mpi4py import MPI
 orders, rank, number = sys.argv[1], MPI.COMM_WORLD.rank, 0
-while "stop" not in (names := os.listdir(orders)):
-    if f"{rank}-{number}" not in names:
+while not os.path.exists(f"{orders}/stop"):
+    if not os.path.exists(f"{orders}/{rank}-{number}"):
         time.sleep(0.01)
         continue
     result = None
