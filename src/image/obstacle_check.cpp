@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "image/descriptors/table.h"
+#include "image/files/nfs_writers.h"
 #include "image/memory/mappings.h"
 #include "image/proc.h"
 #include "image/source/process_checks.h"
@@ -19,7 +20,8 @@ bool is_file_or_folder(const std::string& link, std::string_view name) {
 
 }  // namespace
 
-Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted) {
+Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted,
+                            std::span<const int> other_writers) {
   const Process::State& state = process.state();
   const int pid = process.pid();
   std::vector<int> numbers;
@@ -36,6 +38,9 @@ Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted) {
   if (names != movable_descriptors_)
     FERRY_TRY(check_descriptors(*state.kept, state.tethers, numbers));
   movable_descriptors_ = std::move(names);
+  for (const std::string& path :
+       unlocked_nfs_writes(pid, other_writers, state.identity->started, NfsAttributes::cached))
+    FERRY_TRY(check_parting(path, accepted));
   return check_mapping_kinds(pid);
 }
 

@@ -75,6 +75,11 @@ struct JobSpec {
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }
 
+  // As stand-in nodes do.
+  bool share_a_host(NodeId one, NodeId other) const {
+    return nodes[one].address.host == nodes[other].address.host;
+  }
+
   std::vector<Address> addresses() const {
     std::vector<Address> all;
     all.reserve(nodes.size());

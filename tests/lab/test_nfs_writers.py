@@ -48,6 +48,7 @@ def test_only_unsafe_writers_are_refused(ferry, site, version):
     check("file = MPI.File.Open(MPI.COMM_WORLD, 'parallel', MPI.MODE_RDWR | MPI.MODE_CREATE)", False)
 
     on_both(ranks, "log = open('second', 'a')")
+    ranks.job.wait_for(lambda: f"{folder}/second" in ranks.job.rank(1)["obstacle"], "the obstacle")
     assert f"{folder}/second" in refusal(ranks)
     assert refusal(ranks, "--accept", "nfs-writers") == ""
     on_both(ranks, "file.Write_at_all(rank, str(rank).encode()); file.Close()")

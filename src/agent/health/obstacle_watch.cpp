@@ -1,5 +1,7 @@
 #include "agent/health/obstacle_watch.h"
 
+#include <ranges>
+
 #include "base/text.h"
 
 namespace ferry::agent {
@@ -46,6 +48,22 @@ void ObstacleWatch::schedule(Duration last_cpu_time) {
   timer_.after(period - unix_time() % period, [this] { check_ranks(); });
 }
 
+// Whether ranks on other nodes write an NFS file takes a poll of the job, which only a move makes.
+std::vector<int> ObstacleWatch::pids_if_alone() const {
+  const protocol::JobSpec& spec = context_.spec;
+  const std::vector<protocol::RankReport> reports = ranks_.reports();
+  const auto is_this_host = [&](NodeId node) { return spec.share_a_host(node, context_.self); };
+  if (reports.size() < spec.rank_count() ||
+      std::ranges::all_of(std::views::iota(NodeId{0}, spec.node_count()), is_this_host)) {
+    return {};
+  }
+  std::vector<int> pids;
+  for (const protocol::RankReport& report : reports) {
+    if (!report.exited) pids.push_back(report.pid);
+  }
+  return pids;
+}
+
 void ObstacleWatch::check_ranks() {
   Round round;
   for (const protocol::RankReport& report : ranks_.reports()) {
@@ -56,11 +74,14 @@ void ObstacleWatch::check_ranks() {
         {report.rank, report.epoch, std::move(process), findings_[report.rank].check});
   }
   worker_.run(
-      [round = std::make_shared<Round>(std::move(round)),
+      [round = std::make_shared<Round>(std::move(round)), pids = pids_if_alone(),
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = thread_cpu_time();
         for (Finding& finding : round->findings) {
-          const Result<> checked = finding.check.run(*std::exchange(finding.process, {}), accepted);
+          std::vector<int> others = pids;
+          std::erase(others, finding.process->pid());
+          const Result<> checked =
+              finding.check.run(*std::exchange(finding.process, {}), accepted, others);
           if (!checked) finding.obstacle = checked.error();
         }
         round->cpu_time = thread_cpu_time() - began;

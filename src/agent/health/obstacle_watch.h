@@ -32,6 +32,7 @@ class ObstacleWatch {
   };
 
   void schedule(Duration last_cpu_time);
+  std::vector<int> pids_if_alone() const;  // of the ranks, if the whole job is on this node
   void check_ranks();
   void take(Finding finding);
   void announce(Rank rank, const std::string& obstacle);

@@ -2,18 +2,17 @@
 
 #include <ranges>
 
+#include "image/files/nfs_writers.h"
+
 namespace ferry::agent {
 
 SharedFileCheck::~SharedFileCheck() {
   if (poll_) site_.fences.abandon_poll(*poll_);
 }
 
-// Stand-in nodes on one machine are one NFS client.
 std::vector<int> SharedFileCheck::neighbours() const {
-  const auto& nodes = site_.context.spec.nodes;
-  const bool same_host =
-      nodes[plan_.destination].address.host == nodes[plan_.from.node].address.host;
-  if (same_host || accepted_.has(Loss::nfs_writers)) return {};
+  const bool same_client = site_.context.spec.share_a_host(plan_.from.node, plan_.destination);
+  if (same_client || accepted_.has(Loss::nfs_writers)) return {};
   std::vector<int> pids;
   for (const protocol::RankReport& report : site_.ranks.reports()) {
     if (report.rank != plan_.rank && site_.ranks.process(report.rank)) pids.push_back(report.pid);
@@ -52,10 +51,7 @@ Result<> SharedFileCheck::judge(const fence::Polls::Complete& poll) {
   for (const std::string& path : files_.unlocked_nfs_writes) {
     const auto nodes = writers_.find(path);
     if (nodes != writers_.end() && nodes->second != std::set{plan_.from.node}) continue;
-    return accepted_.check(Loss::nfs_writers,
-                           "it and another rank on its node write {} on NFS without locks, and "
-                           "from two nodes they would overwrite each other's records",
-                           path);
+    return image::check_parting(path, accepted_);
   }
   return {};
 }

@@ -1,9 +1,7 @@
 #include "image/files/nfs_writers.h"
 
-#include <linux/magic.h>
-#include <sys/vfs.h>
+#include <sys/sysmacros.h>
 
-#include <algorithm>
 #include <map>
 
 #include "base/kernel_time.h"
@@ -22,33 +20,39 @@ struct NfsWrite {
   bool locked = false;  // with locks that the server knows of
 };
 
-// With `nolock` or `local_lock`, a lock excludes only the processes of one host.
-bool has_server_locks(int pid, std::string_view descriptor_info) {
+bool contains(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
+
+// The line of /proc/PID/mountinfo for a descriptor, if that is on NFS.
+std::optional<std::string_view> nfs_mount_of(std::string_view mounts, std::string_view fdinfo) {
+  const std::string start = fmt::format("{} ", value_after(fdinfo, "mnt_id"));
+  for (const std::string_view mount : lines_of(mounts)) {
+    const bool is_nfs = contains(mount, " - nfs ") || contains(mount, " - nfs4 ");
+    if (is_nfs && mount.starts_with(start)) return mount;
+  }
+  return std::nullopt;
+}
+
+std::map<Inode, NfsWrite> nfs_writes_of(int pid, NfsAttributes attributes) {
   const std::string mounts = read_proc(pid, "mountinfo").value_or("");
-  const std::string start = fmt::format("{} ", value_after(descriptor_info, "mnt_id"));
-  return std::ranges::any_of(lines_of(mounts), [&](std::string_view mount) {
-    return mount.starts_with(start) && mount.find(",local_lock=none") != std::string_view::npos;
-  });
-}
-
-bool is_on_nfs(const std::string& path) {
-  struct statfs disk{};
-  return statfs(path.c_str(), &disk) == 0 && disk.f_type == NFS_SUPER_MAGIC;
-}
-
-std::map<Inode, NfsWrite> nfs_writes_of(int pid) {
+  const int sync = attributes == NfsAttributes::cached ? AT_STATX_DONT_SYNC : 0;
   std::map<Inode, NfsWrite> writes;
   for (const auto& [path, link] : open_for_writing(pid)) {
-    struct stat status{};
-    if (!is_on_nfs(link) || stat(link.c_str(), &status) != 0) continue;
-    if (has_coordinated(pid, status.st_ino, Coordination::mpi_io)) continue;
     const std::string info = read_proc(pid, "fdinfo" + link.substr(link.rfind('/'))).value_or("");
-    NfsWrite& write = writes[{status.st_dev, status.st_ino}];
+    const std::optional<std::string_view> mount = nfs_mount_of(mounts, info);
+    struct statx status{};
+    if (!mount || statx(AT_FDCWD, link.c_str(), sync, STATX_INO | STATX_MTIME, &status) != 0 ||
+        has_coordinated(pid, status.stx_ino, Coordination::mpi_io)) {
+      continue;
+    }
+    NfsWrite& write = writes[{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}];
     write.path = path;
-    write.modified = to_duration(status.st_mtim);
+    write.modified = to_duration(timespec{status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec});
     write.write_only |= (leading_number(value_after(info, "flags"), 8) & O_ACCMODE) == O_WRONLY;
-    write.locked =
-        has_coordinated(pid, status.st_ino, Coordination::locks) && has_server_locks(pid, info);
+    // With `nolock` or `local_lock`, a lock excludes only the processes of one host.
+    write.locked = has_coordinated(pid, status.stx_ino, Coordination::locks) &&
+                   contains(*mount, ",local_lock=none");
   }
   return writes;
 }
@@ -56,22 +60,29 @@ std::map<Inode, NfsWrite> nfs_writes_of(int pid) {
 }  // namespace
 
 std::vector<std::string> unlocked_nfs_writes(int pid, std::span<const int> neighbours,
-                                             Duration started) {
+                                             Duration started, NfsAttributes attributes) {
   if (neighbours.empty()) return {};
-  std::map<Inode, NfsWrite> ours = nfs_writes_of(pid);
+  std::map<Inode, NfsWrite> ours = nfs_writes_of(pid, attributes);
   std::erase_if(ours, [&](const auto& entry) {
     return !entry.second.write_only && entry.second.modified < started;
   });
   std::vector<std::string> paths;
   for (const int neighbour : neighbours) {
     if (ours.empty()) break;
-    for (const auto& [inode, theirs] : nfs_writes_of(neighbour)) {
+    for (const auto& [inode, theirs] : nfs_writes_of(neighbour, NfsAttributes::cached)) {
       const auto shared = ours.find(inode);
       if (shared == ours.end() || (theirs.locked && shared->second.locked)) continue;
       paths.push_back(ours.extract(shared).mapped().path);
     }
   }
   return paths;
+}
+
+Result<> check_parting(const std::string& path, const AcceptedLosses& accepted) {
+  return accepted.check(Loss::nfs_writers,
+                        "it and another rank on its node write {} on NFS without locks, and from "
+                        "two nodes they would overwrite each other's records",
+                        path);
 }
 
 }  // namespace ferry::image

@@ -6,14 +6,21 @@
 #include <string>
 #include <vector>
 
+#include "base/loss.h"
 #include "base/time.h"
 
 namespace ferry::image {
+
+// With `cached` no file server is asked, and the latest writes may be missed.
+enum class NfsAttributes : bool { cached, current };
 
 // The NFS files that the process and one of its neighbours both have open for writing, neither
 // through MPI-IO nor with locks on both sides. Fortran opens its input for writing too, so a file
 // that can be read counts only if it has changed since `started`, a Unix time.
 std::vector<std::string> unlocked_nfs_writes(int pid, std::span<const int> neighbours,
-                                             Duration started);
+                                             Duration started, NfsAttributes attributes);
+
+// For one of those files that no other node writes.
+Result<> check_parting(const std::string& path, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

@@ -255,8 +255,9 @@ Result<> Departure::freeze() {
 
 SharedFiles Departure::shared_files(std::span<const int> neighbours) const {
   const Process::State& process = state_->process;
-  SharedFiles files{.unlocked_nfs_writes = unlocked_nfs_writes(process.kept->pid(), neighbours,
-                                                               process.identity->started)};
+  SharedFiles files{.unlocked_nfs_writes =
+                        unlocked_nfs_writes(process.kept->pid(), neighbours,
+                                            process.identity->started, NfsAttributes::current)};
   if (!state_->image) return files;
   for (const Descriptor& descriptor : state_->image->belongings.descriptors) {
     for (const Lock& lock : descriptor.locks) {
