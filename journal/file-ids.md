@@ -44,6 +44,18 @@ a prefix. `id_map_test.cpp` runs 200 moves over file systems that always reuse t
 Programs that the rank starts after a move read the table from a small tmpfs, `/var/local/ferry-guest`. A file in
 `TMPDIR` would have been simpler, but would show in listings, and programs empty that folder.
 
+## Cost
+
+Best of 7 runs on a busy machine, on a local disk.
+
+| | System call | Wrapped, before a move | After a move |
+|---|---|---|---|
+| `stat` | 0.39 µs | 0.44 µs | 0.47 µs |
+| Listing 1,811 names | | 0.41 ms | 0.88 ms |
+
+`readdir` does not give a device, so after a move each entry costs a `statx` of the directory. A small rank froze for 19 to 28 ms at
+best, and for 48 to 72 ms with the ring of 4,096 paths full.
+
 ## What the C library does by itself
 
 Its internal calls do not go through the wrappers, and some keep real ids.

@@ -31,3 +31,14 @@ and the destination revalidates those.
 
 The first draft also flushed what other ranks on the source had written. It was dropped: a client flushes a file
 when anyone asks for its times, as the source does for each open file, and as the C, Fortran and Python runtimes do when they open one.
+
+While paths are revalidated, a `stat` or `open` of a path of three names takes about 2 µs longer, besides the requests.
+
+FUSE gets the same treatment, but its kernel keeps a name until the name's own timeout ends. On bindfs a removed file was still found just
+after a move, in 20 runs of 20. Waiting that second out would add it to every freeze, so the manual states the limit.
+
+## A wrong guess
+
+The lab's test crashed in about one job of eight, and we suspected the rewriting of [the loader's ids](file-ids.md). The kernel's dump
+of the registers showed a thread whose whole stack was zeros, and `smaps` at the source gave that stack no pages. It was a huge page that NUMA
+balancing had hidden ([bugs.md](../docs/bugs.md)). Forty moves of one job never showed it: it depends on the address layout.

@@ -51,13 +51,14 @@ static bool check_replaced(void) {
   return stream && fscanf(stream, "%d", &found) == 1 && fclose(stream) == 0 && found == generation;
 }
 
+// The node remembers that the next generation's name is missing.
 static void change_created(void) {
   replace(text("created/%d", generation));
+  CHECK(access(text("created/%d", generation + 1), F_OK) != 0);
 }
 
 static bool check_created(void) {
-  const bool exists = access(text("created/%d", generation), F_OK) == 0;
-  return access(text("created/%d", generation + 2), F_OK) != 0 && exists;
+  return access(text("created/%d", generation), F_OK) == 0;
 }
 
 static void change_removed(void) {
@@ -86,6 +87,7 @@ static bool check_attributes(void) {
 static void change_overwritten(void) {
   const int descriptor = open("overwritten/data", O_WRONLY | O_CREAT, 0600);
   CHECK(writes(descriptor, content()) && close(descriptor) == 0);
+  CHECK(file_holds("overwritten/data", content()));
 }
 
 static bool check_overwritten(void) {
@@ -114,16 +116,17 @@ static bool check_link_target(void) {
   return file_holds("link", content());
 }
 
-static void change_listed(void) {
-  replace(text("listed/%d", generation));
-}
-
 static bool check_listed(void) {
   glob_t found;
   if (glob("listed/*", 0, NULL, &found) != 0) return false;
   const int count = (int)found.gl_pathc;
   globfree(&found);
   return count == generation + 1;
+}
+
+static void change_listed(void) {
+  replace(text("listed/%d", generation));
+  CHECK(check_listed());
 }
 
 static void change_for_child(void) {
