@@ -38,6 +38,7 @@ The agent must know that no lock call is under way and that none can begin. A co
 a child is killed in a call. So the gate is itself a lock, on one byte of a file in the rank's `TMPDIR`: shared during each
 lock call, exclusive for the agent. The kernel does the counting, children find it, and a rank that is frozen inside a call
 takes its share along like any other lock. The byte's offset is the inode number, so other files are not held up.
+A `flock` and its unlock on a local disk now take 2.6 µs of CPU time in place of 0.35. The gate adds no call to a file server.
 
 A rank that waits in the kernel for the lock keeps the gate open, and would be given the lock in the gap. The move is aborted
 then, and its next freeze waits up to 5 s for the end of the critical section. Turning each wait into polling would avoid that, but
@@ -53,7 +54,16 @@ ages, whether a rank in mid-move would be covered wherever it ended up. That too
   a rank that is packed, and can take no more fences, waits for nobody. Two holders that move together cannot block each other.
 
 The source asks the nodes directly, while the state is copied. The price is three messages for each node with ranks, and that a
-silent node keeps a holder of an exclusive lock from moving.
+silent node keeps a holder of an exclusive lock from moving. With 32 stand-in nodes on 4 cores, four moves of a holder took 117 to 151
+messages and froze it for 55 to 86 ms; four of a rank without a lock took 20 to 62 messages and 26 to 33 ms. That includes the holder's
+extra stops. It has not been measured at 512 nodes, where it would be some 1,500 messages. To avoid them, a rank would have to
+register with some node before its first lock on each file, and that register would have to survive the loss of nodes.
+
+A wrong guess was that asking all nodes again for a missing rank would be rare. It is the rule in a drain, where the holder's neighbour
+freezes sooner and is gone. The first retries now go only to the destinations of moves under way.
+
+Four ranks that waited for one `lockf` range, in sections of 1 ms and then of 200 ms, were drained 30 times each: no attempt was
+aborted, and none of 17,996 and 111 updates was lost.
 
 A fence has no timeout, because a paused destination can outlast any. It is lifted by the source, or on the root's word
 that the rank has a higher epoch, which a destination reports only once it has the locks.
@@ -80,5 +90,8 @@ So the move is refused, and the work is in not refusing too much.
 | Locks | Both ranks have passed the gate for it. One is not enough, as the log with rank 0's `flock` shows |
 | Fortran input, opened read-write by every rank | It is older than the rank |
 | A log of a job that spans nodes already | The same poll, without a fence, finds a writer on another node |
+
+The mark for MPI-IO was first made in one of the two functions that note an open file, and MPI-IO's opens take the other. Only the
+test on real NFS showed that.
 
 Ranks that open a log for each line are not seen. Noting every such open would also refuse ranks that take turns, which is safe.

@@ -78,9 +78,12 @@ WITH_SQLITE = """
 """
 
 
-@pytest.mark.parametrize("version, section", [(3, WITH_FLOCK), (4, WITH_FLOCK), (4, WITH_SQLITE)],
-                         ids=["3-flock", "4-flock", "4-sqlite"])
-def test_ranks_that_contend_for_a_lock_move_and_lose_no_update(ferry, site, version, section):
+@pytest.mark.parametrize("version", [3, 4])
+@pytest.mark.parametrize("section, counter", [
+    (WITH_FLOCK, "len(open('counter').read())"),
+    (WITH_SQLITE, "base.execute('select n from counter').fetchone()[0]"),
+], ids=["flock", "sqlite"])
+def test_ranks_that_contend_for_a_lock_move_and_lose_no_update(ferry, site, version, section, counter):
     hosts = site(3)
     folder, orders = hosts.nfs(version), ferry.make_folder(ferry.root / "orders")
     ranks = ScriptedRanks(orders, lambda *words: hosts.start("-n", 2, "--spares", 1, *words, cwd=folder))
@@ -92,6 +95,5 @@ def test_ranks_that_contend_for_a_lock_move_and_lose_no_update(ferry, site, vers
         ranks.job.move([rank], to)
     (orders / "enough").touch()
     total = sum(int(ranks.result_of(order)) for order in counting)
-    assert total == int(ranks.run(0, "result = base.execute('select n from counter').fetchone()[0] + "
-                                     "len(open('counter', 'a+') and open('counter').read())"))
+    assert total == int(ranks.run(0, f"result = {counter}"))
     ranks.finish()

@@ -72,6 +72,7 @@ class Outgoing final : public Driver<move::Source> {
   void act(Source::Locate);
 
   void report_inspection();
+  void check_files(const net::Task& on_cleared);
   void check_frozen_files();
   void send_luggage_if_due();
   void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);

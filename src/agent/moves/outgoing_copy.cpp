@@ -1,0 +1,124 @@
+// A leaving rank from its pre-copy to the end of its copy. outgoing.cpp has the rest.
+#include "agent/moves/outgoing.h"
+
+namespace ferry::agent {
+
+using move::Remedy;
+
+constexpr Duration progress_check_interval = 200ms;
+constexpr Duration loss_patience = 8s;  // far longer than a silent pulse is borne
+constexpr Duration explanation_patience = 200ms;
+
+void Outgoing::act(Source::Precopy) {
+  using Tracking = image::Departure::Tracking;
+  static const Tracking tracking =
+      std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr ? Tracking::off : Tracking::if_possible;
+  meter_->yielding = true;
+  precopy_began_ = Clock::now();
+  watch_copy();
+  worker_.run(
+      [cargo = cargo_] {
+        return cargo->departure->send_ahead(cargo->streams, cargo->headway, tracking);
+      },
+      [this](const Result<>& sent) {
+        meter_->yielding = false;
+        if (!sent) return await_explanation(sent.error());
+        feed([](Source& source, Instant now) { source.on_precopied(now); });
+      });
+}
+
+void Outgoing::act(Source::Flush) {
+  flush_sent_ = true;
+  site_.switchboard.hold(rank());
+  site_.ranks.hold_signals(rank());
+  signals_seen_ = site_.tree.signals();
+  site_.ranks.tell(rank(), protocol::Flush{});
+}
+
+void Outgoing::act(Source::Freeze) {
+  worker_.run(
+      [cargo = cargo_, neighbours = file_check_.neighbours()]() -> Result<> {
+        FERRY_TRY(cargo->departure->freeze());
+        cargo->shared_files = cargo->departure->shared_files(neighbours);
+        return {};
+      },
+      [this](const Result<>& frozen) {
+        if (!frozen) return refuse(frozen.error());
+        check_frozen_files();
+        feed([](Source& source, Instant now) { source.on_frozen(now); });
+      });
+}
+
+// This goes on during the copy.
+void Outgoing::check_frozen_files() {
+  if (!machine().outcome().reason.empty()) return;
+  check_files([this] {
+    files_cleared_ = true;
+    send_luggage_if_due();
+  });
+}
+
+void Outgoing::act(Source::Copy) {
+  if (!site_.hosts(rank())) return abort("the rank exited", Remedy::none);
+  output_packed_ = true;
+  luggage_ = {site_.ranks.find(rank())->stage, site_.output.pack(rank()),
+              site_.switchboard.known_peers(rank()), signals_seen_};
+  watch_copy();
+  worker_.run([cargo = cargo_] { return cargo->departure->send(cargo->streams); },
+              [this](const Result<>& sent) {
+                if (!sent) return await_explanation(sent.error());
+                state_sent_ = true;
+                send_luggage_if_due();
+              });
+}
+
+// Without the luggage the destination cannot get ready. A rank's own fence comes first: once the
+// rank is packed, other ranks' fences wait for its move.
+void Outgoing::send_luggage_if_due() {
+  if (!state_sent_ || !files_cleared_ || !machine().outcome().reason.empty()) return;
+  luggage_.fences = site_.fences.pack(rank());
+  luggage_.written_by_other_ranks = file_check_.written_by_other_ranks();
+  worker_.run(
+      [cargo = cargo_, luggage = std::move(luggage_)] {
+        return write_parcel(*cargo->streams.front(), luggage);
+      },
+      [this](const Result<>& sent) {
+        if (!sent) return await_explanation(sent.error());
+        feed([](Source& source, Instant now) { source.on_copied(now); });
+      });
+}
+
+// A destination that has failed breaks the streams first and says why afterwards. If it has died
+// instead, the pulse shows that at once.
+void Outgoing::await_explanation(const Error& error) {
+  if (error.error_number == ETIMEDOUT && blame_large_packets()) return;
+  if (pulse_) pulse_->beat_now();
+  copy_timer_.after(explanation_patience, [this, error] {
+    abort("the copy failed: " + error.message,
+          error.transient ? Remedy::try_later : Remedy::try_elsewhere);
+  });
+}
+
+// The pulse's small packets have passed all the while, or the move would be over.
+bool Outgoing::blame_large_packets() {
+  if (has_small_packets_ || !machine().outcome().reason.empty()) return false;
+  site_.switchboard.take_for_narrow(report().destination);
+  abort("the copy timed out while small packets passed; check the MTU", Remedy::try_later);
+  return true;
+}
+
+// Also once the last byte is written, as it may yet be lost. Time is counted in checks, so that a
+// pause of this agent does not count.
+void Outgoing::watch_copy() {
+  copy_timer_.every(progress_check_interval, [this] {
+    const bool losing = machine().phase() < protocol::MovePhase::commit &&
+                        std::ranges::any_of(cargo_->streams, &Stream::is_losing);
+    losing_for_ = losing ? losing_for_ + progress_check_interval : 0s;
+    if (losing_for_ >= loss_patience && blame_large_packets()) return;
+    // A copy that fills the link can starve its own pulse.
+    if (meter_->unthrottled_bytes.exchange(0) < mebibyte) return;
+    feed([](Source& source, Instant now) { source.on_pulse(now); });
+  });
+}
+
+}  // namespace ferry::agent
