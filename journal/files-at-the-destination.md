@@ -87,6 +87,8 @@ A time of change cannot be set, and refusing for it would refuse every move with
 ## Smaller decisions
 
 - A symbolic link is a listed file with a target in place of contents. It then gets a hidden name, a stale name and replacement on a return with no code of its own.
+  Checking its target before the freeze refused 67 of 68 moves of a rank that keeps pointing `latest` at a new folder: the link was newer than the list of files.
+  A link that changes during that look is now checked only in the freeze, and 60 of 60 moves committed.
 - The notes of written files lay in `TMPDIR`, where a program that emptied the folder lost them. Detecting that would have pinned such a rank for good.
   They now have a mount beside it. The tmpfs that each rank has anyway was rejected: a million notes would take a gigabyte of memory.
 - An unlinked file, such as a Fortran scratch file, used to go to `TMPDIR` whatever its size. It now goes to its own directory if that has room.

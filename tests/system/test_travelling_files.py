@@ -164,3 +164,34 @@ def test_old_copies_lose_their_names_and_go_when_the_rank_returns(ferry, hosts):
     wait_until(lambda: visible_on(ferry, hosts, "host2") == ["log.1", "staged1", "stream1"],
                "rank 0's copies to lose their names")
     assert visible_on(ferry, hosts, "host1") == ["log.0", "staged0", "stream0"]
+
+
+# Writes a folder for each step, as OpenFOAM does, and keeps the last three.
+STEP_FOLDERS = """
+import os, shutil, sys
+from mpi4py import MPI
+step = 0
+while not os.path.exists(sys.argv[1]):
+    os.mkdir(f"draft{step}")
+    with open(f"draft{step}/state", "w") as state:
+        state.write(str(step))
+    os.rename(f"draft{step}", str(step))
+    os.symlink(str(step), "next")
+    os.replace("next", "latest")
+    shutil.rmtree(str(step - 3), ignore_errors=True)
+    assert open("latest/state").read() == str(step)
+    assert set(os.listdir()) == {"latest", *map(str, range(max(0, step - 2), step + 1))}
+    step += 1
+    if step == 100:
+        print("under way", flush=True)
+"""
+
+
+def test_a_rank_that_keeps_replacing_its_folders_and_links_moves_and_returns(ferry, hosts):
+    job = hosts.start("-n", 1, "--spares", 3, "/usr/bin/python3", "-c", STEP_FOLDERS, ferry.root / "stop")
+    job.wait_for_output("under way")
+    job.wait_running()
+    for node in "host1", "host0", "host1", "host0":
+        job.move([0], node)
+    (ferry.root / "stop").touch()
+    job.wait().ok()

@@ -97,8 +97,7 @@ Result<> add_details(File& file, const std::string& source, const struct stat& s
   file.usage = usage_of(source, status);
   file.metadata = FERRY_TRY(read_metadata(source, status));
   if (!S_ISLNK(status.st_mode)) return {};
-  std::string target = FERRY_TRY(read_link(source));
-  file.link = {std::move(target), access(source.c_str(), F_OK) != 0};
+  file.link = {FERRY_TRY(read_link(source))};
   return {};
 }
 

@@ -51,7 +51,7 @@ Usage usage_of(const std::string& path, const struct stat& status);
 
 struct SymbolicLink {
   std::string target;
-  bool dangling = false;
+  bool needs_target = false;  // it leads somewhere, and must at the destination too
 };
 
 // What an unlinked file needs of its next file system, beyond room for its contents.

@@ -15,6 +15,7 @@
 #include "image/files/own_folders.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
+#include "image/threads/clocks.h"
 
 namespace ferry::image {
 namespace {
@@ -26,6 +27,9 @@ constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 // Of closed files that the process has not changed. Others stay behind, as if opened for reading.
 constexpr std::size_t closed_inputs_max = 256;
 constexpr std::uint64_t closed_input_bytes_max = 256 * mebibyte;
+
+// A file's times lag behind the clock by up to one tick of the kernel's.
+constexpr Duration file_clock_tick_max = 20ms;
 
 std::vector<std::string> parents_of(const std::set<std::string>& paths) {
   std::set<std::string> parents;
@@ -207,7 +211,22 @@ void FileTable::add_unchanged(const std::set<std::string>& paths) {
   }
 }
 
-Result<> FileTable::add_closed(FileList& list) {
+// A running process may have pointed the link at a file that is newer than the list of its notes.
+void FileTable::add_symbolic_link(const std::string& path, Duration settled_before) {
+  const std::string source = seen_by(pid_, path);
+  const Result<std::string> target = read_link(source);
+  const bool has_target = access(source.c_str(), F_OK) == 0;
+  struct stat status{};
+  if (!target || lstat(source.c_str(), &status) != 0) return;
+  File& file = files_.emplace_back(file_from(path, status));
+  file.written = true;
+  file.usage = usage_of(source, status);
+  file.link = {*target, has_target && to_duration(status.st_ctim) < settled_before};
+  sources_.push_back(source);
+}
+
+Result<> FileTable::add_closed(FileList& list, bool frozen) {
+  const Duration settled_before = frozen ? Duration::max() : unix_time() - file_clock_tick_max;
   auto [paths, unchanged] = FERRY_TRY(read_notes(pid_));
   add_unchanged(unchanged);
   list.crowded_folders = describe_folders(pid_, take_crowded_folders(paths));
@@ -221,11 +240,7 @@ Result<> FileTable::add_closed(FileList& list) {
     } else if (S_ISFIFO(status.st_mode)) {
       list.links.push_back({path, status.st_ino});
     } else if (S_ISLNK(status.st_mode)) {
-      File link = file_from(path, status);
-      link.written = true;
-      if (!add_details(link, source, status)) continue;  // it has just been removed
-      files_.push_back(std::move(link));
-      sources_.push_back(source);
+      add_symbolic_link(path, settled_before);
     } else if (S_ISREG(status.st_mode)) {
       File& file = files_[add(path, FileKind::named, status, source)];
       if (file.kind == FileKind::shared_memory && file.written)

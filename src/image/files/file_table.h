@@ -51,7 +51,7 @@ class FileTable {
 
   // So does one that it has written on a local disk. Its folders and links go on the list.
   // Comes after descriptors and mappings, for it knows which of their files are in fact unchanged.
-  Result<> add_closed(FileList& list);
+  Result<> add_closed(FileList& list, bool frozen);
 
   std::optional<FileIndex> find(const std::string& path) const;
 
@@ -76,6 +76,7 @@ class FileTable {
   FileIndex add(const std::string& path, FileKind kind, const struct stat& status,
                 std::string source);
   std::optional<FileIndex> add_by_path(const std::string& path);
+  void add_symbolic_link(const std::string& path, Duration settled_before);
   void add_unchanged(const std::set<std::string>& paths);
   Result<std::optional<FileIndex>> add_nameless(const Mapped& mapped);
   bool is_replacement(FileIndex index, std::uint64_t inode_before_look);

@@ -183,7 +183,7 @@ Result<> check_link_target(const File& link, const FileList& list, const Accepte
   const auto leads_there = [&](const File& file) {
     return file.link && is_at_or_below(target, file.path);
   };
-  if (link.link->dangling || access(whole.c_str(), F_OK) == 0 ||
+  if (!link.link->needs_target || access(whole.c_str(), F_OK) == 0 ||
       access(target.c_str(), F_OK) == 0 || is_at_or_below(target, scratch_mount) ||
       will_be_created(target, list) || std::ranges::any_of(list.files, leads_there))
     return {};

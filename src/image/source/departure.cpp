@@ -193,6 +193,9 @@ Result<Manifest> Departure::inspect() {
     found = survey(process, false);
   }
   Belongings belongings = FERRY_TRY(std::move(found)).belongings;
+  // At once, before a running process makes more files.
+  Bystanders bystanders =
+      list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files);
   FERRY_TRY(mark_shared(process.kept->pid(), belongings.files.files));
   state_->early = early_part_of(belongings.layout);
   state_->locks.observe(process.kept->pid());
@@ -209,8 +212,7 @@ Result<Manifest> Departure::inspect() {
       .files = belongings.files,
       .scratch = measure_scratch(process.kept->pid()),
       .paths = needed_paths(belongings),
-      .bystanders =
-          list_bystanders(process.kept->pid(), belongings.working_directory, belongings.files),
+      .bystanders = std::move(bystanders),
       .highest_thread_id = FERRY_TRY(highest_thread_id(process.kept->pid()))};
   Manifest manifest{memory_to_book(process.kept->pid(), belongings.layout), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;

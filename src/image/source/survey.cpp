@@ -23,7 +23,7 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
   FERRY_TRY(find_guards(pid, belongings.layout));
   FERRY_TRY(table.check_separable());
   belongings.files = {.boot_id = boot_id(), .left_copies = process.left_copies};
-  FERRY_TRY(table.add_closed(belongings.files));
+  FERRY_TRY(table.add_closed(belongings.files, frozen));
   belongings.files.left_folders =
       review_left_folders(pid, process.left_folders, belongings.files.folders);
   table.add_travelled(process.left_copies);
