@@ -1,5 +1,6 @@
 """One QEMU guest, in software emulation. Commands reach it by ssh, on a network of their own."""
 
+import re
 import socket
 import subprocess
 from dataclasses import dataclass
@@ -12,8 +13,11 @@ from .image import run
 
 BOOT_SECONDS = 600
 DISK_GIGABYTES = 4
-# A guest on a busy host would fail the kernel's checks of its timers.
-KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests tsc=reliable no_timer_check"
+# Guests read the host's time-stamp counter, and the kernel's BogoMIPS are twice its MHz.
+TSC_KILOHERTZ = round(500 * float(re.search(r"bogomips\s*: (\S+)", Path("/proc/cpuinfo").read_text())[1]))
+# On a busy host a guest would fail the checks of its timers, or measure a wrong rate for its clock.
+KERNEL_OPTIONS = ("console=ttyS0 quiet panic=-1 mitigations=off cryptomgr.notests "
+                  f"tsc=reliable tsc_early_khz={TSC_KILOHERTZ} no_timer_check")
 # With a host thread for each core, QEMU 7.2 hangs now and then as the guest's kernel boots.
 ACCELERATOR = "tcg,thread=single"
 # Not even a killed test run leaves a guest behind.
