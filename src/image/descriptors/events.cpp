@@ -40,6 +40,28 @@ EventTimer capture_timer(std::string_view info) {
   return timer;
 }
 
+// A read takes 1 from a semaphore, and all from any other counter. The count is put back.
+Result<bool> reads_as_semaphore(const Sighting& seen, eventfd_t count) {
+  const Fd event = FERRY_TRY(borrow(seen.pidfd, seen.number));
+  const eventfd_t added = count < 2 ? 2 : 0;
+  eventfd_t taken = 0;
+  if (eventfd_write(event.get(), added) != 0 || eventfd_read(event.get(), &taken) != 0)
+    return fail_errno("cannot try its eventfd {}", seen.number);
+  const bool semaphore = taken == 1;
+  if ((taken < added ? eventfd_read(event.get(), &taken)
+                     : eventfd_write(event.get(), taken - added)) != 0)
+    return fail_errno("cannot put back the count of its eventfd {}", seen.number);
+  return semaphore;
+}
+
+// Before Linux 6.5 the kernel does not say whether it is a semaphore.
+Result<Target> capture_counter(const Sighting& seen, bool frozen) {
+  const eventfd_t count = leading_number(value_after(seen.info, "eventfd-count"), 16);
+  const std::string_view semaphore = value_after(seen.info, "eventfd-semaphore");
+  if (!semaphore.empty() || !frozen) return EventCounter{count, semaphore == "1"};
+  return EventCounter{count, FERRY_TRY(reads_as_semaphore(seen, count))};
+}
+
 // "tfd: 5 events: 19 data: 74253d2500000009 ..."
 Result<Target> capture_epoll(const Sighting& seen, bool frozen) {
   Epoll epoll;
@@ -82,10 +104,7 @@ Result<Target> capture_event_source(const Sighting& seen, bool frozen) {
   if (is("[timerfd]", "it_value")) return capture_timer(seen.info);
   if (is("[signalfd]", "sigmask"))
     return SignalReader{leading_number(value_after(seen.info, "sigmask"), 16)};
-  if (is("[eventfd]", "eventfd-count")) {
-    return EventCounter{leading_number(value_after(seen.info, "eventfd-count"), 16),
-                        value_after(seen.info, "eventfd-semaphore") == "1"};
-  }
+  if (is("[eventfd]", "eventfd-count")) return capture_counter(seen, frozen);
   return fail("it has {} open", describe_device(seen.name));
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "image/descriptors/borrow.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -38,17 +39,36 @@ std::vector<LockWatch::Held> exclusive_locks_of(int pid) {
   return held;
 }
 
+// The NFS v3 client of Linux 6.1 calls an open file description's lock POSIX. Only such a lock is
+// also listed for a duplicate of the descriptor in another process.
+Result<std::string> info_of_duplicate(const Sighting& seen) {
+  if (seen.info.find(" POSIX ") == std::string::npos) return "";
+  const Result<Fd> duplicate = borrow(seen.pidfd, seen.number);
+  if (duplicate) return read_file(fmt::format("/proc/self/fdinfo/{}", duplicate->get()));
+  if (duplicate.error().error_number == EBADF) return "";  // a running process has closed it
+  return tl::unexpected(duplicate.error());
+}
+
+Lock::Kind kind_of(const std::vector<std::string_view>& words, std::string_view duplicate_info) {
+  if (words.at(2) == "FLOCK") return Lock::Kind::flock;
+  const auto is_same = [&](const std::vector<std::string_view>& other) {
+    return std::ranges::equal(std::span(words).subspan(2), std::span(other).subspan(2));
+  };
+  return words[2] == "OFDLCK" || std::ranges::any_of(lock_lines(duplicate_info), is_same)
+             ? Lock::Kind::of_description
+             : Lock::Kind::of_process;
+}
+
 }  // namespace
 
 Result<std::vector<Lock>> capture_locks(const Sighting& seen) {
+  const std::string duplicate_info = FERRY_TRY(info_of_duplicate(seen));
   std::vector<Lock> locks;
   for (const auto& words : lock_lines(seen.info)) {
     const std::string_view kind = words.at(2);
     if (kind != "FLOCK" && kind != "POSIX" && kind != "OFDLCK")
       return fail("it holds a lease on {}", seen.name);
-    Lock lock{.kind = kind == "FLOCK"   ? Lock::Kind::flock
-                      : kind == "POSIX" ? Lock::Kind::of_process
-                                        : Lock::Kind::of_description,
+    Lock lock{.kind = kind_of(words, duplicate_info),
               .exclusive = words.at(4) == "WRITE",
               .start = static_cast<std::int64_t>(leading_number(words.at(7))),
               .path = seen.name,
