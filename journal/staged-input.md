@@ -44,3 +44,34 @@ know that it must. They remember the digests. `cp -p` avoids that cost.
 
 A rank may write to such a file later. It then writes to the destination's copy, which ranks there also use. The same holds for any file that
 a rank opens for the first time after a move.
+
+## Staged files that the rank changes
+
+A long run goes on from restart files, and changes them: GROMACS appends to its log and replaces its checkpoint, and NWChem updates its
+database. With those files staged on each node, [both were refused](applications.md) in 12 of 12 attempts to move rank 0: the destination's
+untouched copy was a "different file". A staged file that the rank had removed was worse, since it came back without a word.
+
+If the rank had moved a moment before its first change, it would have changed the destination's copy. So a move may replace a copy
+that equals what the rank found. The question is how to know what it found, once that is gone.
+
+| Option | |
+|---|---|
+| Size and time of the original | Fails after plain `cp`, which gives each node another time. Kept for files over 64 MiB |
+| Size alone, if the copy is older than the job | Would destroy another rank's restart file that has the same name and size |
+| The agent digests the working directory before the launch | Delays every start, and misses other folders |
+| A hard link to the original | Does not survive a write in place |
+| **The process digests the file before it first opens it for writing, renames it or removes it** | Kept |
+
+The destination then treats its copy as one that the rank has left there, so replacing, removing and undoing needed no new code.
+
+Reading the file in the process has a trap: closing that descriptor ends the process's POSIX locks on the file. Looking for an open
+descriptor first leaves a race with other threads. A child with the same memory and its own descriptors has none, and it sends no `SIGCHLD`.
+
+A missing file is no proof that the rank removed it: a cleaner may have, or it may have stayed on an earlier node. So the note is marked
+by the rank's own `unlink` or `rename`, and only then does a move remove the destination's copy.
+
+Measured twice on a busy machine, from Python. Opening and closing a local file for writing takes 10 to 15 µs in place of 5. The first such open
+of a staged file takes 75 to 200 µs for 4 KiB, and 22 ms for 64 MiB.
+
+What remains: a rank at the destination that has not yet opened its node's copy gets the arriving rank's version. That is also so if the
+move comes before the change. Two ranks that have each changed their own node's copy cannot share a node.

@@ -5,6 +5,7 @@
 #include "image/files/client_cache.h"
 #include "image/files/nameless.h"
 #include "image/files/notes.h"
+#include "image/files/originals.h"
 #include "image/files/own_folders.h"
 #include "image/files/staged_file.h"
 #include "image/properties/compare.h"
@@ -23,6 +24,7 @@ class FileFit {
   Result<SpaceBooking> run(Usage scratch_usage) {
     const DirectoryPtr scratch = FERRY_TRY(tree_.open(scratch_mount));
     needs_.add(scratch, "", scratch_usage);
+    add_copies_of_originals(list_, tree_, inode_of(scratch->status));
     for (const File& file : list_.files) FERRY_TRY(add_file(file));
     for (const DirectoryPtr& directory : receiving_) remove_orphaned_staged_files(*directory);
     FERRY_TRY(check_folders_and_links(list_, tree_));
@@ -58,7 +60,7 @@ class FileFit {
     return {};
   }
 
-  const FileList list_;
+  FileList list_;
   DirectoryTree tree_;
   MetadataPolicy policy_;
   SpaceNeeds needs_;

@@ -12,6 +12,7 @@
 #include "image/files/devices.h"
 #include "image/files/nameless.h"
 #include "image/files/names.h"
+#include "image/files/notes.h"
 #include "image/files/own_folders.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
@@ -19,10 +20,6 @@
 
 namespace ferry::image {
 namespace {
-
-// Reading larger data files would take longer than the move, so they are read only if the
-// destination's copy has another time.
-constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
 // Of closed files that the process has not changed. Others stay behind, as if opened for reading.
 constexpr std::size_t closed_inputs_max = 256;

@@ -11,6 +11,7 @@
 #include "image/files/contents.h"
 #include "image/files/nameless.h"
 #include "image/files/notes.h"
+#include "image/files/originals.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -35,7 +36,7 @@ Landing::~Landing() {
 void Landing::keep_directories_in_use() {
   const std::set<std::string> created = tree_->created_paths();
   if (created.empty()) return;
-  const std::set<std::string> unused = without_folders_in_use(created, scratch_inode_);
+  const std::set<std::string> unused = without_paths_in_use(created, scratch_inode_);
   for (const std::string& path : created) {
     if (!unused.contains(path)) tree_->keep(path);
   }
@@ -45,6 +46,7 @@ Result<> Landing::receive(Stream& stream, const FileList& list) {
   list_ = list;
   tree_.emplace(blank_.pid(), list.owners);
   FERRY_TRY(receive_scratch_folder(stream));
+  add_copies_of_originals(list_, *tree_, scratch_inode_);
   FERRY_TRY(check_folders_and_links(list_, *tree_));
   FERRY_TRY(check_held_directories(list_, *tree_));
   FERRY_TRY(check_outlived(list_, policy_.accepted));

@@ -10,6 +10,8 @@
 #include <array>
 #include <string_view>
 
+#include "base/bytes.h"
+
 namespace ferry::image {
 
 // Not in /tmp, where any user could take the name first on the next host. Only root can in this
@@ -22,6 +24,19 @@ constexpr const char* notes_folder = "/var/local/ferry-written";
 // which has its inode number, size, time of modification in nanoseconds, and path.
 constexpr std::string_view conditional_note_suffix = ".if-changed";
 constexpr std::string_view conditional_note_format = "{} {} {} {}";
+
+// Before the process first changes a file that it has not written, it notes the original: its size,
+// time of modification, digest and path. The suffix changes if the process removes the file.
+constexpr std::string_view original_note_suffix = ".original";
+constexpr std::string_view removed_note_suffix = ".removed";
+constexpr std::string_view original_note_format = "{} {} {} {}";
+
+inline bool is_original_note(std::string_view name) {
+  return name.ends_with(original_note_suffix) || name.ends_with(removed_note_suffix);
+}
+
+// Reading a larger data file would take too long, so its size and time stand for its contents.
+constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
 // A small file system of the process's own, which starts empty on each host and does not travel.
 constexpr const char* guest_mount = "/var/local/ferry-guest";

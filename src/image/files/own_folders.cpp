@@ -105,7 +105,7 @@ Result<std::set<std::string>> find_outdated_folders(const FileList& list, Inode 
   std::set<std::string> outdated;
   if (made.empty()) return outdated;
   const auto paths = std::views::keys(made);
-  const auto unused = without_folders_in_use({paths.begin(), paths.end()}, own_scratch);
+  const auto unused = without_paths_in_use({paths.begin(), paths.end()}, own_scratch);
   for (const std::string& path : std::views::reverse(paths)) {
     if (made[path] && unused.contains(path) && holds_only_outdated(path, outdated, list)) {
       outdated.insert(path);

@@ -145,25 +145,27 @@ Result<> mark_shared(int pid, std::vector<File>& files) {
   return {};
 }
 
-std::set<std::string> without_folders_in_use(std::set<std::string> folders, Inode ignored_scratch) {
+std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch) {
   const auto others = list_proc(getpid(), "..");
   if (!others) return {};
   std::set notes_read{std::optional<Inode>()};
   for (const int other : *others) {
     if (other == getpid()) continue;
     if (inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;
-    // A process with other mounts may have another folder under that path.
+    // A process with other mounts may have another file under that path.
     const auto used = [&](const std::string& path) {
-      if (folders.contains(path) && inode_at(seen_by(other, path)) == inode_at(path))
-        folders.erase(path);
+      if (paths.contains(path) && inode_at(seen_by(other, path)) == inode_at(path))
+        paths.erase(path);
     };
     used(read_link(proc_path(other, "cwd")).value_or(""));
     for (const int number : list_proc(other, "fd").value_or(std::vector<int>()))
       used(read_link(proc_path(other, fmt::format("fd/{}", number))).value_or(""));
     if (!notes_read.insert(inode_at(seen_by(other, notes_folder))).second) continue;
-    std::ranges::for_each(read_notes(other).value_or(NotedPaths()).written, used);
+    const NotedPaths noted = read_notes(other).value_or(NotedPaths());
+    std::ranges::for_each(noted.written, used);
+    std::ranges::for_each(noted.unchanged, used);
   }
-  return folders;
+  return paths;
 }
 
 }  // namespace ferry::image

@@ -27,6 +27,6 @@ Result<> mark_shared(int pid, std::vector<File>& files);
 
 // Leaves out those that a process here has noted, has open or works in. The host does not count,
 // and neither do the processes with that scratch folder.
-std::set<std::string> without_folders_in_use(std::set<std::string> folders, Inode ignored_scratch);
+std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch);
 
 }  // namespace ferry::image

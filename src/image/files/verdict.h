@@ -7,6 +7,16 @@
 
 namespace ferry::image {
 
+// A file as the process found it, before it changed or removed it. See originals.h.
+struct Original {
+  std::string path;
+  std::uint64_t size = 0;
+  Duration modified{};
+  std::uint64_t digest = 0;  // 0 if unknown
+  std::uint64_t folder_device = 0;
+  std::uint64_t folder_inode = 0;
+};
+
 struct FileList {
   std::string boot_id;  // the source's
   std::vector<File> files;
@@ -19,6 +29,7 @@ struct FileList {
   std::vector<File> parents;          // of all else that it has written
   std::vector<HeldDirectory> held_directories;
   std::vector<File> directories;  // that a move may have to create, each after those above it
+  std::vector<Original> originals;
 };
 
 // A copy at the destination that is too large to have been compared, and has another time.

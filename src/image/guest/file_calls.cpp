@@ -33,9 +33,15 @@ void note_opened(int descriptor, int flags, Duration before) {
   }
 }
 
+void note_opening(int folder, const char* name, int flags) {
+  if ((flags & O_ACCMODE) != O_RDONLY && (flags & O_EXCL) == 0)
+    note_original(folder, name, (flags & O_NOFOLLOW) == 0);
+}
+
 template <class Open>
 int opening(int folder, const char* name, int flags, Open open) {
   const FreshPath fresh(folder, name);
+  note_opening(folder, name, flags);
   const Duration before = file_time();
   const int descriptor = open();
   if (descriptor >= 0) note_opened(descriptor, flags, before);
@@ -51,6 +57,7 @@ int flags_of(const char* mode) {
 template <class Open>
 FILE* opening_stream(const char* name, const char* mode, Open open) {
   const FreshPath fresh(name);
+  note_opening(AT_FDCWD, name, flags_of(mode));
   const Duration before = file_time();
   FILE* const stream = open();
   if (stream != nullptr) note_opened(fileno(stream), flags_of(mode), before);
@@ -76,6 +83,7 @@ bool takes_mode(int flags) {
 template <class Remove>
 int removing(int folder, const char* name, Remove remove) {
   const FreshPath fresh(folder, name);
+  note_original(folder, name, false);
   const int result = remove();
   if (result == 0) forget_name(folder, name);
   return result;
@@ -96,6 +104,7 @@ void note_new_name(int old_folder, const char* old_name, int folder, const char*
   const bool exists =
       syscall(SYS_newfstatat, old_folder, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
   errno = error;
+  if (exists) note_original(folder, name, false);
   if (exists) S_ISDIR(status.st_mode) ? note_tree(folder, name) : note_name(folder, name);
 }
 

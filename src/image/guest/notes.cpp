@@ -14,6 +14,7 @@
 
 #include "base/kernel_time.h"
 #include "image/files/notes.h"
+#include "image/guest/file_digest.h"
 #include "image/guest/kept_errno.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
@@ -91,7 +92,8 @@ bool locate(int folder, const char* name, Path& path) {
   return found && path.view() != scratch_mount;
 }
 
-bool exists(const Path& path) {
+template <std::size_t capacity>
+bool exists(const Text<capacity>& path) {
   struct stat status{};
   return syscall(SYS_lstat, path.c_str(), &status) == 0;
 }
@@ -100,8 +102,8 @@ ShortPath note_for(const Path& path) {
   return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path.view()));
 }
 
-ShortPath conditional_note_for(const Path& path) {
-  return note_for(path).append("{}", conditional_note_suffix);
+ShortPath note_for(const Path& path, std::string_view suffix) {
+  return note_for(path).append("{}", suffix);
 }
 
 // Whether any write from `time` on must change the file's time. Some file systems keep only
@@ -115,7 +117,41 @@ void write_note(const ShortPath& note, const Path& path) {
     syscall(SYS_chmod, notes_folder, S_IRWXU | notes_lost_mode);
 }
 
+bool resolve_link(Path& path) {
+  const auto target = static_cast<int>(syscall(SYS_open, path.c_str(), O_PATH | O_CLOEXEC));
+  const bool found = locate(target, path);
+  syscall(SYS_close, target);
+  return found;
+}
+
+// The bounds keep `rm -r` of a large tree quick.
+void write_original_note(const Path& path, const struct stat& status) {
+  constexpr std::uint64_t notes_max = 4096;
+  constexpr std::uint64_t all_digested_bytes_max = 256 * mebibyte;
+  static std::atomic<std::uint64_t> notes = 0;
+  static std::atomic<std::uint64_t> digested_bytes = 0;
+  if (notes++ >= notes_max) return;
+  const std::uint64_t size = status.st_size;
+  const bool digested =
+      size > 0 && size <= digested_bytes_max && (digested_bytes += size) <= all_digested_bytes_max;
+  write_note(note_for(path, original_note_suffix),
+             Path().append(original_note_format, size, to_duration(status.st_mtim).count(),
+                           digested ? digest_in_child(path.c_str(), size) : 0, path.view()));
+}
+
 }  // namespace
+
+void note_original(int folder, const char* name, bool follows_link) {
+  const KeptErrno kept;
+  Path path;
+  struct stat status{};
+  const auto look = [&] { return syscall(SYS_lstat, path.c_str(), &status) == 0; };
+  if (!locate(folder, name, path) || !look()) return;
+  if (S_ISLNK(status.st_mode) && !(follows_link && resolve_link(path) && look())) return;
+  if (S_ISREG(status.st_mode) && !exists(note_for(path)) && status.st_uid == geteuid() &&
+      !exists(note_for(path, original_note_suffix)) && !exists(note_for(path, removed_note_suffix)))
+    write_original_note(path, status);
+}
 
 void note_open(int descriptor) {
   const KeptErrno kept;
@@ -129,7 +165,7 @@ void note_open_for_update(int descriptor, Duration before) {
   if (!locate(descriptor, path)) return;
   if (syscall(SYS_fstat, descriptor, &status) != 0 || !is_older_than(status, before))
     return write_note(note_for(path), path);
-  write_note(conditional_note_for(path),
+  write_note(note_for(path, conditional_note_suffix),
              Path().append(conditional_note_format, status.st_ino, status.st_size,
                            to_duration(status.st_mtim).count(), path.view()));
 }
@@ -159,8 +195,11 @@ void forget_name(int folder, const char* name) {
   Path path;
   // After a call that has failed, the note stays as it is: it may stand for a whole tree.
   if (!locate(folder, name, path) || exists(path)) return;
+  syscall(SYS_rename, note_for(path, original_note_suffix).c_str(),
+          note_for(path, removed_note_suffix).c_str());
   const ShortPath note = note_for(path);
-  const bool was_conditional = syscall(SYS_unlink, conditional_note_for(path).c_str()) == 0;
+  const bool was_conditional =
+      syscall(SYS_unlink, note_for(path, conditional_note_suffix).c_str()) == 0;
   if (syscall(SYS_unlink, note.c_str()) != 0 && !was_conditional) return;
   // Another thread may have made it anew.
   if (exists(path)) write_note(note, path);

@@ -20,6 +20,9 @@ Duration file_time();
 void note_name(int folder, const char* name);
 void note_tree(int folder, const char* name);  // and all that is below it
 
+// Before a call that may change, replace or remove a file of that name.
+void note_original(int folder, const char* name, bool follows_link);
+
 // After it has been removed or renamed.
 void forget_name(int folder, const char* name);
 

@@ -3,6 +3,7 @@
 #include "image/descriptors/events.h"
 #include "image/descriptors/table.h"
 #include "image/files/names.h"
+#include "image/files/originals.h"
 #include "image/files/own_folders.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
@@ -28,6 +29,7 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
       review_left_folders(pid, process.left_folders, belongings.files.folders);
   table.add_travelled(process.left_copies);
   belongings.files.files = FERRY_TRY(table.describe());
+  belongings.files.originals = FERRY_TRY(list_originals(pid, belongings.files.files));
   belongings.working_directory = FERRY_TRY(read_name(pid, proc_path(pid, "cwd")));
   if (is_unlinked(belongings.working_directory))
     return fail("its working directory has been removed");

@@ -1,0 +1,91 @@
+#include "image/files/originals.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "image/files/closed.h"
+#include "image/files/notes.h"
+#include "image/files/sharers.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+namespace {
+
+std::optional<Original> read_original(const std::filesystem::path& note) {
+  std::istringstream target(read_link(note).value_or(""));
+  Original found;
+  Duration::rep modified = 0;
+  target >> found.size >> modified >> found.digest >> std::ws;
+  if (!std::getline(target, found.path, '\0')) return std::nullopt;
+  found.modified = Duration(modified);
+  return found;
+}
+
+bool is_absent(const std::string& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
+}
+
+bool matches(const Original& original, const DirectoryEntry& here) {
+  const Stamp stamp = stamp_of(here.status);
+  if (!S_ISREG(here.status.st_mode) || here.status.st_uid != geteuid() ||
+      stamp.size != original.size)
+    return false;
+  if (stamp.size == 0) return true;
+  if (original.digest == 0) return stamp.modified == original.modified;
+  return file_digest(path_to(here.descriptor.get())) == original.digest;
+}
+
+// Nothing in a folder that other hosts see.
+std::optional<Stamp> find_copy(const Original& original, const FileList& list,
+                               DirectoryTree& tree) {
+  const DirectoryPtr folder = tree.open(parent_of(original.path)).value_or(nullptr);
+  if (!folder || !folder->trusted || is_networked(folder->get())) return std::nullopt;
+  if (list.boot_id == boot_id() &&
+      inode_of(folder->status) == Inode{original.folder_device, original.folder_inode})
+    return std::nullopt;
+  const Result<DirectoryEntry> here = open_entry(*folder, base_name(original.path));
+  if (!here || !matches(original, *here)) return std::nullopt;
+  return stamp_of(here->status);
+}
+
+}  // namespace
+
+Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& files) {
+  std::set<std::string_view> written;
+  for (const File& file : files) {
+    if (file.kind == FileKind::named && file.written) written.insert(file.path);
+  }
+  std::vector<Original> originals;
+  for (const std::filesystem::path& note : FERRY_TRY(list_notes(pid))) {
+    if (!is_original_note(note.native()) || originals.size() == written_paths_max) continue;
+    std::optional<Original> original = read_original(note);
+    if (!original) continue;
+    const std::string source = seen_by(pid, original->path);
+    const bool removed = note.native().ends_with(removed_note_suffix) && is_absent(source);
+    if (!removed && !written.contains(original->path)) continue;
+    if (struct stat folder{}; stat(parent_of(source).c_str(), &folder) == 0)
+      std::tie(original->folder_device, original->folder_inode) = inode_of(folder);
+    originals.push_back(std::move(*original));
+  }
+  return originals;
+}
+
+void add_copies_of_originals(FileList& list, DirectoryTree& tree, Inode own_scratch) {
+  std::vector<LeftCopy> copies;
+  std::set<std::string> paths;
+  for (const Original& original : list.originals) {
+    const std::optional<Stamp> stamp = find_copy(original, list, tree);
+    if (!stamp || std::ranges::count(list.left_copies, LeftCopy{original.path, *stamp}) > 0)
+      continue;
+    if (paths.insert(original.path).second) copies.push_back({original.path, *stamp, true});
+  }
+  if (copies.empty()) return;
+  const std::set<std::string> unused = without_paths_in_use(std::move(paths), own_scratch);
+  std::ranges::copy_if(copies, std::back_inserter(list.left_copies),
+                       [&](const LeftCopy& copy) { return unused.contains(copy.path); });
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,17 @@
+// A job script copies a restart file to every node, and a process then changes, replaces or removes
+// its own node's copy. It notes what that file was. A destination's file that is still the same is
+// outdated for the process, as if it had moved there a moment before the change.
+#pragma once
+
+#include "image/files/verdict.h"
+
+namespace ferry::image {
+
+// At the source: the originals of those `files` that are written, and of files that it has removed.
+Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& files);
+
+// At the destination: adds this host's copies of the originals to the list's left copies, which
+// an arrival replaces or removes. Leaves out those that another process here uses.
+void add_copies_of_originals(FileList& list, DirectoryTree& tree, Inode own_scratch);
+
+}  // namespace ferry::image

@@ -1,0 +1,71 @@
+// Closing any descriptor of a file ends the process's POSIX locks on it. So a child reads the file:
+// it has the same memory, and descriptors of its own.
+#include "image/guest/file_digest.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "image/wire.h"
+
+// A program's sanitizer takes a call of clone() for a fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+
+namespace ferry::image {
+namespace {
+
+struct Task {
+  const char* path;
+  std::uint64_t size;
+  std::uint64_t digest;
+  std::array<std::byte, block_bytes_max> block;
+  alignas(64) std::array<std::byte, 64 * kibibyte> stack;
+};
+
+int read_digest(void* argument) {
+  Task& task = *static_cast<Task*>(argument);
+  const long file = syscall(SYS_openat, AT_FDCWD, task.path, O_RDONLY | O_NOATIME | O_NONBLOCK);
+  std::uint64_t digest = 0;
+  for (std::uint64_t left = task.size; left > 0;) {
+    const std::size_t bytes = std::min(left, task.block.size());
+    if (syscall(SYS_read, file, task.block.data(), bytes) != static_cast<long>(bytes)) return 0;
+    digest = XXH3_64bits_withSeed(task.block.data(), bytes, digest);
+    left -= bytes;
+  }
+  task.digest = digest;
+  return 0;
+}
+
+// The child runs no handler of the program's. It sends no signal either, so wait() does not see it.
+void run_in_child(Task& task) {
+  const std::uint64_t all = ~0ULL;
+  std::uint64_t blocked = 0;
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &all, &blocked, sizeof all);
+  const int child = __clone(read_digest, task.stack.end(), CLONE_VM | CLONE_VFORK, &task);
+  if (child > 0) syscall(SYS_wait4, child, nullptr, __WCLONE, nullptr);
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, nullptr, sizeof all);
+}
+
+}  // namespace
+
+std::uint64_t digest_in_child(const char* path, std::uint64_t size) {
+  const long address = syscall(SYS_mmap, 0L, sizeof(Task), PROT_READ | PROT_WRITE,
+                               MAP_PRIVATE | MAP_ANONYMOUS, -1, 0L);
+  if (address == -1) return 0;
+  Task& task = *reinterpret_cast<Task*>(address);
+  task.path = path;
+  task.size = size;
+  run_in_child(task);
+  const std::uint64_t digest = task.digest;
+  syscall(SYS_munmap, address, sizeof(Task));
+  return digest;
+}
+
+}  // namespace ferry::image

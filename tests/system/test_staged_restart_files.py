@@ -1,0 +1,94 @@
+"""Every node has a copy of a restart file, and a rank changes its own. The others are then outdated."""
+
+import pytest
+
+from harness.steps import Steps
+
+READ = "print('found', {name: open(name).read(9) for name in sorted(os.listdir())})"
+
+
+@pytest.fixture
+def hosts(ferry, cluster):
+    return cluster(3, slots=2, private_folder=ferry.folder)
+
+
+def on(ferry, hosts, name, script):
+    return hosts.network.hosts[name].shell(f"cd {ferry.folder}; {script}")
+
+
+def stage(ferry, hosts, names, script="printf old >restart"):
+    for name in names:
+        ferry.execute("sh", "-ec", script, inside=hosts.network.inside(name)).ok()
+
+
+def refusal(steps, host):
+    moved = steps.job.ferry("move", "--json", 0, "--to", host)
+    assert moved.status == 1, moved
+    return moved.json()["moves"][0]["reason"]
+
+
+@pytest.mark.parametrize("change, found", [
+    ("file = open('restart', 'a', buffering=1); print(file=file)", {"restart": "old\n"}),
+    ("with open('restart', 'r+') as file: file.write('O')", {"restart": "Old"}),
+    ("os.system('printf new >restart')", {"restart": "new"}),
+    ("os.symlink('restart', 'link'); os.system('printf new >link; rm link')", {"restart": "new"}),
+    ("os.system('printf new >draft'); os.replace('draft', 'restart')", {"restart": "new"}),
+    ("os.rename('restart', 'backup'); open('restart', 'x').close()", {"backup": "old", "restart": ""}),
+    ("os.remove('restart')", {})],
+    ids=["append", "update", "rewrite", "through a link", "replace", "back up", "remove"])
+def test_the_rank_finds_its_own_version_on_every_node(ferry, hosts, change, found):
+    stage(ferry, hosts, hosts.names)
+    steps = Steps(ferry, hosts, change, READ, READ)
+    steps.job.ferry("move", 0, "--to", "host1", "--dry-run").ok()
+    assert on(ferry, hosts, "host1", "cat restart") == "old"
+    steps.move("host1")
+    steps.advance()
+    steps.move("host2")
+    steps.finish()
+    assert steps.job.stdout.count(f"found {found}") == 2
+
+
+def test_a_large_file_is_known_by_its_time_and_any_other_by_its_contents(ferry, hosts):
+    large = "truncate -s 65M large; touch -d @{} large"
+    stage(ferry, hosts, hosts.names, "head -c 600K /dev/zero >small; " + large.format(1000))
+    stage(ferry, hosts, ["host1"], "truncate -s -1 small; printf x >>small")
+    stage(ferry, hosts, ["host2"], large.format(2000))
+    steps = Steps(ferry, hosts, "for name in 'small', 'large': open(name, 'w').close()", "pass")
+    assert f"different file at {ferry.folder}/small" in refusal(steps, "host1")
+    assert f"different file at {ferry.folder}/large" in refusal(steps, "host2")
+    stage(ferry, hosts, ["host2"], large.format(1000))
+    steps.move("host2")
+    steps.finish()
+
+
+def test_a_copy_that_a_process_uses_is_not_replaced(ferry, hosts):
+    stage(ferry, hosts, hosts.names)
+    reader = ferry.spawn("sh", "-c", "exec <restart; echo open; exec sleep 1000",
+                         inside=hosts.network.inside("host1"))
+    reader.wait_for_output("open")
+    steps = Steps(ferry, hosts, "open('restart', 'w').close()", "pass")
+    assert "different file" in refusal(steps, "host1")
+    reader.process.kill()
+    reader.wait()
+    steps.move("host1")
+    steps.finish()
+
+
+def test_a_file_that_somebody_else_has_removed_stays_on_the_other_nodes(ferry, hosts):
+    stage(ferry, hosts, hosts.names)
+    steps = Steps(ferry, hosts, "open('restart', 'r+').close()", "pass")
+    on(ferry, hosts, "host0", "rm restart")
+    steps.move("host1")
+    assert on(ferry, hosts, "host1", "cat restart") == "old"
+    steps.finish()
+
+
+def test_noting_the_original_keeps_the_ranks_lock_and_shows_it_no_child(ferry, hosts):
+    stage(ferry, hosts, ["host0"])
+    steps = Steps(ferry, hosts, """
+import fcntl, signal
+signal.signal(signal.SIGCHLD, lambda *_: os.abort())
+reader = open('restart'); fcntl.lockf(reader, fcntl.LOCK_SH); writer = open('restart', 'a')
+assert 'POSIX' in open(f'/proc/self/fdinfo/{reader.fileno()}').read()
+assert open('/proc/thread-self/children').read() == ''""", "pass")
+    steps.finish()
