@@ -10,7 +10,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
 .PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale audit audit-short asan fuzz
-.PHONY: lab lab-short
+.PHONY: applications lab lab-short
 
 all:
 	@scripts/install-packages --check build
@@ -86,6 +86,11 @@ lab: everything
 
 lab-short: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/lab -m short
+
+# APPLICATIONS takes pytest's options: make applications APPLICATIONS="-k gromacs --moves 100"
+applications: everything
+	@scripts/install-packages applications
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/applications -n $$(($$(nproc) / 2 + 1)) $(APPLICATIONS)
 
 # The cases wait far more than they compute.
 matrix: everything

@@ -1,0 +1,145 @@
+"""Debian's scientific applications give their native results while their nodes are drained in turn."""
+
+import collections
+import random
+import re
+from pathlib import Path
+
+import pytest
+
+from applications import APPLICATIONS, ENVIRONMENT
+from harness import Cluster
+
+INPUTS = Path(__file__).parent / "inputs"
+RANKS, NODES = 4, 4
+RUNS_MAX = 30
+
+# "shared": all nodes see one working directory. "scratch": so they do, and temporary files go to
+# each node's own disk. "staged": the working directory is on each node's own disk.
+CASES = [(name, layout) for name, application in APPLICATIONS.items()
+         for layout in ("shared", "scratch", "staged") if layout != "scratch" or application.use_scratch]
+
+
+def files_in(folder):
+    return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*")
+            if path.is_file() and not path.name.startswith(".ferry-stale-")}
+
+
+class Site:
+    """Nodes with a disk each, and an application's input where the layout wants it."""
+
+    def __init__(self, ferry, name, layout):
+        self.ferry, self.application, self.layout = ferry, APPLICATIONS[name], layout
+        self.input, self.disk = (ferry.make_folder(ferry.root / each) for each in ("input", "disk"))
+        self.folder = self.disk if layout == "staged" else ferry.make_folder(ferry.root / "shared")
+        script = [f"cp -r {INPUTS / name.partition('-')[0]}/. .", self.application.preparation,
+                  self.application.use_scratch if layout == "scratch" else "true"]
+        ferry.execute("sh", "-ec", "; ".join(script), cwd=self.input,
+                      env={**ENVIRONMENT, "SCRATCH": str(self.disk)}).ok()
+        self.hosts = ferry.own(Cluster(ferry, NODES, slots=RANKS, private_folder=self.disk))
+
+    def reset(self, folder, host="head"):
+        """Leaves nothing there but the input, if that is the working directory."""
+        script = "find . -mindepth 1 -delete" + (f"; cp -r {self.input}/. ." if folder == self.folder else "")
+        self.ferry.execute("sh", "-ec", script, cwd=folder, inside=self.hosts.network.inside(host)).ok()
+
+    def native_results(self):
+        self.reset(self.folder)
+        run = self.ferry.mpirun("-n", RANKS, *self.application.command.split(), cwd=self.folder,
+                                env=ENVIRONMENT, timeout=900).ok()
+        return self.application.results(run.stdout, files_in(self.folder))
+
+    def start(self, nodes):
+        self.reset(self.folder)
+        for host in self.hosts.names:
+            self.reset(self.disk, host)
+        return self.hosts.start("-n", RANKS, "--spares", NODES - nodes, "--ppn", RANKS // nodes,
+                                *self.application.command.split(), cwd=self.folder, env=ENVIRONMENT)
+
+    def output_files(self):
+        """As a job script would gather them. No two nodes may have different new versions of a file."""
+        if self.layout != "staged":
+            return files_in(self.folder)
+        staged, new = files_in(self.input), {}
+        for name in self.hosts.names:
+            disk = Path(f"/proc/{self.hosts.network.hosts[name].pid}/root{self.disk}")
+            for path, contents in files_in(disk).items():
+                if contents != staged.get(path):
+                    assert new.setdefault(path, contents) == contents, f"{name} has another {path}"
+        return {**staged, **new}
+
+
+class Drainer:
+    """Drains nodes and moves single ranks until the job ends, and keeps all that ferry objects to."""
+
+    def __init__(self, site, seed):
+        self.site, self.random = site, random.Random(seed)
+        self.tally = dict.fromkeys(["runs", "drains", "moves", "warnings", "refusals"], 0)
+        self.moves = dict.fromkeys(range(RANKS), 0)
+        self.objections = collections.Counter()
+
+    def run(self):
+        """The job starts on two nodes and on one in turn."""
+        job = self.site.start(nodes=2 - self.tally["runs"] % 2).wait_running()
+        self.tally["runs"] += 1
+        while (answer := job.ferry("status", "--json")).status == 0:
+            status = answer.json()
+            self.objections.update(f"status: {rank['obstacle']}" for rank in status["ranks"]
+                                   if rank["obstacle"])
+            if occupied := [node for node in status["nodes"] if node["ranks"]]:
+                self.random.choice([self.drain, self.move])(job, self.random.choice(occupied))
+        finished = job.wait()
+        self.objections.update(line for line in finished.stderr.splitlines() if "cannot move" in line)
+        return finished
+
+    def move(self, job, node):
+        """Parts ranks that a drain would keep together, and joins others."""
+        others = [name for name in self.site.hosts.names if name != node["name"]]
+        self.order(job, "move", self.random.choice(node["ranks"]), "--to", self.random.choice(others))
+
+    def drain(self, job, node):
+        """Half of the drained nodes come back with a new disk."""
+        if self.order(job, "drain", node["name"]) == len(node["ranks"]):
+            self.tally["drains"] += 1
+            if self.random.random() < 0.5:
+                self.site.reset(self.site.disk, node["name"])
+        job.ferry("undrain", node["name"])
+
+    def order(self, job, *words):
+        """Gives the number of ranks that have moved. Only the job's end excuses a failure."""
+        answer = job.ferry(*words, "--json")
+        moves = answer.json().get("moves", []) if answer.stdout else []
+        committed = [move for move in moves if move["outcome"] == "committed"]
+        for move in committed:
+            self.moves[move["rank"]] += 1
+            self.tally["moves"] += 1
+            self.tally["warnings"] += bool(move["warning"])
+        reasons = [move["reason"] for move in moves if move not in committed]
+        if answer.status != 0 and not reasons:
+            reasons = [answer.stderr]
+        for reason in reasons:
+            if not is_due_to_the_end(job, reason):
+                self.tally["refusals"] += 1
+                self.objections[reason] += 1
+        return len(committed)
+
+
+def is_due_to_the_end(job, reason):
+    if re.search("rank exited|has exited|job is ending", reason):
+        return True
+    answer = job.ferry("status", "--json")
+    has_ended = answer.status != 0 or answer.json()["state"] != "running"
+    return has_ended and re.search("cannot reach|no job is running", reason)
+
+
+@pytest.mark.parametrize("name, layout", CASES)
+def test_native_results_and_no_refusal(ferry, request, record_property, name, layout):
+    site = Site(ferry, name, layout)
+    expected = site.native_results()
+    drainer = Drainer(site, request.config.getoption("seed"))
+    record_property("tally", drainer.tally)
+    while drainer.tally["runs"] < 2 or min(drainer.moves.values()) < request.config.getoption("moves"):
+        assert drainer.tally["runs"] < RUNS_MAX, f"too few moves of each rank: {drainer.moves}"
+        finished = drainer.run()
+        assert not drainer.objections, drainer.objections
+        assert site.application.results(finished.ok().stdout, site.output_files()) == expected
