@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <thread>
@@ -59,7 +60,43 @@ Lock::Kind kind_of(const std::vector<std::string_view>& words, std::string_view 
              : Lock::Kind::of_process;
 }
 
+// "1: FLOCK ADVISORY WRITE 359 00:13:11691 0 EOF". The kernel names no holder for an OFDLCK.
+bool may_be_lock_of(int pid, const File& file, std::string_view line) {
+  const auto words = words_of(line);
+  if (words.size() < 6) return false;
+  if (words[1] == "FLOCK") {
+    return words[4] == std::to_string(pid) &&
+           words[5].ends_with(fmt::format(":{}", file.stamp.inode));
+  }
+  return words[1] == "OFDLCK" && words[5] == fmt::format("{:02x}:{:02x}:{}", major(file.device),
+                                                         minor(file.device), file.stamp.inode);
+}
+
+std::ptrdiff_t count_description_locks(const std::vector<Descriptor>& descriptors,
+                                       const File& file) {
+  std::ptrdiff_t count = 0;
+  for (const Descriptor& descriptor : descriptors) {
+    count += std::ranges::count_if(descriptor.locks, [&](const Lock& lock) {
+      return lock.kind != Lock::Kind::of_process && lock.inode == file.stamp.inode;
+    });
+  }
+  return count;
+}
+
 }  // namespace
+
+Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
+                                       const std::vector<Descriptor>& descriptors) {
+  if (mapped.empty()) return {};
+  const std::string all = FERRY_TRY(read_file("/proc/locks"));
+  for (const File& file : mapped) {
+    const auto held = std::ranges::count_if(
+        lines_of(all), [&](std::string_view line) { return may_be_lock_of(pid, file, line); });
+    if (held > count_description_locks(descriptors, file))
+      return fail("it holds a lock on {} through a mapping alone; keep the file open", file.path);
+  }
+  return {};
+}
 
 Result<std::vector<Lock>> capture_locks(const Sighting& seen) {
   const std::string duplicate_info = FERRY_TRY(info_of_duplicate(seen));

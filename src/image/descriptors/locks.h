@@ -10,6 +10,11 @@ namespace ferry::image {
 
 Result<std::vector<Lock>> capture_locks(const Sighting& seen);
 
+// A lock from flock or F_OFD_SETLK outlives its descriptor for as long as the file is mapped, and
+// no call can give it back to the mapping. Only for a frozen process, since asking is slow.
+Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
+                                       const std::vector<Descriptor>& descriptors);
+
 enum class Locking { none, lasting, passing };
 
 // Tells the exclusive locks that a process keeps, as HDF5 does, from those of a critical section.

@@ -1,6 +1,10 @@
 #include "image/source/survey.h"
 
+#include <map>
+#include <ranges>
+
 #include "image/descriptors/events.h"
+#include "image/descriptors/locks.h"
 #include "image/descriptors/table.h"
 #include "image/files/names.h"
 #include "image/files/originals.h"
@@ -10,6 +14,23 @@
 #include "image/source/process_checks.h"
 
 namespace ferry::image {
+namespace {
+
+// Leaves out programs and the system's own data, such as locales, which nearly every process maps.
+std::vector<File> mapped_data_files(const Belongings& belongings) {
+  std::map<FileIndex, File> found;
+  for (const Mapping& mapping : belongings.layout.mappings) {
+    if (!mapping.file) continue;
+    const File& file = belongings.files.files.at(*mapping.file);
+    const bool has_name = file.kind == FileKind::named || file.kind == FileKind::scratch;
+    if (has_name && !file.executed && !file.path.starts_with("/usr/"))
+      found.emplace(*mapping.file, file);
+  }
+  const auto files = std::views::values(found);
+  return {files.begin(), files.end()};
+}
+
+}  // namespace
 
 Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::string> smaps) {
   const int pid = process.kept->pid();
@@ -30,6 +51,10 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
   table.add_travelled(process.left_copies);
   belongings.files.files = FERRY_TRY(table.describe());
   belongings.files.originals = FERRY_TRY(list_originals(pid, belongings.files.files));
+  if (frozen) {
+    FERRY_TRY(
+        check_no_lock_through_mapping(pid, mapped_data_files(belongings), belongings.descriptors));
+  }
   belongings.working_directory = FERRY_TRY(read_name(pid, proc_path(pid, "cwd")));
   if (is_unlinked(belongings.working_directory))
     return fail("its working directory has been removed");

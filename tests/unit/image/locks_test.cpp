@@ -34,6 +34,22 @@ ready(); input(); print('runs on'))",
   std::string path = folder.path + "/locked";
 };
 
+TEST_F(Locks, OneThatOnlyAMappingHoldsIsRefused) {
+  for (const std::string_view lock :
+       {"flock(file, fcntl.LOCK_SH)", "fcntl(file, fcntl.F_OFD_SETLK, bytes(32))"}) {
+    const std::string script = fmt::format(R"(
+import ctypes
+file = open('{}', 'w+'); file.truncate(4096); fcntl.{}
+ctypes.CDLL(None).mmap(None, 4096, 1, 2, file.fileno(), None)
+)",
+                                           path, lock);
+    Hosted still_open = python(script + "ready(); input()");
+    move(still_open);
+    Hosted closed = python(script + "file.close(); ready(); input()");
+    EXPECT_THAT(error_of(Move(closed).copy(Route())), HasSubstr("through a mapping alone"));
+  }
+}
+
 TEST_F(Locks, ChangeDeepInALockedPartIsNoticed) {
   Hosted hosted = hold(8 * mebibyte, "4 << 20, 100");
   EXPECT_THAT(error_of(move_while_another_writes(hosted, 4 * mebibyte + 99)),
