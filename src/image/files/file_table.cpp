@@ -234,7 +234,7 @@ Result<> FileTable::add_closed(FileList& list, bool frozen) {
     if (lstat(source.c_str(), &status) != 0) continue;
     if (S_ISDIR(status.st_mode)) {
       list.folders.push_back(describe_folder(pid_, path, status));
-    } else if (S_ISFIFO(status.st_mode)) {
+    } else if (S_ISFIFO(status.st_mode) || (S_ISLNK(status.st_mode) && status.st_nlink > 1)) {
       list.links.push_back({path, status.st_ino});
     } else if (S_ISLNK(status.st_mode)) {
       add_symbolic_link(path, settled_before);

@@ -42,7 +42,7 @@ Result<std::vector<ScratchItem>> list_items(int pid) {
     if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
     ScratchItem item{file_from(path, status), status.st_mode & S_IFMT};
     FERRY_TRY(add_details(item.file, source, status));
-    if (S_ISREG(item.type) && !first_names.emplace(status.st_ino, path).second)
+    if (!S_ISDIR(item.type) && !first_names.emplace(status.st_ino, path).second)
       item.first_name = first_names[status.st_ino];
     items.push_back(std::move(item));
   }
@@ -54,8 +54,8 @@ int make_item(int pid, const ScratchItem& item) {
   const std::string path = seen_by(pid, item.file.path);
   if (is_mount_point(item.file.path)) return 0;
   if (S_ISDIR(item.type)) return mkdir(path.c_str(), S_IRWXU);
-  if (item.file.link) return symlink(item.file.link->target.c_str(), path.c_str());
   if (!item.first_name.empty()) return link(seen_by(pid, item.first_name).c_str(), path.c_str());
+  if (item.file.link) return symlink(item.file.link->target.c_str(), path.c_str());
   return mknod(path.c_str(), item.type | S_IRUSR | S_IWUSR, 0);
 }
 
