@@ -96,6 +96,24 @@ def test_a_write_makes_it_the_ranks_own_file(ferry, hosts, write):
     steps.finish()
 
 
+def stage_as_the_user(ferry, hosts, names):
+    stage(ferry, hosts, names)
+    for name in names:
+        on(ferry, hosts, name, f"chown --reference={ferry.root} input")
+
+
+@pytest.mark.parametrize("change", [
+    "os.truncate('input', 1)", "os.chmod('input', 0o600)", "os.utime('input', (1, 1))",
+    "os.fchmod(os.open('input', os.O_RDONLY), 0o600)"], ids=["size", "mode", "time", "open"])
+def test_so_does_a_change_without_a_write(ferry, hosts, change):
+    stage_as_the_user(ferry, hosts, hosts.names)
+    steps = Steps(ferry, hosts, "os.chmod('input', 0o666)", change, "pass")
+    steps.move("host1")
+    steps.advance()
+    assert "different file" in refusal(steps.job, "host2")
+    steps.finish()
+
+
 def test_an_empty_file_that_is_open_is_not_shared_with_another_node(ferry, hosts):
     stage(ferry, hosts, hosts.names, size="0")
     steps = Steps(ferry, hosts, "file = open('input', 'r+')", "pass")

@@ -4,9 +4,7 @@
 #include <dirent.h>
 #include <glob.h>
 #include <sys/stat.h>
-#include <sys/time.h>
 #include <unistd.h>
-#include <utime.h>
 
 #include <cstdlib>
 
@@ -47,23 +45,16 @@ FERRY_PATH_CALL(int, access, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, eaccess, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, euidaccess, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
-FERRY_PATH_CALL(int, chmod, (Name name, mode_t mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, chown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
 FERRY_PATH_CALL(int, lchown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
-FERRY_PATH_CALL(int, truncate, (Name name, off_t size) noexcept, name, size)
-FERRY_PATH_CALL(int, truncate64, (Name name, off64_t size) noexcept, name, size)
-FERRY_PATH_CALL(int, utime, (Name name, const utimbuf* times) noexcept, name, times)
-FERRY_PATH_CALL(int, utimes, (Name name, const timeval times[2]) noexcept, name, times)
 FERRY_PATH_CALL(DIR*, opendir, (Name name), name)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, readlink, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int folder, Name name, char* room, size_t size) noexcept, room, size)
 FERRY_PATH_CALL_AT(int, faccessat, (int folder, Name name, int mode, int flags) noexcept, mode, flags)
-FERRY_PATH_CALL_AT(int, fchmodat, (int folder, Name name, mode_t mode, int flags) noexcept, mode, flags)
 FERRY_PATH_CALL_AT(int, fchownat, (int folder, Name name, uid_t user, gid_t group, int flags) noexcept, user, group, flags)
-FERRY_PATH_CALL_AT(int, utimensat, (int folder, Name name, const timespec times[2], int flags) noexcept, times, flags)
 // clang-format on
 
 FERRY_GLOB()
