@@ -55,7 +55,8 @@ as promised. That can only refuse a later move for the moment.
 
 A dry run released each booking as soon as it was made, so two ranks that fit only one at a time both passed. Now its moves wait for each
 other, as real ones do. And the search for other writers of a file ran only in the freeze, once the destination had asked for the file. Now the source also
-searches beforehand and marks the file, and the destination refuses if that file would travel.
+searches beforehand and marks the file, and the destination refuses if that file would travel. That search first
+covered every process, which made the prepare phase 130 ms in place of 10 on a busy machine. It now covers the node's ranks, so a writer outside the job is still found only in the freeze.
 
 A rank that only reads what a neighbour has written is refused too, and that made a common job script undrainable: the refusal
 struck the one spare from the drain's list. Allowing it would part the reader from a log that the writer reopens for each line. So the refusal counts as

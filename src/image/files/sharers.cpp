@@ -87,6 +87,21 @@ void find_readers(int other, const Files& ours, FileObstacles& found) {
   }
 }
 
+// The host's keepers and their processes.
+std::vector<int> hosted_processes() {
+  std::vector<int> found{getpid()};
+  for (std::size_t next = 0; next < found.size(); ++next) {
+    const int parent = found[next];
+    for (const int thread : list_proc(parent, "task").value_or(std::vector<int>())) {
+      const std::string children =
+          read_proc(parent, fmt::format("task/{}/children", thread)).value_or("");
+      for (const std::string_view child : words_of(children))
+        found.push_back(static_cast<int>(leading_number(child)));
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 Ways open_for_writing(int pid) {
@@ -100,7 +115,7 @@ Ways open_for_writing(int pid) {
   return ways;
 }
 
-Result<FileObstacles> find_shared(int pid, const std::vector<File>& files) {
+Result<FileObstacles> find_shared(int pid, const std::vector<File>& files, Among among) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
   for (const File& file : files) {
@@ -110,7 +125,9 @@ Result<FileObstacles> find_shared(int pid, const std::vector<File>& files) {
   if (ours.empty()) return found;
   NotesCache notes;
   std::set notes_added{&notes.of(pid)};
-  for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
+  const std::vector<int> others =
+      among == Among::hosted ? hosted_processes() : FERRY_TRY(list_proc(getpid(), ".."));
+  for (const int other : others) {
     if (other == 0 || other == pid || other == getpid()) continue;
     find_mappings(other, ours, found);
     Ways theirs = open_for_writing(other);
@@ -127,7 +144,7 @@ Result<FileObstacles> find_shared(int pid, const std::vector<File>& files) {
 }
 
 Result<> check_unshared(int pid, const std::vector<File>& files) {
-  const FileObstacles found = FERRY_TRY(find_shared(pid, files));
+  const FileObstacles found = FERRY_TRY(find_shared(pid, files, Among::all));
   if (found.empty()) return {};
   return tl::unexpected(found.begin()->second);
 }
@@ -138,7 +155,7 @@ Result<> mark_shared(int pid, std::vector<File>& files) {
     return file.kind == FileKind::named && !file.networked && !file.executed &&
            (file.written || file.metadata.owner == geteuid());
   });
-  FileObstacles found = FERRY_TRY(find_shared(pid, candidates));
+  FileObstacles found = FERRY_TRY(find_shared(pid, candidates, Among::hosted));
   for (File& file : files) {
     if (found.contains(file.path)) file.obstacle = found[file.path];
   }

@@ -17,12 +17,14 @@ Ways open_for_writing(int pid);
 // Those that a process other than `pid` has open for writing, has noted, shares pages of while
 // either may write, or reads while `pid` writes. Each path leads to a refusal.
 using FileObstacles = std::map<std::string, Error>;
-Result<FileObstacles> find_shared(int pid, const std::vector<File>& files);
+enum class Among : bool { hosted, all };
+Result<FileObstacles> find_shared(int pid, const std::vector<File>& files, Among among);
 
 // An error if there is one.
 Result<> check_unshared(int pid, const std::vector<File>& files);
 
-// Fills in File::obstacle for the files that may travel and that the user can write.
+// Fills in File::obstacle for the files that may travel and that the user can write. Every move
+// pays for this, so it looks only at the host's own processes.
 Result<> mark_shared(int pid, std::vector<File>& files);
 
 // Leaves out those that a process here has noted, has open or works in. The host does not count,
