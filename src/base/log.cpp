@@ -8,19 +8,36 @@
 #include "base/time.h"
 
 namespace ferry {
+namespace {
 
-void write_log_line(std::string_view line) {
+LogSink installed_sink = nullptr;
+LogLevel installed_threshold = LogLevel::off;
+
+bool is_debugging() {
+  const char* level = std::getenv("FERRY_LOG");
+  return level != nullptr && std::string_view(level) == "debug";
+}
+
+}  // namespace
+
+void set_log_sink(LogSink sink, LogLevel threshold) {
+  installed_sink = sink;
+  installed_threshold = threshold;
+}
+
+bool is_logged(LogLevel level) {
+  static const bool debugging = is_debugging();
+  return installed_sink != nullptr ? level >= installed_threshold : debugging;
+}
+
+void write_log_line(LogLevel level, std::string_view line) {
+  if (installed_sink != nullptr) return installed_sink(level, line);
+  write_user_line(fmt::format("{:.4f} [{}] {}", to_seconds(unix_time()), getpid(), line));
+}
+
+void write_user_line(std::string_view line) {
   // There is nobody to tell if standard error is gone.
   (void)write_all(STDERR_FILENO, as_bytes(fmt::format("ferry: {}\n", line)));
-}
-
-bool debug_enabled() {
-  static const bool enabled = std::getenv("FERRY_DEBUG") != nullptr;
-  return enabled;
-}
-
-void write_debug_line(std::string_view line) {
-  write_log_line(fmt::format("{:.4f} [{}] {}", to_seconds(unix_time()), getpid(), line));
 }
 
 }  // namespace ferry
