@@ -16,6 +16,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 SEEDS = 100_000
 
+# The simulator has to see the harm itself, so the changed file's assertions are off.
+NO_ASSERTIONS = '#include "base/check.h"\n#undef FERRY_CHECK\n#define FERRY_CHECK(condition) void()\n'
+
 # What goes wrong, the file, the right text, the wrong text.
 BUGS = [
     ("the source takes the rank back after its own grant", "src/protocol/move/source_vote.cpp",
@@ -76,7 +79,8 @@ def catch(build, bug):
         sys.exit(f"{name} has changed: it must hold {right!r} once")
     with tempfile.TemporaryDirectory() as folder:
         changed = Path(folder) / Path(name).name
-        changed.write_text(text.replace(right, wrong))
+        preamble = "" if changed.suffix == ".pml" else NO_ASSERTIONS
+        changed.write_text(preamble + text.replace(right, wrong))
         if changed.suffix == ".pml":
             check = [ROOT / "spec/check", changed]
         else:

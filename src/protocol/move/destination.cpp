@@ -1,5 +1,6 @@
 #include "protocol/move/destination.h"
 
+#include "base/check.h"
 #include "base/overloaded.h"
 
 namespace ferry::protocol::move {
@@ -7,6 +8,12 @@ namespace ferry::protocol::move {
 Destination::Destination(Plan plan, Timing timing, Instant now)
     : plan_(plan), timing_(timing), step_began_(now), heard_at_(now), retry_(timing.retry) {
   actions_.emplace_back(Book{});
+}
+
+std::vector<Destination::Action> Destination::take_actions() {
+  const bool has_committed = step_ == Step::committed || step_ == Step::running;
+  FERRY_CHECK(done() ? retry_.due() == never : has_committed == (phase_ == MovePhase::resume));
+  return std::exchange(actions_, {});
 }
 
 void Destination::on_booked(Instant now) {
@@ -122,6 +129,9 @@ Instant Destination::patience_ends() const {
 }
 
 void Destination::announce(Step step, Instant now) {
+  FERRY_CHECK(step > step_);
+  FERRY_CHECK(step != Step::committed || step_ == Step::requesting);
+  FERRY_CHECK(step != Step::conceded || step_ < Step::committed);
   step_ = step;
   step_began_ = now;
   tell_state();

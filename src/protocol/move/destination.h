@@ -46,7 +46,7 @@ class Destination {
   // Does nothing once the move has committed.
   void concede(Conceded why, Instant now);
 
-  std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  std::vector<Action> take_actions();  // and checks the invariants
   Instant deadline() const { return std::min(retry_.due(), patience_ends()); }
   MovePhase phase() const { return phase_; }
   const Plan& plan() const { return plan_; }
@@ -81,14 +81,15 @@ class Destination {
 
   Plan plan_;
   Timing timing_;
+  // Never goes back. Only requesting leads to committed, and that leads only to running.
   Step step_ = Step::booking;
   Instant step_began_;
-  MovePhase phase_ = MovePhase::prepare;
-  Instant heard_at_;
-  Retry retry_;
-  std::optional<SeatedWitness> witness_;
+  MovePhase phase_ = MovePhase::prepare;  // resume exactly if the move has committed
+  Instant heard_at_;                      // from the source
+  Retry retry_;                           // stopped when done
+  std::optional<SeatedWitness> witness_;  // from the source's consent to this seat
   std::string warning_;
-  Conceded concession_;
+  Conceded concession_;  // set once, on conceding
   std::uint32_t control_messages_ = 0;
   std::vector<Action> actions_;
 };

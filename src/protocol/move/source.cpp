@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 
 namespace ferry::protocol::move {
@@ -224,6 +225,7 @@ void Source::ask() {
 }
 
 void Source::enter(Step step, Instant now) {
+  FERRY_CHECK(step >= step_);
   step_ = step;
   step_began_ = now;
   retry_.stop();

@@ -70,7 +70,7 @@ class Source {
   // For any failure or change of mind. Once the vote has begun the move may commit all the same.
   void abort(std::string reason, Remedy remedy, Instant now);
 
-  std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  std::vector<Action> take_actions();  // and checks the invariants
   Instant deadline() const;
   MovePhase phase() const { return phase_; }
   MoveReport report() const;
@@ -131,23 +131,26 @@ class Source {
 
   Plan plan_;
   Timing timing_;
-  Step step_ = Step::inspecting;
+  Step step_ = Step::inspecting;  // never goes back, nor from confirming to reinstating
   Instant step_began_;
   MovePhase phase_ = MovePhase::prepare;
   Instant phase_began_;
   Silence silence_;
-  std::optional<Instant> flush_began_;
-  Retry retry_;
-  std::optional<Prepare> request_;
-  std::optional<Seat> destination_;
-  std::size_t witnesses_tried_ = 0;
+  Retry retry_;                         // stopped by each new step
+  std::optional<Prepare> request_;      // set from booking on
+  std::optional<Seat> destination_;     // set from preparing on, and never changed
+  std::optional<Instant> flush_began_;  // set from flushing on, which a dry run never reaches
+
+  // Either a witness is invited, or it has accepted, or neither. Frozen from voting on.
+  std::size_t witnesses_tried_ = 0;  // at most plan_.witnesses.size()
   std::optional<NodeId> invited_;
-  Instant invitation_ends_ = never;
+  Instant invitation_ends_ = never;  // never, unless one is invited
   std::optional<SeatedWitness> witness_;
-  bool copied_ = false;
-  bool ready_ = false;
-  bool granted_ = false;
-  Outcome outcome_;
+
+  bool copied_ = false;   // voting needs this
+  bool ready_ = false;    // and this, the destination's word that it has the whole process
+  bool granted_ = false;  // set only in voting; withdrawing needs this or a witness
+  Outcome outcome_;       // committed from confirming on, and never otherwise
   std::vector<Action> actions_;
 };
 

@@ -1,9 +1,24 @@
 // The source's part in the vote. It takes the rank back only if it never consented, or the
 // destination has conceded, or neither voter can ever grant the commit. It gives the rank up only
 // on the destination's word, because a destination that holds a grant may still concede.
+#include "base/check.h"
 #include "protocol/move/source.h"
 
 namespace ferry::protocol::move {
+
+std::vector<Source::Action> Source::take_actions() {
+  const auto reached = [this](Step step) { return step_ >= step && step_ <= Step::confirming; };
+  FERRY_CHECK(!reached(Step::booking) || request_);
+  FERRY_CHECK(!reached(Step::preparing) || destination_);
+  FERRY_CHECK(!reached(Step::flushing) || (flush_began_ && !plan_.dry_run));
+  FERRY_CHECK(!reached(Step::voting) || (copied_ && ready_));
+  FERRY_CHECK(witnesses_tried_ <= plan_.witnesses.size() && !(invited_ && witness_));
+  FERRY_CHECK(invited_ || invitation_ends_ == never);
+  FERRY_CHECK(!granted_ || step_ >= Step::voting);
+  FERRY_CHECK(step_ != Step::withdrawing || granted_ || witness_);
+  FERRY_CHECK(done() || (outcome_.ending == Ending::committed) == (step_ == Step::confirming));
+  return std::exchange(actions_, {});
+}
 
 void Source::consent_if_ready(Instant now) {
   if (step_ != Step::copying || !copied_ || !ready_) return;

@@ -1,5 +1,6 @@
 #include "protocol/move/witness.h"
 
+#include "base/check.h"
 #include "base/overloaded.h"
 
 namespace ferry::protocol::move {
@@ -33,8 +34,9 @@ void Witness::receive(NodeId from, MoveId move, const ToWitness& message) {
 
 void Witness::accept(NodeId source, MoveId move, const Invite& invite) {
   if (forget_at_ != never) return tell_source(move, {.source = source}, Standing::resigned);
-  const auto same_rank = std::ranges::find_if(
-      votes_, [&](const auto& entry) { return entry.second.subject.rank == invite.rank; });
+  const auto has_rank = [&](const auto& entry) { return entry.second.subject.rank == invite.rank; };
+  FERRY_CHECK(std::ranges::count_if(votes_, has_rank) <= 1);
+  const auto same_rank = std::ranges::find_if(votes_, has_rank);
   if (same_rank != votes_.end()) {
     const auto& [known_move, known] = *same_rank;
     if (known_move == move) return tell_source(move, known, known.standing);
@@ -63,6 +65,7 @@ void Witness::rejoin() {
 }
 
 void Witness::tick(Instant now) {
+  FERRY_CHECK((forget_at_ == never) == (retry_.due() == never));
   if (now >= forget_at_) votes_.clear();
   if (retry_.fires(now)) resign();
 }

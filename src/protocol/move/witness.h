@@ -32,8 +32,8 @@ class Witness {
   struct Vote {
     NodeId source = 0;
     Invite subject;
-    Seat seat;
-    Standing standing = Standing::open;
+    Seat seat;                           // never issued twice
+    Standing standing = Standing::open;  // grants only when open, and is never open again
   };
 
   void accept(NodeId source, MoveId move, const Invite& invite);
@@ -44,9 +44,9 @@ class Witness {
   Incarnation incarnation_;
   Timing timing_;
   std::uint64_t seats_issued_ = 0;
-  std::map<MoveId, Vote> votes_;
-  Retry retry_;
-  Instant forget_at_ = never;  // unless retired
+  std::map<MoveId, Vote> votes_;  // one for each rank at most
+  Retry retry_;                   // runs exactly while retired
+  Instant forget_at_ = never;     // unless retired
   std::vector<Send> actions_;
 };
 

@@ -1,8 +1,6 @@
-// Finding a parent, and merging trees. A tree that accounts for every rank looks for nobody: any
-// other tree misses ranks, and does the looking.
-#include <numeric>
+#include "protocol/tree/search.h"
 
-#include "protocol/tree/member.h"
+#include <numeric>
 
 namespace ferry::protocol::tree {
 namespace {
@@ -20,87 +18,103 @@ NodeId stride_for(NodeId node_count) {
 
 }  // namespace
 
-void Member::search() {
-  const bool is_quiet = now_ - search_.last_round < timing_.hurry / 2 && search_.rounds > 0;
-  if (is_quiet || dismissed_at_ || has_given_up()) return;
-  search_.last_round = now_;
+void ParentSearch::run_round() {
+  const bool is_quiet =
+      state_.now - search_.last_round < state_.timing.hurry / 2 && search_.rounds > 0;
+  if (is_quiet || state_.dismissed_at || state_.has_given_up()) return;
+  search_.last_round = state_.now;
   // In a job on two nodes the launcher is the witness of moves, and must be within their reach.
-  if (is_launcher()) std::ranges::for_each(bulletin_.elders, [this](NodeId node) { probe(node); });
+  if (state_.is_launcher())
+    std::ranges::for_each(state_.bulletin.elders, [this](NodeId node) { probe(node); });
   if (!wants_to_search()) return;
 
-  if (search_.rounds++ == 0 && !is_launcher()) return probe_at_random();
-  if (!is_launcher()) std::ranges::for_each(bulletin_.elders, [this](NodeId node) { probe(node); });
+  if (search_.rounds++ == 0 && !state_.is_launcher()) return probe_at_random();
+  if (!state_.is_launcher())
+    std::ranges::for_each(state_.bulletin.elders, [this](NodeId node) { probe(node); });
   for (const NodeId node : search_.leads) probe(node);
   sweep();
 }
 
-bool Member::wants_to_search() const {
+bool ParentSearch::wants_to_search() const {
   // The launcher may hang on a root that is cut off from the others.
-  if (parent_) return is_launcher() && now_ - last_complete_ > timing_.silence;
-  if (is_leaf()) return true;
-  if (judge_->term() < timing_.silence) return facts_.launched || self_.node != 0;
-  if (facts_.ending) return !bulletin_.attended && now_ - ended_at_ < timing_.patience;
-  return judge_->longest_missing(true) >= timing_.silence;
+  if (state_.parent)
+    return state_.is_launcher() && launcher_.since_complete() > state_.timing.silence;
+  if (state_.is_leaf()) return true;
+  if (root_.judge().term() < state_.timing.silence)
+    return state_.facts.launched || state_.self.node != 0;
+  if (state_.facts.ending)
+    return !state_.bulletin.attended && state_.now - state_.ended_at < state_.timing.patience;
+  return root_.judge().longest_missing(true) >= state_.timing.silence;
 }
 
-bool Member::probe(NodeId node) {
-  if (node >= spec_.node_count() || node == self_.node || node == parent()) return false;
-  if (table_.in_touch(node)) return false;
-  send(node, Probe{is_leaf() ? launcher_node : root()});
+bool ParentSearch::probe(NodeId node) {
+  if (node >= state_.spec.node_count() || node == state_.self.node || node == state_.parent_node())
+    return false;
+  if (state_.table.in_touch(node)) return false;
+  state_.send(node, Probe{state_.is_leaf() ? launcher_node : state_.root()});
   return true;
 }
 
 // Random parents keep the tree shallow, and keep orphans from all calling on one node.
-void Member::probe_at_random() {
-  const NodeId limit = retired_ ? spec_.node_count() : self_.node;
+void ParentSearch::probe_at_random() {
+  const NodeId limit = state_.retired ? state_.spec.node_count() : state_.self.node;
   for (std::uint32_t count = 0; count < std::min(random_probes, limit); ++count) {
-    probe(limit <= random_probes ? count : random_() % limit);
+    probe(limit <= random_probes ? count : state_.random() % limit);
   }
   // A node that is back in service may be lower than the root that it hung from.
-  if (!search_.leads.empty() && search_.leads.front() > self_.node) probe(search_.leads.front());
+  if (!search_.leads.empty() && search_.leads.front() > state_.self.node)
+    probe(search_.leads.front());
 }
 
 // Goes round all the nodes twice in a node timeout, or as often as the bound on connections allows.
 // A node that is short of CPU calls on one at a time: its handshakes would make more orphans.
-void Member::sweep() {
-  const auto rounds = std::max<std::int64_t>(timing_.timeout / timing_.heartbeat / 2, 1);
-  const auto count = std::max<std::uint32_t>(spec_.node_count() / rounds + 1, sweep_probes_min);
-  const std::size_t enough = actions_.size() + (is_behind_ ? 1 : count);
-  const NodeId stride = stride_for(spec_.node_count());
-  for (NodeId step = 0; step < spec_.node_count() && actions_.size() < enough; ++step) {
+void ParentSearch::sweep() {
+  const auto rounds =
+      std::max<std::int64_t>(state_.timing.timeout / state_.timing.heartbeat / 2, 1);
+  const auto count =
+      std::max<std::uint32_t>(state_.spec.node_count() / rounds + 1, sweep_probes_min);
+  const std::size_t enough = state_.actions.size() + (is_behind_ ? 1 : count);
+  const NodeId stride = stride_for(state_.spec.node_count());
+  for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     // Orphans start at different nodes, so as not to call on the same ones together.
-    const NodeId node = (search_.cursor + self_.node % stride) % spec_.node_count();
+    const NodeId node = (search_.cursor + state_.self.node % stride) % state_.spec.node_count();
     if (swept_.size() == swept_per_heartbeat_max && !swept_.contains(node)) return;
     if (probe(node)) swept_.insert(node);
-    search_.cursor = (search_.cursor + stride) % spec_.node_count();
+    search_.cursor = (search_.cursor + stride) % state_.spec.node_count();
   }
 }
 
-void Member::handle(NodeId from, const Probe& probe) {
-  if (is_launcher() || has_given_up()) return;
-  if (!retired_) send(from, Offer{bulletin_.path, bulletin_.ranks_accounted});
-  if (probe.root < root() && from != parent()) send(from, Probe{retired_ ? launcher_node : root()});
+void ParentSearch::answer(NodeId from, const Probe& probe) {
+  if (state_.is_launcher() || state_.has_given_up()) return;
+  if (!state_.retired)
+    state_.send(from, Offer{state_.bulletin.path, state_.bulletin.ranks_accounted});
+  if (probe.root < state_.root() && from != state_.parent_node())
+    state_.send(from, Probe{state_.retired ? launcher_node : state_.root()});
 }
 
-void Member::handle(NodeId from, const Offer& offer) {
-  if (from == parent() || !accepts_path(offer.path) || dismissed_at_ || has_given_up()) return;
-  if (is_launcher()) return consider_as_launcher(from, offer);
-  if (parent_ && offer.path.front() >= root()) return;
+bool ParentSearch::consider(NodeId from, const Offer& offer) {
+  if (from == state_.parent_node() || !state_.accepts_path(offer.path) || state_.dismissed_at ||
+      state_.has_given_up())
+    return false;
+  if (state_.is_launcher()) return consider_as_launcher(offer);
+  if (state_.parent && offer.path.front() >= state_.root()) return false;
 
   // A higher node may still believe in a root that is dead. Once it has had the time to notice, its
   // offer is a way round a broken link.
-  const bool is_desperate = judge_ && judge_->term() > 2 * timing_.silence;
-  if (from < self_.node || retired_ || is_desperate) attach(from);
+  const bool is_desperate = !state_.parent && root_.judge().term() > 2 * state_.timing.silence;
+  return from < state_.self.node || state_.retired || is_desperate;
 }
 
-void Member::consider_as_launcher(NodeId from, const Offer& offer) {
-  const bool is_better = !parent_ || (now_ - last_complete_ > timing_.silence &&
-                                      offer.ranks_accounted > bulletin_.ranks_accounted);
-  if (!is_better) return;
-  if (offer.path.size() == 1) return attach(from);
+bool ParentSearch::consider_as_launcher(const Offer& offer) {
+  const bool is_better =
+      !state_.parent || (launcher_.since_complete() > state_.timing.silence &&
+                         offer.ranks_accounted > state_.bulletin.ranks_accounted);
+  if (!is_better) return false;
+  if (offer.path.size() == 1) return true;
   probe(offer.path.front());
   // Somebody is alive, whose root will judge better than a launcher that cannot reach it.
-  if (!parent_ && offer.ranks_accounted == spec_.rank_count()) judge_.emplace(spec_, table_, now_);
+  if (!state_.parent && offer.ranks_accounted == state_.spec.rank_count()) root_.begin_term();
+  return false;
 }
 
 }  // namespace ferry::protocol::tree

@@ -1,0 +1,37 @@
+// What a Member asks its driver to do.
+#pragma once
+
+#include "protocol/tree/messages.h"
+
+namespace ferry::protocol::tree {
+
+struct Send {
+  NodeId to = 0;
+  Message message;
+};
+struct Signalled {
+  int number = 0;
+};
+struct Ended {  // once: end the ranks, then call finish()
+  Verdict verdict;
+};
+struct Dismissed {};   // once: nobody will take any more output
+struct Released {};    // once, last: the member may go
+struct Superseded {};  // another launcher has taken over
+struct Absent {
+  NodeId node = 0;
+};
+struct Answered {
+  std::uint64_t id = 0;
+  std::optional<Answer::Content> content;  // nothing if a Locate was given up
+};
+struct Retired {};
+struct Rerouted {};  // the way to the launcher has changed, and what was on it may be lost
+struct Learned {     // for the launcher: once for each event
+  history::Event event;
+};
+
+using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
+                            Answered, Retired, Rerouted, Learned>;
+
+}  // namespace ferry::protocol::tree

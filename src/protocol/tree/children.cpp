@@ -1,0 +1,179 @@
+#include "protocol/tree/children.h"
+
+#include "base/check.h"
+
+namespace ferry::protocol::tree {
+namespace {
+
+constexpr std::size_t replicas_max = 2;
+
+}  // namespace
+
+void Children::check_invariants() const {
+  FERRY_CHECK(children_.empty() || !state_.is_launcher());
+  for (const auto& [node, child] : children_) {
+    FERRY_CHECK(node != state_.self.node && child.history_sent <= state_.table.sequence());
+    FERRY_CHECK(child.leaving || !state_.retired);
+  }
+}
+
+bool Children::accept(NodeId from, const Heartbeat& heartbeat) {
+  if (turns_away(from, heartbeat)) return false;
+  const auto known = children_.find(from);
+  if (known != children_.end() && known->second.incarnation != heartbeat.incarnation) {
+    drop(from);
+  }
+  Child& child = children_[from];
+  child = {.incarnation = heartbeat.incarnation,
+           .heard = state_.now,
+           .received = child.received,
+           .history_sent = std::min(heartbeat.history_received, state_.table.sequence()),
+           .roll_call = heartbeat.roll_call,
+           .least_waiting = heartbeat.least_waiting,
+           .retired = heartbeat.retired || from == launcher_node,
+           .annals = std::move(child.annals)};
+  state_.merge(heartbeat.gossip, child.annals);
+
+  const Changes& changes = heartbeat.changes;
+  if (changes.after <= child.received && changes.through > child.received) {
+    child.received = changes.through;
+    state_.news_for_parent |= state_.table.take(from, changes, state_.now) || heartbeat.urgent;
+  }
+  state_.merge(heartbeat.facts);
+  return true;
+}
+
+void Children::acknowledge(NodeId node) {
+  Child& child = children_.at(node);
+  shed_surplus();
+  if (!child.leaving && !state_.news_for_children) reply(node, child);
+}
+
+bool Children::turns_away(NodeId from, const Heartbeat& heartbeat) {
+  const bool from_launcher = from == launcher_node;
+  if (state_.is_launcher() || !state_.is_sound(heartbeat.changes)) return true;
+  if (from_launcher && heartbeat.incarnation < state_.facts.launcher) {
+    state_.send(from, Reply{.facts = state_.facts});
+  } else if (state_.has_given_up() && !children_.contains(from)) {
+    redirect(from, std::nullopt);
+  } else if (state_.retired || (from_launcher && state_.parent)) {
+    redirect(from, state_.parent_node());
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Children::on_broken_connection(NodeId node) {
+  const auto child = children_.find(node);
+  if (child == children_.end()) return;
+  const bool gone = std::exchange(child->second.troubled, true) || node == launcher_node;
+  gone ? drop(node) : reply(node, child->second);
+}
+
+void Children::reply(NodeId node, Child& child) {
+  Reply reply{child.incarnation, state_.self.incarnation, child.received, state_.bulletin,
+              state_.facts};
+  reply.gossip = state_.annals.tell(child.annals);
+  if (is_replica(node)) {
+    reply.history = state_.table.changes_after(child.history_sent);
+    child.history_sent = reply.history.through;
+  }
+  child.told_root = state_.root();
+  child.told_attended = state_.bulletin.attended;
+  state_.send(node, std::move(reply));
+}
+
+// Of a changed path, only a lower root or a launcher's coming cannot wait for the next heartbeat.
+// So a drain, even the root's, is not broadcast.
+void Children::broadcast() {
+  const bool has_news = std::exchange(state_.news_for_children, false);
+  for (auto& [node, child] : children_) {
+    const bool is_behind =
+        state_.root() < child.told_root || (state_.bulletin.attended && !child.told_attended);
+    if (!child.leaving && (has_news || is_behind)) reply(node, child);
+  }
+}
+
+void Children::replicate_table() {
+  for (auto& [node, child] : children_) {
+    if (!child.leaving && is_replica(node)) reply(node, child);
+  }
+}
+
+// Those that can name the ranks of a dead root, and know which of them had exited.
+bool Children::is_replica(NodeId node) const {
+  if (state_.parent) return false;
+  std::size_t lower = 0;
+  for (const auto& [other, child] : children_) {
+    if (other == node) return node == launcher_node || (!child.retired && lower < replicas_max);
+    lower += child.retired || child.leaving ? 0 : 1;
+  }
+  return false;
+}
+
+void Children::redirect(NodeId node, std::optional<NodeId> to) {
+  if (const auto child = children_.find(node); child != children_.end()) {
+    child->second.leaving = true;
+  }
+  state_.send(node, Redirect{to});
+}
+
+// The highest child goes to one of its siblings, so orphans may knock anywhere and still spread.
+void Children::shed_surplus() {
+  if (children_.size() <= count_max) return;
+  std::vector<NodeId> relays;
+  std::vector<NodeId> leaves;
+  for (const auto& [node, child] : children_) {
+    if (!child.leaving && node != launcher_node) (child.retired ? leaves : relays).push_back(node);
+  }
+  if (relays.empty() || relays.size() + leaves.size() <= count_max) return;
+  std::vector<NodeId>& losers = leaves.empty() ? relays : leaves;
+  const NodeId surplus = losers.back();
+  losers.pop_back();
+  redirect(surplus, relays[state_.random() % relays.size()]);
+}
+
+// They go to this node's parent. A root names its lowest child as the next, and follows the rest.
+std::optional<NodeId> Children::redirect_all() {
+  std::optional<NodeId> successor = state_.parent_node();
+  for (const auto& [node, child] : children_) {
+    if (!successor && !child.retired && !child.leaving) successor = node;
+  }
+  for (const auto& [node, child] : children_) {
+    redirect(node, node == successor ? std::nullopt : successor);
+  }
+  return successor;
+}
+
+void Children::drop(NodeId node) {
+  if (children_.erase(node) > 0) state_.news_for_parent |= state_.table.withdraw(node, state_.now);
+}
+
+void Children::drop_silent() {
+  for (auto place = children_.begin(); place != children_.end();) {
+    const auto& [node, child] = *place++;
+    if (state_.now - child.heard > state_.timing.silence) drop(NodeId(node));
+  }
+}
+
+bool Children::has_launcher() const {
+  const auto launcher = children_.find(launcher_node);
+  return launcher != children_.end() && !launcher->second.leaving;
+}
+
+bool Children::roll_call_answered() const {
+  return std::ranges::all_of(children_, [this](const auto& entry) {
+    const auto& [node, child] = entry;
+    const bool excused = node == launcher_node || (child.retired && !state_.bulletin.calls_retired);
+    return excused || child.roll_call == state_.bulletin.roll_call;
+  });
+}
+
+double Children::least_waiting_in_subtree() const {
+  double least = state_.waiting;
+  for (const auto& [node, child] : children_) least = std::min(least, child.least_waiting);
+  return least;
+}
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,49 @@
+// What only the launcher's member keeps. An agent's stays empty.
+#pragma once
+
+#include "base/check.h"
+#include "protocol/tree/member_state.h"
+
+namespace ferry::protocol::tree {
+
+class LauncherRole {
+ public:
+  explicit LauncherRole(MemberState& state) : state_(state) {}
+
+  void queue_signal(int number) {
+    FERRY_CHECK(state_.is_launcher());
+    if (unsent_signals_.size() < SignalLog::kept_max) unsent_signals_.push_back(number);
+  }
+
+  // Only once a parent has replied, and so has said how many signals there have been.
+  void number_signals() {
+    for (const int number : std::exchange(unsent_signals_, {})) {
+      state_.facts.signals.append(number);
+      state_.news_for_parent = true;
+    }
+  }
+
+  void note_death(NodeId node) {
+    FERRY_CHECK(state_.is_launcher());
+    if (std::ranges::count(dead_, node, &Identity::node) == 0) dead_.push_back({node, 0});
+  }
+
+  void identify_dead() {
+    for (auto& [node, incarnation] : dead_) {
+      const Table::Row* row = incarnation == 0 ? state_.table.latest_life(node) : nullptr;
+      if (row != nullptr) incarnation = row->record.report.incarnation;
+    }
+  }
+
+  const std::vector<Identity>& dead() const { return dead_; }
+  void note_complete() { last_complete_ = state_.now; }
+  Duration since_complete() const { return state_.now - last_complete_; }
+
+ private:
+  MemberState& state_;
+  std::vector<int> unsent_signals_;  // at most SignalLog::kept_max
+  std::vector<Identity> dead_;       // each node once; incarnation 0 until the table knows it
+  Instant last_complete_;            // when its root last accounted for every rank
+};
+
+}  // namespace ferry::protocol::tree

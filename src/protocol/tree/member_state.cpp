@@ -1,0 +1,118 @@
+#include "protocol/tree/member_state.h"
+
+#include "base/check.h"
+
+namespace ferry::protocol::tree {
+namespace {
+
+// Free memory never stands still. Passing on every flicker would load the root with every node.
+bool differs_much(std::uint64_t bytes, std::uint64_t reported_bytes) {
+  const auto [low, high] = std::minmax(bytes, reported_bytes);
+  return high - low > high / 8;
+}
+
+}  // namespace
+
+void MemberState::check_invariants() const {
+  FERRY_CHECK(!bulletin.path.empty() && bulletin.path.back() == self.node);
+  FERRY_CHECK(parent || bulletin.path.size() == 1);
+  FERRY_CHECK(!parent || (parent->node != self.node && parent->acknowledged <= table.sequence()));
+  FERRY_CHECK(dismissed_at.has_value() == bulletin.dismissed);
+  FERRY_CHECK(!dismissed_at || facts.ending);
+}
+
+bool MemberState::is_sound(const Changes& changes) const {
+  return std::ranges::all_of(changes.records, [this](const Record& record) {
+    return record.report.node < spec.node_count();
+  });
+}
+
+bool MemberState::accepts_path(const std::vector<NodeId>& path) const {
+  // A leaf cannot close a circle, and the paths of one that has just retired still name it.
+  const auto fits = [this](NodeId node) {
+    return node < spec.node_count() && (node != self.node || is_leaf());
+  };
+  if (path.empty() || path.size() >= route_hops_max) return false;
+  return std::ranges::all_of(path, fits) && (is_leaf() || path.front() < self.node);
+}
+
+Overview MemberState::overview(const Ledger& ledger) const {
+  Overview overview = ledger.overview(table);
+  overview.facts = facts;
+  overview.root = root();
+  overview.attended = bulletin.attended;
+  return overview;
+}
+
+void MemberState::sample() {
+  if (is_launcher()) return;
+  Record record = sampler();
+  record.report.node = self.node;
+  record.report.incarnation = self.incarnation;
+  if (retired) record.report.cordon = Cordon::drained;
+  std::erase_if(handovers,
+                [this](const auto& entry) { return now - entry.second.second > timing.patience; });
+  for (const auto& [rank, where_and_when] : handovers) {
+    record.handovers.push_back({rank, where_and_when.first});
+  }
+  record.finished = finished;
+  record.in_touch = true;
+  record.version = own.version;
+  const auto free_bytes =
+      std::exchange(record.report.free_memory_bytes, own.report.free_memory_bytes);
+  if (record == own && !differs_much(free_bytes, own.report.free_memory_bytes)) return;
+
+  record.report.free_memory_bytes = free_bytes;
+  ++record.version;
+  own = std::move(record);
+  table.take(self.node, {.records = {own}}, now);
+}
+
+void MemberState::merge(const Facts& heard) {
+  merge(heard.signals);
+  facts.launched |= heard.launched;
+  if (heard.launcher > facts.launcher) {
+    facts.launcher = heard.launcher;
+    rerouted = news_for_children = true;
+  }
+  if (!heard.ending || !heard.ending->binding) return;
+  end(*heard.ending);
+  facts.ending->told_launcher |= heard.ending->told_launcher;
+}
+
+void MemberState::merge(const SignalLog& log) {
+  if (log.count <= facts.signals.count) return;
+  for (const int number : log.since(facts.signals.count)) actions.emplace_back(Signalled{number});
+  facts.signals = log;
+  news_for_children = true;
+}
+
+void MemberState::merge(const history::Gossip& gossip, history::Acquaintance& neighbour) {
+  for (history::Event& event : annals.hear(gossip, neighbour)) {
+    if (is_launcher()) actions.emplace_back(Learned{std::move(event)});
+  }
+}
+
+void MemberState::end(const Ending& ending) {
+  if (facts.ending) return;
+  facts.ending = ending;
+  ended_at = now;
+  news_for_parent = news_for_children = true;
+  actions.emplace_back(Ended{ending.verdict});
+}
+
+void MemberState::adopt(Bulletin next) {
+  next.dismissed |= bulletin.dismissed;
+  rerouted |= next.path != bulletin.path || next.attended != bulletin.attended;
+  news_for_children |= next.roll_call != bulletin.roll_call;
+  if (bulletin.attended && !next.attended) launcher_lost_at = now;
+  if (!bulletin.attended && next.attended) launcher_came_at = now;
+  if (next.dismissed && !dismissed_at) {
+    dismissed_at = now;
+    news_for_children = true;
+    actions.emplace_back(Dismissed{});
+  }
+  bulletin = std::move(next);
+}
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,82 @@
+// What all the roles of a Member share. What only one role uses is private to that role.
+#pragma once
+
+#include <functional>
+#include <random>
+#include <utility>
+
+#include "protocol/tree/actions.h"
+#include "protocol/tree/ledger.h"
+#include "protocol/tree/timing.h"
+
+namespace ferry::protocol::tree {
+
+struct MemberState {
+  struct Parent {
+    NodeId node = 0;                         // never this member
+    Instant heard;                           // its last reply, or else the attachment
+    std::optional<Incarnation> incarnation;  // once it has replied
+    std::uint64_t acknowledged = 0;          // at most table.sequence(); a heartbeat has the rest
+    std::uint64_t history_received = 0;      // of its table, without a gap; 0 if it restarts
+    std::uint64_t roll_call_answered = 0;    // in the last heartbeat
+    bool reply_due = false;                  // while so, news waits for the next heartbeat
+    bool troubled = false;                   // a connection has broken since its last reply
+    history::Acquaintance annals;
+  };
+
+  bool is_launcher() const { return self.node == launcher_node; }
+  bool is_leaf() const { return retired || is_launcher(); }
+  bool is_root() const { return !parent && !is_leaf(); }
+  NodeId root() const { return bulletin.path.front(); }
+  std::optional<NodeId> parent_node() const {
+    return parent ? std::optional(parent->node) : std::nullopt;
+  }
+  bool has_given_up() const { return facts.ending && !facts.ending->binding; }
+  bool sees_every_rank() const { return bulletin.ranks_accounted == spec.rank_count(); }
+  bool owes_events() const { return parent && annals.is_ahead_of(parent->annals); }
+  bool is_sound(const Changes& changes) const;
+  bool accepts_path(const std::vector<NodeId>& path) const;
+  Overview overview(const Ledger& ledger) const;
+  void check_invariants() const;
+
+  void send(NodeId to, Message message) { actions.emplace_back(Send{to, std::move(message)}); }
+  void sample();
+  void merge(const Facts& heard);
+  void merge(const SignalLog& log);
+  void merge(const history::Gossip& gossip, history::Acquaintance& neighbour);
+  void end(const Ending& ending);
+  void adopt(Bulletin next);
+
+  const JobSpec& spec;
+  const Identity self;
+  const std::function<Record()> sampler;
+  const Timing timing{spec.node_timeout};
+  std::minstd_rand random{self.incarnation ^ (self.node * 0x9e37'79b9'7f4a'7c15)};
+  std::vector<Action> actions;
+  Instant now;  // never goes back, and stands still while the process does
+
+  Table table;
+  Record own;  // as last entered in the table; its version rises with each change
+  double waiting = 1;
+  std::map<Rank, std::pair<Location, Instant>> handovers;  // each for timing.patience
+  Facts facts;                                             // they only grow: an ending stays
+  history::Annals annals;
+
+  // The path leads from the root to this member, and is this member alone if it has no parent.
+  Bulletin bulletin;
+  std::optional<Parent> parent;
+  bool retired = false;   // from retire() to rejoin(); all its children are leaving
+  bool finished = false;  // never cleared
+
+  // What the present event has to pass on. Only news for the parent can outlast the event.
+  bool news_for_parent = false;
+  bool news_for_children = false;
+  bool rerouted = false;
+
+  Instant ended_at;                         // when facts.ending was set
+  Instant launcher_came_at;                 // when bulletin.attended last became true
+  std::optional<Instant> launcher_lost_at;  // and false
+  std::optional<Instant> dismissed_at;      // set exactly if bulletin.dismissed; needs an ending
+};
+
+}  // namespace ferry::protocol::tree

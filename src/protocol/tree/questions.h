@@ -1,0 +1,42 @@
+// Questions to the root. They travel along the tree, so that the root has no more connections than
+// any other node.
+#pragma once
+
+#include "protocol/tree/root_role.h"
+
+namespace ferry::protocol::tree {
+
+class Questions {
+ public:
+  Questions(MemberState& state, RootRole& root)
+      : state_(state), root_(root), last_id_(state.self.incarnation / 2) {}
+
+  std::uint64_t ask(const Question::Subject& subject);
+  void withdraw(std::uint64_t id) { asked_.erase(id); }
+  void pose_waiting();
+  void repeat(Duration older_than);
+  void handle(NodeId from, const Question& question);
+  void handle(NodeId from, const Answer& answer);
+
+  // The answer to the last Confirm makes no action.
+  bool is_confirmed() const { return confirmation_ && !asked_.contains(*confirmation_); }
+  void withdraw_confirmation();
+
+ private:
+  struct Asked {
+    Question::Subject subject;
+    Instant first;
+    Instant last;
+    bool posed = false;  // only a Locate waits for its turn
+  };
+
+  void pose(std::uint64_t id, Asked& asked);
+
+  MemberState& state_;
+  RootRole& root_;
+  std::map<std::uint64_t, Asked> asked_;  // those without an answer; no id is above last_id_
+  std::uint64_t last_id_;                 // only rises
+  std::optional<std::uint64_t> confirmation_;
+};
+
+}  // namespace ferry::protocol::tree

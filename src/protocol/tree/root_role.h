@@ -1,0 +1,54 @@
+// What a member does while it has no parent. That includes a retired agent or a launcher that finds
+// nobody: they too must come to an end, but their verdict binds no one.
+#pragma once
+
+#include <deque>
+
+#include "protocol/tree/children.h"
+#include "protocol/tree/judge.h"
+
+namespace ferry::protocol::tree {
+
+class RootRole {
+ public:
+  RootRole(MemberState& state, Children& children) : state_(state), children_(children) {}
+
+  void begin_term() { judge_.emplace(state_.spec, state_.table, state_.now); }
+  void end_term();
+
+  // Only during a term.
+  const Judge& judge() const { return *judge_; }
+  void note_deaths(const std::vector<Identity>& dead) { judge_->note_deaths(dead); }
+  void update(const std::vector<Identity>& dead);
+  void name_absentees();
+  void hold(Question question);
+  std::vector<Answer> take_answers();
+
+  bool is_close_to_verdict() const;
+  bool is_awaited() const { return !held_.empty() || death_suspected_at_; }
+  void check_invariants() const;
+
+ private:
+  struct Held {
+    Question question;
+    Instant since;
+  };
+
+  void publish();
+  void call_roll();
+  std::optional<Ending> judge_loss();
+  bool death_is_proved();
+  bool may_dismiss() const;
+  bool is_left_behind() const;
+  std::optional<Answer::Content> try_to_answer(const Held& held) const;
+
+  MemberState& state_;
+  Children& children_;
+  std::optional<Judge> judge_;                 // exactly while there is no parent
+  std::optional<Instant> death_suspected_at_;  // only during a term
+  bool death_roll_called_ = false;             // since death_suspected_at_
+  std::deque<Held> held_;                      // only during a term; each for timing.answer at most
+  NodeId absentee_cursor_ = 0;
+};
+
+}  // namespace ferry::protocol::tree

@@ -1,0 +1,48 @@
+// Finding a parent, and merging trees. A tree that accounts for every rank looks for nobody: any
+// other tree misses ranks, and does the looking.
+#pragma once
+
+#include <set>
+
+#include "protocol/tree/launcher_role.h"
+#include "protocol/tree/root_role.h"
+
+namespace ferry::protocol::tree {
+
+class ParentSearch {
+ public:
+  ParentSearch(MemberState& state, RootRole& root, const LauncherRole& launcher)
+      : state_(state), root_(root), launcher_(launcher) {}
+
+  void restart() { search_ = {.since = state_.now, .leads = state_.bulletin.path}; }
+  void run_round();
+  void on_tick(bool is_late) { is_behind_ = is_late; }
+  void on_heartbeat() { swept_.clear(); }
+  void answer(NodeId from, const Probe& probe);
+  bool consider(NodeId from, const Offer& offer);  // true if `from` should be the parent
+  Instant since() const { return search_.since; }
+
+ private:
+  struct Search {  // begins anew whenever the parent is lost
+    Instant since;
+    Instant last_round;
+    std::uint32_t rounds = 0;
+    NodeId cursor = 0;          // below the number of nodes
+    std::vector<NodeId> leads;  // the former path to the root
+  };
+
+  bool wants_to_search() const;
+  bool probe(NodeId node);  // false if there was no need
+  void probe_at_random();
+  void sweep();
+  bool consider_as_launcher(const Offer& offer);
+
+  MemberState& state_;
+  RootRole& root_;
+  const LauncherRole& launcher_;
+  Search search_;
+  std::set<NodeId> swept_;  // since the last heartbeat; at most swept_per_heartbeat_max
+  bool is_behind_ = false;  // the last tick came late
+};
+
+}  // namespace ferry::protocol::tree
