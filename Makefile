@@ -77,7 +77,6 @@ plant-bugs: everything
 	$(PYTHON) tests/simulator/plant_bugs.py $(BUILD)
 
 system: everything
-	@scripts/fetch-promtool $(BUILD)/tools
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(($$(nproc) / 3 + 1))
 
 # Each worker boots guests of its own, and its tests share them.

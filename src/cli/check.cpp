@@ -29,16 +29,18 @@ Finding check_installation() {
 }
 
 void print_json(bool ok, const std::vector<Finding>& findings) {
-  Json report{{"ok", ok}};
-  for (const auto& [subject, passed, detail] : findings) {
+  Json report{{"ok", ok}, {"dirty_tracking", false}};
+  for (const auto& [subject, passed, detail, required] : findings) {
+    if (subject == image::dirty_tracking_subject) report["dirty_tracking"] = passed;
     report["checks"].push_back({{"name", subject}, {"ok", passed}, {"detail", detail}});
   }
   fmt::print("{}", to_line(report));
 }
 
 void print_table(bool ok, const std::vector<Finding>& findings) {
-  for (const auto& [subject, passed, detail] : findings) {
-    fmt::print("{:<5}{:<12}{}\n", passed ? "ok" : "FAIL", subject, detail);
+  for (const auto& [subject, passed, detail, required] : findings) {
+    const char* failure = required ? "FAIL" : "WARN";
+    fmt::print("{:<5}{:<12}{}\n", passed ? "ok" : failure, subject, detail);
   }
   fmt::print("This host {} run and move ranks.\n", ok ? "can" : "cannot yet");
 }
@@ -46,7 +48,8 @@ void print_table(bool ok, const std::vector<Finding>& findings) {
 int run(const Options& options) {
   std::vector<Finding> findings = image::check_host();
   findings.insert(findings.begin(), check_installation());
-  const bool ok = std::ranges::all_of(findings, &Finding::ok);
+  const bool ok =
+      std::ranges::all_of(findings, [](const Finding& each) { return each.ok || !each.required; });
   (options.json ? print_json : print_table)(ok, findings);
   return ok ? 0 : exit_failure;
 }

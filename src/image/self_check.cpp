@@ -57,6 +57,8 @@ class Trial {
     return hear_echo();
   }
 
+  Result<> track_dirty_pages() { return Departure(*process_).try_dirty_tracking(); }
+
   Result<> move() {
     Departure departure(*process_);
     const Manifest manifest = FERRY_TRY(departure.inspect());
@@ -105,6 +107,16 @@ Finding finding(std::string subject, const Result<>& outcome, const std::string&
   return {std::move(subject), outcome.has_value(), outcome ? success : outcome.error().message};
 }
 
+Finding tracking_finding(const Result<>& outcome) {
+  std::string detail = "the kernel tracks dirty pages during a pre-copy";
+  if (!outcome) {
+    detail =
+        fmt::format("{}; without dirty tracking, which needs Linux 6.7, ranks freeze for longer",
+                    outcome.error().message);
+  }
+  return {std::string(dirty_tracking_subject), outcome.has_value(), detail, /*required=*/false};
+}
+
 }  // namespace
 
 std::vector<Finding> check_host() {
@@ -116,8 +128,9 @@ std::vector<Finding> check_host() {
   Trial trial;
   findings.push_back(
       finding("namespaces", trial.start(), "a process keeps its pid, clocks and host name"));
-  if (findings.back().ok)
-    findings.push_back(finding("move", trial.move(), "a trial process moved and went on"));
+  if (!findings.back().ok) return findings;
+  findings.push_back(tracking_finding(trial.track_dirty_pages()));
+  findings.push_back(finding("move", trial.move(), "a trial process moved and went on"));
   return findings;
 }
 

@@ -6,10 +6,13 @@
 
 namespace ferry::image {
 
+constexpr std::string_view dirty_tracking_subject = "tracking";
+
 struct Finding {
   std::string subject;
   bool ok = false;
-  std::string detail;  // if not ok, with what to change
+  std::string detail;    // if not ok, with what to change
+  bool required = true;  // otherwise moves work without it, but more slowly
 };
 
 std::vector<Finding> check_host();

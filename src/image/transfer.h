@@ -27,6 +27,8 @@ using Streams = std::span<const std::unique_ptr<Stream>>;
 struct Headway {
   std::atomic<std::uint64_t> unsent_bytes = 0;  // roughly what a freeze would have to send now
   std::atomic<bool> cut_short = false;
+  std::atomic<bool> started = false;  // never, for a process too small to be worth a pre-copy
+  std::atomic<bool> dirty_tracking = false;
 };
 
 // Files that the process's host must ask the other hosts about before the process may leave.
@@ -51,6 +53,9 @@ class Departure {
 
   // For a dry run, after inspect(): stops the process for a moment, to check what only shows then.
   Result<> try_capture();
+
+  // Stops the process for a moment. An error says why a pre-copy would have no dirty tracking.
+  Result<> try_dirty_tracking();
 
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
   // and is not cut short. Without tracking, which older kernels lack anyway, the freeze has to read

@@ -81,8 +81,8 @@ def cluster(ferry, namespaces):
 @pytest.fixture
 def served(ferry, cluster):
     """Each host has its own FUSE mount of one folder, and so its own cache, as under NFS."""
-    if not shutil.which("bindfs") or not os.access("/dev/fuse", os.W_OK):
-        pytest.skip("needs bindfs and /dev/fuse")
+    if not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("the kernel offers no /dev/fuse")
     hosts = cluster(2)
     server, folder = (ferry.make_folder(ferry.root / name) for name in ("server", "mounted"))
     for name in hosts.names:

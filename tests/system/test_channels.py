@@ -25,8 +25,7 @@ def borrow_links(pid, kind=socket.SOCK_STREAM):
     numbers = [libc.syscall(PIDFD_GETFD, handle, int(name), 0)
                for name in os.listdir(f"/proc/{pid}/fd")]
     os.close(handle)
-    if max(numbers) < 0:
-        pytest.skip(f"cannot borrow a rank's sockets: {os.strerror(ctypes.get_errno())}")
+    assert max(numbers) >= 0, f"cannot borrow a rank's sockets: {os.strerror(ctypes.get_errno())}"
     links = []
     for number in filter(lambda number: number >= 0, numbers):
         try:

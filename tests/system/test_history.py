@@ -4,15 +4,15 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import BUILD, FERRY, Trial, program
+from harness import BUILD, FERRY, SOURCE, Trial, program
 from harness.processes import send_signal
 
 NEVER_ENDS = [program("launch/ends"), "never"]
-PROMTOOL = shutil.which("promtool", path=f"{BUILD}/tools:{os.defpath}")
 
 
 def moves_in(history):
@@ -78,9 +78,9 @@ def test_metrics_count_moves_and_pass_promtool(ferry):
     job.ferry("stop").ok()
     assert 'ferry_moves_total{ferry_job="a\\"b",outcome="committed"} 2\n' in page
     assert 'ferry_nodes{ferry_job="a\\"b",state="drained"} 1\n' in page
-    if not PROMTOOL:
-        pytest.skip("promtool is missing")
-    ferry.execute(PROMTOOL, "check", "metrics", input=page).ok()
+    subprocess.run([SOURCE / "scripts/fetch-promtool", BUILD / "tools"], check=True)
+    promtool = shutil.which("promtool", path=f"{BUILD}/tools:{os.environ['PATH']}")
+    ferry.execute(promtool, "check", "metrics", input=page).ok()
 
 
 def test_watch_shows_a_change_and_ends_with_the_job(ferry):

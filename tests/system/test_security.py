@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import resource
 import secrets
 import signal
 import socket
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import FERRY, SOURCE, Trial, program, wait_until
+from harness import FERRY, SOURCE, Trial, program
 from harness.wiretap import Wiretap
 
 ENDS = program("launch/ends")
@@ -174,11 +175,13 @@ def dumps_core(running):
 
 
 def test_holders_of_the_root_key_dump_no_core_and_ranks_still_may(ferry, standing):
+    if 0 <= resource.getrlimit(resource.RLIMIT_CORE)[1] < 1 << 30:
+        pytest.skip("the hard limit on core dumps is under 1 GiB")
     with_cores = ["prlimit", "--core=1073741824:"]
     control = ferry.spawn(*with_cores, "sh", "-c", "echo ready; exec sleep 600")
-    wait_until(lambda: control.stdout or not control.is_running(), "a shell")
-    if not control.is_running() or not dumps_core(control):
-        pytest.skip("this machine dumps no cores")
+    control.wait_for_output("ready")
+    if not dumps_core(control):
+        pytest.skip("this kernel dumps no cores")
     limit = ferry.execute(*with_cores, FERRY, "run", "--local", 1, "grep", "core", "/proc/self/limits")
     assert limit.ok().stdout.split()[4] == "1073741824"
 

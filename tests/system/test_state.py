@@ -18,7 +18,8 @@ class Traveller:
     def __init__(self, ferry, name, cluster=None, **options):
         self.request = ferry.root / "move-request"
         options["env"] = {"MOVE_REQUEST": str(self.request), **options.get("env", {})}
-        arguments = ["-n", 1, "--spares", 2, program(f"state/{name}")]
+        self.ferry, self.program = ferry, program(f"state/{name}")
+        arguments = ["-n", 1, "--spares", 2, self.program]
         if cluster:
             self.job = cluster.start(*arguments, **options)
         else:
@@ -42,6 +43,8 @@ class Traveller:
             self.request.unlink()
         finished = self.job.wait().ok()
         if moves == 0 and "skipped: " in finished.stderr:
+            alone = self.ferry.execute(self.program, inside=self.job.inside)
+            assert "skipped: " in alone.stderr, f"only under ferry: {finished.stderr}"
             pytest.skip(finished.stderr.partition("skipped: ")[2].splitlines()[0])
         assert moves >= MOVES_FOR_EACH_REQUEST and "passed\n" in finished.stderr
         return finished

@@ -253,6 +253,8 @@ void Outgoing::act(Source::Locate) {
 move::Outcome Outgoing::outcome() const {
   move::Outcome outcome = machine().outcome();
   outcome.bytes = meter_->bytes;
+  outcome.precopied = cargo_->headway.started;
+  outcome.dirty_tracking = cargo_->headway.dirty_tracking;
   outcome.control_messages += tree_messages_ + file_check_.messages();
   if (late_signals_ && late_signals_->failed()) {
     outcome.warning += outcome.warning.empty() ? "" : "; ";

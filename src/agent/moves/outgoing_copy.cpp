@@ -11,14 +11,12 @@ constexpr Duration explanation_patience = 200ms;
 
 void Outgoing::act(Source::Precopy) {
   using Tracking = image::Departure::Tracking;
-  static const Tracking tracking =
-      std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr ? Tracking::off : Tracking::if_possible;
   meter_->yielding = true;
   precopy_began_ = Clock::now();
   watch_copy();
   worker_.run(
       [cargo = cargo_] {
-        return cargo->departure->send_ahead(cargo->streams, cargo->headway, tracking);
+        return cargo->departure->send_ahead(cargo->streams, cargo->headway, Tracking::if_possible);
       },
       [this](const Result<>& sent) {
         meter_->yielding = false;

@@ -87,6 +87,8 @@ Json move_as_json(Nodes nodes, const move::Outcome& outcome) {
           {"bytes", outcome.bytes},
           {"channels", outcome.channels},
           {"control_messages", outcome.control_messages},
+          {"method", outcome.precopied ? "pre-copy" : "stop-and-copy"},
+          {"dirty_tracking", outcome.dirty_tracking},
           {"phase", name_of(outcome.last_phase)},
           {"phase_seconds", phase_times(outcome)},
           {"cause", outcome.cause},

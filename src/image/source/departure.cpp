@@ -5,6 +5,7 @@
 
 #include "base/catching.h"
 #include "base/check.h"
+#include "base/log.h"
 #include "image/descriptors/locks.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
@@ -111,14 +112,15 @@ struct Departure::State {
   }
 
   // Stops the process for a moment.
-  std::optional<WriteTracker> track_writes(const Ranges& pages) {
+  Result<WriteTracker> track_writes(const Ranges& pages) {
+    if (std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr)
+      return fail("FERRY_NO_WRITE_TRACKING is set");
     auto tracker = tracer.emplace().run([&]() -> Result<WriteTracker> {
       FERRY_TRY(stop());
       return WriteTracker::start(frozen->tracee(), process.kept->pidfd(), pages);
     });
     thaw();
-    if (!tracker) return std::nullopt;
-    return std::move(*tracker);
+    return tracker;
   }
 
   Result<> begin_precopy(Tracking tracking) {
@@ -126,7 +128,13 @@ struct Departure::State {
     const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
     Ranges pages = FERRY_TRY(changed_pages(pagemap.get(), ranges_of(early), Doubtful::left_out));
     if (size_of(pages) < precopy_bytes_min) return {};
-    auto tracker = tracking == Tracking::off ? std::nullopt : track_writes(pages);
+    std::optional<WriteTracker> tracker;
+    if (tracking == Tracking::if_possible) {
+      auto started = track_writes(pages);
+      if (started) tracker = std::move(*started);
+      if (!started)
+        log_info("pid {}: pre-copy without dirty tracking: {}", pid, started.error().message);
+    }
     precopy.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker));
     return {};
   }
@@ -228,10 +236,20 @@ Result<> Departure::try_capture() {
   return outcome;
 }
 
+Result<> Departure::try_dirty_tracking() {
+  const Ranges memory = FERRY_TRY(anonymous_mappings(state_->process.kept->pid()));
+  const WriteTracker tracker = FERRY_TRY(state_->track_writes(memory));
+  for (const Range& mapping : memory) FERRY_TRY(tracker.protect(mapping));
+  if (tracker.unwritten(memory).empty()) return fail("the kernel reports every page as dirty");
+  return {};
+}
+
 Result<> Departure::send_ahead(Streams streams, Headway& headway, Tracking tracking) {
   FERRY_CHECK(!state_->precopy && !state_->tracer && !streams.empty());
   FERRY_TRY(state_->begin_precopy(tracking));
   if (!state_->precopy) return {};
+  headway.started = true;
+  headway.dirty_tracking = state_->tracks_writes();
   const std::jthread marking = state_->place_bookmarks();
   Stream& stream = *streams.front();
   FERRY_TRY(send_message(stream, Stage(state_->early)));

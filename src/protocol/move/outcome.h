@@ -52,6 +52,9 @@ struct Outcome {
   std::string cause;    // who asked for it
   std::string warning;  // of changes that cannot affect results
 
+  bool precopied = false;
+  bool dirty_tracking = false;  // during the pre-copy
+
   bool arrived() const { return ending == Ending::committed && reason.empty(); }
 };
 

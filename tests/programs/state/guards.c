@@ -33,11 +33,11 @@ static bool kernel_marks_guards(void) {
 }
 
 int main(void) {
-  begin();
-  CHECK(pipe(channel) == 0);
   const int anonymous = MAP_PRIVATE | MAP_ANONYMOUS;
   char* stack = guarded(map(3 * page, anonymous | MAP_STACK, -1));
   if (!stack || !kernel_marks_guards()) return skip("the kernel does not show guards");
+  begin();
+  CHECK(pipe(channel) == 0);
   char* locked = guarded(map(3 * page, anonymous, -1));
   CHECK(mlock2(locked, 3 * page, MLOCK_ONFAULT) == 0);
   char* program = guarded(map(3 * page, MAP_PRIVATE, open("/proc/self/exe", O_RDONLY)));

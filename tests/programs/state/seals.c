@@ -12,10 +12,11 @@ static bool is_sealed(char* memory) {
 }
 
 int main(void) {
+  if (!seal(NULL, 0)) return skip("the kernel has no mseal");
   begin();
   char* large = map(large_bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1);  // enough for a pre-copy
   fill(large, large_bytes, 1);
-  if (!seal(large + page, large_bytes - 2 * page)) return skip("the kernel has no mseal");
+  CHECK(seal(large + page, large_bytes - 2 * page));
   char* shared = map(page, MAP_SHARED | MAP_ANONYMOUS, -1);
   fill(shared, page, 2);
   CHECK(mprotect(shared, page, PROT_READ) == 0 && seal(shared, page));

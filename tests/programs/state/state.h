@@ -61,9 +61,8 @@ static inline int pass(void) {
   return 0;
 }
 
-// For a kind of state that this machine does not have.
+// Before begin(), for a feature that the kernel lacks. The test confirms it without ferry.
 static inline int skip(const char* reason) {
-  MPI_Finalize();
   fprintf(stderr, "skipped: %s\n", reason);
   return 0;
 }

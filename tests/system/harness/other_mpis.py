@@ -6,8 +6,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from .paths import BUILD, SOURCE
 
 PACKAGES = {"mpich": ["mpich==5.0.2"],
@@ -48,7 +46,7 @@ class OtherMpi:
                               "install", "--quiet", "--ignore-installed", "--no-deps", "--prefix",
                               self.prefix, *PACKAGES[self.name]], capture_output=True, text=True)
         if pip.returncode != 0:
-            pytest.skip(f"cannot install {stamp.name}: {pip.stderr[-300:]}")
+            raise RuntimeError(f"cannot install {stamp.name}: {pip.stderr[-300:]}")
         stamp.touch()
 
     def _build(self, name, sources, command_in):
@@ -89,7 +87,7 @@ class OtherMpi:
         unpack = subprocess.run("apt-get download libmpich-dev && dpkg -x libmpich-dev_*.deb debian",
                                 shell=True, cwd=folder, capture_output=True, text=True)
         if unpack.returncode != 0:
-            pytest.skip(f"cannot download libmpich-dev: {unpack.stderr[-300:]}")
+            raise RuntimeError(f"cannot download libmpich-dev: {unpack.stderr[-300:]}")
         return (folder / "debian" / DEBIAN.relative_to("/") / "fortran/gfortran-mod-15/mpich",
                 ["-l:libmpi.so.12", "-l:libmpichfort.so.12"])
 

@@ -33,6 +33,7 @@ std::vector<std::string> shapes_in(const std::string& smaps) {
 class BookmarkedProcess : public testing::Test {
  protected:
   void SetUp() override {
+    if (!kernel_has_dirty_tracking()) GTEST_SKIP() << "the kernel has no dirty tracking";
     Tracee tracee(pid, must(RemoteMemory::open(pid)));
     tracker = Tracer().run([&] {
       must(tracee.stop().and_then([&] { return tracee.plant_stub(); }));
@@ -40,14 +41,18 @@ class BookmarkedProcess : public testing::Test {
       must(tracee.let_go());
       return started;
     });
-    if (!tracker) GTEST_SKIP() << tracker.error().message;
+    ASSERT_TRUE(tracker) << tracker.error().message;
+  }
+
+  void run(const std::string& change) const {
+    must(write_all(hosted.input.get(), as_bytes(change + "\n")));
+    EXPECT_EQ(hosted.read_line(), "");
   }
 
   // The long way comes first, and must be the same afterwards: no mapping may stay split.
   std::optional<std::string> read_after(const std::string& change) {
     Bookmarks bookmarks(pid, {all}, {});
-    must(write_all(hosted.input.get(), as_bytes(change + "\n")));
-    EXPECT_EQ(hosted.read_line(), "");
+    run(change);
     await_in(proc_path(pid, "syscall"), "0 0x0 ");
     const auto expected = shapes_in(must(read_proc(pid, "smaps")));
     std::optional<std::string> smaps =
@@ -61,6 +66,16 @@ class BookmarkedProcess : public testing::Test {
   int pid = hosted.process->pid();
   Result<WriteTracker> tracker = fail("not started");
 };
+
+TEST_F(BookmarkedProcess, TrackerReportsOnlyWrittenPagesAsDirty) {
+  const Range tracked{all.start, 8 * mebibyte};
+  must(tracker->protect(tracked));
+  run("ctypes.memset(base + M, 2, 2 * 4096)");
+  const Ranges dirty = difference({tracked}, tracker->unwritten({tracked}));
+  ASSERT_EQ(dirty.size(), 1);
+  EXPECT_EQ(dirty.front().start, all.start + mebibyte);
+  EXPECT_EQ(dirty.front().size, 2 * page_bytes);
+}
 
 TEST_F(BookmarkedProcess, ShowsLateAdviceWithoutCountingPages) {
   const auto smaps = read_after(

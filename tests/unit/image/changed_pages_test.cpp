@@ -10,7 +10,12 @@ namespace {
 
 using Search = decltype(&read_changed_pages);
 
-class ChangedPages : public testing::TestWithParam<Search> {};
+class ChangedPages : public testing::TestWithParam<Search> {
+  void SetUp() override {
+    if (GetParam() == scan_changed_pages && !kernel_has_pagemap_scan())
+      GTEST_SKIP() << "the kernel has no PAGEMAP_SCAN";
+  }
+};
 INSTANTIATE_TEST_SUITE_P(NewAndOldKernels, ChangedPages,
                          testing::Values(scan_changed_pages, read_changed_pages));
 
@@ -30,7 +35,6 @@ TEST_P(ChangedPages, AreThoseWrittenAndNotThoseRead) {
   const Fd pagemap = must(open_file("/proc/self/pagemap", O_RDONLY));
   std::vector<Address> found;
   const auto runs = GetParam()(pagemap.get(), {start, pages * page_bytes});
-  if (!runs && runs.error().error_number == ENOTTY) GTEST_SKIP() << "this kernel cannot scan";
   for (const Range& run : must(runs)) {
     for (Address page = run.start; page < run.end(); page += page_bytes) found.push_back(page);
   }
@@ -45,7 +49,6 @@ TEST_P(ChangedPages, ComeAsOneRunWhereThatTakesSeveralCalls) {
   const Fd pagemap = must(open_file("/proc/self/pagemap", O_RDONLY));
   const auto runs = GetParam()(pagemap.get(), {reinterpret_cast<Address>(memory), bytes});
   munmap(memory, bytes);
-  if (!runs && runs.error().error_number == ENOTTY) GTEST_SKIP() << "this kernel cannot scan";
   ASSERT_EQ(must(runs).size(), 1);
   EXPECT_EQ(runs->front().size, bytes);
 }

@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "image/process.h"
+#include "unit/image/kernel_features.h"
 
 namespace ferry::image {
 

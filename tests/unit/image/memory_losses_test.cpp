@@ -19,10 +19,6 @@ void accept(Hosted& hosted, const std::string& name) {
   hosted.process->state().accepted = must(AcceptedLosses::parse({name}));
 }
 
-bool kernel_has_mseal() {
-  return syscall(mseal_call, 0, 0, 0) == 0;
-}
-
 // On a thread that sees an older kernel.
 std::string prepare_without(unsigned call, Move& attempt) {
   const Manifest manifest = must(attempt.departure.inspect());
@@ -39,7 +35,7 @@ std::string prepare_without(unsigned call, Move& attempt) {
 }
 
 TEST(MemoryLosses, SealsNeedAKernelThatHasThem) {
-  if (!kernel_has_mseal()) GTEST_SKIP();
+  if (!kernel_has_mseal()) GTEST_SKIP() << "the kernel has no mseal";
   Hosted hosted =
       memory_script("allocate(BASE, PAGE); call('mseal', BASE, PAGE, 0); ready(); input()");
   Move attempt(hosted);
@@ -51,7 +47,7 @@ TEST(MemoryLosses, SealsNeedAKernelThatHasThem) {
 TEST(MemoryLosses, GuardsNeedAKernelThatHasThem) {
   Hosted hosted =
       memory_script("allocate(BASE, M); call('madvise', BASE, PAGE, 102); ready(); input()");
-  if (!shows_guards(hosted)) GTEST_SKIP();
+  if (!kernel_shows_guards()) GTEST_SKIP() << "the kernel does not show guards";
   Move attempt(hosted);
   EXPECT_THAT(prepare_without(SYS_madvise, attempt), HasSubstr("--accept guard-pages"));
   accept(hosted, "guard-pages");
@@ -75,7 +71,7 @@ ready(); input(); print('sl' in flags(vdso), time.time() > 0)
 )";
 
 TEST(SealedVdso, OfTheProcessStaysSealed) {
-  if (!kernel_has_mseal()) GTEST_SKIP();
+  if (!kernel_has_mseal()) GTEST_SKIP() << "the kernel has no mseal";
   Hosted hosted = memory_script(seals_its_vdso);
   move(hosted);
   move(hosted);
@@ -84,7 +80,7 @@ TEST(SealedVdso, OfTheProcessStaysSealed) {
 
 // The script stands in for the blank process of a kernel that seals every vDSO.
 TEST(SealedVdso, OfTheDestinationRefusesWithTheCause) {
-  if (!kernel_has_mseal()) GTEST_SKIP();
+  if (!kernel_has_mseal()) GTEST_SKIP() << "the kernel has no mseal";
   const Hosted hosted = memory_script(seals_its_vdso);
   Tracee blank(hosted.process->pid(), must(RemoteMemory::open(hosted.process->pid())));
   const std::string error = Tracer().run([&] {
@@ -167,17 +163,18 @@ TEST(MemoryWarnings, NoneForAnOrdinaryProcess) {
 
 TEST(MemoryWarnings, ForTheLockingOfFutureMappings) {
   Hosted hosted = memory_script("ready(); print(call('mlockall', 2)); input()");
-  if (hosted.read_line() != "0") GTEST_SKIP();
+  ASSERT_EQ(hosted.read_line(), "0");
   EXPECT_THAT(move(hosted, Copy::in_the_freeze), HasSubstr("mlockall(MCL_FUTURE)"));
 }
 
 TEST(MemoryWarnings, ForHugetlbPagesThatThePoolLacks) {
+  if (!kernel_has_hugetlb()) GTEST_SKIP() << "the kernel has no hugetlb pages";
   Hosted hosted = memory_script(R"(
 HUGETLB, NORESERVE, size = 0x40000, 0x4000, 1 << 42
 ready(); print(call('mmap', BASE, size, 3, 0x32 | HUGETLB | NORESERVE, -1, 0) == BASE)
 input(); fill(BASE, PAGE); print(holds(BASE, PAGE))
 )");
-  if (hosted.read_line() != "True") GTEST_SKIP() << "the kernel has no hugetlb pages";
+  ASSERT_EQ(hosted.read_line(), "True");
   EXPECT_THAT(move(hosted, Copy::in_the_freeze), HasSubstr("lost hugetlb pages"));
   EXPECT_EQ(finish(hosted), "True\n");
 }

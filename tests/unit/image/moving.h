@@ -71,6 +71,7 @@ struct Move {
     });
     Headway headway{.cut_short = cut_short};
     Result<> sent = departure.send_ahead(route.sending, headway, tracking);
+    dirty_tracking = headway.dirty_tracking;
     const std::uint64_t ahead = route.first().written;
     if (sent) meanwhile();
     sent = sent.and_then([&] { return departure.freeze(); }).and_then([&] {
@@ -101,6 +102,7 @@ struct Move {
   Departure departure;
   std::unique_ptr<Arrival> arrival;
   LockNews lock_news;
+  bool dirty_tracking = false;  // in copy_ahead()
 };
 
 inline void move(Hosted& hosted, const Route& route = Route()) {
@@ -124,10 +126,6 @@ inline Hosted python(const std::string& script, std::vector<std::string> environ
 inline std::string finish(Hosted& hosted) {
   must(write_all(hosted.input.get(), as_bytes("\n")));
   return hosted.unread + must(read_to_end(hosted.output.get()));
-}
-
-inline bool shows_guards(const Hosted& hosted) {
-  return must(read_proc(hosted.process->pid(), "smaps")).find(" gu ") != std::string::npos;
 }
 
 inline void await_in(const std::string& path, std::string_view text) {

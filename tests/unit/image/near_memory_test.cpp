@@ -14,6 +14,9 @@ int policy_of_this_thread() {
   return policy;
 }
 
+// Read before any test runs, so that a policy that ferry leaves behind causes no skip.
+const int policy_at_start = policy_of_this_thread();
+
 // Notes the policy under which the last bytes were read, and so stored.
 class Witness : public Tap {
  public:
@@ -35,8 +38,7 @@ TEST(NearMemory, FindsTheNodesOfCpus) {
 
 TEST(NearMemory, PagesArriveNextToTheCpusOfTheBerth) {
   const std::vector<int> cpus{sched_getcpu()};
-  if (policy_of_this_thread() != MPOL_DEFAULT || memory_nodes_of(cpus).empty())
-    GTEST_SKIP() << "the kernel has no policies, or one is set";
+  if (policy_at_start != MPOL_DEFAULT) GTEST_SKIP() << "the kernel has no policies, or one is set";
   Hosted hosted = python("ready(); input()");
   Move attempt(hosted);
   Berth berth = attempt.destination.make_berth();

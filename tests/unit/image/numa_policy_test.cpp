@@ -46,7 +46,7 @@ class NumaPolicies : public testing::TestWithParam<Copy> {};
 INSTANTIATE_TEST_SUITE_P(Copies, NumaPolicies, all_copies, testing::PrintToStringParamName());
 
 TEST_P(NumaPolicies, OfThreadsAndRangesAreKept) {
-  if (allowed_nodes().empty()) GTEST_SKIP() << "the kernel has no policies";
+  if (!kernel_has_numa_policies()) GTEST_SKIP() << "the kernel has no policies";
   Hosted hosted = memory_script(R"(
 BIND, INTERLEAVE, LOCAL, STATIC = 2, 3, 4, 1 << 15
 nodes = ctypes.create_string_buffer(128); call('get_mempolicy', 0, nodes, 1024, 0, 4)

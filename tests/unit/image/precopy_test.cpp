@@ -62,9 +62,17 @@ INSTANTIATE_TEST_SUITE_P(NewAndOldKernels, Precopy,
 
 TEST_P(Precopy, PageThatWentAheadBecomesAGuard) {
   run(hosted, "size -= 4096; call('madvise', base + size, 4096, 102)");
-  if (!shows_guards(hosted)) GTEST_SKIP() << "the kernel does not show guards";
+  if (!kernel_shows_guards()) GTEST_SKIP() << "the kernel does not show guards";
   move_with("size -= 4096; call('madvise', base + size, 4096, 102)");
   EXPECT_EQ(run(hosted, "print(call('write', os.pipe()[1], base + size, 1))"), "-1");
+}
+
+TEST_P(Precopy, UsesDirtyTrackingWhereTheKernelHasIt) {
+  Move attempt(hosted);
+  attempt.copy_ahead(Route(), GetParam(), [] {});
+  attempt.departure.thaw();
+  EXPECT_EQ(attempt.dirty_tracking,
+            GetParam() == Tracking::if_possible && kernel_has_dirty_tracking());
 }
 
 TEST_P(Precopy, FreezeSendsLittleMoreThanWhatChanged) {

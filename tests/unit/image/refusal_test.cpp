@@ -74,8 +74,10 @@ TEST(Refusals, Gpu) {
   const Folder folder;
   const std::string device = folder.path + "/dev/nvidia0";
   std::filesystem::create_directory(folder.path + "/dev");
-  if (mknod(device.c_str(), S_IFCHR | 0600, makedev(195, 0)) != 0)
+  if (mknod(device.c_str(), S_IFCHR | 0600, makedev(195, 0)) != 0) {
+    ASSERT_EQ(errno, EPERM);
     GTEST_SKIP() << "only root can make a device";
+  }
   Hosted hosted = python(fmt::format("os.open('{}', os.O_PATH){}", device, runs_on));
   EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("a GPU"));
 }
@@ -83,7 +85,7 @@ TEST(Refusals, Gpu) {
 TEST(Refusals, GuardInSharedMemory) {
   Hosted hosted = python(
       "m = mmap.mmap(-1, 8192)\ntry: m.madvise(102, 0, 4096)\nexcept OSError: pass" + runs_on);
-  if (!shows_guards(hosted)) GTEST_SKIP() << "the kernel does not show guards";
+  if (!kernel_shows_guards()) GTEST_SKIP() << "the kernel does not show guards";
   EXPECT_THAT(error_of(Departure(*hosted.process).inspect()), HasSubstr("a guard at"));
   EXPECT_EQ(finish(hosted), "runs on\n");
 }
@@ -95,8 +97,10 @@ TEST(Refusals, ReservedCpuTime) {
     std::uint64_t flags = 0, priorities = 0;
     std::uint64_t run_nanoseconds = 2'000'000, deadline_nanoseconds = 10'000'000, period = 0;
   } reservation;
-  if (syscall(SYS_sched_setattr, hosted.process->pid(), &reservation, 0) != 0)
+  if (syscall(SYS_sched_setattr, hosted.process->pid(), &reservation, 0) != 0) {
+    ASSERT_THAT(errno, testing::AnyOf(EPERM, EBUSY));
     GTEST_SKIP() << "only root on all CPUs can reserve their time";
+  }
   EXPECT_THAT(error_of(Departure(*hosted.process).freeze()), HasSubstr("SCHED_DEADLINE"));
   EXPECT_EQ(finish(hosted), "runs on\n");
 }

@@ -14,7 +14,8 @@ INSTANTIATE_TEST_SUITE_P(Copies, SparseMemory, all_copies, testing::PrintToStrin
 
 // The kernel allows each part, and joins them into a mapping that it would not allow at once.
 TEST_P(SparseMemory, AllocationsBeyondTheMachinesMemoryMove) {
-  if (must(read_file("/proc/sys/vm/overcommit_memory")) != "0\n") GTEST_SKIP();
+  if (must(read_file("/proc/sys/vm/overcommit_memory")) != "0\n")
+    GTEST_SKIP() << "the kernel does not overcommit by its heuristic";
   Hosted hosted = memory_script(R"(
 kibibytes = {line.split(':')[0]: int(line.split()[1]) for line in open('/proc/meminfo')}
 part = (kibibytes['MemTotal'] + kibibytes['SwapTotal']) // 2048 * M
@@ -29,7 +30,8 @@ print(holds(BASE + 4 * part, 20 * M), entry(BASE)['size'] == 5 * part, 'ac' in f
 
 TEST_P(SparseMemory, SparseBlocksKeepSmallPagesAndFullOnesHugePages) {
   const auto setting = read_file("/sys/kernel/mm/transparent_hugepage/enabled");
-  if (!setting || setting->find("[never]") != setting->npos) GTEST_SKIP();
+  if (!setting || setting->find("[never]") != setting->npos)
+    GTEST_SKIP() << "the kernel has no transparent huge pages";
   Hosted hosted = memory_script(R"(
 allocate(BASE, 256 * M); call('madvise', BASE, 256 * M, mmap.MADV_NOHUGEPAGE)
 for at in range(BASE, BASE + 224 * M, 2 * M): fill(at + M, 16 * PAGE)

@@ -1,0 +1,38 @@
+"""`ferry check` and each move say whether dirty tracking works, and it does where it can."""
+
+import pytest
+
+from harness import FERRY, Trial, kernel
+
+both_settings = pytest.mark.parametrize("switched_off", [False, True], ids=["default", "off"])
+
+
+def move_one_rank(ferry, state):
+    trial = Trial(ferry, "-n 2 --local 3 --spares 1", settings=["--state", state])
+    (move,) = trial.job.move([1], "local2")["moves"]
+    trial.finish()
+    return move["outcome"], move["method"], move["dirty_tracking"]
+
+
+def expect_tracking(ferry, switched_off):
+    if switched_off:
+        ferry.environment["FERRY_NO_WRITE_TRACKING"] = "1"
+    return kernel.has_dirty_tracking() and not switched_off
+
+
+@both_settings
+def test_check_reports_dirty_tracking_and_passes_without(ferry, switched_off):
+    expected = expect_tracking(ferry, switched_off)
+    report = ferry.command("check", "--json").ok().json()
+    assert report["ok"] and report["dirty_tracking"] == expected, report
+    assert ("WARN tracking" in ferry.execute(FERRY, "check").ok().stdout) != expected
+
+
+@both_settings
+def test_a_precopy_reports_dirty_tracking(ferry, switched_off):
+    expected = expect_tracking(ferry, switched_off)
+    assert move_one_rank(ferry, "24M") == ("committed", "pre-copy", expected)
+
+
+def test_a_small_rank_is_stopped_and_copied(ferry):
+    assert move_one_rank(ferry, "64K") == ("committed", "stop-and-copy", False)

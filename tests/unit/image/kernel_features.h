@@ -1,0 +1,64 @@
+// What the kernel offers: the only ground for a skip, beside the want of root. Each probe asks the
+// kernel itself and uses none of ferry's code, so that a bug in ferry cannot turn into a skip.
+#pragma once
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <fstream>
+#include <string>
+
+namespace ferry::image {
+
+// An asynchronous userfaultfd (Linux 6.7), and no seccomp filter that could forbid it.
+inline bool kernel_has_dirty_tracking() {
+  constexpr int user_mode_only = 1;
+  constexpr std::uint64_t write_protect_async = 1 << 15;
+  if (prctl(PR_GET_SECCOMP) > 0) return false;
+  const int descriptor = static_cast<int>(syscall(SYS_userfaultfd, user_mode_only));
+  uffdio_api offer{.api = UFFD_API};
+  const bool answered = ioctl(descriptor, UFFDIO_API, &offer) == 0;
+  close(descriptor);
+  return answered && (offer.features & write_protect_async) != 0;
+}
+
+// Before PAGEMAP_SCAN (Linux 6.7) the file had no ioctl at all.
+inline bool kernel_has_pagemap_scan() {
+  const int pagemap = open("/proc/self/pagemap", O_RDONLY);
+  const bool has_none = ioctl(pagemap, _IO('f', 255)) != 0 && errno == ENOTTY;
+  close(pagemap);
+  return !has_none;
+}
+
+inline bool kernel_has_mseal() {
+  constexpr long mseal_number = 462;
+  return syscall(mseal_number, 0, 0, 0) == 0;
+}
+
+// Guard pages from MADV_GUARD_INSTALL, marked in smaps (Linux 6.19).
+inline bool kernel_shows_guards() {
+  constexpr int madv_guard_install = 102;
+  void* page = mmap(nullptr, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  madvise(page, 4096, madv_guard_install);
+  std::string smaps;
+  std::getline(std::ifstream("/proc/self/smaps"), smaps, '\0');
+  munmap(page, 4096);
+  return smaps.find(" gu ") != std::string::npos;
+}
+
+inline bool kernel_has_numa_policies() {
+  return syscall(SYS_get_mempolicy, nullptr, nullptr, 0, nullptr, 0) == 0;
+}
+
+inline bool kernel_has_hugetlb() {
+  return access("/sys/kernel/mm/hugepages/hugepages-2048kB", F_OK) == 0;
+}
+
+}  // namespace ferry::image
