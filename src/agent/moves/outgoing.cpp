@@ -118,7 +118,7 @@ void Outgoing::act(Source::Knock) {
 }
 
 void Outgoing::act(Source::OpenStreams) {
-  has_small_packets_ = site_.switchboard.is_narrow(report().destination);
+  mtu_state_ = site_.switchboard.begin_copy(report().destination);
   for (std::uint64_t index = 0; index < state_streams; ++index) {
     open_stream(index, [this, index](std::unique_ptr<Stream> stream) {
       cargo_->streams[index] = metered(std::move(stream), meter_, site_.throttle);

@@ -39,6 +39,7 @@ class Outgoing final : public Driver<move::Source> {
 
  private:
   using Source = move::Source;
+  using MtuDetector = Switchboard::MtuDetector;
 
   // What the worker's thread uses. The loop touches it only between the worker's tasks, except to
   // cancel the streams and for the headway.
@@ -78,7 +79,7 @@ class Outgoing final : public Driver<move::Source> {
   void open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use);
   void close_streams();
   void watch_copy();
-  bool blame_large_packets();
+  bool abort_on_blackhole(MtuDetector::CopySample sample);
   void await_explanation(const Error& error);
   void let_run_here();
   void refuse(const Error& obstacle);
@@ -101,8 +102,7 @@ class Outgoing final : public Driver<move::Source> {
   net::Pending knock_;
   std::optional<Pulse> pulse_;
   net::Timer copy_timer_;
-  Duration losing_for_{};
-  bool has_small_packets_ = false;
+  MtuDetector::Copy mtu_state_;
   bool flush_sent_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;

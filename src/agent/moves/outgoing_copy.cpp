@@ -4,9 +4,8 @@
 namespace ferry::agent {
 
 using move::Remedy;
+using enum Switchboard::MtuDetector::CopySample;
 
-constexpr Duration progress_check_interval = 200ms;
-constexpr Duration loss_patience = 8s;  // far longer than a silent pulse is borne
 constexpr Duration explanation_patience = 200ms;
 
 void Outgoing::act(Source::Precopy) {
@@ -89,7 +88,7 @@ void Outgoing::send_luggage_if_due() {
 // A destination that has failed breaks the streams first and says why afterwards. If it has died
 // instead, the pulse shows that at once.
 void Outgoing::await_explanation(const Error& error) {
-  if (error.error_number == ETIMEDOUT && blame_large_packets()) return;
+  if (error.error_number == ETIMEDOUT && abort_on_blackhole(timed_out)) return;
   if (pulse_) pulse_->beat_now();
   copy_timer_.after(explanation_patience, [this, error] {
     abort("the copy failed: " + error.message,
@@ -97,22 +96,19 @@ void Outgoing::await_explanation(const Error& error) {
   });
 }
 
-// The pulse's small packets have passed all the while, or the move would be over.
-bool Outgoing::blame_large_packets() {
-  if (has_small_packets_ || !machine().outcome().reason.empty()) return false;
-  site_.switchboard.take_for_narrow(report().destination);
+bool Outgoing::abort_on_blackhole(MtuDetector::CopySample sample) {
+  if (!machine().outcome().reason.empty()) return false;
+  if (!site_.switchboard.on_copy_sample(mtu_state_, sample)) return false;
   abort("the copy timed out while small packets passed; check the MTU", Remedy::try_later);
   return true;
 }
 
-// Also once the last byte is written, as it may yet be lost. Time is counted in checks, so that a
-// pause of this agent does not count.
+// Also once the last byte is written, as it may yet be lost.
 void Outgoing::watch_copy() {
-  copy_timer_.every(progress_check_interval, [this] {
-    const bool losing = machine().phase() < protocol::MovePhase::commit &&
-                        std::ranges::any_of(cargo_->streams, &Stream::is_losing);
-    losing_for_ = losing ? losing_for_ + progress_check_interval : 0s;
-    if (losing_for_ >= loss_patience && blame_large_packets()) return;
+  copy_timer_.every(MtuDetector::sample_interval, [this] {
+    const bool is_losing = machine().phase() < protocol::MovePhase::commit &&
+                           std::ranges::any_of(cargo_->streams, &Stream::is_losing);
+    if (abort_on_blackhole(is_losing ? losing : delivering)) return;
     // A copy that fills the link can starve its own pulse.
     if (meter_->unthrottled_bytes.exchange(0) < mebibyte) return;
     feed([](Source& source, Instant now) { source.on_pulse(now); });

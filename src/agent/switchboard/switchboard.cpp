@@ -79,9 +79,10 @@ std::uint32_t Switchboard::arrived(Rank rank, std::span<const Sighting> peers) {
   return messages;
 }
 
-void Switchboard::take_for_narrow(NodeId node) {
-  exchange_.stall_watch().take_for_narrow(node, "the copy of a rank does not get there");
-  act();
+bool Switchboard::on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample) {
+  const bool is_blackhole = exchange_.mtu_detector().on_copy_sample(copy, sample);
+  if (is_blackhole) act();
+  return is_blackhole;
 }
 
 void Switchboard::retire() {

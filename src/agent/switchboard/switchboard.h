@@ -31,9 +31,9 @@ class Switchboard {
   std::uint32_t arrived(Rank rank, std::span<const Sighting> peers);
   std::vector<Sighting> known_peers(Rank rank) const { return exchange_.known_peers(rank); }
 
-  // A stream to that node has carried nothing, though small packets pass.
-  void take_for_narrow(NodeId node);
-  bool is_narrow(NodeId node) { return exchange_.stall_watch().is_narrow(node); }
+  using MtuDetector = protocol::directory::MtuBlackholeDetector;
+  MtuDetector::Copy begin_copy(NodeId node) { return exchange_.mtu_detector().begin_copy(node); }
+  bool on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample);
 
   // A drained node holds no shard of the directory.
   void retire();

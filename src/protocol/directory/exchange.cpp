@@ -43,7 +43,7 @@ void Exchange::dial(Rank caller, const Dial& dial, Instant now) {
 
 void Exchange::hold(Rank rank, Instant now) {
   reception_.set_held(rank, true);
-  stall_watch_.forget(rank);
+  mtu_detector_.forget(rank);
   dialer_.drop_dials_of(rank, now);
 }
 
@@ -84,7 +84,7 @@ void Exchange::on_connected(Attempt attempt, Instant now) {
 }
 
 void Exchange::on_welcome(Attempt attempt, std::uint64_t received, Instant now) {
-  if (const auto call = dialer_.call_of(attempt)) stall_watch_.on_welcome(*call, received, now);
+  if (const auto call = dialer_.call_of(attempt)) mtu_detector_.on_welcome(*call, received, now);
   dialer_.on_welcome(attempt, received, now);
 }
 

@@ -8,8 +8,8 @@
 
 #include "protocol/directory/cut_watch.h"
 #include "protocol/directory/dialer.h"
+#include "protocol/directory/mtu_blackhole_detector.h"
 #include "protocol/directory/reception.h"
-#include "protocol/directory/stall_watch.h"
 #include "protocol/tree/messages.h"
 
 namespace ferry::protocol::directory {
@@ -50,7 +50,7 @@ class Exchange {
   void on_trouble(NodeId node, Instant now) { directory_.on_trouble(node, now); }
   void on_root_answer(Rank rank, const tree::RankView& view, Instant now);
 
-  StallWatch& stall_watch() { return stall_watch_; }
+  MtuBlackholeDetector& mtu_detector() { return mtu_detector_; }
   Location location_of(Rank rank) const { return locations_.of(rank); }
 
  private:
@@ -64,7 +64,7 @@ class Exchange {
   Dialer dialer_{locations_, directory_, actions_};
   Reception reception_{locations_, actions_};
   CutWatch cut_watch_{spec_, self_, actions_};
-  StallWatch stall_watch_{spec_, self_, actions_};
+  MtuBlackholeDetector mtu_detector_{spec_, self_, actions_};
   std::map<Rank, std::set<Rank>> peers_;  // whom each rank has talked to while here
 };
 

@@ -1,4 +1,4 @@
-#include "protocol/directory/stall_watch.h"
+#include "protocol/directory/mtu_blackhole_detector.h"
 
 #include <fmt/core.h>
 
@@ -11,10 +11,11 @@ namespace {
 constexpr Duration link_life_min = 4s;
 constexpr Duration link_life_max = 30s;
 constexpr std::uint32_t barren_links_max = 3;
+constexpr Duration copy_loss_timeout = 8s;  // far longer than a silent heartbeat is borne
 
 }  // namespace
 
-void StallWatch::on_welcome(const Call& call, std::uint64_t received, Instant now) {
+void MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, Instant now) {
   const Location there = call.callee.location;
   if (there.node == self_) return;
   forget_old_links(now);
@@ -27,12 +28,21 @@ void StallWatch::on_welcome(const Call& call, std::uint64_t received, Instant no
     ++stall.barren_links;
   }
   if (stall.barren_links < barren_links_max) return;
-  take_for_narrow(there.node, fmt::format("nothing gets from rank {} to rank {}", call.caller.rank,
-                                          call.callee.rank));
+  clamp_mss(there.node, fmt::format("nothing gets from rank {} to rank {}", call.caller.rank,
+                                    call.callee.rank));
+}
+
+// The heartbeat's small packets have passed all the while, or the move would be over.
+bool MtuBlackholeDetector::on_copy_sample(Copy& copy, CopySample sample) {
+  copy.losing_for = sample == CopySample::delivering ? 0s : copy.losing_for + sample_interval;
+  const bool is_lost = sample == CopySample::timed_out || copy.losing_for >= copy_loss_timeout;
+  if (!is_lost || copy.mss_clamped) return false;
+  clamp_mss(copy.destination, "the copy of a rank does not get there");
+  return true;
 }
 
 // Or there would be an entry for each pair that has ever talked.
-void StallWatch::forget_old_links(Instant now) {
+void MtuBlackholeDetector::forget_old_links(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + link_life_max;
   std::erase_if(stalls_, [now](const auto& entry) {
@@ -40,8 +50,8 @@ void StallWatch::forget_old_links(Instant now) {
   });
 }
 
-void StallWatch::take_for_narrow(NodeId node, std::string_view symptom) {
-  if (!narrow_.insert(node).second) return;
+void MtuBlackholeDetector::clamp_mss(NodeId node, std::string_view symptom) {
+  if (!mss_clamped_.insert(node).second) return;
   actions_.emplace_back(UseSmallPackets{node});
   actions_.emplace_back(history::Note{
       history::Note::Kind::stalled,
@@ -51,7 +61,7 @@ void StallWatch::take_for_narrow(NodeId node, std::string_view symptom) {
       true});
 }
 
-void StallWatch::forget(Rank caller) {
+void MtuBlackholeDetector::forget(Rank caller) {
   stalls_.erase(stalls_.lower_bound({caller, 0}), stalls_.lower_bound({caller + 1, 0}));
 }
 

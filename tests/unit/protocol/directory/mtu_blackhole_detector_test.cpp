@@ -37,8 +37,23 @@ TEST_F(Stalls, GreetingsAfterMovesThatFailedAreNone) {
   }
 }
 
+TEST_F(Stalls, ACopyThatLosesFor8SecondsOnEndIsBlamedUnlessItBeganClamped) {
+  using enum MtuBlackholeDetector::CopySample;
+  MtuBlackholeDetector& detector = exchange.mtu_detector();
+  auto copy = detector.begin_copy(0);
+  for (const auto last : {delivering, losing}) {
+    for (int count = 0; count < 39; ++count) EXPECT_FALSE(detector.on_copy_sample(copy, losing));
+    EXPECT_EQ(detector.on_copy_sample(copy, last), last == losing);
+  }
+  EXPECT_EQ(only<UseSmallPackets>(exchange.take_actions()).size(), 1U);
+  auto retry = detector.begin_copy(0);
+  EXPECT_FALSE(detector.on_copy_sample(retry, timed_out));
+  auto elsewhere = detector.begin_copy(1);
+  EXPECT_TRUE(detector.on_copy_sample(elsewhere, timed_out));
+}
+
 TEST_F(Stalls, OnlyPairsThatHaveDialledLatelyAreKept) {
-  StallWatch& watch = exchange.stall_watch();
+  MtuBlackholeDetector& watch = exchange.mtu_detector();
   constexpr Location elsewhere{.node = 1000};
   for (Rank peer = 0; peer < 1000; ++peer, now += 1s) {
     watch.on_welcome({.caller = {local_rank, {}}, .callee = {peer, elsewhere}}, 0, now);
