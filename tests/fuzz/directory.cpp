@@ -23,7 +23,7 @@ void ferry::fuzz::run(Input& input) {
         },
         [&] { exchange.arrived(1, input.draw<Epoch>(), input.draw<std::vector<Sighting>>(), now); },
         [&] { exchange.hold(input.below(2), now); }, [&] { exchange.release(input.below(2)); },
-        [&] { exchange.on_time(now += input.pause()); });
+        [&] { exchange.tick(now += input.pause()); });
     // The switchboard takes these numbers as indices.
     for (const Action& action : exchange.take_actions()) {
       const auto* place = std::get_if<Place>(&action);

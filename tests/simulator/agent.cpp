@@ -28,14 +28,14 @@ void Agent::act() {
     require(rounds < 10'000, "node {} never comes to rest", self);
   }
   const Instant deadline =
-      std::min({switchboard.exchange.deadline(), moves.deadline(), tree.next_tick()});
+      std::min({switchboard.exchange.deadline(), moves.deadline(), tree.deadline()});
   actor->ring_by(deadline, [this] { tick(); });
 }
 
 void Agent::tick() {
   const Instant now = stage.now();
-  if (switchboard.exchange.deadline() <= now) switchboard.exchange.on_time(now);
-  if (tree.next_tick() <= now) tree.tick(now);
+  if (switchboard.exchange.deadline() <= now) switchboard.exchange.tick(now);
+  if (tree.deadline() <= now) tree.tick(now);
   moves.tick();
   act();
 }

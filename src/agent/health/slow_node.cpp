@@ -14,18 +14,18 @@ constexpr Duration audition_length = 1s;
 }  // namespace
 
 SlowNodeWatch::SlowNodeWatch(Context& context, Ranks& ranks, Tree& tree, Moves& moves)
-    : context_(context),
+    : Driver(context.loop, context.self, context.spec.node_count(), context.spec.care.auto_drain),
+      context_(context),
       ranks_(ranks),
       tree_(tree),
       moves_(moves),
-      watchman_(context.self, context.spec.node_count(), context.spec.care.auto_drain),
       next_sample_(context.loop),
       worker_(context.loop) {
   context.mesh.subscribe<health::Message>(net::Topic::health,
                                           [this](NodeId from, const health::Message& message) {
                                             find_patients();
                                             watchman_.receive(from, message, Clock::now());
-                                            carry_out();
+                                            run();
                                           });
   next_sample_.after(health::sample_period, [this] { take_vitals(); });
 }
@@ -60,7 +60,7 @@ void SlowNodeWatch::take_vitals() {
     next_sample_.after(health::sample_period, [this] { take_vitals(); });
   };
   const std::vector<Patient> patients = find_patients();
-  carry_out();
+  run();
   tree_.note_waiting(watchman_.waiting());
   if (patients.empty() || moves_.is_busy()) {  // a move's own work is no sign of anything
     counters_.reset();
@@ -84,13 +84,11 @@ void SlowNodeWatch::enter(Counters counters, double probe_rate) {
         vitals.cpus, vitals.strangers, vitals.stolen, vitals.busiest, vitals.io_pressure,
         vitals.io_bytes_per_second, vitals.probe_rate);
   watchman_.on_vitals(vitals, tree_.least_waiting(), Clock::now());
-  carry_out();
+  run();
 }
 
-void SlowNodeWatch::carry_out() {
-  for (const Watchman::Action& action : watchman_.take_actions()) {
-    std::visit([this](const auto& kind) { act(kind); }, action);
-  }
+void SlowNodeWatch::perform(Action& action) {
+  std::visit([this](const auto& kind) { act(kind); }, action);
 }
 
 void SlowNodeWatch::act(const Watchman::Send& send) {
@@ -107,13 +105,13 @@ void SlowNodeWatch::act(Watchman::Suspect) {
 void SlowNodeWatch::act(Watchman::Survey) {
   tree_.survey([this](const std::vector<protocol::NodeView>& nodes) {
     watchman_.on_survey(nodes, Clock::now());
-    carry_out();
+    run();
   });
 }
 
-void SlowNodeWatch::act(const Watchman::Perform& perform) {
+void SlowNodeWatch::act(const Watchman::Perform& request) {
   worker_.run(
-      [threads = perform.audition.threads]() -> Result<health::Performance> {
+      [threads = request.audition.threads]() -> Result<health::Performance> {
         const Counters before = read_counters({});
         health::Performance performance = probe_node(threads, audition_length);
         performance.io_pressure = vitals_between(before, read_counters({})).io_pressure;
@@ -121,7 +119,7 @@ void SlowNodeWatch::act(const Watchman::Perform& perform) {
       },
       [this](const Result<health::Performance>& performance) {
         watchman_.on_performed(performance.value_or(health::Performance{}));
-        carry_out();
+        run();
       });
 }
 

@@ -1,13 +1,14 @@
 // Takes this node's vitals, and carries out what its health::Watchman decides.
 #pragma once
 
+#include "agent/driver.h"
 #include "agent/health/counters.h"
 #include "agent/moves/moves.h"
 #include "protocol/health/watchman.h"
 
 namespace ferry::agent {
 
-class SlowNodeWatch {
+class SlowNodeWatch final : Driver<protocol::health::Watchman> {
  public:
   SlowNodeWatch(Context& context, Ranks& ranks, Tree& tree, Moves& moves);
 
@@ -20,11 +21,11 @@ class SlowNodeWatch {
   std::vector<Patient> find_patients();
   void take_vitals();
   void enter(Counters counters, double probe_rate);
-  void carry_out();
+  void perform(Action& action) override;
   void act(const Watchman::Send& send);
   void act(Watchman::Suspect);
   void act(Watchman::Survey);
-  void act(const Watchman::Perform& perform);
+  void act(const Watchman::Perform& request);
   void act(const Watchman::Drain& drain);
   void act(const Watchman::Stay& stay);
 
@@ -32,7 +33,7 @@ class SlowNodeWatch {
   Ranks& ranks_;
   Tree& tree_;
   Moves& moves_;
-  Watchman watchman_;
+  Watchman& watchman_ = machine_;
   std::map<Rank, std::uint64_t> waiting_clocks_;
   std::vector<int> pids_;
   std::optional<Counters> counters_;

@@ -1,8 +1,8 @@
 // A rank that is coming to this node: carries out what its move::Destination decides.
 #pragma once
 
+#include "agent/driver.h"
 #include "agent/moves/bookings.h"
-#include "agent/moves/driver.h"
 #include "agent/moves/luggage.h"
 #include "agent/moves/pulse.h"
 #include "image/transfer.h"
@@ -10,7 +10,7 @@
 
 namespace ferry::agent {
 
-class Incoming final : public Driver<move::Destination> {
+class Incoming final : public Driver<move::Destination, Pauses::skip> {
  public:
   Incoming(Site& site, Bookings& bookings, NodeId source, move::MoveId id, move::Prepare request);
   ~Incoming() override;

@@ -1,7 +1,7 @@
 // A rank that is leaving this node: carries out what its move::Source decides.
 #pragma once
 
-#include "agent/moves/driver.h"
+#include "agent/driver.h"
 #include "agent/moves/late_signals.h"
 #include "agent/moves/luggage.h"
 #include "agent/moves/pulse.h"
@@ -14,7 +14,7 @@
 
 namespace ferry::agent {
 
-class Outgoing final : public Driver<move::Source> {
+class Outgoing final : public Driver<move::Source, Pauses::skip> {
  public:
   Outgoing(Site& site, move::Source::Plan plan, AcceptedLosses accepted, fence::Roster roster);
   ~Outgoing() override;

@@ -12,32 +12,31 @@ using namespace protocol::directory;
 constexpr std::size_t backlog_max = 16;
 
 Switchboard::Switchboard(Context& context, Ranks& ranks, Tree& tree)
-    : context_(context),
+    : Driver(context.loop, context.spec, context.self),
+      context_(context),
       ranks_(ranks),
-      tree_(tree),
-      exchange_(context.spec, context.self),
-      timer_(context.loop) {
+      tree_(tree) {
   context.mesh.subscribe<Message>(net::Topic::directory, [this](NodeId from, Message message) {
     exchange_.on_message(from, message, Clock::now());
-    act();
+    run();
   });
   context.mesh.on_trouble([this](NodeId node, const Error&) {
     exchange_.on_trouble(node, Clock::now());
-    act();
+    run();
   });
 }
 
 void Switchboard::dial(Rank caller, const protocol::Dial& dial) {
   refresh(caller);
   exchange_.dial(caller, dial, Clock::now());
-  act();
+  run();
 }
 
 void Switchboard::answer(Fd socket, ByteView unchecked_hello) {
   const std::optional<Call> call = open_call(context_.credentials, unchecked_hello);
   if (!call) return debug("switchboard: hung up on a call without this job's key");
   take_call(make_remote_line(std::move(socket)), *decode<Hello>(unchecked_hello), *call);
-  act();
+  run();
 }
 
 void Switchboard::take_call(Line line, const Hello& hello, const Call& call) {
@@ -48,7 +47,7 @@ void Switchboard::take_call(Line line, const Hello& hello, const Call& call) {
 
 void Switchboard::on_rank_change(Rank rank) {
   refresh(rank);
-  act();
+  run();
 }
 
 void Switchboard::refresh(Rank rank) {
@@ -57,37 +56,37 @@ void Switchboard::refresh(Rank rank) {
 
 void Switchboard::hold(Rank rank) {
   exchange_.hold(rank, Clock::now());
-  act();
+  run();
 }
 
 void Switchboard::release(Rank rank) {
   refresh(rank);
   exchange_.release(rank);
-  act();
+  run();
 }
 
 void Switchboard::departed(Rank rank, Location now) {
   exchange_.departed({rank, now}, Clock::now());
-  act();
+  run();
 }
 
 std::uint32_t Switchboard::arrived(Rank rank, std::span<const Sighting> peers) {
   const std::optional<protocol::RankReport> report = ranks_.find(rank);
   FERRY_CHECK(report.has_value());
   const std::uint32_t messages = exchange_.arrived(rank, report->epoch, peers, Clock::now());
-  act();
+  run();
   return messages;
 }
 
 bool Switchboard::on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample) {
   const bool is_blackhole = exchange_.mtu_detector().on_copy_sample(copy, sample);
-  if (is_blackhole) act();
+  if (is_blackhole) run();
   return is_blackhole;
 }
 
 void Switchboard::retire() {
   exchange_.retire();
-  act();
+  run();
 }
 
 void Switchboard::on_progress(Attempt attempt, const OutgoingCall::Progress& progress) {
@@ -102,22 +101,11 @@ void Switchboard::on_progress(Attempt attempt, const OutgoingCall::Progress& pro
                  },
              },
              progress);
-  act();
+  run();
 }
 
-// An action may lead back here, and those it causes must not overtake the ones before them.
-void Switchboard::act() {
-  if (std::exchange(acting_, true)) return;
-  for (Actions actions; !(actions = exchange_.take_actions()).empty();) {
-    for (const Action& action : actions) std::visit([&](auto& kind) { perform(kind); }, action);
-  }
-  acting_ = false;
-  const Instant deadline = exchange_.deadline();
-  if (deadline == never) return timer_.cancel();
-  timer_.at(deadline, [this] {
-    exchange_.on_time(Clock::now());
-    act();
-  });
+void Switchboard::perform(Action& action) {
+  std::visit([this](const auto& kind) { perform(kind); }, action);
 }
 
 void Switchboard::perform(const Place& place) {
@@ -185,7 +173,7 @@ void Switchboard::perform(const AskRoot& ask) {
   debug("switchboard: asking the root for rank {}", ask.rank);
   tree_.locate(ask.rank, [this, rank = ask.rank](Tree::Whereabouts found) {
     exchange_.on_root_answer(rank, found, Clock::now());
-    act();
+    run();
   });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/context.h"
+#include "agent/driver.h"
 #include "agent/hosting/ranks.h"
 #include "agent/switchboard/outgoing_call.h"
 #include "agent/tree/tree.h"
@@ -10,7 +11,7 @@
 
 namespace ferry::agent {
 
-class Switchboard {
+class Switchboard final : Driver<protocol::directory::Exchange> {
  public:
   Switchboard(Context& context, Ranks& ranks, Tree& tree);
 
@@ -49,7 +50,7 @@ class Switchboard {
   void take_call(Line line, const Hello& hello, const protocol::directory::Call& call);
   void on_progress(protocol::directory::Attempt attempt, const OutgoingCall::Progress& progress);
 
-  void act();
+  void perform(Action& action) override;
   void perform(const protocol::directory::Place& place);
   void perform(const protocol::directory::HangUp& hang_up);
   void perform(const protocol::directory::HandOver& hand_over);
@@ -65,9 +66,7 @@ class Switchboard {
   Context& context_;
   Ranks& ranks_;
   Tree& tree_;
-  protocol::directory::Exchange exchange_;
-  net::Timer timer_;
-  bool acting_ = false;
+  protocol::directory::Exchange& exchange_ = machine_;
   std::map<protocol::directory::Attempt, OutgoingCall> outgoing_;
   std::map<protocol::directory::Ticket, IncomingCall> incoming_;
   protocol::directory::Ticket last_ticket_ = 0;

@@ -7,10 +7,9 @@ namespace tree = protocol::tree;
 Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec,
                        tree::Identity self, Member::Sampler sampler,
                        std::function<void(const Action&)> handle)
-    : mesh_(mesh),
-      member_(spec, self, std::move(sampler), Clock::now()),
+    : Driver(loop, spec, self, std::move(sampler), Clock::now()),
+      mesh_(mesh),
       handle_(std::move(handle)),
-      tick_(loop),
       dispatch_(loop) {
   const std::weak_ptr alive = alive_;
   mesh.subscribe<tree::Message>(
@@ -21,26 +20,18 @@ Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec
   mesh.on_trouble([this, alive](NodeId node, const Error&) {
     if (!alive.expired()) apply([&](Member& member, Instant now) { member.trouble(node, now); });
   });
-  carry_out();
+  run();
 }
 
-void Membership::carry_out() {
-  for (Action& action : member_.take_actions()) {
-    if (const auto* send = std::get_if<tree::Send>(&action)) {
-      mesh_.send(send->to, net::Topic::tree, send->message);
-    } else if (std::holds_alternative<tree::Signalled>(action)) {
-      handle_(action);
-    } else {
-      undelivered_.push_back(std::move(action));
-    }
+void Membership::perform(Action& action) {
+  if (const auto* send = std::get_if<tree::Send>(&action)) {
+    mesh_.send(send->to, net::Topic::tree, send->message);
+  } else if (std::holds_alternative<tree::Signalled>(action)) {
+    handle_(action);
+  } else {
+    undelivered_.push_back(std::move(action));
+    dispatch_later();
   }
-  if (!undelivered_.empty()) dispatch_later();
-  if (member_.next_tick() >= tick_due_) return;
-  tick_due_ = member_.next_tick();
-  tick_.at(tick_due_, [this] {
-    tick_due_ = never;
-    apply([](Member& member, Instant now) { member.tick(now); });
-  });
 }
 
 void Membership::dispatch_later() {

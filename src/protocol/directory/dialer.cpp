@@ -216,7 +216,7 @@ void Dialer::on_exit(Rank peer, Instant now) {
   fill_slots(now);
 }
 
-void Dialer::on_time(Instant now) {
+void Dialer::tick(Instant now) {
   for (auto next = active_.begin(); next != active_.end();) {
     auto& [key, pursuit] = *next++;
     if (lookup_due_at(pursuit) <= now) look_up(pursuit, now);

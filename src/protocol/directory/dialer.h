@@ -35,7 +35,7 @@ class Dialer {
   // A rank that needs a link to the peer, and has no connection to its node.
   std::optional<Rank> stranded_caller_of(Rank peer) const;
 
-  void on_time(Instant now);
+  void tick(Instant now);
   Instant deadline() const;
 
  private:

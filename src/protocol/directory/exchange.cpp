@@ -22,9 +22,9 @@ void Exchange::learn(const Sighting& sighting, Instant now) {
   reception_.reconsider(sighting.rank);
 }
 
-void Exchange::on_time(Instant now) {
+void Exchange::tick(Instant now) {
   if (deadline() < now - lateness_max) cut_watch_.start_anew();
-  dialer_.on_time(now);
+  dialer_.tick(now);
 }
 
 void Exchange::on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now) {

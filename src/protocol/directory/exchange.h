@@ -21,7 +21,7 @@ class Exchange {
 
   Actions take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return dialer_.deadline(); }  // or `never`
-  void on_time(Instant now);
+  void tick(Instant now);
 
   // ---- This node's ranks.
   void on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now);

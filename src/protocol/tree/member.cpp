@@ -20,14 +20,14 @@ std::vector<Action> Member::take_actions() {
   return std::exchange(state_.actions, {});
 }
 
-Instant Member::next_tick() const {
+Instant Member::deadline() const {
   const bool is_orphan = !state_.parent && state_.now - search_.since() < state_.timing.silence;
   return last_tick_ +
          (root_.is_awaited() || is_orphan ? state_.timing.hurry : state_.timing.heartbeat);
 }
 
 void Member::tick(Instant now) {
-  search_.on_tick(now - next_tick() > 2 * state_.timing.hurry);
+  search_.on_tick(now - deadline() > 2 * state_.timing.hurry);
   last_tick_ = now;
   if (released_) return;
   advance(now);

@@ -27,7 +27,7 @@ class Member {
   Member(const Member&) = delete;
 
   std::vector<Action> take_actions();  // and checks the invariants
-  Instant next_tick() const;
+  Instant deadline() const;
 
   void tick(Instant now);
   void receive(NodeId from, const Message& message, Instant now);

@@ -1,4 +1,4 @@
-"""Stops a move at a precise moment. src/agent/moves/hold_point.h lists the points."""
+"""Stops a move at a precise moment. src/agent/hold_point.h lists the points."""
 
 import json
 

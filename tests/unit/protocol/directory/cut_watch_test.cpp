@@ -73,7 +73,7 @@ TEST_F(Cuts, AnAgentThatHardlyRunsDoesNotJudge) {
   dial();
   for (int round = 0; round < 100; ++round) {
     pass(10s);
-    exchange.on_time(now += 4s);
+    exchange.tick(now += 4s);
   }
   EXPECT_FALSE(stopped);
 }

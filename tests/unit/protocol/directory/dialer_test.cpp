@@ -144,7 +144,7 @@ TEST_F(Dialing, ACrowdOfSlowCallsCostsNoLookupUntilOneIsLeftBehind) {
 
   for (const Place& place : std::span(calls).subspan(1))
     exchange.on_welcome(place.call.serial, 0, now);
-  exchange.on_time(now);
+  exchange.tick(now);
   EXPECT_THAT(receivers_of<Lookup>(exchange.take_actions()), SizeIs(3));
 }
 

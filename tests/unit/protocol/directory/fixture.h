@@ -52,7 +52,7 @@ class ExchangeTest : public testing::Test {
 
   Actions wait(Duration duration) {
     const Instant end = now + duration;
-    while (exchange.deadline() <= end) exchange.on_time(now = exchange.deadline());
+    while (exchange.deadline() <= end) exchange.tick(now = exchange.deadline());
     now = end;
     return exchange.take_actions();
   }

@@ -46,7 +46,7 @@ void World::apply(NodeId node, const std::function<void(Member&, Instant)>& even
   if (!self.member) return;
   if (self.paused) return self.deferred.push_back([=, this] { apply(node, event); });
   event(*self.member, now_);
-  const Instant due = self.member->next_tick();
+  const Instant due = self.member->deadline();
   for (const Action& action : self.member->take_actions()) carry_out(node, action);
   if (due >= self.tick_due) return;
   self.tick_due = due;
