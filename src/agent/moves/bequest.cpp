@@ -1,6 +1,7 @@
 #include "agent/moves/bequest.h"
 
 #include "net/bulk_stream.h"
+#include "protocol/drain/handover.h"
 
 namespace ferry::agent {
 namespace {
@@ -8,19 +9,6 @@ namespace {
 constexpr Duration dial_timeout = 2s;
 constexpr Duration parley_timeout = 30s;
 constexpr Duration pause_after_failure = 200ms;
-
-// Only nodes that run ranks, since a spare must stay free to fail.
-std::vector<NodeId> find_heirs(const std::vector<protocol::NodeView>& nodes, NodeId self) {
-  std::vector<NodeId> heirs;
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    const auto& [report, in_touch] = nodes[node];
-    const bool busy = !std::ranges::all_of(report.ranks, &protocol::RankReport::exited);
-    if (node != self && in_touch && busy && report.cordon == protocol::Cordon::open) {
-      heirs.push_back(node);
-    }
-  }
-  return heirs;
-}
 
 }  // namespace
 
@@ -47,10 +35,9 @@ Bequest::~Bequest() {
 
 void Bequest::choose_heir(const std::vector<protocol::NodeView>& nodes, std::uint32_t attempt) {
   const Context& context = site_.context;
-  const std::vector<NodeId> heirs = find_heirs(nodes, context.self);
-  if (heirs.empty()) return finish(false);
-  const NodeId heir = heirs[(context.self + attempt) % heirs.size()];
-  dial_ = net::open_stream(context.loop, context.spec.nodes.at(heir).address, context.credentials,
+  const auto host = protocol::drain::choose_exited_rank_host(nodes, context.self, attempt);
+  if (!host) return finish(false);
+  dial_ = net::open_stream(context.loop, context.spec.nodes.at(*host).address, context.credentials,
                            context.self, bequest_ticket, dial_timeout, [this](auto stream) {
                              stream ? send(std::move(*stream)) : finish(false);
                            });

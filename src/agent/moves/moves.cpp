@@ -28,13 +28,13 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, Switchb
 void Moves::advance() {
   std::erase_if(incoming_, [](const auto& entry) { return entry.second.finished(); });
   inheritances_.remove_if([](const Inheritance& inheritance) { return inheritance.finished(); });
-  errands_.remove_if([](Errand& errand) { return errand.advance(); });
-  if (std::ranges::none_of(errands_, &Errand::called_off)) {
+  tasks_.remove_if([](DrainDriver& task) { return task.advance(); });
+  if (std::ranges::none_of(tasks_, &DrainDriver::cancelled)) {
     for (const Caller& caller : std::exchange(cancellers_, {})) answer_when_root_knows(caller);
   }
   std::uint64_t lowest_cap = 0;
-  for (const Errand& errand : errands_) {
-    const std::uint64_t cap = errand.bytes_per_second();
+  for (const DrainDriver& task : tasks_) {
+    const std::uint64_t cap = task.bytes_per_second();
     if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
   }
   site_.throttle->set_rate(lowest_cap);
@@ -49,7 +49,7 @@ bool Moves::is_busy() const {
 void Moves::end() {
   ended_ = true;
   LeftCopies::rename(site_.left_copies.take_all());
-  for (Errand& errand : errands_) errand.call_off("the job is ending");
+  for (DrainDriver& task : tasks_) task.cancel("the job is ending");
   for (auto& [id, incoming] : incoming_) incoming.concede("the job is ending");
 }
 
@@ -145,7 +145,7 @@ void Moves::on_rank_change(Rank rank) {
 
 void Moves::describe(protocol::NodeReport& report) const {
   report.cordon = site_.cordon;
-  report.drain_under_way = std::ranges::any_of(errands_, &Errand::is_drain);
+  report.drain_under_way = std::ranges::any_of(tasks_, &DrainDriver::is_drain);
   report.free_slots = bookings_.free_slots();
   report.free_memory_bytes = bookings_.free_memory_bytes();
   for (const auto& [rank, outgoing] : site_.leaving) {

@@ -1,7 +1,7 @@
 // Drains and moves, in each of a node's three parts: source, destination and witness.
 #pragma once
 
-#include "agent/moves/errand.h"
+#include "agent/moves/drain_driver.h"
 
 namespace ferry::agent {
 
@@ -12,7 +12,7 @@ class Moves {
 
   // Starts a drain that no command waits for, or joins the one under way. `on_end` must not call
   // back into this class.
-  void drain_unasked(const move::Terms& terms, Errand::OnEnd on_end);
+  void drain_unasked(const move::Terms& terms, DrainDriver::OnEnd on_end);
 
   void cordon();
   bool is_open() const { return site_.cordon == protocol::Cordon::open; }
@@ -48,7 +48,7 @@ class Moves {
   std::shared_ptr<Client> find_client(move::OrderId id) const;
   std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
   void reopen(const std::string& cause);
-  Errand& drain(const move::Terms& terms, bool unasked);
+  DrainDriver& drain(const move::Terms& terms, bool unasked);
   void answer_when_root_knows(Caller caller);
   void answer_when_root_knows(Caller caller, Instant limit);
   void advance();
@@ -59,8 +59,8 @@ class Moves {
   LateSignalReceiver late_signals_{site_};
   std::map<move::MoveId, Incoming> incoming_;
   std::list<Inheritance> inheritances_;
-  Handover handover_;
-  std::list<Errand> errands_;
+  HandoverDriver handover_;
+  std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest
   std::vector<Caller> cancellers_;
   bool ended_ = false;

@@ -55,16 +55,16 @@ void Moves::cordon() {
 }
 
 void Moves::obey(Caller caller, const move::UndrainOrder&) {
-  for (Errand& errand : errands_) {
-    if (errand.is_drain()) errand.call_off("called off by `ferry undrain`");
+  for (DrainDriver& task : tasks_) {
+    if (task.is_drain()) task.cancel("called off by `ferry undrain`");
   }
   reopen("ferry undrain");
   answer_when_root_knows(caller);
 }
 
 void Moves::obey(Caller caller, const move::CancelOrder&) {
-  for (Errand& errand : errands_) {
-    if (!errand.is_drain() || !is_drained()) errand.call_off("called off by `ferry cancel`");
+  for (DrainDriver& task : tasks_) {
+    if (!task.is_drain() || !is_drained()) task.cancel("called off by `ferry cancel`");
   }
   if (!is_drained()) reopen("ferry cancel");
   cancellers_.push_back(std::move(caller));
@@ -108,7 +108,7 @@ std::shared_ptr<Client> Moves::add_client(move::OrderId id, const Caller& caller
 
 void Moves::obey(Caller caller, const move::DrainOrder& order) {
   if (order.terms.dry_run) {
-    return errands_.emplace_back(site_, std::nullopt, nullptr, order.terms)
+    return tasks_.emplace_back(site_, handover_, std::nullopt, order.terms)
         .add_client(std::make_shared<Client>(Client{.callers = {caller}}));
   }
   const auto known = find_client(order.id);
@@ -121,30 +121,30 @@ void Moves::obey(Caller caller, const move::DrainOrder& order) {
   known->welcome_back(caller);
 }
 
-void Moves::drain_unasked(const move::Terms& terms, Errand::OnEnd on_end) {
+void Moves::drain_unasked(const move::Terms& terms, DrainDriver::OnEnd on_end) {
   const std::string objection = find_objection(move::DrainOrder{terms});
   objection.empty() ? drain(terms, true).add_listener(std::move(on_end)) : on_end(objection);
 }
 
-Errand& Moves::drain(const move::Terms& terms, bool unasked) {
+DrainDriver& Moves::drain(const move::Terms& terms, bool unasked) {
   cordon();
-  auto errand = std::ranges::find_if(
-      errands_, [](const Errand& known) { return known.is_drain() && !known.called_off(); });
-  if (errand == errands_.end()) {
+  auto task = std::ranges::find_if(
+      tasks_, [](const DrainDriver& known) { return known.is_drain() && !known.cancelled(); });
+  if (task == tasks_.end()) {
     if (!is_drained()) site_.tree.record(Note{Note::Kind::draining, terms.cause, unasked});
-    errand = errands_.emplace(errand, site_, std::nullopt, &handover_, terms);
+    task = tasks_.emplace(task, site_, handover_, std::nullopt, terms);
   }
-  errand->amend(terms);
+  task->amend(terms);
   site_.on_change();
-  return *errand;
+  return *task;
 }
 
 void Moves::obey(Caller caller, const move::MoveOrder& order) {
   if (const auto known = find_client(order.id)) return known->welcome_back(caller);
   if (order.terms.only != std::vector{site_.context.self}) {
-    Errand& errand = errands_.emplace_back(site_, order.ranks, nullptr, order.terms);
-    errand.add_client(add_client(order.id, caller));
-    return errand.start_moves(order.survey);
+    DrainDriver& task = tasks_.emplace_back(site_, handover_, order.ranks, order.terms);
+    task.add_client(add_client(order.id, caller));
+    return task.on_survey(order.survey);
   }
   move::Completion completion{.elsewhere = order.ranks};
   std::erase_if(completion.elsewhere,

@@ -1,0 +1,56 @@
+// Carries out what a drain::DrainTask decides. It lives in the agent, so it outlasts its command.
+#pragma once
+
+#include <list>
+
+#include "agent/moves/client.h"
+#include "agent/moves/handover_driver.h"
+#include "agent/moves/outgoing.h"
+#include "protocol/drain/task.h"
+
+namespace ferry::agent {
+
+class DrainDriver {
+ public:
+  using OnEnd = std::function<void(const std::string& failure)>;
+
+  DrainDriver(Site& site, HandoverDriver& handover, std::optional<std::vector<Rank>> ranks,
+              const move::Terms& options);
+
+  void add_client(std::shared_ptr<Client> client);
+  void add_listener(OnEnd on_end) { listeners_.push_back(std::move(on_end)); }
+  void amend(const move::Terms& options);
+  void cancel(const std::string& reason);
+  void on_survey(const move::Survey& survey);
+  bool advance();  // true once it is over, and its clients have been told
+
+  bool is_drain() const { return task_.is_drain(); }
+  bool cancelled() const { return task_.cancelled(); }
+  std::uint64_t bytes_per_second() const { return task_.bytes_per_second(); }
+
+ private:
+  drain::NodeState sample() const;
+  void perform_actions();
+  void await_deadline();
+  void act(drain::RequestSurvey);
+  void act(drain::StartMove& start);
+  void act(drain::SteerMove steer);
+  void act(const drain::AbortMove& abort);
+  void act(drain::RenewForkGate gate);
+  void act(const drain::RecordOutcome& record) { site_.tree.record(record.outcome); }
+  void act(const drain::ReportProgress& report);
+  void act(drain::AdvanceHandover);
+  void act(const drain::Log& log);
+  void act(const drain::Complete& complete);
+
+  Site& site_;
+  HandoverDriver& handover_;
+  drain::DrainTask task_;
+  std::vector<std::shared_ptr<Client>> clients_;
+  std::vector<OnEnd> listeners_;
+  std::list<Outgoing> moves_;
+  std::shared_ptr<DrainDriver*> alive_ = std::make_shared<DrainDriver*>(this);
+  net::Timer timer_;
+};
+
+}  // namespace ferry::agent

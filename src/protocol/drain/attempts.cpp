@@ -1,0 +1,159 @@
+// Which ranks of a DrainTask go where, and what follows a failed attempt.
+#include <algorithm>
+
+#include "base/check.h"
+#include "protocol/drain/task.h"
+#include "protocol/move/placement.h"
+
+namespace ferry::protocol::drain {
+
+using move::Ending;
+using move::Remedy;
+
+constexpr std::uint32_t attempts_max = 24;
+constexpr std::uint32_t aborts_max = 4;  // each has stalled the job
+
+// Any obstacle may pass soon: a name lookup opens a socket for a moment. An order with a timeout
+// waits for a transient obstacle until that timeout.
+constexpr std::uint32_t backoffs_max = 4;
+constexpr Duration first_backoff = 100ms;
+constexpr Duration transient_retry_interval = 200ms;
+
+// A survey can be a heartbeat old, and a node that has just started may be missing from it.
+constexpr std::uint32_t surveys_without_room_max = 10;
+
+// A node that is in touch hears a heartbeat, or the reply to its own, every second.
+constexpr Duration cut_off_after = 2s;
+
+void DrainTask::on_survey(const move::Survey& survey, const NodeState& node, Instant now) {
+  if (cancelled()) return;
+  surveying_ = false;
+  uncharged_messages_ += survey.messages;
+  if (survey.nodes.size() != spec_.node_count()) return;
+  std::vector<move::Traveller> ranks;
+  for (const Rank rank : startable(node, now))
+    ranks.push_back({rank, node.memory_bytes(rank), attempts_[rank].excluded});
+  const auto chosen = move::place(ranks, self_, survey.nodes, options_.only);
+  for (move::Traveller& rank : ranks) rank.memory_bytes = 0;
+  const auto slots = move::place(ranks, self_, survey.nodes, options_.only);
+
+  for (std::size_t index = 0; index < ranks.size(); ++index) {
+    const Rank rank = ranks[index].rank;
+    if (!chosen[index] && !node.sees_every_rank) {
+      // This may be the wrong side of a partition. That heals, or else the job stops.
+      attempts_[rank].next_at = now + tick_interval;
+      continue;
+    }
+    const auto to = chosen[index] ? chosen[index] : fallback_destination(rank, survey.nodes);
+    to ? start_move(node.running.at(rank), *to, survey.nodes)
+       : lack_room(rank, slots[index].has_value(), node, now);
+  }
+}
+
+// A node that the user named is asked even if the survey speaks against it, and gives its reason.
+// With none named, a node will do that is still booked for this rank, by an attempt whose end it
+// has missed: that booking yields to a new one.
+std::optional<NodeId> DrainTask::fallback_destination(Rank rank,
+                                                      std::span<const NodeView> nodes) const {
+  const std::set<NodeId>& excluded = attempts_.at(rank).excluded;
+  for (const NodeId node : options_.only) {
+    if (!excluded.contains(node)) return node;
+  }
+  if (!options_.only.empty()) return std::nullopt;
+  for (const NodeView& view : nodes) {
+    const NodeId node = view.report.node;
+    const bool booked = std::ranges::any_of(view.report.moves, [&](const MoveReport& move) {
+      return move.rank == rank && move.destination == node;
+    });
+    if (booked && view.in_touch && !excluded.contains(node)) return node;
+  }
+  return std::nullopt;
+}
+
+void DrainTask::start_move(const RankReport& rank, NodeId destination,
+                           std::span<const NodeView> nodes) {
+  FERRY_CHECK(std::ranges::count(moving_, rank.rank) == 0);
+  std::vector<NodeId> witnesses = move::choose_witnesses(rank.rank, self_, destination, nodes);
+  // A node that has just failed as a destination may be dead, though the survey still lists it.
+  std::ranges::partition(
+      witnesses, [&](NodeId node) { return !attempts_[rank.rank].excluded.contains(node); });
+  moving_.push_back(rank.rank);
+  actions_.emplace_back(StartMove{
+      {{}, rank.rank, {self_, rank.epoch}, destination, std::move(witnesses), options_.dry_run},
+      options_.accepted,
+      fence::roster_of(nodes)});
+}
+
+void DrainTask::lack_room(Rank rank, bool has_slot, const NodeState& node, Instant now) {
+  Attempts& attempts = attempts_[rank];
+  attempts.next_at = now + tick_interval;
+  if (++attempts.surveys_without_room < surveys_without_room_max) return;
+  if (attempts.count > 0) {
+    attempts.closed_at = now;
+    return log("rank {}: giving up, as no other destination has room", rank);
+  }
+  // The source as its own destination stands for none.
+  move::Outcome refusal{rank, self_, self_, node.running.at(rank).epoch};
+  refusal.reason =
+      has_slot ? fmt::format("too little memory: no node with a free slot has the {} MiB it needs",
+                             node.memory_bytes(rank) / mebibyte)
+               : "no room: no other node has a free slot; undrain one, or start with more --spares";
+  end_attempt(std::move(refusal), now);
+}
+
+void DrainTask::on_move_ended(move::Outcome outcome, bool found_child, Instant heard_at,
+                              Instant now) {
+  const std::size_t ended = std::erase(moving_, outcome.rank);
+  FERRY_CHECK(ended == 1);
+  attempts_[outcome.rank].forks = found_child;
+  // A node that hears from nobody has learned nothing about the destination.
+  const bool cut_off = now - heard_at > cut_off_after;
+  if (cut_off && outcome.remedy == Remedy::try_elsewhere) outcome.remedy = Remedy::try_later;
+  end_attempt(std::move(outcome), now);
+}
+
+void DrainTask::end_attempt(move::Outcome outcome, Instant now) {
+  const bool again = plan_retry(outcome, now);
+  Attempts& attempts = attempts_[outcome.rank];
+  if (!again) attempts.closed_at = now;
+  if (!outcome.reason.empty()) {
+    const double delay = to_seconds(std::max(attempts.next_at, now) - now);
+    log("rank {}: {} in its {} phase: {}; {}", outcome.rank, name_of(outcome.ending),
+        name_of(outcome.last_phase), outcome.reason,
+        again ? fmt::format("retrying in {:g} s", delay) : "giving up");
+  }
+  uncharged_messages_ += outcome.control_messages;
+  attempts.postponed.reset();
+  if (again && postpones(outcome.remedy) && outcome.ending == Ending::refused) {
+    attempts.postponed = std::move(outcome);
+  } else {
+    publish(std::move(outcome));
+  }
+}
+
+bool DrainTask::plan_retry(const move::Outcome& outcome, Instant now) {
+  Attempts& attempts = attempts_[outcome.rank];
+  const bool waits = outcome.remedy == Remedy::wait && due_ != never;
+  attempts.count += waits ? 0 : 1;
+  attempts.aborts += outcome.ending == Ending::aborted ? 1 : 0;
+  attempts.last_reason = outcome.reason;
+  if (outcome.remedy == Remedy::try_elsewhere) attempts.excluded.insert(outcome.destination);
+  if (waits) {
+    attempts.next_at = now + transient_retry_interval;
+  } else if (postpones(outcome.remedy)) {
+    if (attempts.backoffs == backoffs_max) return false;
+    attempts.next_at = now + first_backoff * (1 << attempts.backoffs++);
+  }
+  const bool nowhere_else = !options_.only.empty() && !fallback_destination(outcome.rank, {});
+  return outcome.remedy != Remedy::none && !nowhere_else && !cancelled() &&
+         attempts.count < attempts_max && attempts.aborts < aborts_max;
+}
+
+void DrainTask::publish(move::Outcome outcome) {
+  outcome.cause = options_.cause;
+  outcome.control_messages = std::exchange(uncharged_messages_, 0);
+  if (!options_.dry_run) actions_.emplace_back(RecordOutcome{outcome});
+  outcomes_.push_back(std::move(outcome));
+}
+
+}  // namespace ferry::protocol::drain

@@ -1,0 +1,96 @@
+// Whether a DrainTask is over, and what it tells those who wait for it.
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/hostlist.h"
+#include "protocol/drain/task.h"
+
+namespace ferry::protocol::drain {
+
+using move::Ending;
+
+constexpr Duration exit_timeout = 5s;  // for a rank that has freed its memory to be seen exiting
+
+void DrainTask::complete_if_due(const NodeState& node, Instant now) {
+  if (cancelled()) return complete(node);
+  obstacle_ = find_obstacle(node, now);
+  if (!obstacle_.empty()) return;
+  if (!is_drain() || !find_failure(node).empty()) return complete(node);
+  actions_.emplace_back(AdvanceHandover{});
+}
+
+void DrainTask::on_handover(std::string waiting_for, const NodeState& node) {
+  obstacle_ = std::move(waiting_for);
+  if (obstacle_.empty()) complete(node);
+}
+
+// With no move of its own under way: what the task still waits for, the handover aside.
+std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
+  if (surveying_) return "the root of the job to answer";
+  for (const Rank rank : remaining(node)) {
+    if (node.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
+    if (attempts_.contains(rank) && attempts_.at(rank).postponed)
+      return fmt::format("rank {}: {}", rank, attempts_.at(rank).last_reason);
+    const bool starting = node.running.at(rank).stage == RankStage::started;
+    if (!starting && !node.sees_every_rank) return "nodes that are out of touch";
+    return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
+  }
+  if (!is_drain()) return "";
+  // These were given up, but that is no failure of the drain if the rank was on its way out.
+  for (const Rank rank : wanted(node)) {
+    const Duration since = now - *attempts_.at(rank).closed_at;
+    if ((since < tick_interval && node.running.at(rank).stage == RankStage::finalized) ||
+        (since < exit_timeout && node.memory_bytes(rank) == 0))
+      return fmt::format("rank {} to exit", rank);
+  }
+  return "";
+}
+
+std::string DrainTask::find_failure(const NodeState& node) const {
+  for (const move::Outcome& outcome : outcomes_) {
+    if (outcome.ending != Ending::committed || outcome.arrived()) continue;
+    return fmt::format("rank {}: {}", outcome.rank, outcome.reason);
+  }
+  std::vector<Rank> stuck = remaining(node);
+  for (const auto& [rank, attempts] : attempts_) {
+    if (!attempts.last_reason.empty() && node.running.contains(rank)) stuck.push_back(rank);
+  }
+  if (stuck.empty()) return "";
+  const bool one = std::ranges::count(stuck, stuck.front()) == std::ssize(stuck);
+  return fmt::format("{} {} still {} on {}", one ? "rank" : "ranks", compress_ranges(stuck),
+                     one ? "runs" : "run", spec_.nodes[self_].name);
+}
+
+void DrainTask::complete(const NodeState& node) {
+  FERRY_CHECK(!done_ && moving_.empty());
+  done_ = true;
+  for (const auto& [rank, attempts] : attempts_) {
+    if (attempts.postponed && node.running.contains(rank)) publish(*attempts.postponed);
+  }
+  move::Completion completion{find_failure(node), outcomes_};
+  if (cancelled() && (is_drain() || !completion.failure.empty())) {
+    completion.failure =
+        fmt::format("{}{}{}", cancel_reason_, obstacle_.empty() ? "" : ", waiting for " + obstacle_,
+                    completion.failure.empty() ? "" : "; " + completion.failure);
+  }
+  for (const Rank rank : ranks_.value_or(std::vector<Rank>())) {
+    const bool left = std::ranges::any_of(outcomes_, [&](const move::Outcome& outcome) {
+      return outcome.rank == rank && outcome.ending == Ending::committed;
+    });
+    if (!left && !node.running.contains(rank)) completion.elsewhere.push_back(rank);
+  }
+  std::string summary = summarize(completion.failure, node);
+  log("{}", summary.empty() ? "done" : "failed: " + summary);
+  actions_.emplace_back(Complete{std::move(completion), std::move(summary)});
+}
+
+std::string DrainTask::summarize(const std::string& failure, const NodeState& node) const {
+  if (failure.empty() || cancelled()) return failure;
+  for (const auto& [rank, attempts] : attempts_) {
+    if (!attempts.last_reason.empty() && node.running.contains(rank))
+      return fmt::format("{}; rank {} did not move: {}", failure, rank, attempts.last_reason);
+  }
+  return failure;
+}
+
+}  // namespace ferry::protocol::drain

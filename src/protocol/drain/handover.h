@@ -1,0 +1,57 @@
+// The end of a drain: with its ranks gone, the node gives up every other duty.
+// A node has one Handover, which outlives its drains.
+#pragma once
+
+#include <span>
+
+#include "protocol/report.h"
+
+namespace ferry::protocol::drain {
+
+// What other nodes may still need from this one.
+struct Duties {
+  struct Arrival {  // a move to this node whose rank does not run here yet
+    Rank rank = 0;
+    std::string source;
+    MovePhase phase = MovePhase::prepare;
+  };
+
+  std::optional<Rank> leaving;  // the lowest that has a move from this node
+  std::vector<Arrival> arrivals;
+  bool witnesses_a_vote = false;
+  bool close_to_verdict = false;   // as in tree::Member
+  std::vector<RankReport> exited;  // all the ranks that are left here
+  bool sending_exited_rank = false;
+};
+
+class Handover {
+ public:
+  struct SendExitedRank {  // Duties::sending_exited_rank until it has succeeded or failed
+    Rank rank = 0;
+    std::uint32_t attempt = 0;
+  };
+  struct Decision {
+    std::string waiting_for;  // empty once the node may lose power
+    std::optional<SendExitedRank> send;
+    bool retire = false;  // on_left_tree(): mark the node drained, leave the directory and the tree
+  };
+
+  Decision advance(const Duties& duties);
+  void on_left_tree();
+  [[nodiscard]] bool undo();  // true if the node has retired, and must rejoin
+  bool has_duties() const { return step_ == Step::serving; }
+
+ private:
+  enum class Step : std::uint8_t { serving, leaving_tree, done };
+
+  // Leaves `serving` only with no duty left, and with Decision::retire. Only undo() takes it back.
+  Step step_ = Step::serving;
+  std::uint32_t sends_ = 0;  // only grows, so that each attempt turns to the next node
+};
+
+// Who is asked to take over an exited rank: a node that runs ranks, as a spare must be free to
+// fail.
+std::optional<NodeId> choose_exited_rank_host(std::span<const NodeView> nodes, NodeId self,
+                                              std::uint32_t attempt);
+
+}  // namespace ferry::protocol::drain

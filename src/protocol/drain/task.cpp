@@ -1,0 +1,116 @@
+#include "protocol/drain/task.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace ferry::protocol::drain {
+
+constexpr Duration fork_gate_lease = 1s;  // renewed at every tick
+
+DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
+                     const move::Terms& options, Instant now)
+    : spec_(spec),
+      self_(self),
+      ranks_(std::move(ranks)),
+      options_{.dry_run = options.dry_run, .cause = options.cause, .accepted = spec.accepted},
+      next_tick_(now + tick_interval) {
+  amend(options, now);
+}
+
+void DrainTask::amend(const move::Terms& options, Instant now) {
+  if (!options.only.empty()) options_.only = options.only;
+  if (options.bytes_per_second > 0) options_.bytes_per_second = options.bytes_per_second;
+  for (const std::string& loss : options.accepted) {
+    if (std::ranges::count(options_.accepted, loss) == 0) options_.accepted.push_back(loss);
+  }
+  if (!options.timeout) return;
+  options_.timeout = options.timeout;
+  due_ = now + *options.timeout;
+}
+
+void DrainTask::cancel(const std::string& reason) {
+  if (cancelled()) return;
+  cancel_reason_ = reason;
+  surveying_ = false;
+  log("{}", reason);
+  for (const Rank rank : moving_) actions_.emplace_back(AbortMove{rank, reason});
+}
+
+void DrainTask::advance(const NodeState& node, Instant now) {
+  FERRY_CHECK(!done_);
+  if (!cancelled() && !surveying_ && !startable(node, now).empty()) {
+    surveying_ = true;
+    actions_.emplace_back(RequestSurvey{});
+  }
+  if (!cancelled() && !surveying_) freeze_together(node);
+  moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
+}
+
+void DrainTask::tick(const NodeState& node, Instant now) {
+  if (now >= due_) cancel(fmt::format("timed out after {:g} s", to_seconds(*options_.timeout)));
+  if (now < next_tick_) return;
+  next_tick_ = now + tick_interval;
+  oversee_precopies(node, now);
+  if (!cancelled()) renew_fork_gates(node);
+  actions_.emplace_back(ReportProgress{obstacle_});
+  if (std::exchange(logged_obstacle_, obstacle_) != obstacle_ && !obstacle_.empty())
+    log("waiting for {}", obstacle_);
+}
+
+std::vector<Rank> DrainTask::wanted(const NodeState& node) const {
+  std::vector<Rank> ranks;
+  for (const auto& [rank, report] : node.running) {
+    if (!ranks_ || std::ranges::count(*ranks_, rank) > 0) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+std::vector<Rank> DrainTask::remaining(const NodeState& node) const {
+  std::vector<Rank> ranks = wanted(node);
+  std::erase_if(
+      ranks, [&](Rank rank) { return attempts_.contains(rank) && attempts_.at(rank).closed_at; });
+  return ranks;
+}
+
+std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
+  std::vector<Rank> ranks = remaining(node);
+  std::erase_if(ranks, [&](Rank rank) {
+    return node.leaving.contains(rank) || node.running.at(rank).stage == RankStage::started ||
+           (attempts_.contains(rank) && now < attempts_.at(rank).next_at);
+  });
+  return ranks;
+}
+
+// A rank that was found with a child must not start the next one before it is frozen.
+void DrainTask::renew_fork_gates(const NodeState& node) {
+  for (const Rank rank : remaining(node)) {
+    const bool flushed = node.leaving.contains(rank) && node.leaving.at(rank).flushed;
+    if (!flushed && attempts_.contains(rank) && attempts_.at(rank).forks)
+      actions_.emplace_back(RenewForkGate{rank, fork_gate_lease});
+  }
+}
+
+// The job should stall once: all give up pre-copy together, and none freezes during another's.
+void DrainTask::oversee_precopies(const NodeState& node, Instant now) {
+  using enum SteerMove::Kind;
+  std::vector<move::PrecopyState> states;
+  for (const Rank rank : moving_) {
+    if (const auto& state = node.leaving.at(rank).precopy) states.push_back(*state);
+  }
+  const auto precopying = [&](Rank rank) { return node.leaving.at(rank).precopying; };
+  if (states.empty() || std::ranges::none_of(moving_, precopying)) return;
+  const auto kind = move::has_time_to_precopy(states, now, due_) ? keep_waiting : cut_precopy_short;
+  for (const Rank rank : moving_) actions_.emplace_back(SteerMove{rank, kind});
+}
+
+void DrainTask::freeze_together(const NodeState& node) {
+  const auto preparing = [&](Rank rank) { return node.leaving.at(rank).preparing; };
+  if (std::ranges::any_of(moving_, preparing)) return;
+  for (const Rank rank : moving_) {
+    if (node.leaving.at(rank).can_freeze)
+      actions_.emplace_back(SteerMove{rank, SteerMove::Kind::freeze});
+  }
+}
+
+}  // namespace ferry::protocol::drain

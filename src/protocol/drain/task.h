@@ -1,0 +1,171 @@
+// One order to take ranks off a node (a drain, a move or a dry run), from its first survey to its
+// last attempt. It places the ranks, starts their moves, lets them freeze together, and retries.
+//
+// Its driver calls take_actions() after every event and performs them in order. It calls tick() at
+// deadline(), and advance() after every other event and whenever the NodeState may have changed.
+//
+// task.cpp  events, and moves under way    attempts.cpp  placement, retries    completion.cpp  the
+// end
+#pragma once
+
+#include <fmt/core.h>
+
+#include <functional>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "protocol/fence/polls.h"
+#include "protocol/job_spec.h"
+#include "protocol/move/orders.h"
+#include "protocol/move/precopy_time.h"
+#include "protocol/move/source.h"
+
+namespace ferry::protocol::drain {
+
+// What the driver sees of its node at the time of an event.
+struct NodeState {
+  struct Move {
+    bool preparing = false;   // as in move::Source
+    bool precopying = false;  // implies preparing
+    bool can_freeze = false;  // prepared, and its driver is idle
+    bool flushed = false;
+    std::optional<move::PrecopyState> precopy;  // from the pre-copy's start until the flush
+  };
+
+  std::map<Rank, RankReport> running;               // the ranks here that have not exited
+  std::map<Rank, Move> leaving;                     // the moves of every task of this node
+  bool sees_every_rank = true;                      // false on either side of a partition
+  std::function<std::uint64_t(Rank)> memory_bytes;  // of a running rank; 0 once it is exiting
+};
+
+// Each action names the event that answers it, if one does.
+struct RequestSurvey {};    // on_survey()
+struct StartMove {          // on_move_ended(); until then the rank is in NodeState::leaving
+  move::Source::Plan plan;  // the driver adds the id and impatient_until
+  std::vector<std::string> accepted;
+  fence::Roster roster;
+};
+struct SteerMove {
+  enum class Kind : std::uint8_t { keep_waiting, cut_precopy_short, freeze };
+  Rank rank = 0;
+  Kind kind = Kind::keep_waiting;
+};
+struct AbortMove {
+  Rank rank = 0;
+  std::string reason;
+};
+struct RenewForkGate {
+  Rank rank = 0;
+  Duration lease{};
+};
+struct RecordOutcome {  // in the job's history
+  move::Outcome outcome;
+};
+struct ReportProgress {
+  std::string waiting_for;
+};
+struct AdvanceHandover {};  // on_handover(), before any other event
+struct Log {
+  std::string line;
+};
+struct Complete {  // once, last
+  move::Completion completion;
+  std::string summary;  // the failure, with one rank's reason for those who get no outcomes
+};
+using Action = std::variant<RequestSurvey, StartMove, SteerMove, AbortMove, RenewForkGate,
+                            RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete>;
+
+class DrainTask {
+ public:
+  static constexpr Duration tick_interval = 200ms;
+
+  // With no `ranks` it takes all that are here, and is a drain unless it is a dry run. `spec` must
+  // outlive the task.
+  DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
+            const move::Terms& options, Instant now);
+
+  void amend(const move::Terms& options, Instant now);  // what they leave open stays as it was
+  void cancel(const std::string& reason);
+  void advance(const NodeState& node, Instant now);
+  void tick(const NodeState& node, Instant now);
+  void on_survey(const move::Survey& survey, const NodeState& node, Instant now);  // asked or not
+  // `heard_at` is when this node last heard from any other.
+  void on_move_ended(move::Outcome outcome, bool found_child, Instant heard_at, Instant now);
+  void on_handover(std::string waiting_for, const NodeState& node);  // empty: it is complete
+
+  std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
+  Instant deadline() const { return cancelled() ? next_tick_ : std::min(next_tick_, due_); }
+  bool is_drain() const { return !ranks_ && !options_.dry_run; }
+  bool cancelled() const { return !cancel_reason_.empty(); }
+  bool done() const { return done_; }
+  std::uint64_t bytes_per_second() const { return options_.bytes_per_second; }
+
+ private:
+  // What has been tried for one rank. The counters only grow, and each has a limit in attempts.cpp.
+  struct Attempts {
+    std::set<NodeId> excluded;   // have failed as its destination, and are never chosen again
+    std::uint32_t count = 0;     // of ended attempts, less the waits of an order with a timeout
+    std::uint32_t aborts = 0;    // attempts that have stalled the job
+    std::uint32_t backoffs = 0;  // each twice as long as the one before
+    std::uint32_t surveys_without_room = 0;
+    Instant next_at;          // no attempt starts earlier
+    std::string last_reason;  // empty unless the last attempt failed
+    // The last attempt, if it was a refusal that is to be retried. It is not in outcomes_, and
+    // gets there only if the task ends first.
+    std::optional<move::Outcome> postponed;
+    bool forks = false;                // the last attempt found a child process
+    std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows
+  };
+
+  // task.cpp
+  std::vector<Rank> wanted(const NodeState& node) const;     // of the order, and running here
+  std::vector<Rank> remaining(const NodeState& node) const;  // wanted, and not closed
+  std::vector<Rank> startable(const NodeState& node, Instant now) const;
+  void oversee_precopies(const NodeState& node, Instant now);
+  void renew_fork_gates(const NodeState& node);
+  void freeze_together(const NodeState& node);
+  template <class... Args>
+  void log(fmt::format_string<Args...> format, Args&&... args) {
+    actions_.emplace_back(Log{fmt::format(format, std::forward<Args>(args)...)});
+  }
+
+  // attempts.cpp
+  void start_move(const RankReport& rank, NodeId destination, std::span<const NodeView> nodes);
+  std::optional<NodeId> fallback_destination(Rank rank, std::span<const NodeView> nodes) const;
+  void lack_room(Rank rank, bool has_slot, const NodeState& node, Instant now);
+  void end_attempt(move::Outcome outcome, Instant now);
+  bool plan_retry(const move::Outcome& outcome, Instant now);
+  void publish(move::Outcome outcome);
+
+  // completion.cpp
+  void complete_if_due(const NodeState& node, Instant now);
+  std::string find_obstacle(const NodeState& node, Instant now) const;
+  std::string find_failure(const NodeState& node) const;
+  void complete(const NodeState& node);
+  std::string summarize(const std::string& failure, const NodeState& node) const;
+
+  const JobSpec& spec_;
+  const NodeId self_;
+  const std::optional<std::vector<Rank>> ranks_;
+  move::Terms options_;  // dry_run and cause never change; `accepted` includes the spec's
+  Instant due_ = never;  // when options_.timeout ends; never exactly if there is none
+  Instant next_tick_;    // at most tick_interval ahead
+  // Has every rank for which a survey was used. Entries are never removed.
+  std::map<Rank, Attempts> attempts_;
+  // Started and not ended, oldest first. Each is in NodeState::leaving, once, and is not closed.
+  std::vector<Rank> moving_;
+  std::vector<move::Outcome> outcomes_;   // in the order of their ends; only grows
+  std::uint32_t uncharged_messages_ = 0;  // of surveys and retries; the next outcome counts them
+  // A RequestSurvey is unanswered. No second one is sent, and no move freezes, as the answer may
+  // start more. False once cancelled.
+  bool surveying_ = false;
+  // What the last advance() waited for; empty if for moves. A cancellation keeps it, to report it.
+  std::string obstacle_;
+  std::string logged_obstacle_;  // obstacle_ as of the last tick
+  std::string cancel_reason_;    // set once; no move starts or is told to freeze afterwards
+  bool done_ = false;  // Complete has been issued; moving_ is empty, and no event may follow
+  std::vector<Action> actions_;
+};
+
+}  // namespace ferry::protocol::drain
