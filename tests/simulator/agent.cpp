@@ -45,6 +45,7 @@ void Agent::deliver(NodeId from, std::shared_ptr<const Packet> packet) {
 }
 
 void Agent::receive(NodeId from, const Packet& packet) {
+  heard_at = stage.now();
   std::visit(Overloaded{
                  [&](const directory::Message& message) {
                    switchboard.exchange.on_message(from, message, stage.now());
@@ -87,6 +88,7 @@ Process::Berth Agent::berth_for(Rank rank) {
   };
   const auto on_exit = [this, rank] {
     residents.at(rank).report.exited = true;
+    moves.on_rank_exit(rank);
     on_rank_change(rank);
     act();
   };
@@ -132,7 +134,15 @@ tree::Record Agent::sample() const {
 }
 
 void Agent::locate(Rank rank, std::function<void(const tree::RankView&)> done) {
-  questions_[tree.ask(tree::Locate{rank}, stage.now())] = std::move(done);
+  questions_[tree.ask(tree::Locate{rank}, stage.now())] = [done](const auto& content) {
+    done(std::get<tree::RankView>(content));
+  };
+}
+
+void Agent::survey(std::function<void(const std::vector<NodeView>&)> done) {
+  questions_[tree.ask(tree::Survey{}, stage.now())] = [done](const auto& content) {
+    done(std::get<tree::Overview>(content).nodes);
+  };
 }
 
 void Agent::stop_job(std::string reason) {
@@ -150,7 +160,7 @@ bool Agent::act_for_tree() {
                    [&](tree::Answered& answer) {
                      const auto question = questions_.extract(answer.id);
                      if (!question || !answer.content) return;
-                     question.mapped()(std::get<tree::RankView>(*answer.content));
+                     question.mapped()(*answer.content);
                    },
                    [&](tree::Ended& ended) { end(ended.verdict); },
                    [&](tree::Retired&) { moves.on_tree_retired(); },

@@ -27,6 +27,7 @@ class Agent {
   void kill_ranks();
 
   void locate(Rank rank, std::function<void(const protocol::tree::RankView&)> done);
+  void survey(std::function<void(const std::vector<protocol::NodeView>&)> done);
   void stop_job(std::string reason);
   bool has_ended() const { return ended_; }
 
@@ -40,6 +41,7 @@ class Agent {
   const NodeId self;
   const Incarnation incarnation;
   const std::shared_ptr<Actor> actor;
+  Instant heard_at = stage.now();  // from any other node
   std::map<Rank, Resident> residents;
   Switchboard switchboard{*this};
   Moves moves{*this};
@@ -53,7 +55,7 @@ class Agent {
   void end(const protocol::Verdict& verdict);
   void tick();
 
-  std::map<std::uint64_t, std::function<void(const protocol::tree::RankView&)>> questions_;
+  std::map<std::uint64_t, std::function<void(const protocol::tree::Answer::Content&)>> questions_;
   bool ended_ = false;
 };
 

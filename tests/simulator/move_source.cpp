@@ -25,6 +25,7 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                    beat(id, false);
                  },
                  [&](Source::Precopy) {
+                   move.precopy = {stage_.now(), 1, 1};
                    work(move, [this](Outgoing& it) { it.machine.on_precopied(stage_.now()); });
                  },
                  [&](Source::Flush) { flush(move); },
@@ -45,7 +46,9 @@ void Moves::work(Outgoing& move, std::function<void(Outgoing&)> finish) {
     const auto found = outgoing_.find(id);
     if (found == outgoing_.end()) return;
     if (!fails()) return finish(found->second);
-    found->second.machine.abort("a step failed", move::Remedy::none, stage_.now());
+    using enum move::Remedy;
+    const auto remedy = stage_.dice.one_of({none, try_elsewhere, try_later, wait, remove_obstacle});
+    found->second.machine.abort("a step failed", remedy, stage_.now());
   });
 }
 
@@ -76,10 +79,18 @@ void Moves::receive(NodeId, const Echo& echo) {
 
 void Moves::flush(Outgoing& move) {
   const Rank rank = move.machine.plan().rank;
+  if (cluster_.process(rank).exited()) return;  // on_rank_exit() follows
   stage_.trace("rank {} is told to flush", rank);
+  cluster_.process(rank).set_moving(true);
+  require(!move.machine.plan().dry_run, "a dry run disturbs rank {}", rank);
   move.flush_sent = true;
   agent_.switchboard.exchange.hold(rank, stage_.now());
   cluster_.process(rank).tell(Flush{});
+}
+
+void Moves::on_rank_exit(Rank rank) {
+  if (!is_leaving(rank)) return;
+  find_outgoing(rank)->machine.abort("the rank exited", move::Remedy::none, stage_.now());
 }
 
 void Moves::on_flushed(Rank rank, const Flushed& flushed) {

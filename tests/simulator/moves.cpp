@@ -44,57 +44,23 @@ void Moves::start(Rank rank, NodeId destination) {
   if (destination == agent_.self || is_leaving(rank) || agent_.has_ended()) return;
   if (report.stage == RankStage::started || cluster_.process(rank).exited()) return;
 
-  Source::Plan plan{issue_seat(), rank, {agent_.self, report.epoch}, destination};
-  plan.impatient_until = impatient_until_;
+  Source::Plan plan{{}, rank, {agent_.self, report.epoch}, destination};
   for (int tries = 0; tries < 3; ++tries) {
     const NodeId node = stage_.dice.below(cluster_.scenario.spec.node_count());
     const bool is_new = std::ranges::count(plan.witnesses, node) == 0;
     if (is_new && node != agent_.self && node != destination) plan.witnesses.push_back(node);
   }
-  stage_.trace("rank {} is to move from node {} to node {}", rank, agent_.self, destination);
   cluster_.process(rank).set_moving(true);
-  cluster_.open_moves[plan.id] = {agent_.self, destination, plan.witnesses};
-  outgoing_.emplace(plan.id, Outgoing{Source(plan, timing_, stage_.now())});
+  launch(std::move(plan));
 }
 
-void Moves::drain(std::function<NodeId()> choose_destination, Task done) {
-  if (cordon_ != Cordon::open) return;
-  stage_.trace("node {} is to be drained", agent_.self);
-  cordon_ = Cordon::draining;
-  cluster_.note_witness_lost(agent_.self);
-  witness_.retire(stage_.now());
-  for (auto& [id, move] : incoming_) move.machine.concede({"it is being drained"}, stage_.now());
-  choose_destination_ = std::move(choose_destination);
-  on_drained_ = std::move(done);
-  attempts_left_ = 3 * agent_.residents.size();
-}
-
-void Moves::advance_drain() {
-  if (cordon_ == Cordon::drained && tree_retired_ && on_drained_) {
-    std::exchange(on_drained_, nullptr)();
-  }
-  if (cordon_ != Cordon::draining) return;
-  for (const auto& [rank, resident] : agent_.residents) {
-    if (is_leaving(rank)) continue;
-    if (attempts_left_ == 0) {
-      cordon_ = Cordon::open;
-      return witness_.rejoin();
-    }
-    --attempts_left_;
-    start(rank, choose_destination_());
-  }
-  if (!agent_.residents.empty() || !has_no_part_in_a_move()) return;
-  if (agent_.tree.is_close_to_verdict()) return;
-  cordon_ = Cordon::drained;
-  agent_.switchboard.exchange.retire();
-  agent_.tree.retire(stage_.now());
-}
-
-bool Moves::has_no_part_in_a_move() const {
-  return outgoing_.empty() && witness_.idle() &&
-         std::ranges::all_of(incoming_, [](const auto& entry) {
-           return entry.second.adopted || entry.second.machine.phase() < MovePhase::commit;
-         });
+Moves::Outgoing& Moves::launch(Source::Plan plan) {
+  plan.id = issue_seat();
+  plan.impatient_until = impatient_until_;
+  stage_.trace("rank {} is to move from node {} to node {}", plan.rank, agent_.self,
+               plan.destination);
+  cluster_.open_moves[plan.id] = {agent_.self, plan.destination, plan.witnesses};
+  return outgoing_.emplace(plan.id, Outgoing{Source(plan, timing_, stage_.now())}).first->second;
 }
 
 void Moves::receive(NodeId from, const move::Message& message) {
@@ -152,12 +118,16 @@ void Moves::tick() {
   for (auto& [id, move] : outgoing_) tick_if_due(move.machine);
   for (auto& [id, move] : incoming_) tick_if_due(move.machine);
   tick_if_due(witness_);
+  for (const auto& task : tasks_) {
+    if (task->deadline() <= stage_.now()) task->tick(sample(), stage_.now());
+  }
 }
 
 Instant Moves::deadline() const {
   Instant soonest = witness_.deadline();
   for (const auto& [id, move] : outgoing_) soonest = std::min(soonest, move.machine.deadline());
   for (const auto& [id, move] : incoming_) soonest = std::min(soonest, move.machine.deadline());
+  for (const auto& task : tasks_) soonest = std::min(soonest, task->deadline());
   return soonest;
 }
 
@@ -165,26 +135,48 @@ bool Moves::act() {
   if (agent_.has_ended()) {
     incoming_.clear();
     outgoing_.clear();
+    tasks_.clear();
     witness_ = {agent_.incarnation, timing_};
     return false;
   }
-  advance_drain();
-  const bool all_prepared = std::ranges::none_of(
-      outgoing_, [](const auto& entry) { return entry.second.machine.preparing(); });
-  for (auto& [id, move] : outgoing_) {
-    if (all_prepared) move.machine.proceed(stage_.now());
-  }
   std::size_t deeds = 0;
-  const auto serve = [&](auto& moves) {
+  for (const auto& task : tasks_) {
+    task->advance(sample(), stage_.now());
+    deeds += serve(task) ? 1 : 0;
+  }
+  std::erase_if(tasks_, [](const auto& task) { return task->done(); });
+  const bool all_prepared = std::ranges::none_of(outgoing_, [](const auto& entry) {
+    return !entry.second.task && entry.second.machine.preparing();
+  });
+  for (auto& [id, move] : outgoing_) {
+    if (all_prepared && !move.task) move.machine.proceed(stage_.now());
+  }
+  const auto serve_all = [&](auto& moves) {
     for (auto& [id, move] : moves) {
       for (const auto& action : move.machine.take_actions()) ++deeds, perform(move, action);
     }
-    deeds += std::erase_if(moves, [](const auto& entry) { return entry.second.machine.done(); });
   };
-  serve(outgoing_);
-  serve(incoming_);
+  serve_all(outgoing_);
+  serve_all(incoming_);
+  deeds += end_finished_moves();
   for (const move::Send& action : witness_.take_actions()) send(action);
   return deeds > 0;
+}
+
+std::size_t Moves::end_finished_moves() {
+  for (const auto& [id, move] : outgoing_) {
+    if (move.task && move.machine.done())
+      move.task->on_move_ended(move.machine.outcome(), false, agent_.heard_at, stage_.now());
+  }
+  const auto done = [](const auto& entry) { return entry.second.machine.done(); };
+  return std::erase_if(outgoing_, done) + std::erase_if(incoming_, done);
+}
+
+Moves::Outgoing* Moves::find_outgoing(Rank rank) {
+  const auto found = std::ranges::find(
+      outgoing_, rank, [](const auto& entry) { return entry.second.machine.plan().rank; });
+  require(found != outgoing_.end(), "an order steers a move of rank {} that is over", rank);
+  return &found->second;
 }
 
 bool Moves::is_leaving(Rank rank) const {
@@ -201,6 +193,8 @@ bool Moves::has_frozen(Rank rank) const {
 
 void Moves::describe(NodeReport& report) const {
   report.cordon = cordon_;
+  report.free_slots = cluster_.scenario.spec.rank_count();
+  report.free_memory_bytes = mebibyte;
   for (const auto& [id, move] : outgoing_) {
     if (move.has_rank) report.moves.push_back(move.machine.report());
   }

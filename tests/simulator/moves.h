@@ -1,6 +1,8 @@
-// Drives the real source, destination and witness, as src/agent/moves does.
+// Drives the real drain, source, destination and witness, as src/agent/moves does.
 #pragma once
 
+#include "protocol/drain/handover.h"
+#include "protocol/drain/task.h"
 #include "protocol/move/destination.h"
 #include "protocol/move/source.h"
 #include "protocol/move/witness.h"
@@ -12,16 +14,23 @@ class Moves {
  public:
   explicit Moves(Agent& agent);
 
-  void start(Rank rank, NodeId destination);  // unless the rank cannot move now
+  // One attempt, with no survey and with any witnesses, unless the rank cannot move now. The
+  // rank does not exit before its end; in the move of a DrainTask it may until the flush.
+  void start(Rank rank, NodeId destination);
+
+  // As `ferry move` does, or with no `ranks` a dry run.
+  void order(std::optional<std::vector<Rank>> ranks, const protocol::move::Terms& options);
 
   // `done` is called if the node has handed over its ranks and every duty.
-  void drain(std::function<NodeId()> choose_destination, Task done);
-  void on_tree_retired() { tree_retired_ = true; }
+  void drain(const protocol::move::Terms& options, Task done);
+  void undrain();  // unless the drain is over
+  void on_tree_retired() { handover_.on_left_tree(); }
 
   void receive(NodeId from, const protocol::move::Message& message);
   void receive(NodeId from, const Pulse& pulse);
   void receive(NodeId from, const Echo& echo);
   void on_flushed(Rank rank, const protocol::Flushed& flushed);
+  void on_rank_exit(Rank rank);
   void on_streams_broken(NodeId node);
   void tick();
 
@@ -33,7 +42,10 @@ class Moves {
  private:
   using Source = protocol::move::Source;
   using Destination = protocol::move::Destination;
+  using DrainTask = protocol::drain::DrainTask;
   using MoveId = protocol::move::MoveId;
+
+  static constexpr const char* undrained = "undrained";
 
   struct Outgoing {
     Source machine;
@@ -41,6 +53,8 @@ class Moves {
     std::optional<Process::Image> image;
     bool flush_sent = false;
     bool has_rank = true;
+    std::optional<protocol::move::PrecopyState> precopy;
+    std::shared_ptr<DrainTask> task;  // null if it came from start()
   };
   struct Incoming {
     Destination machine;
@@ -55,11 +69,24 @@ class Moves {
   void send(const protocol::move::Send& send);
   void receive_as_destination(NodeId from, MoveId id, const protocol::move::ToDestination& message);
   bool is_leaving(Rank rank) const;
-  void advance_drain();
-  bool has_no_part_in_a_move() const;
+  Outgoing& launch(Source::Plan plan);
+  Outgoing* find_outgoing(Rank rank);
+  std::size_t end_finished_moves();
   protocol::move::Seat issue_seat();
   Duration work_time();
   bool fails();
+
+  // drain.cpp
+  protocol::drain::NodeState sample() const;
+  protocol::drain::Duties sample_duties() const;
+  bool serve(const std::shared_ptr<DrainTask>& task);
+  void survey(const std::shared_ptr<DrainTask>& task);
+  void start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan);
+  void steer(protocol::drain::SteerMove order);
+  bool hand_over(const std::shared_ptr<DrainTask>& task);
+  void send_exited_rank(protocol::drain::Handover::SendExitedRank send);
+  bool take_exited_rank(const protocol::RankReport& report);
+  void on_complete(const DrainTask& task, const protocol::move::Completion& completion);
 
   // move_source.cpp
   void perform(Outgoing& move, const Source::Action& action);
@@ -90,10 +117,10 @@ class Moves {
   std::map<MoveId, Incoming> incoming_;
 
   protocol::Cordon cordon_ = protocol::Cordon::open;
-  std::function<NodeId()> choose_destination_;
-  Task on_drained_;
-  std::size_t attempts_left_ = 0;
-  bool tree_retired_ = false;
+  std::vector<std::shared_ptr<DrainTask>> tasks_;
+  protocol::drain::Handover handover_;
+  std::shared_ptr<bool> sending_exited_rank_;  // null unless it is
+  Task on_drained_;                            // set while a drain is under way
 };
 
 }  // namespace ferry::simulator

@@ -39,6 +39,13 @@ void Nemesis::order_moves() {
     agent->later(0s, [this, agent, rank] {
       if (agent->residents.contains(rank)) agent->moves.start(rank, choose_destination());
     });
+    if (!dice_.percent(30)) continue;
+    agent->later(dice_.span(1us, 100ms), [this, agent] {
+      protocol::move::Terms options = draw_options();
+      options.dry_run = dice_.percent(30);
+      const std::vector ranks{any_rank(), any_rank()};
+      agent->moves.order(options.dry_run ? std::nullopt : std::optional(ranks), options);
+    });
   }
 }
 
@@ -46,8 +53,17 @@ void Nemesis::drain(NodeId node) {
   Agent* agent = cluster_.agent(node);
   if (agent == nullptr) return;
   agent->later(0s, [this, agent, node] {
-    agent->moves.drain([this] { return choose_destination(); }, [this, node] { switch_off(node); });
+    agent->moves.drain(draw_options(), [this, node] { switch_off(node); });
+    if (dice_.percent(10)) agent->later(dice_.span(100us, 2s), [agent] { agent->moves.undrain(); });
   });
+}
+
+// A node that is named is tried even if it is down, or is the source itself.
+protocol::move::Terms Nemesis::draw_options() {
+  protocol::move::Terms options;
+  if (dice_.percent(30)) options.only = {choose_destination(), choose_destination()};
+  if (dice_.percent(20)) options.timeout = dice_.span(1ms, 10s);
+  return options;
 }
 
 void Nemesis::switch_off(NodeId node) {

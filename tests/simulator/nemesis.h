@@ -2,6 +2,7 @@
 // move just as they speak. It stops when the network is healed.
 #pragma once
 
+#include "protocol/move/orders.h"
 #include "simulator/cluster.h"
 
 namespace ferry::simulator {
@@ -13,6 +14,7 @@ class Nemesis {
  private:
   void order_moves();
   void drain(NodeId node);
+  protocol::move::Terms draw_options();
   void switch_off(NodeId node);
   NodeId choose_destination();
 

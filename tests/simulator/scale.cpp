@@ -13,12 +13,11 @@ Tally count_from_drain_to_late_pairs(const Scenario& scenario, bool with_drain) 
   Cluster cluster(stage, scenario);
   cluster.run_until(halo_drain_at);
   stage.tally.clear();
-  const auto spare = [&] { return scenario.spec.node_count() - 1; };
   const auto switch_off = [&] {
     stage.scheduler.after(0s, [&] { cluster.switch_off_drained(drained_node, Power::off); });
   };
   Agent* agent = cluster.agent(drained_node);
-  if (with_drain) agent->later(0s, [&] { agent->moves.drain(spare, switch_off); });
+  if (with_drain) agent->later(0s, [&] { agent->moves.drain({}, switch_off); });
   cluster.run_until(late_pairs_at - 1ms);
   Tally tally = stage.tally;
   if (!with_drain) return tally;

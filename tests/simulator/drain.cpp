@@ -1,0 +1,176 @@
+// What the decisions of a DrainTask and of the Handover do.
+#include "base/overloaded.h"
+#include "simulator/agent.h"
+
+namespace ferry::simulator {
+
+using namespace protocol;
+
+void Moves::drain(const move::Terms& options, Task done) {
+  if (cordon_ != Cordon::open) return;
+  stage_.trace("node {} is to be drained", agent_.self);
+  cordon_ = Cordon::draining;
+  cluster_.note_witness_lost(agent_.self);
+  witness_.retire(stage_.now());
+  for (auto& [id, move] : incoming_) move.machine.concede({"it is being drained"}, stage_.now());
+  agent_.tree.report_now(stage_.now());
+  on_drained_ = std::move(done);
+  order(std::nullopt, options);
+}
+
+void Moves::order(std::optional<std::vector<Rank>> ranks, const move::Terms& options) {
+  tasks_.push_back(std::make_shared<DrainTask>(cluster_.scenario.spec, agent_.self,
+                                               std::move(ranks), options, stage_.now()));
+}
+
+void Moves::undrain() {
+  if (!std::exchange(on_drained_, nullptr)) return;
+  stage_.trace("node {} is opened again", agent_.self);
+  for (const auto& task : tasks_) {
+    if (task->is_drain()) task->cancel(undrained);
+  }
+  cordon_ = Cordon::open;
+  witness_.rejoin();
+  sending_exited_rank_.reset();
+  if (handover_.undo()) {
+    ++stage_.tally["handovers undone"];
+    agent_.tree.rejoin(stage_.now());
+    agent_.switchboard.exchange.rejoin();
+  }
+  agent_.tree.report_now(stage_.now());
+}
+
+drain::NodeState Moves::sample() const {
+  drain::NodeState node{.sees_every_rank = agent_.tree.sees_every_rank()};
+  for (const auto& [rank, resident] : agent_.residents) {
+    if (!resident.report.exited) node.running[rank] = resident.report;
+  }
+  for (const auto& [id, move] : outgoing_) {
+    const Source& source = move.machine;
+    node.leaving[source.plan().rank] = {
+        source.preparing(), source.precopying(), source.prepared(), move.flush_sent,
+        source.precopying() || source.prepared() ? move.precopy : std::nullopt};
+  }
+  node.memory_bytes = [this](Rank rank) { return cluster_.process(rank).exited() ? 0 : 1; };
+  return node;
+}
+
+// Returns whether it did more than wait.
+bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
+  bool acted = false;
+  for (drain::Action& action : task->take_actions()) {
+    acted |= !std::holds_alternative<drain::AdvanceHandover>(action);
+    std::visit(Overloaded{
+                   [&](drain::RequestSurvey) { survey(task); },
+                   [&](drain::StartMove& start) { start_for(task, std::move(start.plan)); },
+                   [&](drain::SteerMove order) { steer(order); },
+                   [&](drain::AbortMove& abort) {
+                     find_outgoing(abort.rank)
+                         ->machine.abort(abort.reason, move::Remedy::none, stage_.now());
+                   },
+                   [&](drain::AdvanceHandover) { acted |= hand_over(task); },
+                   [&](drain::Log& log) { stage_.trace("node {}: {}", agent_.self, log.line); },
+                   [&](drain::Complete& complete) { on_complete(*task, complete.completion); },
+                   [](auto&) {},
+               },
+               action);
+  }
+  return acted;
+}
+
+void Moves::survey(const std::shared_ptr<DrainTask>& task) {
+  agent_.survey([this, asker = std::weak_ptr(task)](const std::vector<NodeView>& nodes) {
+    const auto alive = asker.lock();
+    if (!alive) return;
+    alive->on_survey({.nodes = nodes}, sample(), stage_.now());
+    serve(alive);
+  });
+}
+
+void Moves::start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan) {
+  require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
+  std::erase(plan.witnesses, launcher_node);  // there is none here
+  launch(std::move(plan)).task = task;
+}
+
+void Moves::steer(drain::SteerMove order) {
+  using enum drain::SteerMove::Kind;
+  Outgoing& move = *find_outgoing(order.rank);
+  if (order.kind == keep_waiting) return move.machine.keep_waiting(stage_.now());
+  if (order.kind == cut_precopy_short) return move.machine.on_precopied(stage_.now());
+  for (const auto& [id, other] : outgoing_) {
+    require(other.task != move.task || !other.machine.preparing(),
+            "rank {} freezes while rank {} of the same order is being prepared", order.rank,
+            other.machine.plan().rank);
+  }
+  move.machine.proceed(stage_.now());
+}
+
+bool Moves::hand_over(const std::shared_ptr<DrainTask>& task) {
+  auto [waiting_for, send, retire] = handover_.advance(sample_duties());
+  if (send) send_exited_rank(*send);
+  if (retire) {
+    cordon_ = Cordon::drained;
+    sending_exited_rank_.reset();
+    agent_.switchboard.exchange.retire();
+    agent_.tree.retire(stage_.now());
+  }
+  task->on_handover(std::move(waiting_for), sample());
+  return serve(task) || send || retire;
+}
+
+drain::Duties Moves::sample_duties() const {
+  drain::Duties duties{.witnesses_a_vote = !witness_.idle(),
+                       .close_to_verdict = agent_.tree.is_close_to_verdict(),
+                       .sending_exited_rank = sending_exited_rank_ != nullptr};
+  if (!outgoing_.empty()) duties.leaving = outgoing_.begin()->second.machine.plan().rank;
+  for (const auto& [id, move] : incoming_) {
+    if (!move.adopted)
+      duties.arrivals.push_back({move.request.rank, "a node", move.machine.phase()});
+  }
+  for (const auto& [rank, resident] : agent_.residents) duties.exited.push_back(resident.report);
+  return duties;
+}
+
+// The stream is left out: the other node takes the rank at once, and its answer may be lost.
+void Moves::send_exited_rank(drain::Handover::SendExitedRank send) {
+  RankReport report = agent_.residents.at(send.rank).report;
+  require(report.exited, "invariant 2: rank {} is handed over as exited, but runs", send.rank);
+  ++report.epoch;
+  sending_exited_rank_ = std::make_shared<bool>();
+  agent_.survey([=, this, alive = std::weak_ptr(sending_exited_rank_)](const auto& nodes) {
+    if (alive.expired()) return;
+    const auto node = drain::choose_exited_rank_host(nodes, agent_.self, send.attempt);
+    Agent* host = node ? cluster_.agent(*node) : nullptr;
+    const bool taken = host != nullptr && cluster_.network.passes(agent_.self, *node) &&
+                       host->moves.take_exited_rank(report);
+    if (taken && cluster_.network.passes(*node, agent_.self)) {
+      ++stage_.tally["exited ranks handed over"];
+      agent_.residents.erase(send.rank);
+      agent_.on_rank_change(send.rank);
+    }
+    agent_.later(agent_.residents.contains(send.rank) ? 200ms : 0s, [this, alive] {
+      if (!alive.expired()) sending_exited_rank_.reset();
+    });
+  });
+}
+
+bool Moves::take_exited_rank(const RankReport& report) {
+  if (cordon_ != Cordon::open || agent_.has_ended()) return false;
+  const auto [resident, is_new] = agent_.residents.try_emplace(report.rank, report);
+  if (is_new) agent_.later(0s, [this, rank = report.rank] { agent_.on_rank_change(rank); });
+  return resident->second.report.exited;
+}
+
+// After a drain that has failed, the node is opened again.
+void Moves::on_complete(const DrainTask& task, const move::Completion& completion) {
+  for (const move::Outcome& outcome : completion.outcomes) {
+    if (outcome.ending == move::Ending::planned) ++stage_.tally["moves planned"];
+  }
+  if (!task.is_drain() || completion.failure.starts_with(undrained)) return;
+  if (completion.failure.empty()) return std::exchange(on_drained_, nullptr)();
+  ++stage_.tally["drains failed"];
+  undrain();
+}
+
+}  // namespace ferry::simulator
