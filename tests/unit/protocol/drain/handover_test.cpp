@@ -1,0 +1,53 @@
+#include "protocol/drain/handover.h"
+
+#include <gtest/gtest.h>
+
+namespace ferry::protocol::drain {
+namespace {
+
+TEST(Handover, DoesNotRetireWithAnyDutyLeft) {
+  for (const Duties& duties :
+       {Duties{.leaving = 0}, Duties{.arrivals = {{0, "n1", MovePhase::commit}}},
+        Duties{.witnesses_a_vote = true}, Duties{.close_to_verdict = true},
+        Duties{.exited = {RankReport{}}}}) {
+    const Handover::Decision decision = Handover().advance(duties);
+    EXPECT_FALSE(decision.retire);
+    EXPECT_NE(decision.waiting_for, "");
+  }
+  EXPECT_TRUE(Handover().advance({.arrivals = {{0, "n1", MovePhase::copy}}}).retire);
+}
+
+TEST(Handover, RetiresOnceAndEndsWhenItHasLeftTheTree) {
+  Handover handover;
+  EXPECT_TRUE(handover.advance({}).retire);
+  EXPECT_FALSE(handover.advance({}).retire);
+  EXPECT_NE(handover.advance({}).waiting_for, "");
+  handover.on_left_tree();
+  EXPECT_EQ(handover.advance({}).waiting_for, "");
+}
+
+TEST(Handover, StartsAnewAfterItIsUndone) {
+  Handover handover;
+  EXPECT_FALSE(handover.undo());
+  handover.advance({});
+  EXPECT_TRUE(handover.undo());
+  handover.on_left_tree();
+  EXPECT_TRUE(handover.advance({}).retire);
+}
+
+TEST(Handover, OffersAnExitedRankToOneBusyOpenNodeAfterAnother) {
+  const NodeView busy{{.ranks = {RankReport{}}}, true};
+  std::vector nodes{busy, busy, NodeView{{}, true}, busy, busy, busy};
+  nodes[3].in_touch = false;
+  nodes[4].report.cordon = Cordon::draining;
+  Handover handover;
+  for (const NodeId expected : {1, 5, 1}) {
+    const auto send = handover.advance({.exited = {{.rank = 7}}}).send.value();
+    EXPECT_EQ(send.rank, 7U);
+    EXPECT_EQ(choose_exited_rank_host(nodes, 0, send.attempt), expected);
+    EXPECT_FALSE(handover.advance({.exited = {{.rank = 7}}, .sending_exited_rank = true}).send);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::protocol::drain

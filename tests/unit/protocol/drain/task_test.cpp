@@ -1,0 +1,320 @@
+#include "protocol/drain/task.h"
+
+#include <gmock/gmock.h>
+
+namespace ferry::protocol::drain {
+namespace {
+
+using move::Ending;
+using move::Remedy;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Node 0 of four, with ranks 0 and 1. It answers surveys at once, and keeps the other actions.
+class Drain : public testing::Test {
+ protected:
+  Drain() {
+    spec.nodes.resize(4);
+    spec.nodes[0].name = "n0";
+    for (NodeId id = 0; id < 4; ++id)
+      survey.nodes.push_back(
+          {{.node = id, .free_slots = 2, .free_memory_bytes = 8 * mebibyte}, true});
+    for (const Rank rank : {0, 1}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
+    node.memory_bytes = [this](Rank) { return memory_bytes; };
+  }
+
+  void start(const move::Terms& options = {}, std::optional<std::vector<Rank>> ranks = {}) {
+    task.emplace(spec, 0, std::move(ranks), options, now);
+    advance();
+  }
+
+  void start_with_one_rank(const move::Terms& options = {}) {
+    node.running.erase(1);
+    start(options);
+  }
+
+  void advance() {
+    task->advance(node, now);
+    perform();
+  }
+
+  void perform() {
+    for (Action& action : task->take_actions()) {
+      if (const auto* move = std::get_if<StartMove>(&action)) {
+        node.leaving[move->plan.rank] = {.preparing = true};
+        destinations[move->plan.rank] = move->plan.destination;
+      }
+      actions.push_back(action);
+      if (!std::holds_alternative<RequestSurvey>(action) || !root_answers) continue;
+      task->on_survey(survey, node, now);
+      perform();
+      advance();
+    }
+  }
+
+  void pass(Duration time) {
+    const Instant end = now + time;
+    while (!task->done() && task->deadline() <= end) {
+      task->tick(node, now = task->deadline());
+      advance();
+    }
+    now = end;
+  }
+
+  void end_move(Rank rank, Ending ending, Remedy remedy = Remedy::none, bool child = false) {
+    const bool failed = ending == Ending::refused || ending == Ending::aborted;
+    node.leaving.erase(rank);
+    if (ending == Ending::committed) node.running.erase(rank);
+    task->on_move_ended({rank, 0, destinations.at(rank), 0, ending, failed ? "why" : "", remedy},
+                        child, now - silence, now);
+    advance();
+  }
+
+  // Fails every attempt of rank 0 for a minute, or until the task ends. Returns how many there
+  // were.
+  int fail_always(Ending ending, Remedy remedy) {
+    int attempts = 0;
+    for (int ticks = 0; ticks < 300 && !task->done(); ++ticks) {
+      if (node.leaving.contains(0)) ++attempts, end_move(0, ending, remedy);
+      pass(DrainTask::tick_interval);
+    }
+    return attempts;
+  }
+
+  template <class Kind>
+  std::vector<Kind> take() {
+    std::vector<Kind> found;
+    std::erase_if(actions, [&](const Action& action) {
+      if (const auto* kind = std::get_if<Kind>(&action)) found.push_back(*kind);
+      return std::holds_alternative<Kind>(action);
+    });
+    return found;
+  }
+
+  move::Completion completion() { return take<Complete>().at(0).completion; }
+
+  JobSpec spec;
+  NodeState node;
+  move::Survey survey;
+  bool root_answers = true;
+  std::uint64_t memory_bytes = 2 * mebibyte;
+  Duration silence{};
+  Instant now{1h};
+  std::optional<DrainTask> task;
+  std::map<Rank, NodeId> destinations;
+  std::vector<Action> actions;
+};
+
+auto steers(SteerMove::Kind kind) {
+  return Field(&SteerMove::kind, kind);
+}
+
+TEST_F(Drain, FreezesNoRankUntilAllArePrepared) {
+  start();
+  node.leaving[0] = {.can_freeze = true};
+  advance();
+  EXPECT_THAT(take<SteerMove>(), IsEmpty());
+  node.leaving[1] = {.can_freeze = true};
+  advance();
+  const auto freeze = steers(SteerMove::Kind::freeze);
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(freeze, freeze));
+}
+
+TEST_F(Drain, FreezesNoRankWhileASurveyMayStartAnother) {
+  start();
+  root_answers = false;
+  node.leaving[0] = {.can_freeze = true};
+  end_move(1, Ending::refused, Remedy::try_elsewhere);
+  EXPECT_THAT(take<SteerMove>(), IsEmpty());
+}
+
+TEST_F(Drain, EndsOnlyWithTheHandover) {
+  start();
+  end_move(0, Ending::committed);
+  EXPECT_THAT(take<AdvanceHandover>(), IsEmpty());
+  end_move(1, Ending::committed);
+  EXPECT_THAT(take<AdvanceHandover>(), SizeIs(1));
+  task->on_handover("a vote", node);
+  EXPECT_FALSE(task->done());
+  task->on_handover("", node);
+  perform();
+  EXPECT_THAT(take<RecordOutcome>(), SizeIs(2));
+  EXPECT_EQ(completion().failure, "");
+}
+
+TEST_F(Drain, TriesEachDestinationOnceAndInvitesTheFailedOnesLast) {
+  start_with_one_rank();
+  end_move(0, Ending::refused, Remedy::try_elsewhere);
+  const move::Source::Plan second = take<StartMove>().at(1).plan;
+  EXPECT_EQ(second.destination, 2U);
+  EXPECT_EQ(second.witnesses.back(), 1U);
+  EXPECT_EQ(fail_always(Ending::refused, Remedy::try_elsewhere), 2);
+  EXPECT_EQ(take<Complete>().at(0).summary, "rank 0 still runs on n0; rank 0 did not move: why");
+  EXPECT_THAT(take<AdvanceHandover>(), IsEmpty());
+}
+
+TEST_F(Drain, DoesNotBlameTheDestinationWhenItHearsNobody) {
+  start_with_one_rank();
+  silence = 3s;
+  end_move(0, Ending::refused, Remedy::try_elsewhere);
+  pass(200ms);
+  EXPECT_EQ(take<StartMove>().at(1).plan.destination, 1U);
+}
+
+TEST_F(Drain, StallsTheJobFourTimesAtMost) {
+  start_with_one_rank({.timeout = 1h});
+  EXPECT_EQ(fail_always(Ending::aborted, Remedy::wait), 4);
+}
+
+TEST_F(Drain, BacksOffFourTimesAndReportsOnlyTheLastRefusal) {
+  start_with_one_rank();
+  EXPECT_EQ(fail_always(Ending::refused, Remedy::wait), 5);
+  EXPECT_THAT(completion().outcomes, SizeIs(1));
+  const std::vector<Log> lines = take<Log>();
+  for (const char* end : {"retrying in 0.1 s", "retrying in 0.8 s", "giving up"}) {
+    const std::string line = std::string("rank 0: refused in its prepare phase: why; ") + end;
+    EXPECT_THAT(lines, testing::Contains(Field(&Log::line, line)));
+  }
+}
+
+TEST_F(Drain, WaitsForATransientObstacleUntilItsTimeout) {
+  start_with_one_rank({.timeout = 20100ms});
+  EXPECT_GT(fail_always(Ending::refused, Remedy::wait), 90);
+  const move::Completion end = completion();
+  EXPECT_EQ(end.failure,
+            "timed out after 20.1 s, waiting for rank 0: why; rank 0 still runs on n0");
+  EXPECT_THAT(end.outcomes, SizeIs(1));
+}
+
+TEST_F(Drain, DoesNotWaitForALastingObstacle) {
+  start_with_one_rank({.timeout = 1h});
+  EXPECT_EQ(fail_always(Ending::refused, Remedy::remove_obstacle), 5);
+}
+
+TEST_F(Drain, KeepsTheForkGateClosedFromAChildUntilTheFlush) {
+  start();
+  end_move(0, Ending::refused, Remedy::wait, true);
+  pass(400ms);
+  const auto gate = Field(&RenewForkGate::rank, 0);
+  EXPECT_THAT(take<RenewForkGate>(), ElementsAre(gate, gate));
+  node.leaving[0].flushed = true;
+  pass(400ms);
+  EXPECT_THAT(take<RenewForkGate>(), IsEmpty());
+}
+
+TEST_F(Drain, CutsAllPrecopiesShortWhenTheTimeoutDrawsNear) {
+  start({.timeout = 10s});
+  node.leaving[0] = {.preparing = true, .precopying = true, .precopy = {{now, 1, 1000}}};
+  pass(1s);
+  EXPECT_THAT(take<SteerMove>(), testing::Each(steers(SteerMove::Kind::keep_waiting)));
+  pass(2s);
+  take<SteerMove>();
+  pass(200ms);
+  const auto cut = steers(SteerMove::Kind::cut_precopy_short);
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(cut, cut));
+}
+
+TEST_F(Drain, ACancellationAbortsItsMovesAndWaitsForThem) {
+  start();
+  task->cancel("cancelled");
+  node.leaving[0] = node.leaving[1] = {.can_freeze = true};
+  end_move(0, Ending::refused, Remedy::try_elsewhere);
+  EXPECT_THAT(take<AbortMove>(), SizeIs(2));
+  EXPECT_THAT(take<SteerMove>(), IsEmpty());
+  EXPECT_FALSE(task->done());
+  end_move(1, Ending::committed);
+  EXPECT_EQ(completion().failure, "cancelled; rank 0 still runs on n0");
+}
+
+TEST_F(Drain, IgnoresASurveyThatComesAfterItsCancellation) {
+  root_answers = false;
+  start();
+  task->cancel("cancelled");
+  task->on_survey(survey, node, now);
+  advance();
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(completion().failure, HasSubstr("waiting for the root of the job to answer"));
+}
+
+TEST_F(Drain, TellsALackOfMemoryFromALackOfSlots) {
+  memory_bytes = 9 * mebibyte;
+  start_with_one_rank();
+  pass(2s);
+  EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("the 9 MiB it needs"));
+  for (NodeView& view : survey.nodes) view.report.free_slots = 0;
+  start();
+  pass(2s);
+  EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("no room"));
+}
+
+TEST_F(Drain, WaitsForRoomForAsLongAsAPartitionLasts) {
+  for (NodeView& view : survey.nodes) view.in_touch = false;
+  node.sees_every_rank = false;
+  start();
+  pass(30s);
+  EXPECT_EQ(take<ReportProgress>().back().waiting_for, "nodes that are out of touch");
+  EXPECT_FALSE(task->done());
+}
+
+TEST_F(Drain, AsksAFullNodeThatIsNamedOrStillBookedForTheRank) {
+  for (NodeView& view : survey.nodes) view.report.free_slots = 0;
+  survey.nodes[2].report.moves = {{.rank = 0, .destination = 2}};
+  start_with_one_rank();
+  EXPECT_EQ(destinations[0], 2U);
+  node.leaving.clear();
+  start({.only = {3}});
+  EXPECT_EQ(destinations[0], 3U);
+}
+
+TEST_F(Drain, WaitsForMpiInitAndForAnotherOrdersMove) {
+  node.running[0].stage = RankStage::started;
+  node.leaving[1] = {};
+  start();
+  pass(200ms);
+  EXPECT_EQ(take<ReportProgress>().back().waiting_for, "MPI_Init in rank 0");
+  EXPECT_THAT(take<RequestSurvey>(), IsEmpty());
+}
+
+TEST_F(Drain, ARankThatWasExitingIsNoFailure) {
+  start_with_one_rank();
+  memory_bytes = 0;
+  end_move(0, Ending::refused);
+  pass(4s);
+  node.running.clear();
+  advance();
+  EXPECT_THAT(take<AdvanceHandover>(), SizeIs(1));
+}
+
+TEST_F(Drain, ADryRunRecordsNothingAndHandsNothingOver) {
+  start_with_one_rank({.dry_run = true});
+  EXPECT_TRUE(take<StartMove>().at(0).plan.dry_run);
+  end_move(0, Ending::planned);
+  EXPECT_THAT(take<RecordOutcome>(), IsEmpty());
+  EXPECT_EQ(completion().failure, "");
+}
+
+TEST_F(Drain, AnOrderToMoveTakesItsOwnRanksAndNamesThoseElsewhere) {
+  start({}, {{1, 7}});
+  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  end_move(1, Ending::committed);
+  EXPECT_THAT(completion().elsewhere, ElementsAre(7));
+}
+
+TEST_F(Drain, AnAmendmentAddsLossesAndKeepsWhatItLeavesOpen) {
+  spec.accepted = {"a"};
+  root_answers = false;
+  start_with_one_rank({.only = {3}, .bytes_per_second = 5, .accepted = {"b"}});
+  task->amend({.timeout = 50ms, .accepted = {"b", "c"}}, now);
+  task->on_survey(survey, node, now);
+  perform();
+  EXPECT_THAT(take<StartMove>().at(0).accepted, ElementsAre("a", "b", "c"));
+  EXPECT_EQ(destinations[0], 3U);
+  EXPECT_EQ(task->bytes_per_second(), 5U);
+  EXPECT_EQ(task->deadline(), now + 50ms);
+}
+
+}  // namespace
+}  // namespace ferry::protocol::drain
