@@ -122,7 +122,8 @@ void DrainDriver::act(drain::AdvanceHandover) {
 }
 
 void DrainDriver::act(const drain::Log& log) {
-  debug("{}: {}", is_drain() ? "drain" : "order to move", log.line);
+  if (is_logged(log.level))
+    write_log_line(log.level, (is_drain() ? "drain: " : "move: ") + log.line);
 }
 
 void DrainDriver::act(const drain::Complete& complete) {

@@ -78,6 +78,7 @@ void DrainTask::start_move(const RankReport& rank, NodeId destination,
   std::ranges::partition(
       witnesses, [&](NodeId node) { return !attempts_[rank.rank].excluded.contains(node); });
   moving_.push_back(rank.rank);
+  log(LogLevel::info, "rank {}: placed on {}", rank.rank, spec_.nodes[destination].name);
   actions_.emplace_back(StartMove{
       {{}, rank.rank, {self_, rank.epoch}, destination, std::move(witnesses), options_.dry_run},
       options_.accepted,
@@ -87,10 +88,11 @@ void DrainTask::start_move(const RankReport& rank, NodeId destination,
 void DrainTask::lack_room(Rank rank, bool has_slot, const NodeState& node, Instant now) {
   Attempts& attempts = attempts_[rank];
   attempts.next_at = now + tick_interval;
+  if (attempts.surveys_without_room == 0) log(LogLevel::info, "rank {}: waiting for room", rank);
   if (++attempts.surveys_without_room < surveys_without_room_max) return;
   if (attempts.count > 0) {
     attempts.closed_at = now;
-    return log("rank {}: giving up, as no other destination has room", rank);
+    return log(LogLevel::warning, "rank {}: giving up, as no other destination has room", rank);
   }
   // The source as its own destination stands for none.
   move::Outcome refusal{rank, self_, self_, node.running.at(rank).epoch};
@@ -118,8 +120,8 @@ void DrainTask::end_attempt(move::Outcome outcome, Instant now) {
   if (!again) attempts.closed_at = now;
   if (!outcome.reason.empty()) {
     const double delay = to_seconds(std::max(attempts.next_at, now) - now);
-    log("rank {}: {} in its {} phase: {}; {}", outcome.rank, name_of(outcome.ending),
-        name_of(outcome.last_phase), outcome.reason,
+    log(LogLevel::warning, "rank {}: {} in its {} phase: {}; {}", outcome.rank,
+        name_of(outcome.ending), name_of(outcome.last_phase), outcome.reason,
         again ? fmt::format("retrying in {:g} s", delay) : "giving up");
   }
   uncharged_messages_ += outcome.control_messages;

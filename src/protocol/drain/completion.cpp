@@ -80,7 +80,7 @@ void DrainTask::complete(const NodeState& node) {
     if (!left && !node.running.contains(rank)) completion.elsewhere.push_back(rank);
   }
   std::string summary = summarize(completion.failure, node);
-  log("{}", summary.empty() ? "done" : "failed: " + summary);
+  summary.empty() ? log(LogLevel::info, "done") : log(LogLevel::warning, "failed: {}", summary);
   actions_.emplace_back(Complete{std::move(completion), std::move(summary)});
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/hostlist.h"
 
 namespace ferry::protocol::drain {
 
@@ -33,7 +34,7 @@ void DrainTask::cancel(const std::string& reason) {
   if (cancelled()) return;
   cancel_reason_ = reason;
   surveying_ = false;
-  log("{}", reason);
+  log(LogLevel::warning, "{}", reason);
   for (const Rank rank : moving_) actions_.emplace_back(AbortMove{rank, reason});
 }
 
@@ -55,7 +56,7 @@ void DrainTask::tick(const NodeState& node, Instant now) {
   if (!cancelled()) renew_fork_gates(node);
   actions_.emplace_back(ReportProgress{obstacle_});
   if (std::exchange(logged_obstacle_, obstacle_) != obstacle_ && !obstacle_.empty())
-    log("waiting for {}", obstacle_);
+    log(LogLevel::info, "waiting for {}", obstacle_);
 }
 
 std::vector<Rank> DrainTask::wanted(const NodeState& node) const {
@@ -101,6 +102,9 @@ void DrainTask::oversee_precopies(const NodeState& node, Instant now) {
   const auto precopying = [&](Rank rank) { return node.leaving.at(rank).precopying; };
   if (states.empty() || std::ranges::none_of(moving_, precopying)) return;
   const auto kind = move::has_time_to_precopy(states, now, due_) ? keep_waiting : cut_precopy_short;
+  if (kind == cut_precopy_short)
+    log(LogLevel::warning, "ranks {}: ending pre-copy, as the timeout is near",
+        compress_ranges(moving_));
   for (const Rank rank : moving_) actions_.emplace_back(SteerMove{rank, kind});
 }
 

@@ -4,17 +4,15 @@
 // Its driver calls take_actions() after every event and performs them in order. It calls tick() at
 // deadline(), and advance() after every other event and whenever the NodeState may have changed.
 //
-// task.cpp  events, and moves under way    attempts.cpp  placement, retries    completion.cpp  the
-// end
+// task.cpp has the moves under way, attempts.cpp placement and retries, completion.cpp the end.
 #pragma once
-
-#include <fmt/core.h>
 
 #include <functional>
 #include <map>
 #include <set>
 #include <utility>
 
+#include "base/log.h"
 #include "protocol/fence/polls.h"
 #include "protocol/job_spec.h"
 #include "protocol/move/orders.h"
@@ -67,6 +65,7 @@ struct ReportProgress {
 };
 struct AdvanceHandover {};  // on_handover(), before any other event
 struct Log {
+  LogLevel level = LogLevel::info;
   std::string line;
 };
 struct Complete {  // once, last
@@ -126,8 +125,8 @@ class DrainTask {
   void renew_fork_gates(const NodeState& node);
   void freeze_together(const NodeState& node);
   template <class... Args>
-  void log(fmt::format_string<Args...> format, Args&&... args) {
-    actions_.emplace_back(Log{fmt::format(format, std::forward<Args>(args)...)});
+  void log(LogLevel level, fmt::format_string<Args...> format, Args&&... args) {
+    actions_.emplace_back(Log{level, fmt::format(format, std::forward<Args>(args)...)});
   }
 
   // attempts.cpp
