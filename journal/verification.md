@@ -22,8 +22,8 @@ The models are written by hand, and nothing but review keeps them true to the co
 
 ## The simulator
 
-`tests/simulator` runs `Channels`, `Exchange`, `Source`, `Destination`, `Witness` and the tree's
-`Member`. A seed draws 2 to 8 nodes, 2 to 6 ranks, limits small enough to be hit, and then moves,
+`tests/simulator` runs `Channels`, `Exchange`, `Source`, `Destination`, `Witness`, the tree's
+`Member` and [the drain](drain-state-machine.md). A seed draws 2 to 8 nodes, 2 to 6 ranks, limits small enough to be hit, and then moves,
 drains and faults. Many faults are aimed at a party of a move within 200 µs of its speaking. Agents
 keep nothing on disk, so a restart with old state is one that is sent a replay of old messages.
 
@@ -35,8 +35,8 @@ keep nothing on disk, so a restart with old state is one that is sent a replay o
 | 5 | Drained nodes are switched off, or their port goes to a stranger, and that excuses nothing |
 | 7 | A job may stop only if a host died, a destination died with a grant or with the witness, or faults outlasted the node timeout. Any other must finish within 25 s of the last fault |
 
-It does not see the key (invariant 6), the launcher, output, signals, images, or the handing over
-of exited ranks. The drivers in `src/agent` are imitated, not run.
+It does not see the key (invariant 6), the launcher, output, signals, images, or the stream
+that hands over an exited rank. The drivers in `src/agent` are imitated, not run.
 
 1,000,000 seeds passed in 26 minutes of CPU: 3.7 million moves committed, 0.6 million aborted after
 the flush began, 1.7 million drains, 10 million cuts, 0.5 million crashes, and 37,587 jobs that were

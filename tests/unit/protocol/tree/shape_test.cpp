@@ -170,6 +170,25 @@ TEST(TreeShape, ARollCallFindsWhatNoHeartbeatHasToldYet) {
   EXPECT_EQ(world.survey(5).ranks[580].location, (Location{20, 1}));
 }
 
+TEST(TreeShape, AChildThatJoinsLaterTakesBackTheAnswerToARollCall) {
+  World world({.nodes = 4, .node_timeout = 60s});
+  world.survey(2);
+  Member& member = *world[1].member;
+  const auto answer_after = [&](Duration time) {
+    member.tick(world.now() + time);
+    std::optional<std::uint64_t> answer;
+    for (const Action& action : member.take_actions()) {
+      const auto* send = std::get_if<Send>(&action);
+      if (const auto* beat = send ? std::get_if<Heartbeat>(&send->message) : nullptr)
+        answer = beat->roll_call;
+    }
+    return answer;
+  };
+  EXPECT_GT(answer_after(1s), 0U);
+  member.receive(3, Heartbeat{.incarnation = 1}, world.now() + 1s);
+  EXPECT_EQ(answer_after(2s), 0U);
+}
+
 TEST(TreeShape, AnswersSoonThoughANodeIsSilent) {
   World world({.nodes = 40, .node_timeout = 60s});
   world.pause(30);
