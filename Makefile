@@ -117,6 +117,12 @@ sanitize: asan
 fuzz: asan
 	@scripts/fuzz $(BUILD)-asan $(FUZZ_SECONDS)
 
+# Many hours, as root. RELEASE_CHECK takes steps and options: RELEASE_CHECK="soak --again"
+.PHONY: release-check
+release-check:
+	@scripts/install-packages build examples
+	@scripts/release-check --build $(BUILD) $(RELEASE_CHECK)
+
 lint: everything
 	@scripts/lint $(BUILD)
 
