@@ -2,7 +2,7 @@
 #include "agent/contact.h"
 #include "base/hostlist.h"
 #include "cli/launch/hosts.h"
-#include "cli/moves/units.h"
+#include "cli/units.h"
 #include "fuzz/input.h"
 #include "net/socket.h"
 

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "cli/moves/units.h"
+#include "cli/units.h"
 
 namespace ferry::cli {
 namespace {

@@ -10,10 +10,11 @@
 #include "base/fd.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "cli/launch/slurm_allocation.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
-#include "cli/slurm/allocation.h"
 #include "cli/slurm/needed_nodes.h"
+#include "cli/slurm/query.h"
 
 namespace ferry::cli {
 namespace {

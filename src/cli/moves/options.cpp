@@ -2,8 +2,8 @@
 
 #include "base/hostlist.h"
 #include "base/loss.h"
-#include "cli/moves/units.h"
 #include "cli/seconds.h"
+#include "cli/units.h"
 #include "protocol/history/annals.h"
 
 namespace ferry::cli {

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/hostlist.h"
-#include "cli/moves/units.h"
+#include "cli/units.h"
 
 namespace ferry::cli {
 

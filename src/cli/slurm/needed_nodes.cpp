@@ -7,7 +7,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
-#include "cli/slurm/allocation.h"
+#include "cli/slurm/query.h"
 
 namespace ferry::cli::slurm {
 namespace {

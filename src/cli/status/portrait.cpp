@@ -4,8 +4,8 @@
 #include <map>
 
 #include "base/hostlist.h"
+#include "base/json.h"
 #include "base/text.h"
-#include "cli/history/entry.h"
 
 namespace ferry::cli {
 namespace {

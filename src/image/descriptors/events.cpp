@@ -9,7 +9,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
-#include "image/descriptors/borrow.h"
+#include "image/borrow.h"
 #include "image/files/devices.h"
 #include "image/proc.h"
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "image/descriptors/borrow.h"
+#include "image/borrow.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/proc.h"

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/pipe.h"
-#include "image/descriptors/borrow.h"
+#include "image/borrow.h"
 
 namespace ferry::image {
 namespace {

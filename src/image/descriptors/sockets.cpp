@@ -12,7 +12,7 @@
 
 #include <algorithm>
 
-#include "image/descriptors/borrow.h"
+#include "image/borrow.h"
 #include "image/proc.h"
 #include "image/process.h"
 #include "image/threads/clocks.h"

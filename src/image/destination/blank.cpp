@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "image/destination/restore_policies.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/sparse_blocks.h"
-#include "image/numa/restore_policies.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"

@@ -7,7 +7,7 @@
 #include <atomic>
 
 #include "base/time.h"
-#include "image/file_ids/file_id.h"
+#include "image/files/file_id.h"
 #include "image/trace/stub.h"
 
 namespace ferry::image {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "image/file_ids/file_id.h"
+#include "image/files/file_id.h"
 
 namespace ferry::image {
 

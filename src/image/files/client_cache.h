@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "image/file_ids/file_id.h"
+#include "image/files/file_id.h"
 #include "image/files/verdict.h"
 
 namespace ferry::image {

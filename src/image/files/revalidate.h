@@ -15,7 +15,7 @@
 #include <cstring>
 #include <utility>
 
-#include "image/file_ids/file_id.h"
+#include "image/files/file_id.h"
 
 namespace ferry::image {
 

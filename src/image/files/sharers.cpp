@@ -8,8 +8,8 @@
 #include "image/files/closed.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
-#include "image/memory/mappings.h"
 #include "image/proc.h"
+#include "image/trace/smaps.h"
 
 namespace ferry::image {
 namespace {
@@ -59,8 +59,11 @@ void find_writes(int other, const Ways& theirs, const Files& ours, FileObstacles
 }
 
 void find_mappings(int other, const Files& ours, FileObstacles& found) {
-  for (const auto& [device, inode, writable] : shared_mappings(other)) {
-    const auto ours_too = ours.find({device, inode});
+  const std::string maps = read_proc(other, "maps").value_or("");
+  for (const SmapsEntry& entry : parse_smaps(maps)) {
+    if (!entry.shared()) continue;
+    const bool writable = entry.permissions[1] == 'w';
+    const auto ours_too = ours.find({entry.device, entry.inode});
     if (ours_too == ours.end() || !(writable || ours_too->second->written)) continue;
     const std::string& path = ours_too->second->path;
     found.try_emplace(

@@ -4,8 +4,8 @@
 #include "image/files/landing.h"
 #include "image/memory/mappings.h"
 #include "image/memory/ranges.h"
-#include "image/memory/vdso.h"
 #include "image/trace/lender.h"
+#include "image/trace/vdso.h"
 
 namespace ferry::image {
 

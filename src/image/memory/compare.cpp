@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "image/memory/smaps.h"
 #include "image/memory/vm_flags.h"
+#include "image/trace/smaps.h"
 
 namespace ferry::image {
 namespace {

@@ -8,11 +8,11 @@
 
 #include "image/files/devices.h"
 #include "image/memory/shared_holes.h"
-#include "image/memory/smaps.h"
 #include "image/memory/vm_flags.h"
 #include "image/proc.h"
 #include "image/process.h"
 #include "image/trace/remote_memory.h"
+#include "image/trace/smaps.h"
 
 namespace ferry::image {
 namespace {
@@ -229,15 +229,6 @@ Result<std::vector<Range>> anonymous_mappings(int pid) {
     if (entry.inode == 0 && entry.permissions == "rw-p") ranges.push_back(entry.range);
   }
   return ranges;
-}
-
-std::vector<SharedMapping> shared_mappings(int pid) {
-  const std::string text = read_proc(pid, "maps").value_or("");
-  std::vector<SharedMapping> found;
-  for (const SmapsEntry& entry : parse_smaps(text)) {
-    if (entry.shared()) found.push_back({entry.device, entry.inode, entry.permissions[1] == 'w'});
-  }
-  return found;
 }
 
 Result<std::vector<Range>> kernel_mappings(int pid) {

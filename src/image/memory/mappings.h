@@ -48,15 +48,6 @@ Result<Layout> survey_mappings(int pid, std::string_view smaps, FileTable& files
 // page.
 Result<std::vector<Range>> anonymous_mappings(int pid);
 
-struct SharedMapping {
-  std::uint64_t device = 0;
-  std::uint64_t inode = 0;
-  bool writable = false;
-};
-
-// None if the process is another user's, or gone.
-std::vector<SharedMapping> shared_mappings(int pid);
-
 // The vDSO, and the kernel's data that lie at a fixed distance from it. The vDSO comes first.
 Result<std::vector<Range>> kernel_mappings(int pid);
 

@@ -4,9 +4,9 @@
 #include <functional>
 
 #include "base/time.h"
+#include "image/memory/near_memory.h"
 #include "image/memory/packing.h"
 #include "image/memory/ranges.h"
-#include "image/numa/near_memory.h"
 #include "image/transfer.h"
 #include "image/wire.h"
 

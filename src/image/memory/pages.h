@@ -2,8 +2,8 @@
 // are not sent, nor those that went ahead and have not changed.
 #pragma once
 
+#include "image/memory/ledger.h"
 #include "image/memory/mappings.h"
-#include "image/precopy/ledger.h"
 #include "image/transfer.h"
 
 namespace ferry::image {

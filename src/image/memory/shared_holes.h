@@ -3,7 +3,7 @@
 #pragma once
 
 #include "image/memory/mappings.h"
-#include "image/memory/smaps.h"
+#include "image/trace/smaps.h"
 #include "image/trace/tracee.h"
 
 namespace ferry::image {

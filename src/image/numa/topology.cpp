@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "image/numa/binding.h"
 #include "image/numa/node_mask.h"
 #include "image/proc.h"
-#include "image/threads/binding.h"
 
 namespace ferry::image {
 namespace {

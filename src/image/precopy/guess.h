@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "image/precopy/ledger.h"
+#include "image/memory/ledger.h"
 
 namespace ferry::image {
 

@@ -5,7 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "base/catching.h"
-#include "image/descriptors/borrow.h"
+#include "image/borrow.h"
 #include "image/memory/mappings.h"
 #include "image/memory/page_scan.h"
 #include "image/proc.h"

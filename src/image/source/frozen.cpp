@@ -7,8 +7,8 @@
 #include "image/memory/future_locking.h"
 #include "image/memory/shared_holes.h"
 #include "image/properties/compare.h"
+#include "image/source/robust_mutexes.h"
 #include "image/threads/interrupted_call.h"
-#include "image/threads/robust_mutexes.h"
 
 namespace ferry::image {
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <array>
 
-#include "image/descriptors/borrow.h"
+#include "image/borrow.h"
 #include "image/threads/clocks.h"
 #include "image/threads/detour.h"
 #include "image/threads/short_transfer.h"

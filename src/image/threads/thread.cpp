@@ -8,8 +8,8 @@
 
 #include <bit>
 
+#include "image/numa/binding.h"
 #include "image/proc.h"
-#include "image/threads/binding.h"
 #include "image/threads/clocks.h"
 
 namespace ferry::image {

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "image/memory/vdso.h"
 #include "image/trace/tracee.h"
+#include "image/trace/vdso.h"
 
 namespace ferry::image {
 namespace {

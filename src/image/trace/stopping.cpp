@@ -6,9 +6,9 @@
 #include <cstring>
 #include <thread>
 
-#include "image/memory/vdso.h"
 #include "image/proc.h"
 #include "image/trace/tracee.h"
+#include "image/trace/vdso.h"
 
 namespace ferry::image {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/fd.h"
 #include "base/time.h"
-#include "rank/engine/mutex.h"
+#include "rank/mutex.h"
 
 namespace ferry::rank {
 

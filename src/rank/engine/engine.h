@@ -10,9 +10,9 @@
 
 #include "rank/engine/agent_line.h"
 #include "rank/engine/bell.h"
-#include "rank/engine/heap.h"
 #include "rank/engine/links.h"
 #include "rank/engine/mailbox.h"
+#include "rank/heap.h"
 
 namespace ferry::rank {
 

@@ -5,8 +5,8 @@
 
 #include <list>
 
+#include "rank/chain.h"
 #include "rank/endpoint.h"
-#include "rank/engine/chain.h"
 
 namespace ferry::rank {
 

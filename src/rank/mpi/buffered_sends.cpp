@@ -14,7 +14,7 @@
 
 #include "base/bytes.h"
 #include "rank/export.h"
-#include "rank/mpi/symbols.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {

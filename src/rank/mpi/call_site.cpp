@@ -8,7 +8,7 @@
 #include <array>
 #include <cstdint>
 
-#include "rank/mpi/symbols.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {

@@ -1,16 +1,16 @@
 // The calls that would add processes to the job. Left to the libraries, they fail without saying
 // why or wait for ever.
 #include "rank/export.h"
-#include "rank/mpi/start_up.h"
+#include "rank/pmi/start_up.h"
 
 namespace ferry::rank::mpi {
 
-#define FERRY_REFUSE(name)         \
-  FERRY_EXPORT int MPI_##name() {  \
-    refuse_dynamic_processes();    \
-  }                                \
-  FERRY_EXPORT int PMPI_##name() { \
-    refuse_dynamic_processes();    \
+#define FERRY_REFUSE(name)           \
+  FERRY_EXPORT int MPI_##name() {    \
+    pmi::refuse_dynamic_processes(); \
+  }                                  \
+  FERRY_EXPORT int PMPI_##name() {   \
+    pmi::refuse_dynamic_processes(); \
   }
 
 FERRY_REFUSE(Comm_spawn)

@@ -5,7 +5,7 @@
 
 #include "image/guest/coordination.h"
 #include "rank/export.h"
-#include "rank/mpi/symbols.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {

@@ -13,11 +13,11 @@
 #include "rank/mpi/mpich_waits.h"
 #include "rank/mpi/plain_hardware.h"
 #include "rank/mpi/segments.h"
-#include "rank/mpi/start_up.h"
-#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/pmix.h"
+#include "rank/pmi/start_up.h"
 #include "rank/pmi/wire.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -44,11 +44,11 @@ std::string name_in(const std::string& version) {
 void prepare_library(const std::string& version) {
   static bool prepared = false;
   if (std::exchange(prepared, true)) return;
-  name_library(name_in(version));
+  pmi::name_library(name_in(version));
   if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4();
   if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5();
-  if (version.starts_with("Open MPI")) refuse_library("is not of the series 4 or 5");
-  prepare_mpich(version);  // most others descend from it, and end_start_up() catches the rest
+  if (version.starts_with("Open MPI")) pmi::refuse_library("is not of the series 4 or 5");
+  prepare_mpich(version);  // most others descend from it, and pmi::end_start_up() catches the rest
 }
 
 // Open MPI 4 finds ferry's PMI library by itself.
@@ -61,7 +61,7 @@ template <class... Arguments>
 auto* find_original(const char* name) {
   auto* original = find_next<int(Arguments...)>(name);
   if (original == nullptr) {
-    refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
+    pmi::refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
   }
   return original;
 }
@@ -76,7 +76,7 @@ int start_library(const char* name, Arguments... arguments) {
   auto* original = find_original<Arguments...>(name);
   if (std::exchange(wrapped, true)) return original(arguments...);
   const std::string version = library_version();
-  begin_start_up();
+  pmi::begin_start_up();
   prepare_library(version);
   serve_pmi(version);
   const HiddenPlacement placement;
@@ -85,7 +85,7 @@ int start_library(const char* name, Arguments... arguments) {
   std::optional<SegmentFolder> segments;
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);
-  end_start_up();
+  pmi::end_start_up();
   return status;
 }
 
@@ -98,7 +98,7 @@ int initialize(const char* name, Arguments... arguments) {
 
 int finalize(const char* name) {
   const int status = find_next<int()>(name)();
-  if (!has_sessions) leave_job_together();
+  if (!has_sessions) pmi::leave_job_together();
   return status;
 }
 

@@ -1,6 +1,6 @@
 #include "rank/mpi/messenger.h"
 
-#include "rank/mpi/start_up.h"
+#include "rank/pmi/start_up.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -30,9 +30,9 @@ class EndpointMessenger final : public Messenger {
   }
   void note_chosen() override {
     endpoint_ = &Endpoint::instance();
-    note_channels_found();
+    pmi::note_channels_found();
   }
-  void refuse(std::string_view reason) override { mpi::refuse(reason); }
+  void refuse(std::string_view reason) override { pmi::refuse(reason); }
 
  private:
   Endpoint* endpoint_ = nullptr;  // a process that only uses MPI_T does not join the job

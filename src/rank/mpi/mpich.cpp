@@ -6,8 +6,8 @@
 #include "base/text.h"
 #include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/libraries.h"
-#include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/start_up.h"
 
 namespace ferry::rank::mpi {
 
@@ -19,7 +19,7 @@ void refuse_other_devices(std::string_view version) {
   std::string_view device = version.substr(version.find(label) + label.size());
   device = device.substr(0, device.find('\n'));
   if (device.find("ofi") != std::string_view::npos) return;
-  refuse_library(
+  pmi::refuse_library(
       fmt::format("was built for {} and cannot load ferry's provider; use one configured "
                   "--with-device=ch4:ofi",
                   fmt::join(split(device, " \t"), " ")));

@@ -14,9 +14,9 @@
 #include "base/fd.h"
 #include "base/text.h"
 #include "image/files/notes.h"
-#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/store.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {

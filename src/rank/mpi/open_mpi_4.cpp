@@ -7,8 +7,8 @@
 #include "protocol/mpi_variables.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/messenger.h"
-#include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/start_up.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -23,16 +23,16 @@ std::string beside_libferry(std::string_view name) {
 
 void prepare_open_mpi_4() {
   if (std::getenv(protocol::job_number_variable) == nullptr) {
-    refuse_library(fmt::format("cannot find ferry as its launcher: a script has removed {}",
-                               protocol::job_number_variable));
+    pmi::refuse_library(fmt::format("cannot find ferry as its launcher: a script has removed {}",
+                                    protocol::job_number_variable));
   }
   if (pmi::job_is_native()) return;
   void* module = dlopen(beside_libferry("libferry-open-mpi-4.so").c_str(), RTLD_NOW);
   if (module == nullptr) {
-    refuse_library(fmt::format("needs ferry's plug-in for Open MPI 4: {}", dlerror()));
+    pmi::refuse_library(fmt::format("needs ferry's plug-in for Open MPI 4: {}", dlerror()));
   }
   if (!reinterpret_cast<PlugIn*>(dlsym(module, plug_in_symbol))(endpoint_messenger())) {
-    refuse_library(
+    pmi::refuse_library(
         "was configured differently from the one that ferry was built with; build ferry "
         "with this one's ompi-c.pc in PKG_CONFIG_PATH");
   }

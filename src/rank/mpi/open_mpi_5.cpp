@@ -11,9 +11,9 @@
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/open_mpi_5/component.h"
 #include "rank/mpi/open_mpi_5/windows.h"
-#include "rank/mpi/start_up.h"
-#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/start_up.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -35,7 +35,7 @@ void prepare_open_mpi_5() {
   unsetenv("PMI_FD");
   if (pmi::job_is_native()) return;
   if (!open_mpi_5::add_component()) {
-    refuse_library("has other structs than a release build; use one without --enable-debug");
+    pmi::refuse_library("has other structs than a release build; use one without --enable-debug");
   }
   enlarge_attached_buffers();
   open_mpi_5::amend_windows();

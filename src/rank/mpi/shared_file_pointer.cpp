@@ -7,7 +7,7 @@
 #include <cstdint>
 
 #include "rank/export.h"
-#include "rank/mpi/symbols.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "rank/endpoint.h"
 #include "rank/export.h"
-#include "rank/mpi/start_up.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
 
 namespace ferry::rank::pmi {
@@ -31,7 +31,7 @@ int answer(char* place, int capacity, const std::string& text) {
 }  // namespace
 
 FERRY_EXPORT int PMI_Init(int* spawned) noexcept {
-  mpi::note_launcher_found();
+  note_launcher_found();
   initialized = true;
   return answer(spawned, 0);
 }
@@ -41,16 +41,16 @@ FERRY_EXPORT int PMI_Initialized(int* flag) noexcept {
 }
 
 FERRY_EXPORT int PMI_Finalize() noexcept {
-  if (initialized.exchange(false)) mpi::leave_job();
+  if (initialized.exchange(false)) leave_job();
   return success;
 }
 
 FERRY_EXPORT int PMI_Abort(int exit_status, const char* /*message*/) noexcept {
-  mpi::abort_job(exit_status);
+  abort_job(exit_status);
 }
 
 FERRY_EXPORT int PMI_Barrier() noexcept {
-  Store::instance().barrier(mpi::keep_library_going);
+  Store::instance().barrier(keep_library_going);
   return success;
 }
 

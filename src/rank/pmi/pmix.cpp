@@ -7,12 +7,12 @@
 
 #include "rank/endpoint.h"
 #include "rank/export.h"
-#include "rank/mpi/start_up.h"
-#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
+#include "rank/symbols.h"
 
-#define FERRY_REAL(function) mpi::find_next<decltype(function)>(#function)
+#define FERRY_REAL(function) find_next<decltype(function)>(#function)
 
 namespace ferry::rank::pmi {
 namespace {
@@ -100,7 +100,7 @@ FERRY_EXPORT pmix_status_t PMIx_Init(pmix_proc_t* self, pmix_info_t* info, std::
   const pmix_status_t status = FERRY_REAL(PMIx_Init)(self, info, count);
   if (!taken_over || (status != PMIX_SUCCESS && status != PMIX_ERR_UNREACH)) return status;
   ++users;
-  mpi::note_launcher_found();
+  note_launcher_found();
   if (self == nullptr) return PMIX_SUCCESS;
   *self = {.rank = Endpoint::instance().rank()};
   job_name().copy(self->nspace, PMIX_MAX_NSLEN);
@@ -108,13 +108,13 @@ FERRY_EXPORT pmix_status_t PMIx_Init(pmix_proc_t* self, pmix_info_t* info, std::
 }
 
 FERRY_EXPORT pmix_status_t PMIx_Finalize(const pmix_info_t* info, std::size_t count) {
-  if (taken_over && --users == 0) mpi::leave_job();
+  if (taken_over && --users == 0) leave_job();
   return FERRY_REAL(PMIx_Finalize)(info, count);
 }
 
 FERRY_EXPORT pmix_status_t PMIx_Abort(int status, const char* message, pmix_proc_t* ranks,
                                       std::size_t count) {
-  if (taken_over) mpi::abort_job(status);
+  if (taken_over) abort_job(status);
   return FERRY_REAL(PMIx_Abort)(status, message, ranks, count);
 }
 
@@ -146,8 +146,8 @@ FERRY_EXPORT pmix_status_t PMIx_Get(const pmix_proc_t* owner, const char* key,
 FERRY_EXPORT pmix_status_t PMIx_Fence(const pmix_proc_t* ranks, std::size_t rank_count,
                                       const pmix_info_t* info, std::size_t count) {
   if (!taken_over) return FERRY_REAL(PMIx_Fence)(ranks, rank_count, info, count);
-  if (ranks != nullptr) mpi::refuse_dynamic_processes();
-  Store::instance().barrier(mpi::keep_library_going);
+  if (ranks != nullptr) refuse_dynamic_processes();
+  Store::instance().barrier(keep_library_going);
   return PMIX_SUCCESS;
 }
 

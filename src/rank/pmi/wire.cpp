@@ -12,9 +12,9 @@
 #include "image/guest/next.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
-#include "rank/mpi/start_up.h"
 #include "rank/pmi/line.h"
 #include "rank/pmi/placement.h"
+#include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
 
 namespace ferry::rank::pmi {
@@ -38,7 +38,7 @@ std::string answer_get(const std::string& key) {
 }
 
 [[noreturn]] void obey_abort(std::string_view line) noexcept {
-  mpi::abort_job(std::atoi(field(line, "exitcode").c_str()));
+  abort_job(std::atoi(field(line, "exitcode").c_str()));
 }
 
 std::string answer(const std::string& line) {
@@ -53,11 +53,11 @@ std::string answer(const std::string& line) {
     return "barrier_out";
   }
   if (command == "init") {
-    mpi::note_launcher_found();
+    note_launcher_found();
     return "response_to_init pmi_version=1 pmi_subversion=1 rc=0";
   }
   if (command == "finalize") {
-    mpi::leave_job();
+    leave_job();
     return "finalize_ack";
   }
   if (command == "abort") obey_abort(line);
@@ -70,7 +70,7 @@ std::string answer(const std::string& line) {
   if (command == "get_universe_size") {
     return fmt::format("universe_size size={}", Endpoint::instance().size());
   }
-  mpi::refuse_dynamic_processes();
+  refuse_dynamic_processes();
 }
 
 void serve(Fd socket) {
@@ -91,7 +91,7 @@ void serve(Fd socket) {
 
 void serve_on_descriptor() {
   auto ends = make_socket_pair(SOCK_STREAM);
-  if (!ends) mpi::refuse(ends.error().message);
+  if (!ends) refuse(ends.error().message);
   library_end = ends->first.release();
   setenv("PMI_FD", std::to_string(library_end).c_str(), 1);
   // Again, since a wrapper may have changed them.

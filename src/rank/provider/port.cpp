@@ -1,6 +1,6 @@
 #include "rank/provider/port.h"
 
-#include "rank/mpi/start_up.h"
+#include "rank/pmi/start_up.h"
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
 
@@ -23,7 +23,7 @@ int Port::open(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** ep, void* con
   auto* port = create<Port>(FI_CLASS_EP, context);
   connect_message_calls(*port);
   connect_memory_calls(*port);
-  mpi::note_channels_found();
+  pmi::note_channels_found();
   *ep = port;
   return 0;
 }

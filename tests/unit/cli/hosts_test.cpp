@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/slurm/allocation.h"
+#include "cli/launch/slurm_allocation.h"
 
 namespace ferry::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "image/numa/near_memory.h"
+#include "image/memory/near_memory.h"
 
 #include <linux/mempolicy.h>
 #include <sys/syscall.h>

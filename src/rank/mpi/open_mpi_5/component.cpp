@@ -7,8 +7,8 @@
 #include "base/check.h"
 #include "protocol/mpi_variables.h"
 #include "rank/mpi/open_mpi_5/transport.h"
-#include "rank/mpi/start_up.h"
-#include "rank/mpi/symbols.h"
+#include "rank/pmi/start_up.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
@@ -85,7 +85,7 @@ Module** start(int* module_count, bool /*progress_thread*/, bool threads) {
   transport->component = &component;
   set_limits(*transport);
   connect_calls(*transport);
-  note_channels_found();
+  pmi::note_channels_found();
   auto* const modules = static_cast<Module**>(std::malloc(sizeof(Module*)));  // Open MPI frees it
   FERRY_CHECK(modules != nullptr);
   *modules = transport;

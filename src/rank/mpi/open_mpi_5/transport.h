@@ -5,9 +5,9 @@
 #include <atomic>
 
 #include "rank/endpoint.h"
-#include "rank/engine/heap.h"
-#include "rank/engine/mutex.h"
+#include "rank/heap.h"
 #include "rank/mpi/open_mpi_5/interface.h"
+#include "rank/mutex.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "rank/export.h"
-#include "rank/mpi/symbols.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 namespace {

@@ -1,4 +1,4 @@
-#include "rank/engine/heap.h"
+#include "rank/heap.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Parses /proc/PID/maps and /proc/PID/smaps.
 #pragma once
 
-#include "image/memory/ranges.h"
+#include "image/trace/remote_memory.h"
 
 namespace ferry::image {
 

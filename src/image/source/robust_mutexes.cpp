@@ -1,4 +1,4 @@
-#include "image/threads/robust_mutexes.h"
+#include "image/source/robust_mutexes.h"
 
 #include <linux/futex.h>
 

@@ -1,4 +1,4 @@
-#include "image/numa/restore_policies.h"
+#include "image/destination/restore_policies.h"
 
 #include <linux/mempolicy.h>
 

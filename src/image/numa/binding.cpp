@@ -1,4 +1,4 @@
-#include "image/threads/binding.h"
+#include "image/numa/binding.h"
 
 #include <sched.h>
 #include <unistd.h>

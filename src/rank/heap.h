@@ -5,7 +5,7 @@
 #include <array>
 
 #include "base/bytes.h"
-#include "rank/engine/chain.h"
+#include "rank/chain.h"
 
 namespace ferry::rank {
 

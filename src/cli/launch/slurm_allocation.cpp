@@ -1,15 +1,13 @@
-#include "cli/slurm/allocation.h"
+#include "cli/launch/slurm_allocation.h"
 
 #include <numeric>
 
-#include "agent/run_program.h"
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "cli/slurm/query.h"
 
 namespace ferry::cli::slurm {
 namespace {
-
-constexpr Duration query_timeout = 20s;
 
 // Nothing if the variable is missing, or stale because the allocation has shrunk.
 std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t node_count) {
@@ -23,28 +21,6 @@ std::map<std::string, std::string> look_up_addresses(std::span<const std::string
 }
 
 }  // namespace
-
-std::string query(std::vector<std::string> command) {
-  net::Loop loop;
-  std::string output;
-  const net::Pending program = agent::run_program(loop, std::move(command), [&](auto outcome) {
-    output = outcome.value_or("");
-    loop.stop();
-  });
-  net::Timer deadline(loop);
-  deadline.after(query_timeout, [&] { loop.stop(); });
-  loop.run();
-  return output;
-}
-
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
-bool in_allocation() {
-  return !variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty();
-}
 
 Result<std::vector<std::uint32_t>> expand_counts(std::string_view text) {
   std::vector<std::uint32_t> counts;
@@ -100,25 +76,6 @@ AgentCommand srun_command(std::span<Host> hosts) {
   for (std::string& word : agent_arguments("0.0.0.0", ""))
     command.arguments.push_back(std::move(word));
   return command;
-}
-
-std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
-                                         std::string_view field) {
-  return {"sinfo",
-          "--all",
-          "--noheader",
-          "--Node",
-          "--nodes=" + compress_hostlist(nodes),
-          fmt::format("--format=%N {}", field)};
-}
-
-std::map<std::string, std::string> parse_sinfo(std::string_view output) {
-  std::map<std::string, std::string> fields;
-  for (const std::string_view line : split(output, "\n")) {
-    const std::vector<std::string_view> words = split(line, " ");
-    if (words.size() == 2) fields.emplace(words[0], words[1]);
-  }
-  return fields;
 }
 
 }  // namespace ferry::cli::slurm

@@ -1,4 +1,4 @@
-#include "cli/moves/units.h"
+#include "cli/units.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Finds the MPI library's own definitions, which libferry.so's hide from the program.
 #pragma once
 
-namespace ferry::rank::mpi {
+namespace ferry::rank {
 
 // The definition that the program would get without ferry, or null. Looks into libraries that were
 // loaded privately too, as Python loads MPI.
@@ -12,4 +12,4 @@ Type* find_next(const char* name) {
   return reinterpret_cast<Type*>(find_next_symbol(name));
 }
 
-}  // namespace ferry::rank::mpi
+}  // namespace ferry::rank

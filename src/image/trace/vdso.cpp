@@ -1,4 +1,4 @@
-#include "image/memory/vdso.h"
+#include "image/trace/vdso.h"
 
 #include <elf.h>
 #include <sys/auxv.h>

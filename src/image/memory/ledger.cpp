@@ -1,4 +1,4 @@
-#include "image/precopy/ledger.h"
+#include "image/memory/ledger.h"
 
 #include <algorithm>
 

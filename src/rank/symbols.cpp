@@ -1,4 +1,4 @@
-#include "rank/mpi/symbols.h"
+#include "rank/symbols.h"
 
 #include <dlfcn.h>
 #include <link.h>
@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-namespace ferry::rank::mpi {
+namespace ferry::rank {
 namespace {
 
 std::vector<std::string> other_libraries() {
@@ -36,4 +36,4 @@ void* find_next_symbol(const char* name) {
   return nullptr;
 }
 
-}  // namespace ferry::rank::mpi
+}  // namespace ferry::rank

@@ -1,4 +1,4 @@
-#include "rank/mpi/start_up.h"
+#include "rank/pmi/start_up.h"
 
 #include <array>
 #include <atomic>
@@ -7,11 +7,11 @@
 
 #include "protocol/report.h"
 #include "rank/endpoint.h"
-#include "rank/mpi/symbols.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/store.h"
+#include "rank/symbols.h"
 
-namespace ferry::rank::mpi {
+namespace ferry::rank::pmi {
 namespace {
 
 std::atomic<bool> launcher_found = false;
@@ -25,7 +25,7 @@ void stop_if_ferry_was_missed() {
     refuse_library(
         "did not find ferry as its launcher, so each rank would run as a job of its own");
   }
-  if (!channels_found && !pmi::job_is_native()) {
+  if (!channels_found && !job_is_native()) {
     refuse_library(
         "did not load ferry's provider, so its ranks could not move; it must be built "
         "with libfabric, and no script may change its transport settings");
@@ -65,7 +65,7 @@ void leave_job() {
 }
 
 void leave_job_together() {
-  if (!left) pmi::Store::instance().barrier();
+  if (!left) Store::instance().barrier();
   leave_job();
 }
 
@@ -93,4 +93,4 @@ void refuse_dynamic_processes() {
       "but the ranks of a ferry job are fixed when it starts");
 }
 
-}  // namespace ferry::rank::mpi
+}  // namespace ferry::rank::pmi

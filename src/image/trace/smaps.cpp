@@ -1,4 +1,4 @@
-#include "image/memory/smaps.h"
+#include "image/trace/smaps.h"
 
 #include <sys/mman.h>
 #include <sys/sysmacros.h>

@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-namespace ferry::rank::mpi {
+namespace ferry::rank::pmi {
 
 void note_launcher_found();
 void note_channels_found();
@@ -33,4 +33,4 @@ void keep_library_going();
 [[noreturn]] void refuse_library(std::string_view what_it_does);
 [[noreturn]] void refuse_dynamic_processes();
 
-}  // namespace ferry::rank::mpi
+}  // namespace ferry::rank::pmi

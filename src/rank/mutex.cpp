@@ -1,4 +1,4 @@
-#include "rank/engine/mutex.h"
+#include "rank/mutex.h"
 
 #include <linux/futex.h>
 #include <sys/syscall.h>

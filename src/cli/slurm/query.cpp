@@ -1,0 +1,52 @@
+#include "cli/slurm/query.h"
+
+#include "agent/run_program.h"
+#include "base/hostlist.h"
+#include "base/text.h"
+
+namespace ferry::cli::slurm {
+
+constexpr Duration query_timeout = 20s;
+
+std::string query(std::vector<std::string> command) {
+  net::Loop loop;
+  std::string output;
+  const net::Pending program = agent::run_program(loop, std::move(command), [&](auto outcome) {
+    output = outcome.value_or("");
+    loop.stop();
+  });
+  net::Timer deadline(loop);
+  deadline.after(query_timeout, [&] { loop.stop(); });
+  loop.run();
+  return output;
+}
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+bool in_allocation() {
+  return !variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty();
+}
+
+std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
+                                         std::string_view field) {
+  return {"sinfo",
+          "--all",
+          "--noheader",
+          "--Node",
+          "--nodes=" + compress_hostlist(nodes),
+          fmt::format("--format=%N {}", field)};
+}
+
+std::map<std::string, std::string> parse_sinfo(std::string_view output) {
+  std::map<std::string, std::string> fields;
+  for (const std::string_view line : split(output, "\n")) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() == 2) fields.emplace(words[0], words[1]);
+  }
+  return fields;
+}
+
+}  // namespace ferry::cli::slurm

@@ -1,0 +1,22 @@
+// What Slurm's variables and commands say.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace ferry::cli::slurm {
+
+bool in_allocation();
+std::string variable(const char* name);  // empty if unset
+
+// The output of one of Slurm's commands. Empty if it fails or times out.
+std::string query(std::vector<std::string> command);
+
+// The command that prints one field, such as "%T", for each of these nodes.
+std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
+                                         std::string_view field);
+std::map<std::string, std::string> parse_sinfo(std::string_view output);
+
+}  // namespace ferry::cli::slurm
