@@ -2,14 +2,13 @@
 #include "cli/attach.h"
 
 #include "agent/daemon/request.h"
+#include "base/timeouts.h"
 #include "cli/foreground.h"
 #include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
 namespace {
-
-constexpr Duration answer_timeout = 30s;
 
 struct Options : AttachOptions {
   std::string job;
@@ -37,7 +36,7 @@ Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
     std::erase(unasked, reached.node);
     auto response = await<agent::Response>(loop, [&](auto done) {
       return agent::request(loop, contact.nodes[reached.node].address, contact.credentials,
-                            protocol::AskSpec{}, answer_timeout, done);
+                            protocol::AskSpec{}, timeouts::attach, done);
     });
     if (auto* spec = response ? std::get_if<protocol::JobSpec>(&response->reply) : nullptr) {
       return std::move(*spec);

@@ -1,6 +1,7 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
 #include <set>
 
+#include "base/timeouts.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
@@ -8,9 +9,6 @@
 
 namespace ferry::cli {
 namespace {
-
-// A node that does not answer within this is cordoned by its drain, a little later than the others.
-constexpr Duration cordon_patience = 2s;
 
 struct DrainOptions : MoveOptions {
   bool no_wait = false;
@@ -59,7 +57,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
            Instant limit, Summary& summary) {
   // All are cordoned first, so that none sends its ranks to another.
   if (nodes.size() > 1 && !order.terms.dry_run) {
-    dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + cordon_patience);
+    dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + timeouts::cordon);
   }
   for (auto& [node, completion] : dispatch(contact, to_each(nodes, order), limit)) {
     if (!completion && is_gone_and_not_missed(contact, node, limit)) {

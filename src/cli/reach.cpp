@@ -4,11 +4,11 @@
 
 #include "agent/daemon/request.h"
 #include "base/log.h"
+#include "base/timeouts.h"
 
 namespace ferry::cli {
 namespace {
 
-constexpr Duration answer_timeout = 10s;
 constexpr Duration head_start = 100ms;
 constexpr std::size_t calls_max = 128;
 
@@ -34,7 +34,7 @@ class Search {
 
   void call(NodeId node) {
     calls_[node] = agent::request(loop_, contact_.nodes.at(node).address, contact_.credentials,
-                                  protocol::Knock{}, answer_timeout,
+                                  protocol::Knock{}, timeouts::agent_ping,
                                   [this, node](const auto& answer) { hear(node, answer); });
   }
 

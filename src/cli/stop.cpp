@@ -2,6 +2,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/timeouts.h"
 #include "cli/attach.h"
 #include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
@@ -9,11 +10,10 @@
 namespace ferry::cli {
 namespace {
 
-constexpr Duration end_timeout = 60s;
 constexpr Duration poll_period = 200ms;
 
 Result<int> await_end(const Contact& contact) {
-  const Instant limit = Clock::now() + end_timeout;
+  const Instant limit = Clock::now() + timeouts::stop;
   while (!is_over(contact)) {
     if (Clock::now() > limit) {
       return fail("job {} is stopping, but not all its agents have gone; see `ferry status`",

@@ -7,13 +7,11 @@
 
 #include <atomic>
 
+#include "base/timeouts.h"
 #include "net/handshake.h"
 
 namespace ferry::net {
 namespace {
-
-// Only a last resort: a move notices a silent partner much sooner, and cancels.
-constexpr Duration silence_max = 60s;
 
 // Enough to keep the link busy. With more, a writer would learn late how fast the link is.
 constexpr int unsent_bytes_max = 512 * kibibyte;
@@ -24,7 +22,7 @@ constexpr int resends_in_vain = 5;
 class TlsStream final : public Stream {
  public:
   explicit TlsStream(TlsSocket socket) : socket_(std::move(socket)) {
-    fail_when_silent(socket_.fd(), silence_max);
+    fail_when_silent(socket_.fd(), timeouts::state_stream_silence);
     (void)setsockopt(socket_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes_max,
                      sizeof unsent_bytes_max);
   }

@@ -1,6 +1,7 @@
 #include "net/connection.h"
 
 #include "base/check.h"
+#include "base/timeouts.h"
 #include "net/handshake.h"
 
 namespace ferry::net {
@@ -9,7 +10,6 @@ namespace {
 constexpr std::size_t queued_bytes_max = 64 * mebibyte;
 constexpr std::size_t tls_record_bytes = 16 * kibibyte;
 constexpr int records_in_one_turn = 16;  // then other connections have theirs
-constexpr Duration silence_max = 6s;
 
 struct Header {
   std::uint32_t message_bytes = 0;
@@ -21,7 +21,7 @@ constexpr std::size_t header_bytes = 5;
 
 Connection::Connection(Loop& loop, TlsSocket socket)
     : loop_(loop), socket_(std::move(socket)), watch_(loop, socket_.fd()) {
-  fail_when_silent(socket_.fd(), silence_max);
+  fail_when_silent(socket_.fd(), timeouts::connection_silence);
 }
 
 void Connection::start(OnMessage on_message, OnBroken on_broken) {

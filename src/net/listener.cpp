@@ -5,13 +5,13 @@
 
 #include <algorithm>
 
+#include "base/timeouts.h"
 #include "net/bulk_stream.h"
 #include "net/handshake.h"
 
 namespace ferry::net {
 namespace {
 
-constexpr Duration visit_max = 20s;
 constexpr int accepts_in_one_turn = 16;
 
 // Strangers must never use up the descriptors that the job needs.
@@ -33,7 +33,7 @@ class Listener::Visitor {
         watch_(std::in_place, listener.loop_, socket_.get()),
         doorkeeper_{listener.root_key_},
         timer_(listener.loop_) {
-    timer_.after(visit_max, [this] { leave(); });
+    timer_.after(timeouts::unauthenticated_connection, [this] { leave(); });
     watch_->when_readable([this] { sort(); });
   }
 

@@ -3,18 +3,16 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/timeouts.h"
 #include "net/handshake.h"
 
 namespace ferry::net {
 namespace {
 
-constexpr Duration dial_timeout = 8s;
-constexpr Duration idle_max = 20s;
 constexpr Duration sweep_period = 5s;
 
 // A root that misses ranks asks every node in turn, and must not stay connected to them all.
 constexpr std::size_t peers_until_crowded = 48;
-constexpr Duration idle_max_when_crowded = 2s;  // heartbeats come sooner
 constexpr Duration thinning_delay = 500ms;
 
 constexpr std::size_t backlog_bytes_max = 2 * message_bytes_max;
@@ -85,7 +83,7 @@ void Mesh::dial(NodeId node, Peer& peer) {
   // A wrong MTU would break each new connection like the last, and these carry little.
   const Packets packets = troubled_.contains(node) ? Packets::small : Packets::usual;
   peer.dialing = call(loop_, addresses_[node], credentials_, {Introduction::Role::node, self_},
-                      dial_timeout, on_answer, packets);
+                      timeouts::mesh_dial, on_answer, packets);
 }
 
 void Mesh::adopt(NodeId caller, std::shared_ptr<Connection> connection) {
@@ -128,7 +126,7 @@ void Mesh::deliver(NodeId from, Topic topic, ByteView message) {
 void Mesh::drop(NodeId node, const Connection* connection, const Error& error) {
   Peer& peer = *peers_.at(node);
   const bool was_sender = peer.sender == connection;
-  const bool was_in_use = Clock::now() - peer.last_used < idle_max / 2;
+  const bool was_in_use = Clock::now() - peer.last_used < timeouts::mesh_idle / 2;
   if (peer.dialed.get() == connection) peer.dialed.reset();
   if (peer.adopted.get() == connection) peer.adopted.reset();
   if (was_sender) peer.sender = peer.dialed ? peer.dialed.get() : peer.adopted.get();
@@ -147,7 +145,7 @@ void Mesh::report_trouble(NodeId node, const Error& error) {
 
 void Mesh::close_idle_connections() {
   std::erase_if(peers_, [now = Clock::now()](const auto& entry) {
-    return now - entry.second->last_used > idle_max;
+    return now - entry.second->last_used > timeouts::mesh_idle;
   });
 }
 
@@ -157,7 +155,7 @@ void Mesh::thin_out_soon() {
     thinning_due_ = false;
     std::erase_if(peers_, [this, now = Clock::now()](const auto& entry) {
       const auto& [node, peer] = entry;
-      return now - peer->last_used > idle_max_when_crowded && queued_bytes(node) == 0 &&
+      return now - peer->last_used > timeouts::mesh_idle_when_crowded && queued_bytes(node) == 0 &&
              node != launcher_node;
     });
     thin_out_soon();

@@ -2,18 +2,19 @@
 
 #include <algorithm>
 
+#include "base/timeouts.h"
+
 namespace ferry::agent {
 namespace {
 
 constexpr std::uint32_t fan_out = 16;
-constexpr Duration patience = 10s;  // with an agent that is still clearing up after its last job
 constexpr Duration retry_delay = 50ms;
 
 // Longer for each level below, so that the error comes from next to the silent node and names it.
 Duration timeout_for(protocol::NodeRange nodes) {
   Duration timeout = 15s;
   for (std::uint32_t below = nodes.end - nodes.first - 1; below > 0; below /= fan_out) {
-    timeout += patience + 5s;
+    timeout += timeouts::busy_agent + 5s;
   }
   return timeout;
 }
@@ -33,7 +34,7 @@ Offering::Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Ke
       credentials_{spec.id, root_key.for_job(spec.id)},
       permit_(root_key.permit_for(spec.id)),
       done_(std::move(done)),
-      patient_until_(Clock::now() + patience),
+      patient_until_(Clock::now() + timeouts::busy_agent),
       first_check_(loop) {
   const std::uint32_t share = (nodes.end - nodes.first + fan_out - 1) / fan_out;
   for (NodeId first = nodes.first; first < nodes.end; first += share) {

@@ -2,12 +2,11 @@
 
 #include "agent/run_program.h"
 #include "base/text.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 namespace {
 
-// A command that touches a dying disk does not fail, it hangs.
-constexpr Duration hung_after = 60s;
 constexpr Duration retry_delay = 30s;
 
 }  // namespace
@@ -27,8 +26,8 @@ void HealthCommand::run() {
                    spec.program.working_directory, spec.care.health_command},
                   [this](const Result<std::string>& output) { judge(output); });
   // It is not killed, since that would wait for the same disk.
-  timer_.every(hung_after, [this] {
-    drain(fmt::format("it has not ended in {:g} s", to_seconds(hung_after)));
+  timer_.every(timeouts::health_command, [this] {
+    drain(fmt::format("it has not ended in {:g} s", to_seconds(timeouts::health_command)));
   });
 }
 

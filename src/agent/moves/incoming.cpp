@@ -2,11 +2,9 @@
 
 #include "agent/moves/memory.h"
 #include "base/overloaded.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
-
-// The rank answers Resume at once, unless a signal has stopped it or ended it.
-constexpr Duration resumed_patience = 2s;
 
 // Lets the source hear why the move failed before it sees the streams break.
 constexpr Duration hang_up_delay = 1s;
@@ -175,7 +173,7 @@ void Incoming::adopt() {
   control_messages_ += site_.switchboard.arrived(rank(), luggage.peers);
   site_.signal(rank(), missed_signals);
   control_messages_ += site_.messages_to_root();  // the report of its arrival
-  timer_.after(resumed_patience, [this] { confirm(); });
+  timer_.after(timeouts::rank_resume, [this] { confirm(); });
 }
 
 void Incoming::on_resumed(const protocol::Resumed& resumed) {

@@ -1,12 +1,12 @@
 // What an agent does for `ferry drain`, `undrain`, `move` and `cancel`.
 #include "agent/moves/moves.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 namespace {
 
 using protocol::Cordon;
 
-constexpr Duration root_patience = 1s;
 constexpr std::size_t clients_max = 256;
 
 const move::Terms* terms_of(const move::Order& order) {
@@ -79,7 +79,7 @@ void Moves::reopen(const std::string& cause) {
 }
 
 void Moves::answer_when_root_knows(Caller caller) {
-  answer_when_root_knows(std::move(caller), Clock::now() + root_patience);
+  answer_when_root_knows(std::move(caller), Clock::now() + timeouts::cordon_at_root);
 }
 
 // So that the user's next command finds the cordon as this one left it.

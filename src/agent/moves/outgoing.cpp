@@ -3,13 +3,12 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/timeouts.h"
 #include "net/bulk_stream.h"
 
 namespace ferry::agent {
 
 using move::Remedy;
-
-constexpr Duration stream_dial_timeout = 10s;
 
 // The root hears of a move from its destination. Deeper in the tree than this, news of the free
 // slot waits for a heartbeat, so that a move costs no more messages in a large job.
@@ -130,12 +129,12 @@ void Outgoing::act(Source::OpenStreams) {
 
 void Outgoing::open_stream(std::uint64_t index, std::function<void(std::unique_ptr<Stream>)> use) {
   const Context& context = site_.context;
-  dials_.push_back(
-      net::open_stream(context.loop, context.spec.nodes[machine().plan().destination].address,
-                       context.credentials, context.self, stream_ticket(destination_seat_, index),
-                       stream_dial_timeout, [this, use](Result<std::unique_ptr<Stream>> stream) {
-                         stream ? use(std::move(*stream)) : lose_destination(stream.error());
-                       }));
+  dials_.push_back(net::open_stream(
+      context.loop, context.spec.nodes[machine().plan().destination].address, context.credentials,
+      context.self, stream_ticket(destination_seat_, index), timeouts::state_stream_dial,
+      [this, use](Result<std::unique_ptr<Stream>> stream) {
+        stream ? use(std::move(*stream)) : lose_destination(stream.error());
+      }));
 }
 
 void Outgoing::lose_destination(const Error& error) {

@@ -1,12 +1,11 @@
 // A leaving rank from its pre-copy to the end of its copy. outgoing.cpp has the rest.
 #include "agent/moves/outgoing.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 
 using move::Remedy;
 using enum Switchboard::MtuDetector::CopySample;
-
-constexpr Duration explanation_patience = 200ms;
 
 void Outgoing::act(Source::Precopy) {
   using Tracking = image::Departure::Tracking;
@@ -90,7 +89,7 @@ void Outgoing::send_luggage_if_due() {
 void Outgoing::await_explanation(const Error& error) {
   if (error.error_number == ETIMEDOUT && abort_on_blackhole(timed_out)) return;
   if (pulse_) pulse_->beat_now();
-  copy_timer_.after(explanation_patience, [this, error] {
+  copy_timer_.after(timeouts::copy_failure_reason, [this, error] {
     abort("the copy failed: " + error.message,
           error.transient ? Remedy::try_later : Remedy::try_elsewhere);
   });

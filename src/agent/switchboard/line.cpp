@@ -4,16 +4,11 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "base/timeouts.h"
 #include "image/process.h"
 #include "net/socket.h"
 
 namespace ferry::agent {
-namespace {
-
-constexpr Duration link_silence_max = 5s;
-
-}  // namespace
-
 Result<std::pair<Line, Line>> make_local_line() {
   auto [near_socket, far_socket] = FERRY_TRY(make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK));
   Fd near_ring(memfd_create(image::transient_memfd_name, MFD_CLOEXEC));
@@ -25,7 +20,7 @@ Result<std::pair<Line, Line>> make_local_line() {
 }
 
 Line make_remote_line(Fd socket) {
-  net::fail_when_silent(socket.get(), link_silence_max);
+  net::fail_when_silent(socket.get(), timeouts::link_silence);
   return {.socket = std::move(socket)};
 }
 

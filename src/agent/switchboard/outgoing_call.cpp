@@ -3,23 +3,18 @@
 #include <unistd.h>
 
 #include "base/overloaded.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
-namespace {
-
-// The exchange hangs up sooner.
-constexpr Duration connect_timeout = 10s;
-
-}  // namespace
-
 void OutgoingCall::connect(const net::Address& address) {
-  connecting_ = net::connect_to(loop_, address, connect_timeout, [this](Result<Fd> socket) {
-    if (!socket) return report(Missed{});
-    Line line = make_remote_line(std::move(*socket));
-    if (!write_at_once(line, hello_)) return report(Missed{});
-    await_answer(std::move(line));
-    report(Ringing{});
-  });
+  connecting_ =
+      net::connect_to(loop_, address, timeouts::link_socket_connect, [this](Result<Fd> socket) {
+        if (!socket) return report(Missed{});
+        Line line = make_remote_line(std::move(*socket));
+        if (!write_at_once(line, hello_)) return report(Missed{});
+        await_answer(std::move(line));
+        report(Ringing{});
+      });
 }
 
 void OutgoingCall::await_answer(Line line) {

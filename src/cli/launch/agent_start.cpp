@@ -5,11 +5,11 @@
 #include "base/hostlist.h"
 #include "base/spawn.h"
 #include "base/text.h"
+#include "base/timeouts.h"
 
 namespace ferry::cli {
 namespace {
 
-constexpr Duration start_timeout = 2min;
 constexpr std::size_t line_bytes_max = 4 * kibibyte;
 
 }  // namespace
@@ -29,8 +29,8 @@ Result<pid_t> AgentStart::run(const net::Key& root_key, int log) {
   output_ = std::move(output.read_end);
   watch_.emplace(loop_, output_.get());
   watch_->when_readable([this] { read_output(); });
-  deadline_.after(start_timeout, [this] {
-    give_up(fmt::format("there was no answer in {:g} s", to_seconds(start_timeout)));
+  deadline_.after(timeouts::agent_start, [this] {
+    give_up(fmt::format("there was no answer in {:g} s", to_seconds(timeouts::agent_start)));
   });
   return pid;
 }

@@ -1,10 +1,11 @@
 #include "cli/launch/common_cpu.h"
 
+#include "base/timeouts.h"
+
 namespace ferry::cli {
 namespace {
 
 constexpr int questions_at_once = 32;
-constexpr Duration answer_timeout = 15s;
 
 }  // namespace
 
@@ -18,7 +19,7 @@ void CommonCpu::ask_next() {
   const NodeId node = asked_.size();
   if (node == spec_.node_count()) return;
   asked_.push_back(agent::request(
-      loop_, spec_.nodes[node].address, credentials_, protocol::AskCpu{}, answer_timeout,
+      loop_, spec_.nodes[node].address, credentials_, protocol::AskCpu{}, timeouts::cpu_query,
       [this, node](const Result<agent::Response>& answer) { hear(node, answer); }));
 }
 

@@ -6,14 +6,13 @@
 
 #include "agent/daemon/request.h"
 #include "base/spawn.h"
+#include "base/timeouts.h"
 
 namespace ferry::cli {
 namespace {
 
 // Bounds this process's children and descriptors, and what a login server has to take at once.
 constexpr std::size_t at_once_max = 64;
-constexpr Duration dismissal_timeout = 3s;
-constexpr Duration exit_timeout = 5s;
 
 }  // namespace
 
@@ -105,7 +104,7 @@ void OwnAgents::dismiss(JobId job, net::Task done) {
   commands_run_ = commands_.size();
   // Those that are on their way are heard out for a moment, or they would wait for a job in vain.
   const auto go_on = [=, this] { dismiss_now(job, done); };
-  timer_.after(starting_.empty() ? 0s : dismissal_timeout, go_on);
+  timer_.after(starting_.empty() ? 0s : timeouts::agent_dismissal, go_on);
   on_started_ = [go_on](const Result<>&) { go_on(); };
   dismissing_ = true;
 }
@@ -126,7 +125,7 @@ void OwnAgents::dismiss_more(JobId job) {
   for (; !undismissed_.empty() && dismissals_.size() < at_once_max; undismissed_.pop_back()) {
     const NodeId node = undismissed_.back();
     dismissals_[node] = agent::request(loop_, nodes_[node].address, {job, root_key_.for_job(job)},
-                                       protocol::Dismiss{}, dismissal_timeout,
+                                       protocol::Dismiss{}, timeouts::agent_dismissal,
                                        [this, job, node](const Result<agent::Response>&) {
                                          dismissals_.erase(node);
                                          dismiss_more(job);
@@ -139,7 +138,7 @@ void OwnAgents::await_exit(net::Task done) {
   on_death_ = nullptr;
   on_all_gone_ = std::move(done);
   timer_.after(0s, [this] {
-    timer_.after(exit_timeout, [this] { signal_children(SIGKILL); });
+    timer_.after(timeouts::agent_sigkill, [this] { signal_children(SIGKILL); });
     reap();
   });
 }

@@ -3,13 +3,11 @@
 #include <list>
 
 #include "base/random.h"
+#include "base/timeouts.h"
 #include "cli/moves/progress_line.h"
 
 namespace ferry::cli {
 namespace {
-
-// An agent at work speaks several times a second. This outlasts the default node timeout.
-constexpr Duration silence_max = 90s;
 
 // Orders can be repeated safely, so a broken connection is only a delay.
 constexpr int reconnections_max = 3;
@@ -63,7 +61,7 @@ class Conversation {
   }
 
   void renew_patience() {
-    patience_.at(std::min(limit_, Clock::now() + silence_max),
+    patience_.at(std::min(limit_, Clock::now() + timeouts::order_silence),
                  [this] { end(fail("timed out waiting for its agent")); });
   }
 

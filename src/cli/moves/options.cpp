@@ -2,14 +2,12 @@
 
 #include "base/hostlist.h"
 #include "base/loss.h"
+#include "base/timeouts.h"
 #include "cli/seconds.h"
 #include "cli/units.h"
 #include "protocol/history/annals.h"
 
 namespace ferry::cli {
-
-// An agent that has timed out still has to bring its ranks back to life.
-constexpr Duration abort_allowance = 5s;
 
 void MoveOptions::declare_basics(Syntax& syntax) {
   syntax.job_option(job);
@@ -38,7 +36,7 @@ Result<move::Terms> MoveOptions::terms(std::string cause) const {
 
 Instant MoveOptions::limit() const {
   if (!timeout_seconds) return never;
-  return Clock::now() + from_seconds(*timeout_seconds) + abort_allowance;
+  return Clock::now() + from_seconds(*timeout_seconds) + timeouts::abort_after_timeout;
 }
 
 Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const std::string> words) {

@@ -8,14 +8,11 @@
 #include <map>
 
 #include "base/packet.h"
+#include "base/timeouts.h"
 #include "cli/moves/local_agents.h"
 
 namespace ferry::cli {
 namespace {
-
-// Any user can pose as an agent that never answers. A true one answers at once, unless it drains.
-constexpr Duration patience_for_an_answer = 10s;
-constexpr Duration patience_for_a_drain = 10min;
 
 // For each other user. Further agents get the order too, but no socket to answer on.
 constexpr std::size_t awaited_agents_max = 64;
@@ -114,8 +111,8 @@ class Orders {
   }
 
   Instant limit_for_strangers(Instant limit) const {
-    if (!order_.wait) return std::min(limit, Clock::now() + patience_for_an_answer);
-    return limit != never ? limit : Clock::now() + patience_for_a_drain;
+    if (!order_.wait) return std::min(limit, Clock::now() + timeouts::local_agent_answer);
+    return limit != never ? limit : Clock::now() + timeouts::local_agent_drain;
   }
 
   void add(const LocalAgent& agent, const Result<agent::DoorbellAnswer>& answer) {

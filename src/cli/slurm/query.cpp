@@ -3,10 +3,9 @@
 #include "agent/run_program.h"
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "base/timeouts.h"
 
 namespace ferry::cli::slurm {
-
-constexpr Duration query_timeout = 20s;
 
 std::string query(std::vector<std::string> command) {
   net::Loop loop;
@@ -16,7 +15,7 @@ std::string query(std::vector<std::string> command) {
     loop.stop();
   });
   net::Timer deadline(loop);
-  deadline.after(query_timeout, [&] { loop.stop(); });
+  deadline.after(timeouts::slurm_query, [&] { loop.stop(); });
   loop.run();
   return output;
 }

@@ -6,14 +6,14 @@
 #include <map>
 #include <tuple>
 
+#include "base/timeouts.h"
+
 namespace ferry::cli {
 namespace {
 
 using protocol::StatusReply;
 
 constexpr Duration second_opinion_after = 100ms;
-constexpr Duration settle_for_less_after = 750ms;
-constexpr Duration give_up_after = 15s;
 constexpr std::size_t opinions_max = 3;
 
 std::size_t ranks_accounted(const StatusReply& reply) {
@@ -33,16 +33,16 @@ class Inquiry {
 
   Result<protocol::tree::Overview> run() {
     ask_another();
-    deadline_.after(settle_for_less_after, [this] {
+    deadline_.after(timeouts::status_complete, [this] {
       in_haste_ = true;
       if (best_) loop_.stop();
-      deadline_.after(give_up_after, [this] { loop_.stop(); });
+      deadline_.after(timeouts::status_any, [this] { loop_.stop(); });
     });
     loop_.run();
     if (best_ && is_left_over(*best_)) return tl::unexpected(job_ended());
     if (best_) return std::move(best_->overview);
     if (error_) return tl::unexpected(*error_);
-    return fail("job {} gave no answer in {:g} s", contact_.name, to_seconds(give_up_after));
+    return fail("job {} gave no answer in {:g} s", contact_.name, to_seconds(timeouts::status_any));
   }
 
  private:
@@ -144,7 +144,7 @@ Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overvie
     connection->send_bytes(topic, request);
   });
   net::Timer deadline(loop);
-  deadline.after(give_up_after, [&] { loop.stop(); });
+  deadline.after(timeouts::status_any, [&] { loop.stop(); });
   loop.run();
   return reply;
 }

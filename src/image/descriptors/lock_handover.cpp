@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/kernel_time.h"
+#include "base/timeouts.h"
 #include "image/descriptors/locks.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -15,12 +16,6 @@ namespace ferry::image {
 namespace {
 
 using Contents = LockHandover::Contents;
-
-// An NFS server keeps the locks of a machine that has gone silent for 90 s.
-constexpr Duration lock_timeout = 120s;
-
-// For a source that may be dead, and whose shared locks would be in the way only of an upgrade.
-constexpr Duration shared_lock_patience = 1s;
 
 // A larger range that is locked to the file's end is guarded by the file's size and time.
 constexpr std::int64_t digested_bytes_max = 64 * mebibyte;
@@ -92,8 +87,8 @@ Result<> await_lock(Tracee& blank, int number, const Lock& lock, const LockNews&
       return fail("a process outside the job took the lock on {} while it passed between hosts",
                   lock.path);
     }
-    if (Clock::now() - began > lock_timeout)
-      return fail("{} was still locked after {} s", lock.path, lock_timeout / 1s);
+    if (Clock::now() - began > timeouts::lock_handover)
+      return fail("{} was still locked after {} s", lock.path, timeouts::lock_handover / 1s);
   }
 }
 
@@ -136,7 +131,7 @@ Result<std::string> LockHandover::take_remaining(Tracee& blank, const LockNews& 
     }
   }
   while (shares_with_source_ && !news.source_unlocked &&
-         Clock::now() - began < shared_lock_patience) {
+         Clock::now() - began < timeouts::shared_lock_handover) {
     pause_briefly(began);
   }
   return warning;

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/timeouts.h"
 #include "image/proc.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
@@ -13,9 +14,6 @@
 namespace ferry::image {
 namespace {
 
-// A thread that only lacks a CPU will stop, and an overloaded node is one that most needs draining.
-constexpr Duration blocked_patience = 5s;
-constexpr Duration runnable_patience = 60s;
 constexpr Duration poll_interval_min = 20us;
 constexpr Duration poll_interval_max = 10ms;
 
@@ -33,11 +31,11 @@ bool has_ended(int thread) {
 
 Result<> wait_a_little(int thread, Instant began) {
   const Duration waited = Clock::now() - began;
-  if (waited > runnable_patience) {
+  if (waited > timeouts::runnable_thread_stop) {
     return fail("thread {} got too little CPU time to stop within {} s", thread,
-                runnable_patience / 1s);
+                timeouts::runnable_thread_stop / 1s);
   }
-  if (waited > blocked_patience && state_of(thread) == 'D') {
+  if (waited > timeouts::blocked_thread_stop && state_of(thread) == 'D') {
     return fail("thread {} did not stop within {} s; it waits for a disk or a file server", thread,
                 waited / 1s);
   }
@@ -139,7 +137,7 @@ Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
     const Context& context = threads_[thread];
     if (!is_in_vdso(context.registers.rip, vdso)) {
       if (!will_return_to_vdso(memory_, context, vdso)) break;
-      if (Clock::now() - began > blocked_patience)
+      if (Clock::now() - began > timeouts::blocked_thread_stop)
         return fail("thread {} stays in a signal handler that interrupted it reading the clock",
                     thread);
     }

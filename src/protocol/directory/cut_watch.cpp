@@ -4,14 +4,14 @@
 
 #include <utility>
 
+#include "base/timeouts.h"
+
 namespace ferry::protocol::directory {
 namespace {
 
 using history::Note;
 
-constexpr Duration warning_after = 10s;
 constexpr Duration counted_gap_max = 3s;  // a dial asks the root more often than this
-constexpr Duration time_to_redial = 5s;   // after a cut that has ended just within the node timeout
 
 }  // namespace
 
@@ -19,7 +19,7 @@ void CutWatch::on_unreached(Rank caller, const Sighting& callee, Instant now) {
   const NodeId node = callee.location.node;
   if (node == self_) return;
   Cut& cut = cuts_.try_emplace(node, Cut{now}).first->second;
-  const Duration limit = spec_.node_timeout + time_to_redial;
+  const Duration limit = spec_.node_timeout + timeouts::partition_redial;
   const Duration gap = now - std::exchange(cut.last_seen, now);
   if (gap > limit) {
     cut = {now};
@@ -36,7 +36,8 @@ void CutWatch::on_unreached(Rank caller, const Sighting& callee, Instant now) {
         fmt::format("node {} could not connect to node {} for over {:g} s, though both are up, so "
                     "rank {} cannot reach rank {}; check the network between them",
                     here, there, timeout_seconds, caller, callee.rank)});
-  } else if (cut.length >= std::min(warning_after, limit / 2) && !std::exchange(cut.warned, true)) {
+  } else if (cut.length >= std::min(timeouts::partition_warning, limit / 2) &&
+             !std::exchange(cut.warned, true)) {
     actions_.emplace_back(
         Note{Note::Kind::cut,
              fmt::format(

@@ -3,16 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/timeouts.h"
+
 namespace ferry::protocol::directory {
 namespace {
-
-// A node that is switched off says nothing, so a connection that takes this long starts a lookup.
-constexpr Duration connect_patience = 10ms;
-// A node that has taken the connection is most likely busy, or has parked the call.
-constexpr Duration answer_patience = 500ms;
-// Connecting anew finds a healed network sooner than TCP's back-off does.
-constexpr Duration connect_limit = 2500ms;
-constexpr Duration answer_limit = 30s;
 
 // Many calls at once are slow because they are many, and lookups, which cost far more than calls,
 // would slow them further. So each call beyond a few makes all wait longer. As the others are
@@ -82,8 +76,8 @@ void Dialer::place(Pursuit& pursuit, Instant now) {
   call.callee.location = locations_.of(call.callee.rank);
   call.serial = ++last_attempt_;
   attempts_[call.serial] = key_of(call);
-  pursuit.next_attempt_at = now + connect_limit;
-  if (pursuit.lookups == 0) pursuit.next_lookup_at = now + connect_patience;
+  pursuit.next_attempt_at = now + timeouts::link_connect;
+  if (pursuit.lookups == 0) pursuit.next_lookup_at = now + timeouts::lookup_if_unconnected;
   pursuit.next_lookup_at = std::max(pursuit.next_lookup_at, now);  // it may have waited its turn
   actions_.emplace_back(Place{call});
 }
@@ -138,8 +132,8 @@ void Dialer::on_connected(Attempt attempt, Instant now) {
   Pursuit* pursuit = find(attempt);
   if (pursuit == nullptr) return;
   pursuit->connected = true;
-  pursuit->next_attempt_at = now + answer_limit;
-  pursuit->next_lookup_at = now + answer_patience;
+  pursuit->next_attempt_at = now + timeouts::link_answer;
+  pursuit->next_lookup_at = now + timeouts::lookup_if_unanswered;
   // A parked call can wait for seconds, and should not cost a quick series of lookups.
   pursuit->lookups = std::max(pursuit->lookups, 3U);
 }

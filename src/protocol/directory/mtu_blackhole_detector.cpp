@@ -4,14 +4,12 @@
 
 #include <utility>
 
+#include "base/timeouts.h"
+
 namespace ferry::protocol::directory {
 namespace {
 
-// Around the time that TCP is given on a link. One that was reset or lay idle tells nothing.
-constexpr Duration link_life_min = 4s;
-constexpr Duration link_life_max = 30s;
 constexpr std::uint32_t barren_links_max = 3;
-constexpr Duration copy_loss_timeout = 8s;  // far longer than a silent heartbeat is borne
 
 }  // namespace
 
@@ -22,9 +20,10 @@ void MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, 
   const Stall fresh{there, received, now};
   Stall& stall = stalls_.try_emplace({call.caller.rank, call.callee.rank}, fresh).first->second;
   const Duration life = now - std::exchange(stall.last_welcome, now);
-  if (stall.callee != there || stall.received != received || life > link_life_max) {
+  if (stall.callee != there || stall.received != received ||
+      life > timeouts::stalled_link_life_max) {
     stall = fresh;
-  } else if (life >= link_life_min) {
+  } else if (life >= timeouts::stalled_link_life_min) {
     ++stall.barren_links;
   }
   if (stall.barren_links < barren_links_max) return;
@@ -35,7 +34,7 @@ void MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, 
 // The heartbeat's small packets have passed all the while, or the move would be over.
 bool MtuBlackholeDetector::on_copy_sample(Copy& copy, CopySample sample) {
   copy.losing_for = sample == CopySample::delivering ? 0s : copy.losing_for + sample_interval;
-  const bool is_lost = sample == CopySample::timed_out || copy.losing_for >= copy_loss_timeout;
+  const bool is_lost = sample == CopySample::timed_out || copy.losing_for >= timeouts::copy_loss;
   if (!is_lost || copy.mss_clamped) return false;
   clamp_mss(copy.destination, "the copy of a rank does not get there");
   return true;
@@ -44,9 +43,9 @@ bool MtuBlackholeDetector::on_copy_sample(Copy& copy, CopySample sample) {
 // Or there would be an entry for each pair that has ever talked.
 void MtuBlackholeDetector::forget_old_links(Instant now) {
   if (now < next_sweep_) return;
-  next_sweep_ = now + link_life_max;
+  next_sweep_ = now + timeouts::stalled_link_life_max;
   std::erase_if(stalls_, [now](const auto& entry) {
-    return now - entry.second.last_welcome > link_life_max;
+    return now - entry.second.last_welcome > timeouts::stalled_link_life_max;
   });
 }
 

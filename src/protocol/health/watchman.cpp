@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "base/timeouts.h"
+
 namespace ferry::protocol::health {
 namespace {
 
 constexpr int findings_to_suspect = 2;
 constexpr int findings_to_clear = 5;
-constexpr Duration audition_timeout = 5s;
 constexpr Duration promise_time = 15s;
 constexpr Duration probation_time = 30min;
 constexpr Duration first_pause = 20s;
@@ -104,7 +105,7 @@ void Watchman::on_survey(std::span<const NodeView> nodes, Instant now) {
 
 void Watchman::try_next_spare(Instant now) {
   if (spares_.empty()) return stay("no spare that is free would be clearly faster", now);
-  audition_ends_ = now + audition_timeout;
+  audition_ends_ = now + timeouts::spare_benchmark;
   actions_.emplace_back(Send{spares_.back(), audition_for(chart_)});
 }
 
