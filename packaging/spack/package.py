@@ -37,6 +37,7 @@ class Ferry(CMakePackage):
     depends_on("openmpi@4.1")
     depends_on("openssl@3:")
     depends_on("pmix")
+    depends_on("spdlog@1.10:1.11")
     depends_on("tl-expected")
     depends_on("xxhash")
     depends_on("zstd")

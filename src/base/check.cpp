@@ -7,7 +7,8 @@
 namespace ferry {
 
 void check_failed(const char* condition, const char* file, int line) {
-  say("internal error at {}:{}: expected {}", file, line, condition);
+  say_and_log(LogLevel::critical,
+              fmt::format("internal error at {}:{}: expected {}", file, line, condition));
   std::abort();
 }
 

@@ -40,4 +40,9 @@ void write_user_line(std::string_view line) {
   (void)write_all(STDERR_FILENO, as_bytes(fmt::format("ferry: {}\n", line)));
 }
 
+void say_and_log(LogLevel level, std::string_view line) {
+  if (installed_sink != nullptr && is_logged(level)) installed_sink(level, line);
+  write_user_line(line);
+}
+
 }  // namespace ferry

@@ -13,10 +13,11 @@
 namespace ferry {
 
 enum class LogLevel : std::uint8_t {
-  debug,    // for ferry's developers
-  info,     // each step: a phase, a placement, a retry, a node that joins
-  warning,  // a refusal, an abort, a timeout; the job goes on
-  error,    // the job or the agent stops
+  debug,     // for ferry's developers
+  info,      // each step: a phase, a placement, a retry, a node that joins
+  warning,   // a refusal, an abort, a timeout; the job goes on
+  error,     // the job or the agent stops
+  critical,  // the process aborts, so the sink waits a moment for the disk
   off,
 };
 
@@ -28,6 +29,7 @@ void set_log_sink(LogSink sink, LogLevel threshold);
 bool is_logged(LogLevel level);
 void write_log_line(LogLevel level, std::string_view line);
 void write_user_line(std::string_view line);
+void say_and_log(LogLevel level, std::string_view line);
 
 template <LogLevel level>
 struct Logger {
@@ -43,12 +45,10 @@ inline constexpr Logger<LogLevel::info> log_info;
 inline constexpr Logger<LogLevel::warning> log_warning;
 inline constexpr Logger<LogLevel::error> log_error;
 
-inline constexpr Logger<LogLevel::debug> debug;
-
 // For the user, on standard error. A log file gets the line too.
 template <class... Args>
 void say(fmt::format_string<Args...> format, Args&&... args) {
-  write_user_line(fmt::format(format, std::forward<Args>(args)...));
+  say_and_log(LogLevel::info, fmt::format(format, std::forward<Args>(args)...));
 }
 
 }  // namespace ferry

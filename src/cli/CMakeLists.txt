@@ -1,5 +1,12 @@
 ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$")
 
+# spdlog is compiled in from its headers, like fmt, so that nodes need neither installed.
+find_package(spdlog 1.10 REQUIRED)
+target_include_directories(ferry_cli SYSTEM PRIVATE
+  $<TARGET_PROPERTY:spdlog::spdlog_header_only,INTERFACE_INCLUDE_DIRECTORIES>)
+set_source_files_properties(logging/logging.cpp PROPERTIES
+  COMPILE_DEFINITIONS "SPDLOG_FMT_EXTERNAL;$<$<BOOL:${FERRY_SANITIZE}>:FERRY_SANITIZED>")
+
 add_executable(ferry main.cpp)
 target_link_libraries(ferry PRIVATE ferry_cli)
 set_target_properties(ferry PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_BIN_DIR})

@@ -9,6 +9,7 @@
 #include "agent/daemon/daemon.h"
 #include "agent/hosting/scratch_folders.h"
 #include "cli/launch/launchers.h"
+#include "cli/logging/logging.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -18,6 +19,7 @@ struct Options {
   std::string listen = fmt::format("0.0.0.0:{}", default_agent_port);
   std::string key_file;
   std::string name;
+  std::string log_directory;
   bool one_job = false;
   bool background = false;
 };
@@ -56,6 +58,8 @@ Result<> announce(const Options& options, const net::Address& address) {
 Result<int> serve(const Options& options) {
   auto address = net::parse_address(options.listen);
   if (!address) return give_up(exit_bad_usage, address.error());
+  const Result<LogOptions> log_options = read_log_options(options.log_directory);
+  if (!log_options) return give_up(exit_bad_usage, log_options.error());
   const net::Key root_key = FERRY_TRY(read_key(options.key_file));
   agent::remove_orphaned_scratch_folders();
   Fd socket = FERRY_TRY(net::listen_on(*address));
@@ -64,6 +68,10 @@ Result<int> serve(const Options& options) {
     FERRY_TRY(announce(options, *address));
     if (daemon(1, 0) != 0) return fail_errno("cannot go into the background");
   }
+  const std::string name = node_name(options);
+  const Logging logging(*log_options, name.empty() ? own_host_name() : name);
+  log_info("agent started: ferry {} on host {}, port {}", FERRY_VERSION, own_host_name(),
+           address->port);
   raise_descriptor_limit();
   // Left to itself malloc raises this, and every thread's arena then keeps a move's buffers.
   mallopt(M_MMAP_THRESHOLD, 256 * kibibyte);
@@ -71,13 +79,14 @@ Result<int> serve(const Options& options) {
   using Tenure = agent::Daemon::Tenure;
   net::Loop loop;
   agent::Daemon node(loop, std::move(socket), root_key,
-                     options.one_job ? Tenure::one_job : Tenure::standing, node_name(options));
+                     options.one_job ? Tenure::one_job : Tenure::standing, name);
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
   // Batch systems send these to every process of a job, and they are meant for the program.
   const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2, SIGHUP}, [](int) {});
   // Only now, as whoever started this process may signal it on hearing this.
   if (!options.background) FERRY_TRY(announce(options, *address));
   loop.run();
+  log_info("agent exits");
   return 0;
 }
 
@@ -93,6 +102,8 @@ Action declare_agent(Syntax& syntax) {
   syntax.flag("--one-job", options->one_job, "For launchers: print the port, serve one job, exit");
   syntax.option("--name", "NAME", options->name,
                 "Serve only as the node of this name; needed behind NAT or a forwarded port");
+  syntax.option("--log-dir", "DIR", options->log_directory,
+                "Where to write NODE.log (default $FERRY_HOME/logs); FERRY_LOG sets the level");
   return [options] { return serve(*options); };
 }
 

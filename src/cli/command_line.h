@@ -63,7 +63,7 @@ struct Subcommand {
 int run_command_line(std::span<const Subcommand> subcommands, std::vector<std::string> arguments);
 
 inline int give_up(int exit_status, const Error& error) {
-  say("{}", error.message);
+  say_and_log(LogLevel::error, error.message);
   return exit_status;
 }
 

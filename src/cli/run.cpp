@@ -9,6 +9,7 @@
 #include "cli/console/standard_input.h"
 #include "cli/foreground.h"
 #include "cli/launch/launch.h"
+#include "cli/logging/logging.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
 #include "cli/seconds.h"
@@ -80,6 +81,8 @@ void declare_care(Syntax& syntax, Options& options) {
                 "Let every move of the job cause this loss; a refusal gives the name");
   syntax.option("--event-log", "FILE", options.event_log,
                 "Append each move, drain and suspicion to this file, as a line of JSON");
+  syntax.option("--log-dir", "DIR", options.job.log_directory,
+                "Where each agent that this starts writes NODE.log (default $FERRY_HOME/logs)");
 }
 
 Result<protocol::Care> plan_care(const Options& options) {
@@ -198,6 +201,9 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log) {
 }
 
 int run(Options& options) {
+  const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
+  if (!log_options) return give_up(exit_bad_usage, log_options.error());
+  options.job.log_directory = log_options->directory;
   Result<Plan> plan = plan_job(options);
   if (!plan) return give_up(exit_bad_usage, plan.error());
   auto environment = mpi::rank_environment(plan->spec);
@@ -205,7 +211,13 @@ int run(Options& options) {
   plan->spec.program.environment = std::move(*environment);
   auto log = EventLog::open(options.event_log);
   if (!log) return give_up(exit_bad_usage, log.error());
-  return launch_and_follow(options, std::move(*plan), std::move(*log));
+  const Logging logging(*log_options, "launcher");
+  const protocol::JobSpec& spec = plan->spec;
+  log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
+           spec.rank_count(), spec.node_count());
+  const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log));
+  log_info("launcher exits with status {}", exit_status);
+  return exit_status;
 }
 
 }  // namespace

@@ -136,7 +136,7 @@ void Mesh::drop(NodeId node, const Connection* connection, const Error& error) {
 }
 
 void Mesh::report_trouble(NodeId node, const Error& error) {
-  debug("mesh: node {}: {}", node, error.message);
+  log_debug("mesh: node {}: {}", node, error.message);
   const std::weak_ptr alive = alive_;
   for (const auto& handle : std::vector(trouble_handlers_)) {
     if (!alive.expired()) handle(node, error);

@@ -136,7 +136,7 @@ def memory_of(pid):
 
 
 def test_keys_are_in_no_command_line_environment_log_or_rank(ferry, standing):
-    ferry.environment["FERRY_DEBUG"] = "1"
+    ferry.environment["FERRY_LOG"] = "debug"
     nodes = standing(3)
     trial = Trial(ferry, "-n 2 --spares 1", start=start_on(ferry, nodes))
     trial.job.move([0], "n2")
@@ -155,6 +155,8 @@ def test_keys_are_in_no_command_line_environment_log_or_rank(ferry, standing):
         assert not has_key([*memory_of(rank["pid"]), *memory_of(keeper)])
     trial.finish()
     assert not has_key(path.read_bytes() for path in (ferry.root / "logs").iterdir())
+    logs = [path.read_bytes() for path in (ferry.home / "logs").iterdir()]
+    assert len(logs) == 4 and all(logs) and not has_key(logs)
 
 
 def test_a_key_that_the_launcher_makes_is_in_no_command_line_or_environment(ferry):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/contact.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "image/cpu/features.h"
@@ -41,10 +42,18 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::Key& root_key, Tenure tenu
 
 void Daemon::await_offer() {
   if (tenure_ != Tenure::one_job || job_ || reservation_) return;
-  idle_after_.after(protocol::wait_for_offer, [this] { become_idle(); });
+  time_out_after(protocol::wait_for_offer, "no job was offered");
+}
+
+void Daemon::time_out_after(Duration timeout, const char* what) {
+  idle_after_.after(timeout, [=, this] {
+    log_warning("timeout: {} in {:g} s", what, to_seconds(timeout));
+    become_idle();
+  });
 }
 
 void Daemon::shut_down(int signal_number) {
+  log_info("agent got SIG{}", sigabbrev_np(signal_number));
   tenure_ = Tenure::one_job;
   if (job_) return job_->quit(signal_number);
   become_idle();
@@ -145,6 +154,7 @@ void Daemon::consider(const net::Callee& callee, ConnectionPointer connection,
   if (!objection) objection = mistaken_identity(name, callee, *connection);
   if (objection) {
     objection->reason = fmt::format("cannot use node {}: {}", name, objection->reason);
+    log_warning("job {}: declined: {}", offer.spec.name, objection->reason);
     return reply(*connection, *objection);
   }
   if (offer.running) {
@@ -214,12 +224,13 @@ void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
   reservation_->others =
       std::make_unique<Offering>(loop_, reservation_->offer.spec, root_key_, others,
                                  [this](const Result<>& outcome) { answer_parent(outcome); });
-  idle_after_.after(launch_timeout, [this] { become_idle(); });
+  time_out_after(launch_timeout, "the launcher did not start the job");
 }
 
 void Daemon::answer_parent(const Result<>& outcome) {
   reservation_->accepted = outcome.has_value();
   if (outcome) return reply(*reservation_->parent, protocol::Accepted{});
+  log_warning("job {}: not started: {}", reservation_->offer.spec.name, outcome.error().message);
   reply(*reservation_->parent, protocol::Declined{outcome.error().message});
   become_idle();
 }
@@ -227,8 +238,10 @@ void Daemon::answer_parent(const Result<>& outcome) {
 void Daemon::serve(protocol::Offer offer) {
   idle_after_.cancel();
   const net::Credentials credentials{offer.spec.id, root_key_.for_job(offer.spec.id)};
-  debug("{} job {} as node {}", offer.running ? "rejoining" : "starting", offer.spec.name,
-        offer.nodes.first);
+  log_info("job {} ({}): {} as node {}; {} ranks, {} nodes, node timeout {:g} s", offer.spec.name,
+           format_job_id(offer.spec.id), offer.running ? "rejoining" : "starting",
+           offer.spec.nodes[offer.nodes.first].name, offer.spec.rank_count(),
+           offer.spec.node_count(), to_seconds(offer.spec.node_timeout));
   // The job is dropped in a turn of its own, and not from within one of its parts.
   job_ = std::make_unique<Job>(loop_, std::move(offer.spec), credentials, offer.permit,
                                offer.nodes.first,
@@ -240,6 +253,7 @@ void Daemon::become_idle() {
   idle_after_.cancel();
   reservation_.reset();
   if (job_) {
+    log_info("job {}: over on this node", job_->spec().name);
     last_job_ = job_->spec().id;
     last_job_ended_ = Clock::now();
     job_.reset();

@@ -34,6 +34,7 @@ class Daemon {
 
   net::Listener::Handlers listener_handlers();
   void await_offer();
+  void time_out_after(Duration timeout, const char* what);
   Job* serving(const net::Callee& callee);
   Job* start_if_reserved(const net::Callee& callee);
 

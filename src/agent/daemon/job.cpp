@@ -27,6 +27,7 @@ namespace {
 constexpr Duration contact_check_period = 10s;
 constexpr Duration quit_timeout = 10s;
 constexpr Duration invitation_timeout = 5s;
+constexpr Duration trouble_line_interval = 1min;
 
 }  // namespace
 
@@ -50,6 +51,7 @@ struct Job::Parts {
         contact_check(loop),
         quit_deadline(loop) {
     output.on_settled([this] { leave_if_finished(); });
+    mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
     serve_commands();
     publish_contact();
     contact_check.every(contact_check_period, [this] { restore_contact(); });
@@ -73,6 +75,14 @@ struct Job::Parts {
                                                 if (const auto connection = caller.lock())
                                                   connection->send_bytes(net::Topic::stop, {});
                                               });
+  }
+
+  // A node that is gone is dialed again and again.
+  void log_trouble(NodeId node, const Error& error) {
+    if (ending || Clock::now() < next_trouble_line[node]) return;
+    next_trouble_line[node] = Clock::now() + trouble_line_interval;
+    log_warning("no connection to {}: {}",
+                node < spec.node_count() ? spec.nodes[node].name : "the launcher", error.message);
   }
 
   Tree::Handlers tree_handlers() {
@@ -135,7 +145,7 @@ struct Job::Parts {
 
   bool publish_contact() const {
     const Result<bool> written = write_contact({spec.name, context.credentials, spec.nodes});
-    if (!written) debug("commands will not find the job here: {}", written.error().message);
+    if (!written) log_debug("commands will not find the job here: {}", written.error().message);
     return written.value_or(false);
   }
 
@@ -197,6 +207,7 @@ struct Job::Parts {
   bool ending = false;
   bool leaving = false;
   bool restored_contact = false;
+  std::map<NodeId, Instant> next_trouble_line;
   net::Mesh mesh;
   Context context;
   Commands commands;

@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "base/log.h"
+
 namespace ferry::agent {
 namespace {
 
@@ -36,6 +38,7 @@ Farewell::Farewell(Context& context, Ranks& ranks, Tree& tree, Moves& moves, net
 void Farewell::drain() {
   moves_.drain_unasked({.cause = "SIGTERM to its agent"}, [this](const std::string& failure) {
     if (failure.empty()) return on_free_();
+    log_warning("drain: retry in {:g} s, as the agent got SIGTERM", to_seconds(retry_delay_));
     next_drain_.after(retry_delay_, [this] { drain(); });
     retry_delay_ = std::min(2 * retry_delay_, retry_delay_max);
   });

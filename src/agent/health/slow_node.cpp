@@ -79,10 +79,11 @@ void SlowNodeWatch::enter(Counters counters, double probe_rate) {
   if (!before) return;
   health::Vitals vitals = vitals_between(*before, *counters_);
   vitals.probe_rate = probe_rate;
-  debug("vitals of node {}: {:.2f} {:.2f} {:.2f} {} {} {:.2f} {:.2f} {:.2f} {:.2f} {:.0f} {:.0f}",
-        context_.self, vitals.waiting, vitals.running, vitals.queued, vitals.busy_threads,
-        vitals.cpus, vitals.strangers, vitals.stolen, vitals.busiest, vitals.io_pressure,
-        vitals.io_bytes_per_second, vitals.probe_rate);
+  log_debug(
+      "vitals of node {}: {:.2f} {:.2f} {:.2f} {} {} {:.2f} {:.2f} {:.2f} {:.2f} {:.0f} {:.0f}",
+      context_.self, vitals.waiting, vitals.running, vitals.queued, vitals.busy_threads,
+      vitals.cpus, vitals.strangers, vitals.stolen, vitals.busiest, vitals.io_pressure,
+      vitals.io_bytes_per_second, vitals.probe_rate);
   watchman_.on_vitals(vitals, tree_.least_waiting(), Clock::now());
   run();
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include "agent/hosting/rank_socket.h"
 #include "agent/hosting/rank_variables.h"
 #include "agent/hosting/scratch_folders.h"
+#include "base/log.h"
 
 namespace ferry::agent {
 namespace {
@@ -108,6 +110,7 @@ Result<> Ranks::start(Rank rank) {
   auto [berth, mooring] = FERRY_TRY(make_berth(rank));
   auto process =
       FERRY_TRY(image::Process::start(launch_for(context_.spec, rank), std::move(berth)));
+  log_info("rank {}: started as pid {}", rank, process->pid());
   adopt({.rank = rank}, std::move(process), std::move(mooring));
   lookout_.on_rank_started();
   return {};
@@ -178,6 +181,9 @@ void Ranks::reap(Rank rank) {
   const std::optional<int> wait_status = hosted->process->wait_status();
   if (!wait_status) return hosted->exit_watch->when_readable([this, rank] { reap(rank); });
 
+  const bool killed = WIFSIGNALED(*wait_status);
+  log_info("rank {}: ended with {} {}", rank, killed ? "signal" : "status",
+           killed ? WTERMSIG(*wait_status) : WEXITSTATUS(*wait_status));
   protocol::RankReport report = hosted->report;
   const auto verdict = judge_exit(describe(rank), report.stage, *wait_status);
   report.exited = !verdict && !ending_;

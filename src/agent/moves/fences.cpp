@@ -38,7 +38,7 @@ Fences::Blocking Fences::block_lock_calls(Rank rank, const std::set<std::uint64_
   const Result<> blocked = process->block_lock_calls(inodes);
   if (blocked) return Blocking::done;
   if (blocked.error().error_number == EAGAIN) return Blocking::in_lock_call;
-  debug("rank {} cannot be put behind a lock fence: {}", rank, blocked.error().message);
+  log_warning("rank {}: cannot be put behind a lock fence: {}", rank, blocked.error().message);
   return Blocking::impossible;
 }
 

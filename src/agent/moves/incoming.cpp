@@ -1,6 +1,7 @@
 #include "agent/moves/incoming.h"
 
 #include "agent/moves/memory.h"
+#include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts.h"
 
@@ -16,6 +17,7 @@ Incoming::Incoming(Site& site, Bookings& bookings, NodeId source, move::MoveId i
       site_(site),
       bookings_(bookings),
       request_(std::move(request)),
+      log_subject_(fmt::format("rank {} from {}", rank(), site.name_of(source))),
       timer_(site.context.loop),
       worker_(site.context.loop) {}
 
@@ -70,6 +72,7 @@ void Incoming::act(const move::Send& send) {
 }
 
 void Incoming::act(Destination::Book) {
+  log_info("{}: asks for a slot and {} MiB", log_subject_, request_.memory_bytes / mebibyte);
   const auto refusal = bookings_.book(rank(), request_.memory_bytes);
   booked_ = !refusal;
   if (booked_) site_.switchboard.hold(rank());
@@ -124,6 +127,7 @@ void Incoming::hear_pulse(const Result<protocol::MovePhase>& beat) {
 }
 
 void Incoming::act(Destination::Receive) {
+  log_info("{}: prepared; receiving its state", log_subject_);
   worker_.run(
       [cargo = cargo_]() -> Result<> {
         FERRY_TRY(cargo->arrival->receive(cargo->streams));
@@ -141,12 +145,14 @@ void Incoming::unpack(const Result<>& received) {
       received ? site_.output.unpack(rank(), cargo_->luggage.output) : received;
   if (!unpacked) return concede(unpacked.error());
   unpacked_ = true;
+  log_info("{}: the process is rebuilt", log_subject_);
   feed([warning = cargo_->arrival->warning()](Destination& destination, Instant now) {
     destination.on_received(now, warning);
   });
 }
 
 void Incoming::act(Destination::Run) {
+  log_info("{}: committed", log_subject_);
   worker_.run(
       [cargo = cargo_]() -> Result<> {
         cargo->process = FERRY_TRY(cargo->arrival->release(cargo->lock_news));
@@ -163,6 +169,7 @@ void Incoming::adopt() {
   const Luggage& luggage = cargo_->luggage;
   const protocol::RankReport report{rank(), request_.epoch, cargo_->process->pid(), luggage.stage};
   adopted_ = true;
+  log_info("{}: runs here as pid {}, in epoch {}", log_subject_, report.pid, report.epoch);
   site_.left_copies.forget(rank());
   booked_ = false;
   bookings_.release(rank());
@@ -189,6 +196,9 @@ void Incoming::confirm() {
 }
 
 void Incoming::act(Destination::Discard) {
+  const std::string& reason = machine().concession().reason;
+  log_warning("{}: not taken: {}", log_subject_,
+              reason.empty() ? "the source has ended the move" : reason);
   if (!std::exchange(booked_, false)) return;
   bookings_.release(rank());
   site_.switchboard.release(rank());

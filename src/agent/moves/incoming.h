@@ -68,6 +68,7 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   Site& site_;
   Bookings& bookings_;
   move::Prepare request_;
+  std::string log_subject_;
   std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
   Mooring mooring_;
   std::optional<Pulse> pulse_;

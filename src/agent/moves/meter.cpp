@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/log.h"
+
 namespace ferry::agent {
 namespace {
 
@@ -53,6 +55,13 @@ class MeteredStream : public Stream {
 };
 
 }  // namespace
+
+void Throttle::set_rate(std::uint64_t bytes_per_second) {
+  if (bytes_per_second_.exchange(bytes_per_second) == bytes_per_second) return;
+  if (bytes_per_second == 0) return log_info("bandwidth: no cap");
+  log_info("bandwidth: capped at {:g} MB/s for this node",
+           static_cast<double>(bytes_per_second) / 1e6);
+}
 
 Throttle::Turn Throttle::take(std::size_t wanted, Instant now) {
   const std::lock_guard lock(mutex_);

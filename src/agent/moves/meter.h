@@ -14,7 +14,7 @@ namespace ferry::agent {
 // Shared by all threads that send from one node. Idle time earns no credit, so there is no burst.
 class Throttle {
  public:
-  void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  void set_rate(std::uint64_t bytes_per_second);
 
   // Takes a turn for up to `wanted` bytes. Turns are short, so that a cancelled stream ends soon.
   struct Turn {

@@ -17,6 +17,7 @@ constexpr std::size_t prompt_report_hops_max = 2;
 Outgoing::Outgoing(Site& site, Source::Plan plan, AcceptedLosses accepted, fence::Roster roster)
     : Driver(site.context.loop, Source(std::move(plan), site.timing, Clock::now())),
       site_(site),
+      log_(fmt::format("rank {} to {}", rank(), site.name_of(machine().plan().destination))),
       file_check_(site, machine().plan(), std::move(roster), accepted),
       copy_timer_(site.context.loop),
       worker_(site.context.loop) {
@@ -44,16 +45,21 @@ void Outgoing::abort(std::string reason, Remedy remedy) {
 }
 
 void Outgoing::perform(Action& action) {
+  log_.update(machine().phase(), outcome(), false);
   std::visit([this](auto& kind) { act(kind); }, action);
 }
 
 void Outgoing::on_rest() {
+  log_.update(machine().phase(), outcome(), machine().done());
   if (machine().done() && machine().outcome().arrived()) file_check_.lift_fence();
   if (pulse_ && machine().outcome().reason.empty()) pulse_->announce(machine().phase());
   site_.on_change();
 }
 
 void Outgoing::act(const move::Send& send) {
+  if (std::get_if<move::Invite>(std::get_if<move::ToWitness>(&send.message.body))) {
+    log_info("{}: asks {} to be the witness", log_.subject(), site_.name_of(send.to));
+  }
   site_.send(send);
 }
 
@@ -76,6 +82,7 @@ void Outgoing::act(Source::Inspect) {
 void Outgoing::report_inspection() {
   if (!machine().preparing()) return;
   memory_bytes_ = cargo_->manifest.memory_bytes;
+  log_info("{}: inspected; it needs {} MiB", log_.subject(), memory_bytes_ / mebibyte);
   check_files([this] {
     feed([manifest = cargo_->manifest](Source& source, Instant now) {
       source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
@@ -108,6 +115,7 @@ void Outgoing::act(Source::OpenPulse open) {
 }
 
 void Outgoing::act(Source::Knock) {
+  log_warning("{}: the destination is silent; probing its port", log_.subject());
   const Context& context = site_.context;
   knock_ = net::connect_to(context.loop, context.spec.nodes[report().destination].address,
                            site_.timing.silence, [this](const Result<Fd>& socket) {
@@ -240,6 +248,7 @@ bool Outgoing::finished() const {
 }
 
 void Outgoing::act(Source::Locate) {
+  log_info("{}: no word from the destination; asking the root for the rank", log_.subject());
   tree_messages_ += site_.messages_to_root();
   site_.tree.locate(rank(), [alive = std::weak_ptr(alive_)](Tree::Whereabouts found) {
     const auto self = alive.lock();

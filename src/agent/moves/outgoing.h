@@ -4,6 +4,7 @@
 #include "agent/driver.h"
 #include "agent/moves/late_signals.h"
 #include "agent/moves/luggage.h"
+#include "agent/moves/move_log.h"
 #include "agent/moves/pulse.h"
 #include "agent/moves/shared_files.h"
 #include "agent/moves/site.h"
@@ -88,6 +89,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void lose_destination(const Error& error);
 
   Site& site_;
+  MoveLog log_;
   std::shared_ptr<Cargo> cargo_ = std::make_shared<Cargo>();
   SharedFileCheck file_check_;
   bool files_cleared_ = false;

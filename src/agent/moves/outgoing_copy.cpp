@@ -19,6 +19,7 @@ void Outgoing::act(Source::Precopy) {
       [this](const Result<>& sent) {
         meter_->yielding = false;
         if (!sent) return await_explanation(sent.error());
+        log_info("{}: pre-copy has sent its pages; waiting for the common freeze", log_.subject());
         feed([](Source& source, Instant now) { source.on_precopied(now); });
       });
 }
@@ -64,6 +65,9 @@ void Outgoing::act(Source::Copy) {
               [this](const Result<>& sent) {
                 if (!sent) return await_explanation(sent.error());
                 state_sent_ = true;
+                log_info(
+                    "{}: the state is sent; waiting for {}", log_.subject(),
+                    files_cleared_ ? "the destination" : "other nodes to answer about its files");
                 send_luggage_if_due();
               });
 }

@@ -34,7 +34,7 @@ void Switchboard::dial(Rank caller, const protocol::Dial& dial) {
 
 void Switchboard::answer(Fd socket, ByteView unchecked_hello) {
   const std::optional<Call> call = open_call(context_.credentials, unchecked_hello);
-  if (!call) return debug("switchboard: hung up on a call without this job's key");
+  if (!call) return log_debug("switchboard: hung up on a call without this job's key");
   take_call(make_remote_line(std::move(socket)), *decode<Hello>(unchecked_hello), *call);
   run();
 }
@@ -111,7 +111,8 @@ void Switchboard::perform(Action& action) {
 void Switchboard::perform(const Place& place) {
   const Call& call = place.call;
   const NodeId node = call.callee.location.node;
-  debug("switchboard: rank {} calls rank {} on node {}", call.caller.rank, call.callee.rank, node);
+  log_debug("switchboard: rank {} calls rank {} on node {}", call.caller.rank, call.callee.rank,
+            node);
   const Hello hello = seal_call(context_.credentials, call);
   const auto report = [this, attempt = call.serial](const OutgoingCall::Progress& progress) {
     on_progress(attempt, progress);
@@ -159,7 +160,7 @@ void Switchboard::perform(const Refuse& refuse) {
 
 void Switchboard::perform(const Send& send) {
   if (const auto* lookup = std::get_if<Lookup>(&send.message)) {
-    debug("switchboard: asking holder {} for rank {}", send.to, lookup->rank);
+    log_debug("switchboard: asking holder {} for rank {}", send.to, lookup->rank);
   }
   context_.mesh.send(send.to, net::Topic::directory, send.message);
 }
@@ -170,7 +171,7 @@ void Switchboard::perform(const UseSmallPackets& use) {
 }
 
 void Switchboard::perform(const AskRoot& ask) {
-  debug("switchboard: asking the root for rank {}", ask.rank);
+  log_debug("switchboard: asking the root for rank {}", ask.rank);
   tree_.locate(ask.rank, [this, rank = ask.rank](Tree::Whereabouts found) {
     exchange_.on_root_answer(rank, found, Clock::now());
     run();

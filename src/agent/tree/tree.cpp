@@ -6,10 +6,29 @@
 namespace ferry::agent {
 
 namespace tree = protocol::tree;
+using protocol::history::Note;
 
 namespace {
 
 constexpr Duration stocktaking_patience = 500ms;
+
+std::string describe_parent(const protocol::JobSpec& spec, std::optional<NodeId> parent) {
+  if (!parent) return "nobody";
+  return *parent < spec.node_count() ? spec.nodes[*parent].name : "the launcher";
+}
+
+void log_note(const Note& note) {
+  using enum Note::Kind;
+  constexpr std::array routine = {draining, drained, reopened, cleared, mended};
+  const std::string line =
+      fmt::format("event {}{}{}", name_of(note.kind), note.text.empty() ? "" : ": ", note.text);
+  std::ranges::count(routine, note.kind) > 0 ? log_info("{}", line) : log_warning("{}", line);
+}
+
+void log_end(const protocol::Verdict& verdict) {
+  if (verdict.exit_status == 0) return log_info("job: ends with status 0");
+  log_error("job: ends with status {}: {}", verdict.exit_status, verdict.reason);
+}
 
 }  // namespace
 
@@ -68,6 +87,7 @@ void Tree::take_stock(std::function<void(const protocol::StatusReply&)> done) {
 }
 
 void Tree::record(protocol::history::Event::Content content) {
+  if (const auto* note = std::get_if<Note>(&content)) log_note(*note);
   membership_.apply(
       [&](Member& member, Instant) { member.record(unix_time(), std::move(content)); });
 }
@@ -113,8 +133,14 @@ void Tree::handle(const tree::Action& action) {
     if (task) task();
   };
   std::visit(Overloaded{
-                 [&](const tree::Signalled& signal) { handlers_.on_signal(signal.number); },
-                 [&](const tree::Ended& ended) { handlers_.on_verdict(ended.verdict); },
+                 [&](const tree::Signalled& signal) {
+                   log_info("job: signal {} goes to the ranks", signal.number);
+                   handlers_.on_signal(signal.number);
+                 },
+                 [&](const tree::Ended& ended) {
+                   log_end(ended.verdict);
+                   handlers_.on_verdict(ended.verdict);
+                 },
                  [&](const tree::Absent& absent) { handlers_.on_absent(absent.node); },
                  [&](const tree::Dismissed&) { call(output_.on_dismissal); },
                  [&](const tree::Released&) { call(std::exchange(on_left_, {})); },
@@ -122,9 +148,9 @@ void Tree::handle(const tree::Action& action) {
                    std::ranges::for_each(std::exchange(on_retired_, {}), call);
                  },
                  [&](const tree::Rerouted&) {
-                   debug("tree: node {} hangs from {}, {} a launcher", context_.self,
-                         membership_->parent().value_or(context_.self),
-                         toward_launcher() ? "with" : "without");
+                   log_info("tree: the parent is {}, {} a way to a launcher",
+                            describe_parent(context_.spec, membership_->parent()),
+                            toward_launcher() ? "with" : "without");
                    call(output_.on_reroute);
                  },
                  [&](const tree::Answered& answered) {

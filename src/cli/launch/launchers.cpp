@@ -11,12 +11,6 @@
 namespace ferry::cli {
 namespace {
 
-std::string own_host_name() {
-  utsname names{};
-  uname(&names);
-  return names.nodename;
-}
-
 bool is_loopback(const Host& host) {
   return host.address.host == "localhost" || host.address.host == "127.0.0.1";
 }
@@ -28,7 +22,8 @@ std::string quoted_for_shell(std::string_view word) {
 }
 
 // The agent goes into the background and ssh ends, so a running job hangs on no ssh connection.
-std::vector<std::string> ssh_arguments(const Host& host, std::string_view ssh) {
+std::vector<std::string> ssh_arguments(const Host& host, std::string_view ssh,
+                                       std::string_view log_directory) {
   std::vector<std::string> arguments;
   for (const std::string_view word : split(ssh, " ")) arguments.emplace_back(word);
   // After the user's options, since ssh heeds the first value that it is given.
@@ -38,7 +33,9 @@ std::vector<std::string> ssh_arguments(const Host& host, std::string_view ssh) {
   if (std::getenv("FERRY_HOME") != nullptr) {
     remote += " FERRY_HOME=" + quoted_for_shell(agent::ferry_home());
   }
-  for (const std::string& word : agent_arguments("0.0.0.0", host.name)) {
+  if (const char* level = std::getenv("FERRY_LOG"))
+    remote += " FERRY_LOG=" + quoted_for_shell(level);
+  for (const std::string& word : agent_arguments("0.0.0.0", host.name, log_directory)) {
     remote += " " + quoted_for_shell(word);
   }
   arguments.push_back(remote + " --background");
@@ -47,11 +44,19 @@ std::vector<std::string> ssh_arguments(const Host& host, std::string_view ssh) {
 
 }  // namespace
 
-std::vector<std::string> agent_arguments(std::string_view listen_host, std::string_view name) {
+std::string own_host_name() {
+  utsname names{};
+  uname(&names);
+  return names.nodename;
+}
+
+std::vector<std::string> agent_arguments(std::string_view listen_host, std::string_view name,
+                                         std::string_view log_directory) {
   std::vector<std::string> arguments = {
       own_executable(), "agent", "--listen", fmt::format("{}:0", listen_host),
       "--key",          "-",     "--one-job"};
   if (!name.empty()) arguments.insert(arguments.end(), {"--name", std::string(name)});
+  if (!log_directory.empty()) arguments.push_back(fmt::format("--log-dir={}", log_directory));
   return arguments;
 }
 
@@ -64,17 +69,20 @@ std::vector<Host> stand_in_hosts(std::uint32_t count) {
   return hosts;
 }
 
-std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts) {
+std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts,
+                                            std::string_view log_directory) {
   std::vector<AgentCommand> commands;
   for (NodeId node = 0; node < hosts.size(); ++node) {
     const Host& host = hosts[node];
-    commands.push_back(
-        {AgentCommand::Kind::agent, agent_arguments(host.address.host, host.name), {node}});
+    commands.push_back({AgentCommand::Kind::agent,
+                        agent_arguments(host.address.host, host.name, log_directory),
+                        {node}});
   }
   return commands;
 }
 
-std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, std::string_view ssh) {
+std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, std::string_view ssh,
+                                       std::string_view log_directory) {
   const bool all_loopback = std::ranges::all_of(hosts, is_loopback);
   std::vector<AgentCommand> commands;
   for (NodeId node = 0; node < hosts.size(); ++node) {
@@ -83,10 +91,12 @@ std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, std::string_view s
     if (is_loopback(host) && !all_loopback) host.address.host = own_host_name();
     if (all_loopback || host.address.host == own_host_name()) {
       const char* listen_host = all_loopback ? "127.0.0.1" : "0.0.0.0";
-      commands.push_back(
-          {AgentCommand::Kind::agent, agent_arguments(listen_host, host.name), {node}});
+      commands.push_back({AgentCommand::Kind::agent,
+                          agent_arguments(listen_host, host.name, log_directory),
+                          {node}});
     } else {
-      commands.push_back({AgentCommand::Kind::messenger, ssh_arguments(host, ssh), {node}});
+      commands.push_back(
+          {AgentCommand::Kind::messenger, ssh_arguments(host, ssh, log_directory), {node}});
     }
   }
   return commands;

@@ -67,12 +67,13 @@ Result<std::vector<Host>> find_hosts(const RunOptions& options, Launcher launche
 
 std::vector<AgentCommand> agent_commands(const RunOptions& options, Launcher launcher,
                                          std::span<Host> hosts) {
+  const std::string& logs = options.log_directory;
   if (launcher == Launcher::none) return {};
-  if (launcher == Launcher::stand_in) return stand_in_commands(hosts);
-  if (launcher == Launcher::slurm) return {slurm::srun_command(hosts)};
+  if (launcher == Launcher::stand_in) return stand_in_commands(hosts, logs);
+  if (launcher == Launcher::slurm) return {slurm::srun_command(hosts, logs)};
   const char* usual_ssh = std::getenv("FERRY_SSH");
-  if (!options.ssh.empty()) return ssh_commands(hosts, options.ssh);
-  return ssh_commands(hosts, usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh");
+  if (!options.ssh.empty()) return ssh_commands(hosts, options.ssh, logs);
+  return ssh_commands(hosts, usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh", logs);
 }
 
 Result<net::Key> choose_root_key(const RunOptions& options, Launcher launcher) {

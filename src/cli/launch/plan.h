@@ -18,6 +18,7 @@ struct RunOptions {
   std::string ssh;
   std::string key_file;
   std::string job_name;
+  std::string log_directory;
   std::vector<std::string> exports;
   std::string working_directory;
   std::string bind_to;

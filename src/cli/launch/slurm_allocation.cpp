@@ -52,7 +52,7 @@ Result<std::vector<Host>> allocated_hosts(Ports ports) {
   return hosts;
 }
 
-AgentCommand srun_command(std::span<Host> hosts) {
+AgentCommand srun_command(std::span<Host> hosts, std::string_view log_directory) {
   std::vector<std::string> names;
   for (const Host& host : hosts) names.push_back(host.name);
   const auto addresses = look_up_addresses(names);
@@ -73,7 +73,7 @@ AgentCommand srun_command(std::span<Host> hosts) {
        "--input=all", "--quiet",
        // The step must outlast any one of its nodes and agents.
        "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
-  for (std::string& word : agent_arguments("0.0.0.0", ""))
+  for (std::string& word : agent_arguments("0.0.0.0", "", log_directory))
     command.arguments.push_back(std::move(word));
   return command;
 }

@@ -13,6 +13,6 @@ Result<std::vector<std::uint32_t>> expand_counts(std::string_view text);
 Result<std::vector<Host>> allocated_hosts(Ports ports);
 
 // Also sets each host's address to the one that Slurm has for it.
-AgentCommand srun_command(std::span<Host> hosts);
+AgentCommand srun_command(std::span<Host> hosts, std::string_view log_directory);
 
 }  // namespace ferry::cli::slurm

@@ -51,6 +51,7 @@ class Destination {
   MovePhase phase() const { return phase_; }
   const Plan& plan() const { return plan_; }
   const std::optional<SeatedWitness>& witness() const { return witness_; }
+  const Conceded& concession() const { return concession_; }
   bool is_valid_grant(NodeId from, const Grant& grant) const;  // receiving it would commit
   bool settled() const { return step_ >= Step::running; }      // it only waits to be heard
   bool done() const { return step_ == Step::done; }

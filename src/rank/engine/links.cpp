@@ -84,7 +84,7 @@ Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors
 void Links::add(Rank peer, std::vector<Fd> descriptors,
                 const std::optional<protocol::Welcome>& welcome) {
   auto made = make_link(std::move(descriptors), welcome.has_value());
-  if (!made) debug("no link to rank {}: {}", peer, made.error().message);
+  if (!made) log_debug("no link to rank {}: {}", peer, made.error().message);
   if (!made || (welcome && !(*made)->write_preface(encode(*welcome)))) {
     return channels_.link_broke(peer);
   }

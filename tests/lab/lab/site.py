@@ -32,7 +32,7 @@ class LabFerry(Ferry):
         self.home, self.temporary, self.folder = (self.local / name for name in ("home", "tmp", "work"))
         self._variables = {"FERRY_HOME": self.home, "HOME": self.folder, "TMPDIR": self.temporary,
                            "USER": "user", "PATH": "/usr/sbin:/usr/bin", "OMP_NUM_THREADS": 1,
-                           **{name: os.environ[name] for name in ["FERRY_DEBUG"] if name in os.environ}}
+                           **{name: os.environ[name] for name in ["FERRY_LOG"] if name in os.environ}}
 
     def give(self, path):
         os.chown(path, USER_ID, -1)

@@ -23,7 +23,7 @@ class Scene:
         self.holds = HoldPoints(ferry)
         self.nodes = ferry.own(Cluster(
             ferry, node_count, logins=("head", "desk"),
-            agent_env={**self.holds.environment, "FERRY_DEBUG": "1"}, **cluster_options))
+            agent_env={**self.holds.environment, "FERRY_LOG": "debug"}, **cluster_options))
         self.network = self.nodes.network
         self.trial = Trial(ferry, f"{layout} --node-timeout {node_timeout}", settings=settings,
                            timing=["--rate", rate, "--ticks", "ticks", *timing],

@@ -98,9 +98,11 @@ class Ferry:
         return stem
 
     def transcript(self, lines=30):
-        """The last that each program said on its standard error, for a test that has failed."""
+        """The last that each program said on its standard error or in its log, for a test that has failed."""
         said = [(path.with_suffix("").read_text(), path.read_text(errors="replace").splitlines())
                 for path in sorted(self._logs.glob("*.err"))]
+        said += [(path.name, path.read_text(errors="replace").splitlines())
+                 for path in sorted(self.home.glob("logs/*.log")) if path.is_file()]
         return "\n".join("\n    ".join([command, *text[-lines:]]) for command, text in said if text)
 
     def execute(self, *command, input=None, timeout=PATIENCE_SECONDS, **options):

@@ -1,4 +1,4 @@
-// Vitals of real jobs on three nodes with a core each, as FERRY_DEBUG prints them: the node, then
+// Vitals of real jobs on three nodes with a core each, as FERRY_LOG=debug logs them: the node, then
 // the fields of Vitals. Other work came and went on the same cores.
 #include <sstream>
 

@@ -34,7 +34,7 @@ void World::start(NodeId node) {
 }
 
 void World::trace(NodeId node, std::string_view event) const {
-  debug("at {:.3f} s, {} {}", to_seconds(now_.time_since_epoch()), node, event);
+  log_debug("at {:.3f} s, {} {}", to_seconds(now_.time_since_epoch()), node, event);
 }
 
 void World::at(Instant instant, std::function<void()> event) {

@@ -71,7 +71,7 @@ class World {
   void drain(NodeId node, NodeId destination);
   Overview survey(NodeId asker);
 
-  void trace(NodeId node, std::string_view event) const;  // if FERRY_DEBUG is set
+  void trace(NodeId node, std::string_view event) const;  // if FERRY_LOG is debug
 
   bool anyone_ended();
   bool all_gone();
