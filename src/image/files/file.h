@@ -131,8 +131,7 @@ struct Birth {
 struct OwnFolder {
   File file;
   Birth birth;
-  bool made = false;    // since the process came to the source
-  bool shared = false;  // the destination sees this very one
+  bool made = false;  // since the process came to the source
 };
 
 // An OwnFolder on an earlier host.

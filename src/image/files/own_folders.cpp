@@ -150,7 +150,7 @@ Result<std::vector<File>> choose_directories_to_restore(const FileList& list, Di
 
 FolderLanding::FolderLanding(const FileList& list, std::set<std::string> outdated)
     : arriving_(list.folders), left_(list.left_folders), outdated_(std::move(outdated)) {
-  for (OwnFolder& folder : arriving_) folder.shared = is_seen_here(folder.file, list);
+  std::erase_if(arriving_, [&](const OwnFolder& each) { return is_seen_here(each.file, list); });
 }
 
 FolderLanding::~FolderLanding() {
@@ -179,7 +179,6 @@ void FolderLanding::remove_outdated() {
 
 Result<> FolderLanding::create(const Create& create_directory) {
   for (const OwnFolder& folder : arriving_) {
-    if (folder.shared) continue;
     unshared_.emplace_back(folder.file, FERRY_TRY(create_directory(folder.file.path)));
   }
   return {};
@@ -196,8 +195,8 @@ std::vector<LeftFolder> FolderLanding::finish() {
     set_times(path_to(here->get()) + "/.", file.accessed, file.stamp.modified);
   std::set<std::pair<std::string, Birth>> known;
   for (const LeftFolder& folder : left_) known.emplace(folder.path, folder.birth);
-  for (const auto& [file, birth, made, shared] : arriving_) {
-    if (!shared && !known.contains({file.path, birth})) left_.push_back({file.path, birth, made});
+  for (const auto& [file, birth, made] : arriving_) {
+    if (!known.contains({file.path, birth})) left_.push_back({file.path, birth, made});
   }
   // The list goes into a message of bounded size. To forget a folder only leaves it standing.
   std::size_t bytes = 0;

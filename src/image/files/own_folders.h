@@ -44,7 +44,7 @@ class FolderLanding {
  private:
   void remove_outdated();
 
-  std::vector<OwnFolder> arriving_;
+  std::vector<OwnFolder> arriving_;  // but for those that this host shares with the source
   std::vector<LeftFolder> left_;
   std::set<std::string> outdated_;
   std::vector<std::pair<File, DirectoryPtr>> unshared_;  // of those arriving

@@ -1,6 +1,5 @@
 // What cannot move is refused by name, and the process runs on.
 #include <linux/sched.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
