@@ -231,7 +231,8 @@ def test_an_agent_that_restarts_removes_only_the_scratch_folders_that_nobody_use
     scene.nodes.pause("host3")  # or its keeper might yet clean up
     scene.nodes.power_off("host3")
     scene.holds.release("source.copy")
-    assert move.wait().status == 1 and len(used) == 2 and set(ferry.temporary.glob("*/*")) > used
+    assert move.wait().status == 1 and len({path.parent for path in used}) == 2
+    assert set(ferry.temporary.glob("*/*")) > used
     scene.mend("host3")
     assert set(ferry.temporary.glob("*/*")) == used
     finish_without(scene)

@@ -1,10 +1,11 @@
 """What a file that travels keeps, the room that it needs, and what it leaves on its old node."""
 
 import os
+import signal
 
 import pytest
 
-from harness import FERRY, wait_until
+from harness import FERRY, program, wait_until
 from test_local_files import (consume, consume_and_return, files_on, finish, hosts, refusal, start,
                               start_consumer)
 
@@ -194,4 +195,21 @@ def test_a_rank_that_keeps_replacing_its_folders_and_links_moves_and_returns(fer
     for node in "host1", "host0", "host1", "host0":
         job.move([0], node)
     (ferry.root / "stop").touch()
+    job.wait().ok()
+
+
+def test_a_drained_destination_has_no_file_of_an_aborted_move(ferry, cluster):
+    folder = ferry.make_folder(ferry.root / "own")
+    nodes = cluster(3, private_folder=folder)
+    job = nodes.start("-n", 2, "--spares", 1, "sh", "-c",
+                      f'head -c 50M /dev/urandom >{folder}/out; exec "$@"', "sh",
+                      program("launch/ends"), "never").wait_running()
+    ferry.spawn(FERRY, "move", 1, "--to", "host2", "--bandwidth", "1MB/s", inside=job.inside)
+    arrived = lambda: nodes.network.hosts["host2"].shell(f"ls -A {folder}")
+    wait_until(arrived, "the file to begin to arrive")
+    nodes.agents["host1"].process.send_signal(signal.SIGSTOP)  # so that it cannot end the stream
+    job.drain("host2")
+    assert arrived() == ""
+    nodes.agents["host1"].process.send_signal(signal.SIGCONT)
+    (ferry.folder / "stop").touch()
     job.wait().ok()

@@ -10,6 +10,8 @@ namespace ferry::agent {
 // Lets the source hear why the move failed before it sees the streams break.
 constexpr Duration hang_up_delay = 1s;
 
+constexpr Duration discard_timeout = 10s;
+
 Incoming::Incoming(Site& site, Bookings& bookings, NodeId source, move::MoveId id,
                    move::Prepare request)
     : Driver(site.context.loop,
@@ -204,8 +206,11 @@ void Incoming::act(Destination::Discard) {
   site_.switchboard.release(rank());
   if (unpacked_) site_.output.forget(rank());
   timer_.after(hang_up_delay, [this] { cancel_streams(); });
+  std::shared_ptr<void> discarding = site_.discarding.lock();
+  if (!discarding) site_.discarding = discarding = std::make_shared<bool>();
+  site_.discard_deadline = Clock::now() + discard_timeout;
   worker_.run(
-      [cargo = cargo_] {
+      [cargo = cargo_, discarding] {
         cargo->arrival.reset();
         return Result<>();
       },

@@ -44,6 +44,11 @@ struct Site {
   std::map<Rank, Outgoing*> leaving;
   LeftCopies left_copies;
 
+  // Shared by the tasks that remove aborted arrivals. A drain waits for them until the deadline,
+  // and no longer, because the node may be drained for a disk that hangs.
+  std::weak_ptr<void> discarding;
+  Instant discard_deadline;
+
   // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
   std::map<Rank, std::uint32_t> unanswered_resumes;
 

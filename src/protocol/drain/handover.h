@@ -18,6 +18,7 @@ struct Duties {
 
   std::optional<Rank> leaving;  // the lowest that has a move from this node
   std::vector<Arrival> arrivals;
+  bool discards_an_arrival = false;  // and may still have its files on disk
   bool witnesses_a_vote = false;
   bool close_to_verdict = false;   // as in tree::Member
   std::vector<RankReport> exited;  // all the ranks that are left here
