@@ -193,7 +193,7 @@ Result<> FolderLanding::check_names(const DirectoryTree& tree) const {
 std::vector<LeftFolder> FolderLanding::finish() {
   remove_outdated();
   for (const auto& [file, here] : std::exchange(restored_, {}))
-    set_times(path_to(here->get()) + "/.", file.accessed, file.stamp.modified);
+    set_times(path_to(here->get()) + "/", file.accessed, file.stamp.modified);
   std::set<std::pair<std::string, Birth>> known;
   for (const LeftFolder& folder : left_) known.emplace(folder.path, folder.birth);
   for (const auto& [file, birth, made, shared] : arriving_) {

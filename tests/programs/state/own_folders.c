@@ -20,6 +20,8 @@ int main(void) {
   CHECK(mkdir("kept", 0700) == 0 && close(create_file("kept/file", "")) == 0);
   mark("kept", 0750);
   mark(temporary, 0755);
+  CHECK(mkdir("barred", 0700) == 0);
+  mark("barred", 0600);
   for (int round = 0; round < 4; round++) {
     const char *made = round % 2 ? "odd" : "even", *removed = round % 2 ? "even" : "odd";
     CHECK(mkdir(made, 0700) == 0 && chdir(made) == 0 && mkdir("inner", 0700) == 0);
@@ -27,7 +29,7 @@ int main(void) {
     be_moved();
 
     CHECK(access(removed, F_OK) != 0);
-    CHECK(is_marked(temporary, 0755));
+    CHECK(is_marked(temporary, 0755) && is_marked("barred", 0600));
     CHECK(is_marked("kept", round % 2 ? 0711 : 0750));
     mark("kept", round % 2 ? 0750 : 0711);
     CHECK(chdir(made) == 0 && unlink("inner/file") == 0 && rmdir("inner") == 0);
