@@ -10,7 +10,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
 .PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale audit audit-short asan fuzz
-.PHONY: applications lab lab-short
+.PHONY: applications lab lab-short differential differential-short stress-ng
 
 all:
 	@scripts/install-packages --check build
@@ -54,7 +54,7 @@ everything:
 # The system tests mostly wait, so a large machine does the rest beside them.
 test: everything
 	@$(MAKE) -j $$(($$(nproc) < 16 ? 1 : 2)) --output-sync=target \
-		system unit verify lint sanitize audit-short lab-short
+		system unit verify lint sanitize audit-short lab-short differential-short
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
@@ -75,6 +75,7 @@ verify-long: everything
 
 plant-bugs: everything
 	$(PYTHON) tests/simulator/plant_bugs.py $(BUILD)
+	FERRY_BUILD=$(BUILD) tests/differential/plant-bugs
 
 system: everything
 	@scripts/fetch-promtool $(BUILD)/tools
@@ -91,6 +92,18 @@ lab-short: everything
 applications: everything
 	@scripts/install-packages applications
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/applications -n $$(($$(nproc) / 2 + 1)) $(APPLICATIONS)
+
+# DIFFERENTIAL takes options: make differential DIFFERENTIAL="--seed 10000 --programs 500"
+differential: everything
+	FERRY_BUILD=$(BUILD) tests/differential/run $(DIFFERENTIAL)
+
+differential-short: everything
+	FERRY_BUILD=$(BUILD) tests/differential/run --programs 50 --parallel 6 --shrink 0
+
+# STRESS_NG takes stressors and options: make stress-ng STRESS_NG="vm hdd --drains 100"
+stress-ng: everything
+	@scripts/install-packages stress
+	FERRY_BUILD=$(BUILD) tests/differential/stress-ng $(STRESS_NG)
 
 # The cases wait far more than they compute.
 matrix: everything

@@ -19,6 +19,9 @@ class HoldPoints:
         draft.touch()
         self._give(draft).rename(self._folder / point)
 
+    def is_held(self, point):
+        return (self._folder / f"{point}.held").exists()
+
     def wait(self, point):
         """Returns the rank, source, destination and witness of the move that is held there."""
         held = self._folder / f"{point}.held"

@@ -1,0 +1,91 @@
+// Runs a program of the differential fuzzer, and logs what each operation observes.
+//
+// A line of a program is `THREAD OPERATION ARGUMENT...`. Operations run one at a time. Each is safe
+// in every state, so any line can be deleted. None may log a value that can differ between two
+// undisturbed runs, such as an address, a time or an inode number; it logs relations between them.
+#pragma once
+
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+#define COUNT(array) ((int)(sizeof(array) / sizeof *(array)))
+
+enum { page = 4096, slots = 8, patience_seconds = 60 };
+
+typedef void (*Operation)(void);
+void register_operation(const char* name, Operation operation);
+
+#define OPERATION(name)                                            \
+  static void run_##name(void);                                    \
+  __attribute__((constructor)) static void register_##name(void) { \
+    register_operation(#name, run_##name);                         \
+  }                                                                \
+  static void run_##name(void)
+
+// The arguments of the current operation, from 0.
+const char* word(int index);
+bool word_is(int index, const char* text);
+long number(int index);       // as in 12, 0644 or O_RDWR|O_CREAT
+const char* path(int index);  // a leading $VARIABLE is expanded
+long constant_named(const char* name);
+
+// The log.
+void say(const char* format, ...) __attribute__((format(printf, 1, 2)));
+long say_result(long result);  // the value, or the name of errno if it is negative
+bool say_failure(bool failed);
+void flush_log(void);
+_Noreturn void give_up(const char* why);
+
+void fill(void* memory, size_t bytes, uint64_t seed);
+uint64_t digest(uint64_t so_far, const void* memory, size_t bytes);
+double seconds_on(clockid_t clock);
+
+// Runs `body` in a child process, and logs how that ended.
+void in_child(Operation body);
+
+// descriptors.c
+typedef enum { kind_file, kind_channel, kind_event } DescriptorKind;
+int descriptor_in(long slot);  // -1 if there is none
+void keep_descriptor(long slot, int descriptor, DescriptorKind kind);
+bool is_same_file(const struct stat* one, const struct stat* other);
+bool is_open_in_a_slot(const struct stat* status);
+void say_slots_of(const struct stat* status);
+void say_descriptors(void);
+
+// tree.c
+void say_status(const struct stat* status);
+void say_trees(void);
+void take_snapshot(void);
+void compare_with_snapshot(void);
+
+// memory.c
+void catch_faults(void);
+void say_memory(void);
+
+// signals.c
+void prepare_signals(void);
+void say_deliveries(void);
+void say_signal_state(void);
+
+// threads.c
+void run_on_thread(long thread, Operation operation);
+bool find_thread(long thread, pthread_t* found);
+bool is_main_thread(void);
+void say_threads(void);
+
+// processes.c
+void remember_process(void);
+void say_process(void);
