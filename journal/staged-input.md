@@ -67,6 +67,10 @@ The destination then treats its copy as one that the rank has left there, so rep
 Reading the file in the process has a trap: closing that descriptor ends the process's POSIX locks on the file. Looking for an open
 descriptor first leaves a race with other threads. A child with the same memory and its own descriptors has none, and it sends no `SIGCHLD`.
 
+That child was a new obstacle, which we had taken for too brief to matter. It aborted one of 129 moves of `ph.x`. It also ran for a rank's
+own files in a renamed folder, which have no notes of their own. That widened an older race in the look before the freeze, and a test of
+such a rank went from 2 failures in 16 to 14. Now the child has a name by which the host ignores it, noted trees are skipped, and the race is closed: 0 in 16.
+
 A missing file is no proof that the rank removed it: a cleaner may have, or it may have stayed on an earlier node. So the note is marked
 by the rank's own `unlink` or `rename`, and only then does a move remove the destination's copy.
 

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from harness import FERRY, HoldPoints, program, wait_until
+from harness.steps import Steps
 
 LOGGER = program("moves/reopened_log")
 
@@ -285,3 +286,18 @@ def test_files_that_are_replaced_all_the_time_do_not_bar_a_node_that_sees_them(f
         job.move([0], f"local{1 - turn % 2}")
     (ferry.folder / "stop").touch()
     job.wait().ok()
+
+
+@pytest.mark.parametrize("test", ["os.path.isdir('{}')", "os.access('{}/.', os.F_OK)"])
+def test_a_new_folder_that_the_rank_has_found_travels(ferry, hosts, test):
+    """As when each rank makes a folder unless it exists, and another was first."""
+    def make(name):
+        ferry.execute("mkdir", name, inside=hosts.network.inside("host0")).ok()
+    make("older")
+    steps = Steps(ferry, hosts, "pass", f"assert {test.format('older')} and {test.format('out')}",
+                  "open('out/result', 'w')")
+    make("out")
+    steps.advance()
+    steps.move("host1")
+    assert files_on(ferry, hosts, "host1") == ["out"]
+    steps.finish()

@@ -92,3 +92,12 @@ reader = open('restart'); fcntl.lockf(reader, fcntl.LOCK_SH); writer = open('res
 assert 'POSIX' in open(f'/proc/self/fdinfo/{reader.fileno()}').read()
 assert open('/proc/thread-self/children').read() == ''""", "pass")
     steps.finish()
+
+
+def test_the_child_that_reads_an_original_costs_no_attempt(ferry, hosts):
+    stage(ferry, hosts, hosts.names, "seq 4000 | xargs truncate -s 64K; touch -d @1000 *")
+    steps = Steps(ferry, hosts, "pass", "for name in os.listdir(): open(name, 'r+').close()", "pass")
+    steps.begin_next()
+    for host in "host1", "host2", "host0":
+        assert len(steps.job.move([0], host)["moves"]) == 1
+    steps.finish()

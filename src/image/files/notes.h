@@ -31,6 +31,9 @@ constexpr std::string_view original_note_suffix = ".original";
 constexpr std::string_view removed_note_suffix = ".removed";
 constexpr std::string_view original_note_format = "{} {} {} {}";
 
+// Of the child that reads an original for its process. See guest/file_digest.cpp.
+constexpr const char* digest_child_name = "ferry-digest";
+
 inline bool is_original_note(std::string_view name) {
   return name.ends_with(original_note_suffix) || name.ends_with(removed_note_suffix);
 }

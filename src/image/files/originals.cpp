@@ -73,6 +73,13 @@ Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& f
   return originals;
 }
 
+bool is_digest_child(int pid) {
+  constexpr std::size_t exit_signal_field = 38;
+  if (read_proc(pid, "comm") != fmt::format("{}\n", digest_child_name)) return false;
+  const auto fields = read_stat(pid);
+  return !fields || fields->at(exit_signal_field) == 0;
+}
+
 void add_copies_of_originals(FileList& list, DirectoryTree& tree, Inode own_scratch) {
   std::vector<LeftCopy> copies;
   std::set<std::string> paths;

@@ -10,6 +10,10 @@ namespace ferry::image {
 // At the source: the originals of those `files` that are written, and of files that it has removed.
 Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& files);
 
+// Such a child bars no move. Its parent's thread cannot be stopped until it has done its work, and
+// needs nothing more from it then.
+bool is_digest_child(int pid);
+
 // At the destination: adds this host's copies of the originals to the list's left copies, which
 // an arrival replaces or removes. Leaves out those that another process here uses.
 void add_copies_of_originals(FileList& list, DirectoryTree& tree, Inode own_scratch);

@@ -8,6 +8,7 @@
 #include "image/files/closed.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
+#include "image/files/originals.h"
 #include "image/memory/mappings.h"
 #include "image/proc.h"
 
@@ -128,7 +129,7 @@ Result<FileObstacles> find_shared(int pid, const std::vector<File>& files, Among
   const std::vector<int> others =
       among == Among::hosted ? hosted_processes() : FERRY_TRY(list_proc(getpid(), ".."));
   for (const int other : others) {
-    if (other == 0 || other == pid || other == getpid()) continue;
+    if (other == 0 || other == pid || other == getpid() || is_digest_child(other)) continue;
     find_mappings(other, ours, found);
     Ways theirs = open_for_writing(other);
     const NotedPaths& noted = notes.of(other);

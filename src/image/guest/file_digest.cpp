@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "image/files/notes.h"
 #include "image/wire.h"
 
 // A program's sanitizer takes a call of clone() for a fork.
@@ -44,11 +46,16 @@ int read_digest(void* argument) {
 }
 
 // The child runs no handler of the program's. It sends no signal either, so wait() does not see it.
+// It inherits its name, which the host must find from the first instant.
 void run_in_child(Task& task) {
   const std::uint64_t all = ~0ULL;
   std::uint64_t blocked = 0;
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &all, &blocked, sizeof all);
+  std::array<char, 16> name{};
+  syscall(SYS_prctl, PR_GET_NAME, name.data());
+  syscall(SYS_prctl, PR_SET_NAME, digest_child_name);
   const int child = __clone(read_digest, task.stack.end(), CLONE_VM | CLONE_VFORK, &task);
+  syscall(SYS_prctl, PR_SET_NAME, name.data());
   if (child > 0) syscall(SYS_wait4, child, nullptr, __WCLONE, nullptr);
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, nullptr, sizeof all);
 }

@@ -98,8 +98,12 @@ bool exists(const Text<capacity>& path) {
   return syscall(SYS_lstat, path.c_str(), &status) == 0;
 }
 
+ShortPath note_for(std::string_view path) {
+  return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path));
+}
+
 ShortPath note_for(const Path& path) {
-  return ShortPath().append("{}/{:x}", notes_folder, std::hash<std::string_view>()(path.view()));
+  return note_for(path.view());
 }
 
 ShortPath note_for(const Path& path, std::string_view suffix) {
@@ -124,6 +128,36 @@ bool resolve_link(Path& path) {
   return found;
 }
 
+// Zero if the file system does not keep it.
+Duration birth_of(const char* path) {
+  struct statx status{};
+  if (syscall(SYS_statx, AT_FDCWD, path, 0, STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0)
+    return {};
+  return to_duration(timespec{status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+}
+
+// When the rank came to the host on which this program started.
+Duration rank_start_time{};
+
+[[gnu::constructor]] void read_rank_start_time() {
+  const KeptErrno kept;
+  rank_start_time = birth_of(scratch_mount);
+}
+
+// By a note of its own, or of a tree that it is in.
+bool is_noted_as_written(const Path& path) {
+  if (exists(note_for(path))) return true;
+  Path target;
+  for (std::size_t end = path.view().find('/', 1); end != std::string_view::npos;
+       end = path.view().find('/', end + 1)) {
+    if (target.read_link(note_for(path.view().substr(0, end)).c_str()) &&
+        target.view().ends_with('/'))
+      return true;
+  }
+  return false;
+}
+
 // The bounds keep `rm -r` of a large tree quick.
 void write_original_note(const Path& path, const struct stat& status) {
   constexpr std::uint64_t notes_max = 4096;
@@ -141,6 +175,19 @@ void write_original_note(const Path& path, const struct stat& status) {
 
 }  // namespace
 
+void note_if_new_folder(int folder, const char* name) {
+  const KeptErrno kept;
+  struct stat status{};
+  if (rank_start_time == Duration() || syscall(SYS_newfstatat, folder, name, &status, 0) != 0 ||
+      !S_ISDIR(status.st_mode) || to_duration(status.st_ctim) < rank_start_time ||
+      status.st_uid != geteuid())
+    return;
+  const auto found = static_cast<int>(syscall(SYS_openat, folder, name, O_PATH | O_CLOEXEC));
+  if (Path path; locate(found, path) && birth_of(path.c_str()) >= rank_start_time)
+    write_note(note_for(path), path);
+  syscall(SYS_close, found);
+}
+
 void note_original(int folder, const char* name, bool follows_link) {
   const KeptErrno kept;
   Path path;
@@ -148,7 +195,7 @@ void note_original(int folder, const char* name, bool follows_link) {
   const auto look = [&] { return syscall(SYS_lstat, path.c_str(), &status) == 0; };
   if (!locate(folder, name, path) || !look()) return;
   if (S_ISLNK(status.st_mode) && !(follows_link && resolve_link(path) && look())) return;
-  if (S_ISREG(status.st_mode) && !exists(note_for(path)) && status.st_uid == geteuid() &&
+  if (S_ISREG(status.st_mode) && !is_noted_as_written(path) && status.st_uid == geteuid() &&
       !exists(note_for(path, original_note_suffix)) && !exists(note_for(path, removed_note_suffix)))
     write_original_note(path, status);
 }

@@ -20,6 +20,10 @@ Duration file_time();
 void note_name(int folder, const char* name);
 void note_tree(int folder, const char* name);  // and all that is below it
 
+// After a call has found that name. A program that makes a folder only if it is missing relies on
+// it as much as one that calls mkdir in vain, so a folder that is younger than the rank is noted.
+void note_if_new_folder(int folder, const char* name);
+
 // Before a call that may change, replace or remove a file of that name.
 void note_original(int folder, const char* name, bool follows_link);
 

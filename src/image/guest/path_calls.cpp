@@ -41,9 +41,6 @@ extern "C" {
 using Name = const char*;
 
 // clang-format off
-FERRY_PATH_CALL(int, access, (Name name, int mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, eaccess, (Name name, int mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, euidaccess, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_PATH_CALL(int, chown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
 FERRY_PATH_CALL(int, lchown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
@@ -53,7 +50,6 @@ FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, readlink, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int folder, Name name, char* room, size_t size) noexcept, room, size)
-FERRY_PATH_CALL_AT(int, faccessat, (int folder, Name name, int mode, int flags) noexcept, mode, flags)
 FERRY_PATH_CALL_AT(int, fchownat, (int folder, Name name, uid_t user, gid_t group, int flags) noexcept, user, group, flags)
 // clang-format on
 

@@ -1,8 +1,10 @@
 // Preloaded into the program: the C library's stat functions, with virtual device and inode
-// numbers.
+// numbers, and its access functions.
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "image/guest/next.h"
+#include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
@@ -52,7 +54,20 @@ int translated(const Location& location, Status* status, Ask ask) {
     if (result == 0) {
       set_id(*status, to_virtual(id_of(*status)));
       record_seen(id_of(*status), mode_of(*status), location);
+      if (S_ISDIR(mode_of(*status)) && location.name != nullptr && location.follows_link)
+        note_if_new_folder(location.folder, location.name);
     }
+    if (move_count() == moves) return result;
+  }
+}
+
+template <class Ask>
+int accessing(int folder, const char* name, Ask ask) {
+  const FreshPath fresh(folder, name);
+  for (;;) {
+    const std::uint64_t moves = move_count();
+    const int result = ask();
+    if (result == 0) note_if_new_folder(folder, name);
     if (move_count() == moves) return result;
   }
 }
@@ -96,6 +111,22 @@ extern "C" {
 
 FERRY_STAT_CALLS()
 FERRY_STAT_CALLS(64)
+
+int access(const char* name, int mode) noexcept {
+  return accessing(AT_FDCWD, name, [&] { return FERRY_NEXT(access)(name, mode); });
+}
+
+int eaccess(const char* name, int mode) noexcept {
+  return accessing(AT_FDCWD, name, [&] { return FERRY_NEXT(eaccess)(name, mode); });
+}
+
+int euidaccess(const char* name, int mode) noexcept {
+  return eaccess(name, mode);
+}
+
+int faccessat(int folder, const char* name, int mode, int flags) noexcept {
+  return accessing(folder, name, [&] { return FERRY_NEXT(faccessat)(folder, name, mode, flags); });
+}
 
 int statx(int folder, const char* name, int flags, unsigned mask, struct statx* status) noexcept {
   return translated(location_at(folder, name, flags), status,

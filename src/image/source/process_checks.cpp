@@ -1,5 +1,6 @@
 #include "image/source/process_checks.h"
 
+#include "image/files/originals.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"
 
@@ -11,8 +12,9 @@ Result<> check_childless(int pid, int parent) {
     const auto children = read_proc(parent, fmt::format("task/{}/children", thread)).value_or("");
     for (const std::string_view word : words_of(children)) {
       const int child = static_cast<int>(leading_number(word));
-      if (child == pid) continue;
+      if (child == pid || is_digest_child(child)) continue;
       const std::string status = read_proc(child, "status").value_or("");
+      if (status.empty()) continue;  // it has ended meanwhile
       return tl::unexpected(Error{
           fmt::format("it has a child process ({}, pid {})", value_after(status, "Name"), child),
           ECHILD, true});

@@ -30,6 +30,14 @@ std::vector<File> mapped_data_files(const Belongings& belongings) {
   return {files.begin(), files.end()};
 }
 
+// A running process opens a folder to empty it, and may have removed it before its notes were read.
+void forget_removed(int pid, std::vector<HeldDirectory>& directories) {
+  std::erase_if(directories, [&](const HeldDirectory& held) {
+    struct stat status{};
+    return !held.working && stat(seen_by(pid, held.file.path).c_str(), &status) != 0;
+  });
+}
+
 }  // namespace
 
 Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::string> smaps) {
@@ -60,6 +68,7 @@ Result<Survey> survey(Process::State& process, bool frozen, std::optional<std::s
     return fail("its working directory has been removed");
   FERRY_TRY(table.add_directory(belongings.working_directory, proc_path(pid, "cwd"), true, false));
   belongings.files.held_directories = table.directories();
+  if (!frozen) forget_removed(pid, belongings.files.held_directories);
   belongings.files.directories = FERRY_TRY(describe_directories(belongings.files));
   belongings.files.owners = owners_of(belongings.files);
   return Survey{std::move(belongings), std::move(table)};
