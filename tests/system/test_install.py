@@ -92,8 +92,10 @@ def test_every_installed_binary_is_hardened(prefix):
     assert {"ferry", "ferry-keeper", "libferry.so"} <= {path.name for path in binaries}
     for path in binaries:
         listing = output_of("readelf", "--wide", "--dynamic", "--segments", "--dyn-syms", path)
-        for mark in ("BIND_NOW", "GNU_RELRO", r"GNU_STACK .* RW ", r"UND __stack_chk_fail\b",
-                     r"UND __\w+_chk\b"):
+        marks = ["BIND_NOW", "GNU_RELRO", r"GNU_STACK .* RW ", r"UND __stack_chk_fail\b"]
+        if path.name != "libferry-cpuid.so":  # which makes no call that has a fortified form
+            marks.append(r"UND __\w+_chk\b")
+        for mark in marks:
             assert re.search(mark, listing), f"{path.name} lacks {mark}"
 
 

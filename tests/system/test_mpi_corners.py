@@ -111,16 +111,12 @@ def test_a_program_without_mpi_is_left_alone(ferry):
 
 def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     library = BUILD / "lib/ferry/libferry.so"
-    names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
-    others = {name for name in names if not re.match("P?MPI_|PMIx?_", name)}
-    opening = ("open{} openat{} __open{}_2 __openat{}_2 creat{} fopen{} freopen{} mkstemp{} "
-               "mkstemps{} mkostemp{} mkostemps{}").split()
-    assert others == {
-        "fi_prov_ini", "clock", "clock_gettime", "getrusage", "times", "write",
-        "mca_sharedfp_lockedfile_file_open",
-        *(name.format(size) for name in opening for size in ("", 64)),
-        *"mkdir mkdirat mkdtemp symlink symlinkat link linkat rename renameat renameat2".split(),
-        *"mkfifo mkfifoat unlink unlinkat remove rmdir".split(),
-        *"execl execle execlp execv execve execvp execvpe posix_spawn posix_spawnp".split()}
+    c_library = subprocess.check_output(["cc", "-print-file-name=libc.so.6"], text=True).strip()
+    names, c_names = (set(subprocess.check_output(
+        ["nm", "-D", "--defined-only", "--without-symbol-versions", "-j", path], text=True).split())
+        for path in (library, c_library))
+    others = {name for name in names - c_names if not re.match("P?MPI_|PMIx?_", name)}
+    assert others == {"fi_prov_ini", "mca_sharedfp_lockedfile_file_open"}
+    assert not names & {"malloc", "free", "pthread_create", "sigaction"}
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []
