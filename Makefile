@@ -109,6 +109,8 @@ stress-ng: everything
 matrix: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_fault_matrix.py --whole-matrix \
 		-n $$((3 * $$(nproc)))
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_failing_calls.py --whole-matrix \
+		-n $$(nproc)
 
 soak: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_soak.py --soak-jobs 20 \

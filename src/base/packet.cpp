@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/retry.h"
 
 namespace ferry {
 namespace {
@@ -44,7 +45,7 @@ Result<bool> send_packet(int socket, ByteView bytes, std::span<const int> descri
   msghdr header{.msg_iov = &body, .msg_iovlen = 1};
   ControlBuffer control;
   if (!descriptors.empty()) attach(header, control, descriptors);
-  if (TEMP_FAILURE_RETRY(sendmsg(socket, &header, MSG_NOSIGNAL)) >= 0) return true;
+  if (retry_system_call([&] { return sendmsg(socket, &header, MSG_NOSIGNAL); }) >= 0) return true;
   if (errno == EAGAIN) return false;
   return fail_errno("cannot send a packet");
 }
@@ -55,7 +56,8 @@ Result<std::optional<Packet>> receive_packet(int socket) {
   ControlBuffer control;
   msghdr header{
       .msg_iov = &body, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
-  const ssize_t size = TEMP_FAILURE_RETRY(recvmsg(socket, &header, MSG_CMSG_CLOEXEC));
+  const ssize_t size =
+      retry_system_call([&] { return recvmsg(socket, &header, MSG_CMSG_CLOEXEC); });
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   if (size < 0) return fail_errno("cannot receive a packet");
   if (size == 0) return fail("the other end has closed");

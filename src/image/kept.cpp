@@ -16,6 +16,7 @@
 #include "base/installation.h"
 #include "base/packet.h"
 #include "base/random.h"
+#include "base/retry.h"
 #include "base/spawn.h"
 #include "image/files/notes.h"
 
@@ -61,13 +62,14 @@ Error with_advice(const Error& error) {
 
 }  // namespace
 
-std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers) {
+Result<std::vector<TetherMark>> marks_of(const std::vector<Tether>& tethers) {
   std::vector<TetherMark> marks;
   for (const auto& [number, descriptor] : tethers) {
     struct stat status{};
-    fstat(descriptor.get(), &status);
-    const int access_mode = fcntl(descriptor.get(), F_GETFL) & O_ACCMODE;
-    marks.push_back({number, status.st_dev, status.st_ino, access_mode});
+    const int flags = fcntl(descriptor.get(), F_GETFL);
+    if (flags < 0 || fstat(descriptor.get(), &status) != 0)
+      return fail_errno("cannot look at the rank's descriptor {}", number);
+    marks.push_back({number, status.st_dev, status.st_ino, flags & O_ACCMODE});
   }
   return marks;
 }
@@ -155,7 +157,8 @@ Result<> Kept::await_start() {
 // The status stays in the socket, which so stays readable.
 std::optional<int> Kept::wait_status() const {
   int status = 0;
-  const ssize_t size = recv(socket(), &status, sizeof status, MSG_PEEK | MSG_DONTWAIT);
+  const ssize_t size = retry_system_call(
+      [&] { return recv(socket(), &status, sizeof status, MSG_PEEK | MSG_DONTWAIT); });
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   return size == sizeof status ? status : SIGKILL;  // the keeper's death takes the process along
 }

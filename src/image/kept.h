@@ -15,7 +15,7 @@ struct TetherMark {
   std::uint64_t inode = 0;
   int access_mode = 0;
 };
-std::vector<TetherMark> marks_of(const std::vector<Tether>& tethers);
+Result<std::vector<TetherMark>> marks_of(const std::vector<Tether>& tethers);
 
 class Kept {
  public:

@@ -36,7 +36,7 @@ keeper::Identity first_identity(const Launch& launch) {
 Result<std::unique_ptr<Process>> Process::start(const Launch& launch, Berth berth) {
   if (launch.arguments.empty()) return fail("there is no program to run");
   auto state = std::make_unique<State>();
-  state->tethers = marks_of(berth.tethers);
+  state->tethers = FERRY_TRY(marks_of(berth.tethers));
   state->cpus = berth.cpus;
   state->first_mounts = read_mounts(getpid()).value_or(Mounts());
   state->cpu = first_cpu_needs(launch.environment);

@@ -1,5 +1,7 @@
 #include "net/connection.h"
 
+#include <sys/socket.h>
+
 #include "base/check.h"
 #include "net/handshake.h"
 
@@ -84,8 +86,11 @@ void Connection::send_bytes(Topic topic, ByteView message) {
 void Connection::write_queue() {
   while (!queue_.empty()) {
     const auto count = socket_.write(ByteView(queue_.front()).subspan(front_bytes_written_));
-    // Reading finds the same fault, but only after the last words that the other end sent.
-    if (!count) return;
+    if (!count) {
+      // Reading then finds the end, but only after the last words that the other end sent.
+      shutdown(socket_.fd(), SHUT_RDWR);
+      return;
+    }
     if (*count == 0) return watch_.when_writable([this] { write_queue(); });
     queued_bytes_ -= *count;
     front_bytes_written_ += *count;

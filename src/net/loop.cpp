@@ -72,19 +72,39 @@ struct Watch::State {
   static void wait(const std::shared_ptr<State>& state, Descriptor::wait_type type,
                    Task State::* slot, Task task) {
     if (std::exchange((*state).*slot, std::move(task))) return;
-    state->descriptor.async_wait(type, [weak = std::weak_ptr(state), slot](asio::error_code) {
-      if (weak.expired()) return;
-      const Task ready = std::exchange((*weak.lock()).*slot, nullptr);
-      ready();
+    begin_wait(state, type, slot);
+  }
+
+  // The kernel may lack the memory to watch one more descriptor. That only delays the task.
+  static void begin_wait(const std::shared_ptr<State>& state, Descriptor::wait_type type,
+                         Task State::* slot) {
+    asio::error_code error;
+    if (!state->descriptor.is_open()) std::ignore = state->descriptor.assign(state->fd, error);
+    if (error) return wait_again_soon(state, type, slot);
+    state->descriptor.async_wait(
+        type, [type, slot, weak = std::weak_ptr(state)](asio::error_code failure) {
+          if (weak.expired()) return;
+          if (failure == asio::error::no_memory) return wait_again_soon(weak.lock(), type, slot);
+          const Task ready = std::exchange((*weak.lock()).*slot, nullptr);
+          ready();
+        });
+  }
+
+  static void wait_again_soon(const std::shared_ptr<State>& state, Descriptor::wait_type type,
+                              Task State::* slot) {
+    auto timer = std::make_shared<asio::steady_timer>(state->descriptor.get_executor(), 10ms);
+    timer->async_wait([timer, type, slot, weak = std::weak_ptr(state)](asio::error_code) {
+      if (!weak.expired()) begin_wait(weak.lock(), type, slot);
     });
   }
 
-  Descriptor descriptor;
+  Descriptor descriptor;  // takes `fd` at the first wait
+  int fd = -1;
   Task on_readable;
   Task on_writable;
 };
 
-Watch::Watch(Loop& loop, int fd) : state_(new State{State::Descriptor(loop.state().context, fd)}) {}
+Watch::Watch(Loop& loop, int fd) : state_(new State{State::Descriptor(loop.state().context), fd}) {}
 
 Watch::~Watch() {
   state_->descriptor.release();

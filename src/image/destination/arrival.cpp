@@ -95,7 +95,7 @@ Result<std::unique_ptr<Arrival>> Arrival::prepare(const Manifest& manifest, Bert
   process.accepted = requirements.accepted;
   process.warnings = {describe_missing(requirements.bystanders, requirements.files)};
   process.warnings.erase("");
-  process.tethers = marks_of(berth.tethers);
+  process.tethers = FERRY_TRY(marks_of(berth.tethers));
   process.cpus = berth.cpus;
   process.first_mounts = FERRY_TRY(read_mounts(getpid()));
   process.cpu = needs_after_running_here(requirements.cpu);

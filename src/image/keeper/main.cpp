@@ -33,8 +33,16 @@ namespace {
 
 // A host that has gone is noticed at the next read.
 template <class Message>
-void tell_host(const Message& message, std::span<const int> descriptors = {}) {
-  std::ignore = send_packet(host_socket, encode(message), descriptors);
+void tell_host(const Message& message) {
+  std::ignore = send_packet(host_socket, encode(message));
+}
+
+Result<Fd> watch_deaths() {
+  sigset_t child_signal{};
+  sigaddset(&child_signal, SIGCHLD);
+  Fd deaths(signalfd(-1, &child_signal, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!deaths) return fail_errno("cannot watch for the end of a process");
+  return deaths;
 }
 
 void answer(const AccessPidCounter& request, const Fd& pipe) {
@@ -54,11 +62,13 @@ class Keeper {
       tell_host(Report{CannotIsolate{isolated.error()}});
       return {};
     }
+    const Fd deaths = FERRY_TRY(watch_deaths());
     const Child child = FERRY_TRY(start_child(orders_, std::move(tethers)));
     child_ = child.pid;
     const int pidfd = child.pidfd.get();
-    tell_host(Report{Started{child.pid}}, std::span(&pidfd, child.pidfd ? 1 : 0));
-    serve();
+    FERRY_TRY(send_packet(host_socket, encode(Report{Started{child.pid}}),
+                          std::span(&pidfd, child.pidfd ? 1 : 0)));
+    serve(deaths);
     return {};
   }
 
@@ -124,13 +134,10 @@ class Keeper {
     return start_pid_counter(*orders_.job_pids, orders_.identity->pid);
   }
 
-  void serve() {
-    sigset_t child_signal{};
-    sigaddset(&child_signal, SIGCHLD);
-    const Fd deaths(signalfd(-1, &child_signal, SFD_NONBLOCK));
+  void serve(const Fd& deaths) {
     std::array<pollfd, 2> events{{{host_socket, POLLIN}, {deaths.get(), POLLIN}}};
     for (;;) {
-      poll(events.data(), events.size(), -1);
+      if (poll(events.data(), events.size(), -1) < 0) continue;
       if (events[0].revents != 0 && !obey()) return;
       signalfd_siginfo death{};
       if (read(deaths.get(), &death, sizeof death) > 0) reap();

@@ -24,12 +24,12 @@ constexpr std::array<Resource, std::tuple_size_v<Limits>> resources = {{
     {"stack size", 's'},
     {"core file size", 'c', 0},     // applies only after a crash
     {"resident set size", 'm', 0},  // Linux ignores it
-    {"processes", 'u', 4096},
+    {"processes", 'u', 2048},
     {"open files", 'n', 65536},
     {"locked memory", 'l', 64 * mebibyte},
     {"virtual memory", 'v'},
     {"file locks", 'x', 0},  // Linux ignores it
-    {"pending signals", 'i', 4096},
+    {"pending signals", 'i', 2048},
     {"message queue size", 'q'},
     {"nice value", 'e', 0},  // these two change only speed
     {"real-time priority", 'r', 0},

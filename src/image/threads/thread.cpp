@@ -128,7 +128,7 @@ Result<> restore_thread(Tracee& blank, int host_id, const Thread& thread, int ow
             thread.robust_list.size);
   calls.add("set a signal stack", SYS_sigaltstack, calls.place(thread.signal_stack), 0);
   calls.add("name a thread", SYS_prctl, PR_SET_NAME, calls.place_text(thread.name));
-  calls.attempt(SYS_prctl, PR_SET_TIMERSLACK, thread.timer_slack_nanoseconds);
+  calls.add("set a timer slack", SYS_prctl, PR_SET_TIMERSLACK, thread.timer_slack_nanoseconds);
   if (const auto [address, size, signature] = thread.rseq; address != 0) {
     calls.add("register restartable sequences", SYS_rseq, address, size, 0, signature);
   }
