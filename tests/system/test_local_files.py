@@ -254,7 +254,8 @@ def test_arriving_files_leave_the_destination_some_descriptors(ferry, hosts):
     for name, limit in ("host1", 300), ("host2", 500):
         ferry.execute("prlimit", f"--pid={hosts.agents[name].pid}", f"--nofile={limit}").ok()
     lower = "--accept", "limits"
-    assert "takes a descriptor" in job.ferry("move", "--json", 0, "--to", "host1", *lower).stdout
+    refused = job.ferry("move", "--json", 0, "--to", "host1", *lower).stdout
+    assert "takes a descriptor" in refused and "ulimit -Hn" in refused
     job.move([0], "host2", *lower)
     assert files_on(ferry, hosts, "host1") == [] and len(files_on(ferry, hosts, "host2")) == 301
     finish(ferry, job)
