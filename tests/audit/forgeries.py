@@ -13,6 +13,22 @@ def _edit_diary(pattern, replacement):
     return forge
 
 
+def _add_to_diaries(*entries):
+    """One for each rank, from rank 0 on."""
+    def forge(record):
+        for copies, entry in zip(record.diaries, entries):
+            copies[0] += entry + "\n"
+    return forge
+
+
+def _signal_pid(*entries):
+    """A signal with the value 1 was due at rank 0."""
+    def forge(record):
+        record.direct_signals.append({"rank": 0, "value": 1, "frozen": True, "due": True})
+        _add_to_diaries(*entries)(record)
+    return forge
+
+
 def _edit_stream(stream, pattern, replacement):
     def forge(record):
         launcher = record.launchers[0]
@@ -55,15 +71,16 @@ def _add_commands(*commands):
     def forge(record):
         record.ranks, record.diaries, record.commands = 1, record.diaries[:1], [
             {"words": words.split(), "began": 9 * index, "ended": 9 * index + 1, "status": status,
-             "stdout": json.dumps(answer), "stderr": "why"}
+             "stdout": json.dumps(answer), "stderr": "rank 0 stays on a"}
             for index, (words, status, answer) in enumerate(commands)]
     return forge
 
 
-def _status(node, epoch, state="active", copies=1):
+def _status(node, epoch, state="active", copies=1, movable=True, obstacle=""):
     nodes = [{"name": name, "state": state if name == node else "spare", "pid": 1,
               "ranks": [0] * (name == node)} for name in "ab"]
-    ranks = [{"rank": 0, "node": node, "epoch": epoch, "pid": 2}] * copies
+    ranks = [{"rank": 0, "node": node, "epoch": epoch, "pid": 2, "movable": movable,
+              "obstacle": obstacle}] * copies
     return "status", 0, {"job": "j", "state": "running", "nodes": nodes, "ranks": ranks}
 
 
@@ -108,6 +125,24 @@ FORGERIES = [
     ("removed file back", "files", _edit_diary(r"^end\n", r"ghost 0\nend\n")),
     ("advice lost", "advice", _edit_diary(r"^end\n", r"advice 1111 0111\nend\n")),
     ("signal twice", "signals", _edit_stream("stderr", r"\A", r"0 signal 0\n")),
+    ("signal to a pid lost", "direct-signals", _signal_pid()),
+    ("signal to a pid twice", "direct-signals", _signal_pid("queued 1\nqueued 1")),
+    ("signal to another rank too", "direct-signals", _signal_pid("queued 1", "queued 1")),
+    ("two in a section", "were inside", _add_to_diaries("section 0 1 1", "section 0 1 0")),
+    ("section lost", "its counter is", _add_to_diaries("section 0 1 1", "section 0 3 0")),
+    ("open file renumbered", "file-ids", _edit_diary(r"^ids own=", "ids own=1")),
+    ("closed file renumbered", "file-ids", _add_to_diaries("ids ledger=1:1")),
+    ("two files as one", "the same numbers", _add_to_diaries("ids a=1:1 b=1:1")),
+    ("children share a pid", "children", _add_to_diaries("child 0 9 1792", "child 1 9 1792")),
+    ("child lost", "children", _add_to_diaries("child 0 9 -1")),
+    ("child not waited for", "children", _add_commands(
+        _result("drain a --timeout 60", 1, False, outcome="refused", reason="it has a child process"))),
+    ("old copy keeps its name", "old-copies", _set(drained_disks=[
+        {"node": "a", "time": 0, "files": [".ferry-stale-1-own.0", "books.0/ledger.0"]}])),
+    ("false obstacle", "obstacles", _add_commands(_status("a", 0, movable=False, obstacle="a child process"))),
+    ("unmovable without a reason", "obstacles", _add_commands(_status("a", 0, movable=False))),
+    ("false alarm of the launcher", "obstacles",
+     _edit_stream("stderr", r"\A", r"ferry: a could not be drained now: rank 0 cannot move\n")),
     ("wrong digit", "bit-for-bit", _edit_stream("stdout", r"^(0 result )", r"\g<1>1")),
     ("wrong file", "bit-for-bit", _set(shared_file="other")),
     ("line lost", "output", _edit_stream("stdout", LINE, "")),

@@ -1,5 +1,7 @@
 """The faults. They strike at random instants, and know of ferry only what `status` tells."""
 
+import contextlib
+import os
 import signal
 import subprocess
 import threading
@@ -48,6 +50,22 @@ def kill_something(session, dice):
     kind, name, pids = pick_victim(session, dice)
     session.note_fault(f"kill {kind}", name)
     send_signal(pids, signal.SIGKILL)
+
+
+def take_file_name(session, dice):
+    """Another file has the name of a rank's for a while, on a node where that name is free."""
+    name = dice.choice(session.nodes)
+    path = session.folder_on(name) / f"own.{dice.randrange(session.record.ranks)}"
+    if session.locks[name].acquire(blocking=False):
+        try:
+            with contextlib.suppress(FileExistsError), open(path, "x") as file:
+                session.note_fault("file in the way", name)
+                time.sleep(dice.uniform(0, 0.05))
+                assert os.path.samestat(os.fstat(file.fileno()), path.stat()), f"{path} was replaced"
+                path.unlink()
+        finally:
+            session.locks[name].release()
+    time.sleep(dice.uniform(0, 0.01))
 
 
 class Weather:
@@ -116,6 +134,8 @@ class Weather:
         name = dice.choice(session.nodes)
         with session.locks[name]:
             if session.ask("drain", name, "--timeout", 20):
+                if not session.record.shares_a_file:
+                    session.note_drained_disk(name)
                 self._power_cycle(session, name, dice)
             session.ask("undrain", name)
 

@@ -1,9 +1,12 @@
 """What users do to a running job. Each is an action for Session.keep()."""
 
+import ctypes
 import re
 import signal
 import time
+from pathlib import Path
 
+from checks.obstacles import PATIENT_SECONDS
 from harness import wait_until
 from record import read_diaries
 
@@ -45,6 +48,12 @@ def drain_and_undrain(session, dice):
     _undrain(session, _drain(session, dice))
 
 
+def move_patiently(session, dice):
+    session.ask("move", _some(dice, range(session.record.ranks), 4), "--to",
+                dice.choice(session.nodes), "--timeout", PATIENT_SECONDS)
+    _undrain(session, _drain(session, dice, "--timeout", PATIENT_SECONDS))
+
+
 def change_mind(session, dice):
     """Commands that are killed, and drains that are called off."""
     delay = dice.uniform(0, 0.3)
@@ -80,6 +89,39 @@ def signal_ranks(session, dice):
     time.sleep(dice.uniform(0, 0.1))
 
 
+def _state_of_rank(session, pid):
+    """The letter that ps shows, or None unless the pid is of a live process of this job."""
+    try:
+        if Path(f"/proc/{pid}/cwd").readlink() == session.ferry.folder:
+            return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+    except OSError:
+        pass
+    return None
+
+
+def _queue_signal(session, rank):
+    sent = session.record.direct_signals
+    state = _state_of_rank(session, rank["pid"])
+    if state and ctypes.CDLL(None).sigqueue(rank["pid"], signal.SIGRTMIN, len(sent) + 1) == 0:
+        sent.append({"rank": rank["rank"], "epoch": rank["epoch"], "value": len(sent) + 1,
+                     "time": session.now(), "frozen": state == "t", "due": False})
+
+
+def signal_pids(session, dice):
+    """Numbered real-time signals. One is due if a later status shows that its rank has not left."""
+    first = len(session.record.direct_signals)
+    before = session.ask("status") or {"ranks": []}
+    for _ in range(4):
+        time.sleep(dice.uniform(0, 0.01))
+        for rank in before["ranks"]:
+            _queue_signal(session, rank)
+    after = session.ask("status") or {"ranks": []}
+    stayed = {(rank["rank"], rank["epoch"]) for rank in after["ranks"]
+              if _state_of_rank(session, rank["pid"])}
+    for sent in session.record.direct_signals[first:]:
+        sent["due"] = (sent["rank"], sent["epoch"]) in stayed
+
+
 def suspend_job(session, dice):
     session.note_fault("suspend job", "")
     for number in (signal.SIGTSTP, signal.SIGCONT):
@@ -93,8 +135,8 @@ def type_input(session, dice):
 
 
 def _input_read(session):
-    return max(text.count("\ninput ") + text.startswith("input ")
-               for text in read_diaries(session.folders(), 1)[0])
+    return max((text.count("\ninput ") + text.startswith("input ")
+                for text in read_diaries(session.folders(), 1)[0]), default=0)
 
 
 def wait_for_input(session):

@@ -1,8 +1,11 @@
 """All that one job did and all that was done to it. The checks see nothing else."""
 
+import contextlib
 import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+
+OLD_COPY = ".ferry-stale-"
 
 
 @dataclass
@@ -23,6 +26,8 @@ class Record:
     launchers: list = field(default_factory=list)  # status, stdout, stderr; each replaced the last
     diaries: list = field(default_factory=list)    # for each rank, every copy that was found
     signals_sent: int = 0
+    direct_signals: list = field(default_factory=list)  # rank, value, frozen, due
+    drained_disks: list = field(default_factory=list)   # node, time, files
     input_sent: list = field(default_factory=list)
     shared_file: str = ""
     leftovers: list = field(default_factory=list)
@@ -47,6 +52,16 @@ def whole_lines(text):
     return text.split("\n")[:-1]
 
 
+def is_old_copy(path):
+    return Path(path).name.startswith(OLD_COPY)
+
+
+def _copies_of(name, folder):
+    for path in [Path(folder, name), *Path(folder).glob(f"{OLD_COPY}*-{name}")]:
+        with contextlib.suppress(FileNotFoundError):
+            yield path.read_text(errors="replace")
+
+
 def read_diaries(folders, ranks):
-    return [[path.read_text(errors="replace") for folder in folders
-             if (path := Path(folder) / f"diary.{rank}").exists()] for rank in range(ranks)]
+    return [[text for folder in folders for text in _copies_of(f"diary.{rank}", folder)]
+            for rank in range(ranks)]

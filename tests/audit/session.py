@@ -14,7 +14,7 @@ from pathlib import Path
 
 from checks.answers import GOSSIP_SECONDS, Answer, missing_from
 from harness import BUILD, FERRY, Ferry, wait_until
-from record import Record, read_diaries
+from record import Record, is_old_copy, read_diaries
 
 DIARIST = BUILD / "tests/audit/bin/diarist"
 PAUSE_MICROSECONDS = 3000
@@ -180,7 +180,10 @@ class Session:
     def stop(self):
         self.dismiss_actors()
         self._ask_for_history()
-        self.launcher.process.send_signal(signal.SIGUSR1)
+        if "children" in self.record.habits:  # the launcher would signal those too, as mpirun does
+            os.kill(self.launcher.rank(0)["pid"], signal.SIGUSR1)
+        else:
+            self.launcher.process.send_signal(signal.SIGUSR1)
 
     def close(self):
         self.attempt(self.launcher.wait)
@@ -196,8 +199,17 @@ class Session:
         """The working folder, as each node sees it."""
         if self.record.shares_a_file or not self.cluster:
             return [self.ferry.folder]
-        return [f"/proc/{host.pid}/root{self.ferry.folder}"
-                for host in self.cluster.network.hosts.values()]
+        return [self.folder_on(name) for name in self.cluster.network.hosts]
+
+    def folder_on(self, node):
+        return Path(f"/proc/{self.cluster.network.hosts[node].pid}/root{self.ferry.folder}")
+
+    def note_drained_disk(self, node):
+        """The files that are left in the working folder."""
+        folder = self.folder_on(node)
+        files = [os.path.relpath(Path(parent, name), folder)
+                 for parent, _, names in os.walk(folder) for name in names]
+        self.record.drained_disks.append({"node": node, "time": self.now(), "files": files})
 
     def _find_leftovers(self):
         def processes():
@@ -209,5 +221,7 @@ class Session:
         files = [*self.ferry.folder.glob(".*")]
         # A node that dies whole cannot tidy up.
         if not any(fault["kind"] == "kill node" for fault in self.record.faults):
+            files += [path for folder in self.folders() if folder != self.ferry.folder
+                      for path in folder.rglob(".*") if not is_old_copy(path)]
             files += [*self.ferry.temporary.iterdir(), *self.ferry.home.glob("jobs/*")]
         self.record.leftovers += map(str, files)

@@ -4,6 +4,8 @@ from collections import defaultdict
 
 from record import whole_lines
 
+from . import resources
+
 
 def _sort_entries(text):
     entries = defaultdict(list)
@@ -75,6 +77,7 @@ def _one_rank(record, rank, diary, tally):
     yield from _books(rank, diary, tally)
     yield from _pulses(rank, diary, tally)
     longest = max(record.diaries[rank], key=len, default="")
+    tally["old copies of diaries"] += len(record.diaries[rank][1:])
     if not all(longest.startswith(copy) for copy in record.diaries[rank]):
         yield "one-incarnation", f"rank {rank} wrote different diaries on two nodes"
     if record.finished and len(diary["end"]) != 1:
@@ -97,5 +100,6 @@ def check(record, tally):
     yield from _letters(record, diaries, tally)
     yield from _tickets(record, diaries, tally)
     yield from _input(record, diaries[0], tally)
+    yield from resources.check(record, diaries, tally)
     for rank, diary in enumerate(diaries):
         yield from _one_rank(record, rank, diary, tally)

@@ -2,7 +2,7 @@
 
 import re
 
-from record import whole_lines
+from record import is_old_copy, whole_lines
 
 STOPPED, KILLED = 125, 128 + 9
 
@@ -100,6 +100,14 @@ def _narrow_paths(record):
             yield "clear-error", f"no word of the large packets that {fault['target']} loses"
 
 
+def _drained_disks(record, tally):
+    """Ranks have written every file in the working folder, so none may keep its name."""
+    for listing in record.drained_disks:
+        tally["old copies found renamed"] += sum(map(is_old_copy, listing["files"]))
+        if named := [path for path in listing["files"] if not is_old_copy(path)]:
+            yield "old-copies", f"{listing['node']} was drained at {listing['time']:.2f} s, and had {named[:8]}"
+
+
 def check(record, tally):
     tally["signals"] += record.signals_sent
     yield from _ending(record, tally)
@@ -107,6 +115,7 @@ def check(record, tally):
     yield from (("nothing-left", leftover) for leftover in record.leftovers)
     yield from _nothing_foreign(record)
     yield from _narrow_paths(record)
+    yield from _drained_disks(record, tally)
     for rank in range(record.ranks):
         yield from _standard_output(record, rank, tally)
         yield from _standard_error(record, rank)

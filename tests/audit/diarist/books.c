@@ -9,6 +9,8 @@
 
 enum { steps_a_page = 16, pages_kept = 3 };
 
+static char folder[32];
+
 struct path {
   char text[64];
 };
@@ -47,16 +49,23 @@ static uint64_t turn_page(long page, uint64_t digest) {
   return learned;
 }
 
+// The draft has the same numbers when it is the restart file, a page later.
+static void note_ids(long page, struct path restart, struct path draft) {
+  note("ids books=%s ledger=%s restart.%ld=%s restart.%ld=%s\n", id_of_path(folder).text,
+       id_of_path(in_books("ledger", 0).text).text, page - 1, id_of_path(restart.text).text, page,
+       id_of_path(draft.text).text);
+}
+
 static uint64_t replace_restart_file(long page, uint64_t digest) {
   struct path restart = in_books("restart", 0), draft = in_books("draft", page);
   uint64_t learned = page ? look_up(restart, 0) : 0;
   append(draft, digest);
+  if (page) note_ids(page, restart, draft);
   need(rename(draft.text, restart.text) == 0, restart.text);
   return learned;
 }
 
 void open_books(void) {
-  char folder[32];
   snprintf(folder, sizeof folder, "books.%d", rank);
   need(mkdir(folder, 0700) == 0, folder);
 }

@@ -3,6 +3,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -48,6 +49,24 @@ void need(bool holds, const char* what) {
   if (holds) return;
   fprintf(stderr, "diarist: rank %d: %s failed: %s\n", rank, what, strerror(errno));
   _exit(70);
+}
+
+static struct file_id id_in(const struct stat* found) {
+  struct file_id id;
+  snprintf(id.text, sizeof id.text, "%lx:%lx", found->st_dev, found->st_ino);
+  return id;
+}
+
+struct file_id id_of_path(const char* path) {
+  struct stat found;
+  need(stat(path, &found) == 0, path);
+  return id_in(&found);
+}
+
+struct file_id id_of_descriptor(int descriptor) {
+  struct stat found;
+  need(fstat(descriptor, &found) == 0, "fstat");
+  return id_in(&found);
 }
 
 void nap(long microseconds) {

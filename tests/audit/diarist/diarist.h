@@ -23,6 +23,12 @@ void fill(void* bytes, size_t count, uint64_t key);
 uint64_t hash(const void* bytes, size_t count);
 void need(bool holds, const char* what);
 void nap(long microseconds);
+struct file_id {
+  char text[48];
+};
+// st_dev and st_ino.
+struct file_id id_of_path(const char* path);
+struct file_id id_of_descriptor(int descriptor);
 
 // diary.c
 struct home {
@@ -35,6 +41,13 @@ void note(const char* format, ...) __attribute__((format(printf, 1, 2)));
 void flush_diary(void);
 void close_diary(void);
 bool told_to_stop(void);
+
+// locks.c
+void start_locking(void);
+void stop_locking(void);
+
+// children.c
+void run_child(long step);
 
 // Each of the rest does one step's work, and returns a digest of what it learned.
 

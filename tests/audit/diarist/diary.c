@@ -1,5 +1,6 @@
 // The diary, and a thread that enters a numbered pulse in it whether or not MPI makes progress.
 // The file is only appended to, so a second incarnation of the rank would repeat a number.
+#include <limits.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
@@ -15,6 +16,9 @@ static FILE* diary;
 static pthread_t heart;
 static atomic_bool closing, stopping;
 static atomic_int signal_count;
+// A ring of the values that came with SIGRTMIN. None is 0.
+static atomic_int queued[USHRT_MAX + 1];
+static atomic_ushort queued_count;
 
 void note(const char* format, ...) {
   va_list arguments;
@@ -36,6 +40,16 @@ static void on_signal(int number) {
     stopping = true;
   else
     signal_count++;
+}
+
+static void on_queued_signal(int number, siginfo_t* details, void* context) {
+  (void)number, (void)context;
+  queued[queued_count++] = details->si_value.sival_int;
+}
+
+static void note_queued_signals(void) {
+  static unsigned short next;
+  for (int value; (value = atomic_exchange(&queued[next], 0)); next++) note("queued %d\n", value);
 }
 
 static void note_input(void) {
@@ -69,6 +83,7 @@ static void* beat(void* unused) {
   for (long number = 0; !closing; number++) {
     while (signals_told < signal_count) fprintf(stderr, "%d signal %d\n", rank, signals_told++);
     if (rank == 0) note_input();
+    note_queued_signals();
     note_pulse(number);
     flush_diary();
     nap(5000);
@@ -81,6 +96,9 @@ void open_diary(void) {
   struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_RESTART};
   sigaction(SIGUSR1, &action, NULL);
   sigaction(SIGUSR2, &action, NULL);
+  action =
+      (struct sigaction){.sa_sigaction = on_queued_signal, .sa_flags = SA_RESTART | SA_SIGINFO};
+  sigaction(SIGRTMIN, &action, NULL);
   signal(SIGTERM, SIG_DFL);  // libinfinipath would call exit(), which can flush a line twice
   snprintf(name, sizeof name, "diary.%d", rank);
   need((diary = fopen(name, "a")) != NULL, "opening the diary");

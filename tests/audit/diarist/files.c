@@ -10,14 +10,13 @@
 enum { block_bytes = 512 };
 
 static int own[2];
-static char scratch_name[4096];
+static char own_name[32], scratch_name[4096];
 static MPI_File shared = MPI_FILE_NULL;
 
 void open_files(bool share_one) {
-  char name[32];
-  snprintf(name, sizeof name, "own.%d", rank);
+  snprintf(own_name, sizeof own_name, "own.%d", rank);
   snprintf(scratch_name, sizeof scratch_name, "%s/scratch.%d", getenv("TMPDIR") ?: ".", rank);
-  own[0] = open(name, O_RDWR | O_CREAT | O_TRUNC, 0600);
+  own[0] = open(own_name, O_RDWR | O_CREAT | O_TRUNC, 0600);
   own[1] = open(scratch_name, O_RDWR | O_CREAT | O_TRUNC, 0600);
   need(own[0] >= 0 && own[1] >= 0 && flock(own[0], LOCK_EX | LOCK_NB) == 0, "opening files");
   int mode = MPI_MODE_RDWR | MPI_MODE_CREATE;
@@ -45,7 +44,14 @@ static uint64_t write_together(long step, uint64_t digest) {
   return hash(block, 8);
 }
 
+static void note_ids(void) {
+  note("ids own=%s own=%s scratch=%s scratch=%s cwd=%s\n", id_of_descriptor(own[0]).text,
+       id_of_path(own_name).text, id_of_descriptor(own[1]).text, id_of_path(scratch_name).text,
+       id_of_path(".").text);
+}
+
 uint64_t write_files(long step, uint64_t digest) {
+  if (step % 16 == 0) note_ids();
   uint64_t learned = append_and_look_back(own[0], step, digest);
   learned = mix(learned, append_and_look_back(own[1], step, learned));
   return shared != MPI_FILE_NULL && step % 64 == 0 ? write_together(step, learned) : learned;

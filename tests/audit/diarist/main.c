@@ -1,5 +1,5 @@
 // diarist SEED STEPS MEGABYTES PAUSE_MICROSECONDS LINGER_MICROSECONDS [HABIT...]
-// The habits are shared-file, every-pair, postcards, advice and one-thread.
+// The habits are shared-file, every-pair, postcards, advice, one-thread, locks and children.
 // With 0 steps it runs until rank 0 gets SIGUSR1. Pausing and lingering alter no result.
 #include <inttypes.h>
 #include <pthread.h>
@@ -62,6 +62,7 @@ static uint64_t take_step(long step, uint64_t digest) {
   digest = mix(digest, errand.digest);
   if (has_habit("postcards")) digest = mix(digest, exchange_postcards(step, digest));
   if (has_habit("advice")) digest = mix(digest, give_advice(step, digest));
+  if (has_habit("children")) run_child(step);
   digest = mix(digest, act_together(step, digest));
   digest = mix(digest, reach_into_windows(step, digest));
   digest = mix(digest, keep_books(step, digest));
@@ -102,7 +103,9 @@ int main(int count, char** arguments) {
   open_windows();
   open_files(has_habit("shared-file"));
   open_books();
+  if (has_habit("locks")) start_locking();
   uint64_t digest = take_all_steps();
+  if (has_habit("locks")) stop_locking();
   digest = mix(digest, close_windows());
   digest = mix(digest, close_files());
   nap(linger_microseconds * (draw(0, 31, rank) % 3));

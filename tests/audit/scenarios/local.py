@@ -5,10 +5,12 @@ import threading
 import time
 
 import nemesis
+from checks.obstacles import PATIENT_SECONDS
 from harness import is_alive
 from harness.processes import send_signal
-from operators import (change_mind, drain_and_undrain, move, signal_ranks, suspend_job,
-                       take_over_input, type_input, wait_for_input, watch, work_in_order)
+from operators import (change_mind, drain_and_undrain, move, move_patiently, signal_pids,
+                       signal_ranks, suspend_job, take_over_input, type_input, wait_for_input, watch,
+                       work_in_order)
 from session import DIARIST
 
 from .endurance import endure
@@ -49,6 +51,27 @@ def pauses(session, seconds):
     """Agents, ranks and whole nodes are stopped and continued under moves."""
     session.start_local(4, spares=1)
     endure(session, seconds, move, drain_and_undrain, nemesis.pause_something)
+
+
+def locks(session, seconds):
+    """Ranks compete for file locks and get signals at their pids, under moves and pauses."""
+    session.record.megabytes, session.record.habits = 8, ["locks"]
+    session.start_local(4, spares=1)
+    endure(session, seconds, _move_one, move, drain_and_undrain, signal_pids, nemesis.pause_something)
+
+
+def children(session, seconds):
+    """Ranks are nearly always inside system(). Once the pauses are over, every drain must succeed."""
+    session.record.megabytes, session.record.habits = 8, ["children"]
+    session.start_local(3, spares=1)
+    session.wait_under_way()
+    session.keep(move_patiently, move, watch, signal_pids, nemesis.pause_something)
+    time.sleep(seconds)
+    session.dismiss_actors()
+    for node in session.nodes:
+        session.ask("undrain", *session.nodes, due=0)
+        session.ask("drain", node, "--timeout", PATIENT_SECONDS, due=0)
+    session.stop()
 
 
 def throng(session, seconds):

@@ -4,27 +4,27 @@ import time
 
 import nemesis
 from harness import Cluster
-from operators import drain_and_undrain, move, watch
+from operators import drain_and_undrain, move, signal_pids, watch
 
 from .endurance import endure
 
 
-def _start_on_cluster(session, *options, count=5, **how):
+def _start_on_cluster(session, *options, count=5, shared=None, **how):
     session.cluster = cluster = session.ferry.own(Cluster(session.ferry, count, max(16, session.record.ranks)))
     session.nodes = cluster.names
-    session.record.shares_a_file = session.dice.random() < 0.5
+    session.record.shares_a_file = session.dice.random() < 0.5 if shared is None else shared
     if not session.record.shares_a_file:
         for name in cluster.names:
             cluster.network.make_private(name, session.ferry.folder)
     session.start("--spares", 1, *options, **how)
 
 
-def weather(session, seconds):
+def weather(session, seconds, *more, shared=None):
     """Hosts in namespaces, often with no shared files: cuts, resets, pauses and reboots."""
-    _start_on_cluster(session, count=session.dice.choice((2, 3, 5, 5)))
+    _start_on_cluster(session, count=session.dice.choice((2, 3, 5, 5)), shared=shared)
     faults = nemesis.Weather(session.cluster)
     endure(session, 2 * seconds, move, drain_and_undrain, watch, faults.break_network,
-            faults.pause_node, faults.reset_connections, faults.reboot_drained_node)
+            faults.pause_node, faults.reset_connections, faults.reboot_drained_node, *more)
 
 
 def crowd(session, seconds):
@@ -32,6 +32,21 @@ def crowd(session, seconds):
     record = session.record
     record.ranks, record.megabytes, record.descriptors, record.habits = 24, 2, 54, ["every-pair"]
     weather(session, seconds)
+
+
+def locks_in_weather(session, seconds):
+    """The same weather, while ranks compete for file locks and get signals at their pids."""
+    session.record.megabytes, session.record.habits = 8, ["locks"]
+    weather(session, seconds, move, signal_pids, shared=True)
+
+
+def local_disks(session, seconds):
+    """No files are shared. Others take the names of arriving files, and drained nodes are rebooted."""
+    session.record.megabytes = 8
+    _start_on_cluster(session, count=4, shared=False)
+    faults = nemesis.Weather(session.cluster)
+    endure(session, seconds, move, move, drain_and_undrain, nemesis.take_file_name,
+           nemesis.take_file_name, faults.reset_connections, faults.reboot_drained_node)
 
 
 def hangups(session, seconds):
