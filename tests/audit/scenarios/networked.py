@@ -70,8 +70,16 @@ def blackout(session, _):
     session.cluster.power_off(victim)
 
 
+def _stop_whole_job_on(session, node):
+    """A node that has every rank has lost only its launcher, and the job rightly goes on there."""
+    status = session.cluster.command("status", "--json", on=node)
+    if status.status == 0 and all(rank["node"] == node for rank in status.json()["ranks"]):
+        session.note_fault("stopped on its only node", node)
+        session.cluster.command("stop", on=node)  # exits with 1, as it cannot ask the other agents
+
+
 def exile(session, _):
-    """A node is cut off for good while ranks move. It must tidy up unasked."""
+    """A node is cut off for good while ranks move. It must tidy up unasked, unless it has them all."""
     session.record.fate = "either"
     _start_on_cluster(session, "--node-timeout", 5)
     session.wait_under_way()
@@ -81,6 +89,8 @@ def exile(session, _):
     session.note_fault("lose touch", victim)
     session.cluster.network.isolate(victim, hearing=session.dice.random() < 0.3)
     session.stop()
+    if f"with ranks 0-{session.record.ranks - 1}" in session.launcher.wait().stderr:
+        _stop_whole_job_on(session, victim)
 
 
 def _move_bystander(session, dice):
