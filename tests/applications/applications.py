@@ -91,7 +91,7 @@ APPLICATIONS = {
         PSEUDOPOTENTIAL, "pw.x -nk 2 -in md.in", espresso_results,
         use_scratch="""sed -i "s|^&control|& wfcdir = '$SCRATCH/waves'|" md.in"""),
     # Reads what pw.x has left, and makes new folders as it goes. With pools (-nk) ph.x needs a
-    # shared file system, under mpirun too.
+    # shared file system, even if nothing moves.
     "espresso-phonons": Application(
         f"{PSEUDOPOTENTIAL}; pw.x -in scf.in", "ph.x -in phonons.in", phonon_results),
     # One-sided communication throughout, and integrals in a file for each rank.
