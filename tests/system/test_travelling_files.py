@@ -5,6 +5,7 @@ import os
 import pytest
 
 from harness import FERRY, wait_until
+from harness.steps import Steps
 from test_local_files import (consume, consume_and_return, files_on, finish, hosts, refusal, start,
                               start_consumer)
 
@@ -195,3 +196,25 @@ def test_a_rank_that_keeps_replacing_its_folders_and_links_moves_and_returns(fer
         job.move([0], node)
     (ferry.root / "stop").touch()
     job.wait().ok()
+
+
+def test_files_in_a_folder_that_the_rank_cannot_enter_refuse_the_move(ferry, cluster):
+    if not ferry.unprivileged:
+        pytest.skip("root enters every folder")
+    steps = Steps(ferry, cluster(2, private_folder=ferry.folder),
+                  "os.mkdir('out'); open('out/log', 'w').close(); os.chmod('out', 0o600)",
+                  "os.chmod('out', 0o700)", "os.stat('out/log')")
+    assert "out/log, where a folder's mode" in steps.job.ferry("move", 0, "--to", "host1").stderr
+    steps.advance()
+    steps.move("host1")
+    steps.finish()
+
+
+def test_an_old_copy_goes_from_a_folder_that_has_become_read_only(ferry, cluster):
+    steps = Steps(ferry, cluster(2, private_folder=ferry.folder),
+                  "os.mkdir('out'); open('out/log', 'w').close()", "os.chmod('out', 0o555)",
+                  "assert os.listdir('out') == ['log'] and os.stat('out').st_mode == 0o40555")
+    steps.move("host1")
+    steps.advance()
+    steps.move("host0")
+    steps.finish()

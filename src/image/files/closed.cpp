@@ -15,19 +15,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void add_path(int pid, const std::string& path, std::set<std::string>& paths) {
-  struct stat status{};
-  if (!is_cache(path) && lstat(seen_by(pid, path).c_str(), &status) == 0) paths.insert(path);
+void add_path(int pid, const std::string& path, std::set<std::string>& kind, NotedPaths& paths) {
+  if (is_cache(path)) return;
+  if (struct stat status{}; lstat(seen_by(pid, path).c_str(), &status) == 0) {
+    kind.insert(path);
+  } else if (errno == EACCES) {
+    paths.unreachable = path;
+  }
 }
 
-void add_tree(int pid, const std::string& folder, std::set<std::string>& paths) {
-  add_path(pid, folder, paths);
+void add_tree(int pid, const std::string& folder, NotedPaths& paths) {
+  add_path(pid, folder, paths.written, paths);
   const std::string source = seen_by(pid, folder);
   std::error_code error;
   fs::recursive_directory_iterator entry(source, error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    add_path(pid, folder + entry->path().native().substr(source.size()), paths);
+    add_path(pid, folder + entry->path().native().substr(source.size()), paths.written, paths);
   }
+  if (error == std::errc::permission_denied) paths.unreachable = folder;
 }
 
 void add_note(int pid, const fs::path& note, NotedPaths& paths) {
@@ -36,12 +41,12 @@ void add_note(int pid, const fs::path& note, NotedPaths& paths) {
     struct stat status{};
     const bool unchanged = lstat(seen_by(pid, conditional->path).c_str(), &status) == 0 &&
                            stamp_of(status) == conditional->stamp;
-    return add_path(pid, conditional->path, unchanged ? paths.unchanged : paths.written);
+    return add_path(pid, conditional->path, unchanged ? paths.unchanged : paths.written, paths);
   }
   const std::string path = read_link(note).value_or("");
   if (path.empty()) return;
-  path.ends_with('/') ? add_tree(pid, path.substr(0, path.size() - 1), paths.written)
-                      : add_path(pid, path, paths.written);
+  path.ends_with('/') ? add_tree(pid, path.substr(0, path.size() - 1), paths)
+                      : add_path(pid, path, paths.written, paths);
 }
 
 }  // namespace

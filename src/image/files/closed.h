@@ -22,6 +22,7 @@ Result<std::vector<std::filesystem::path>> list_notes(int pid);
 struct NotedPaths {
   std::set<std::string> written;
   std::set<std::string> unchanged;  // though opened for writing; none is in `written`
+  std::string unreachable;  // one that lies in or above a folder which the user cannot enter
 };
 Result<NotedPaths> read_notes(int pid);
 

@@ -224,7 +224,10 @@ void FileTable::add_symbolic_link(const std::string& path, Duration settled_befo
 
 Result<> FileTable::add_closed(FileList& list, bool frozen) {
   const Duration settled_before = frozen ? Duration::max() : unix_time() - file_clock_tick_max;
-  auto [paths, unchanged] = FERRY_TRY(read_notes(pid_));
+  auto [paths, unchanged, unreachable] = FERRY_TRY(read_notes(pid_));
+  if (!unreachable.empty())
+    return fail("it has written {}, where a folder's mode bars the way; chmod u+rx that",
+                unreachable);
   add_unchanged(unchanged);
   list.crowded_folders = describe_folders(pid_, take_crowded_folders(paths));
   list.parents = describe_folders(pid_, parents_of(paths));

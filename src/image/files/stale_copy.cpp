@@ -86,9 +86,18 @@ Result<> StaleCopy::hide() {
   return {};
 }
 
+// The directory has its own mode by now, which may be read-only.
 void StaleCopy::remove() {
   renamed_ = false;
-  unlinkat(directory_->get(), stale_name(copy_.path, copy_.stamp).c_str(), 0);
+  const std::string name = stale_name(copy_.path, copy_.stamp);
+  if (unlinkat(directory_->get(), name.c_str(), 0) == 0 || errno != EACCES) return;
+  struct stat status{};
+  const std::string directory = path_to(directory_->get());
+  if (fstat(directory_->get(), &status) != 0 ||
+      chmod(directory.c_str(), status.st_mode | S_IRWXU) != 0)
+    return;
+  unlinkat(directory_->get(), name.c_str(), 0);
+  chmod(directory.c_str(), status.st_mode);
 }
 
 }  // namespace ferry::image
