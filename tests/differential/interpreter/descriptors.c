@@ -208,6 +208,13 @@ static const char* name_in_proc(int of) {
   return name;
 }
 
+int reopen_slot(long slot) {
+  const int of = table[slot].kind == kind_file && S_ISREG(table[slot].at_open.st_mode)
+                     ? descriptor_in(slot)
+                     : -1;
+  return open(name_in_proc(of), fcntl(of, F_GETFL) & O_ACCMODE);
+}
+
 // No call tells whether the kernel would refuse to name a deleted file, so ferry cannot keep that.
 OPERATION(link_descriptor) {
   if (!table[number(0)].awaits_name) return;

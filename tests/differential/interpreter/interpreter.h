@@ -59,6 +59,7 @@ void in_child(Operation body);
 // descriptors.c
 typedef enum { kind_file, kind_channel, kind_event } DescriptorKind;
 int descriptor_in(long slot);  // -1 if there is none
+int reopen_slot(long slot);    // -1 unless it holds a regular file
 void keep_descriptor(long slot, int descriptor, DescriptorKind kind);
 bool is_same_file(const struct stat* one, const struct stat* other);
 bool is_open_in_a_slot(const struct stat* status);

@@ -108,11 +108,14 @@ OPERATION(mmap) {
   keep_mapping(mmap(NULL, bytes, (int)number(2), (int)number(3) | MAP_ANONYMOUS, -1, 0), bytes, -1);
 }
 
+// Through a descriptor of its own, since ferry cannot tell which one a mapping was made from.
 OPERATION(mmap_file) {
   const size_t bytes = number(1) * page;
-  const int file = descriptor_in(number(4));
+  const int file = reopen_slot(number(4));
+  if (say_failure(file < 0)) return;
   keep_mapping(mmap(NULL, bytes, (int)number(2), (int)number(3), file, number(5) * page), bytes,
                file);
+  close(file);
 }
 
 OPERATION(mmap_fixed) {

@@ -46,7 +46,10 @@ static void say_entry(const char* name, const struct stat* status) {
 // ferry keeps its own records in TMPDIR, whether or not the rank moves.
 static bool is_listed(const char* directory, const char* name) {
   if (strcmp(name, ".") == 0 || strcmp(name, "..") == 0) return false;
-  return strcmp(directory, getenv("TMPDIR")) != 0 || strncmp(name, ".ferry-", 7) != 0;
+  if (strncmp(name, ".ferry-", 7) != 0) return true;
+  struct stat here, temporary;
+  return stat(directory, &here) != 0 || stat(getenv("TMPDIR"), &temporary) != 0 ||
+         !is_same_file(&here, &temporary);
 }
 
 static void walk(const char* directory, Visitor visit) {

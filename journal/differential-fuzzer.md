@@ -1,0 +1,122 @@
+# The differential fuzzer
+
+Every round of hand-written tests found more state that a move dropped, and each test covered only what its author
+had thought of. `tests/differential` runs a random program twice under the real `ferry` command, once undisturbed and once
+with moves. Each move may be refused. The job must not die, and the two logs and the final files must be equal.
+
+## Design
+
+| Choice | Why, and what else was considered |
+|---|---|
+| One interpreter in C, and programs as lines of text | Compiling generated C would cost more than both runs together. Every operation is safe in every state, so shrinking is deleting lines |
+| Calls through the C library | ferry's notes and file ids live in wrappers of those functions. Raw system calls, as syzkaller makes them, would only find what the manual already says |
+| The undisturbed run is under ferry too | A native run differs in pid, groups and `TMPDIR` before anything moves. The price: a wrapper that is wrong in both runs goes unseen |
+| The log has relations, never addresses, times or inode numbers | "This name is the file in slot 3" is equal in any two correct runs. After a failure the program runs undisturbed once more, and if that differs too the fuzzer blames itself |
+| Each program uses a few of 24 groups of operations, and one to three of four directories | With everything in every program, calls seldom meet on one file, and some named pipe refuses nearly every move |
+| One job for each run, on standing agents | Many programs in one job would share limits, timers and left copies, so a seed would not replay alone. A job starts and ends in 0.12 s, and the moves cost more |
+
+There are three nodes in namespaces. The working directory is a tmpfs of each node's own, so copies often get one inode number.
+A second directory and `TMPDIR` are on each node's own part of one disk, so they have one device. The fourth is shared.
+
+A program pauses two to six times, blocked in a call or busy in a loop that checks itself. At each pause the rank is moved or
+drained; or a move is cancelled half-way; or it is prepared in this pause and freezes in the next; or it races the program as that runs on.
+One program in ten is large enough for a pre-copy. A seed fixes the program and the moves, but not the instruction at which the rank stops.
+
+## It can fail
+
+On the code as it was before the work on failing closed, 75 of the first 100 programs failed. It found the known defects that one rank
+can show: changed inode numbers, pids that children had had before, short copies under their final names, and folders with mode 700.
+
+`tests/differential/plant-bugs` builds ferry with one bug at a time:
+
+| Planted | Found within |
+|---|---|
+| A pending signal, a signal stack, the floating-point registers, a timer's interval or a pipe's contents are lost | 30 programs each |
+| A closed file stays behind | 30 |
+| A page that changed after the pre-copy is not sent again | 30, as a wrong time in the program's own record of its files |
+| A lock is lost | 90 |
+
+## What it found
+
+These were new. [bugs.md](../docs/bugs.md) names a test for each.
+
+| Found | Program, shrunk | Now |
+|---|---|---|
+| Files stayed on the old node, in silence | `mkdir d; mkdir d/e; rename d e; mkdir e` (which fails, as in `mkdir -p`); move | Kept |
+| A listing was empty | Read a small directory on ext4; move; `rewinddir` | Kept |
+| A staged file had its old mode and time again; the same held for `truncate` | `fchmod` or `futimens` on input that every node has; move | The file counts as written |
+| A lock was lost | `flock`; `mmap`; `close`; move | Refused |
+| The children's CPU time and the fault counts went back. Reading that code showed that a new child began with its parent's CPU time | `getrusage` on both sides of a move | Kept |
+| `ECONNRESET` became the end of the file | Close one end of a socket pair with data unread; move | Kept |
+| `SIGBUS` became zeros, or the move aborted with "the other end closed the connection" | Map past the end of a file; delete and close it; move | Kept if private and inaccessible, else refused |
+| Two names of one symbolic link became two links | `symlink`; `link`; move | Kept in `TMPDIR`, else refused |
+| Files stayed on the old node | Write a file; `chmod 666` of its folder; move | Refused |
+| A stale copy stayed in the rank's own folder | Write a file; move; `chmod 555` of its folder; move back | Removed |
+| A lock that a mapping would have held ended early | `flock`; `mmap`; move; `close` | No call tells which descriptor a mapping was made from. The manual says so |
+| A folder had a new time | `chmod 640` of a folder; move | Kept |
+| Extended attributes, and the time of a link in `TMPDIR`, were lost | `setxattr`; move | Kept, by the work in [files-at-the-destination.md](files-at-the-destination.md) |
+
+## Wrong guesses
+
+The fuzzer was at fault six times:
+
+- It added two CPU times in floating point, and a program that had changed the rounding mode saw the sum go back.
+- It stored bytes past the end of a file in a mapping's last page. The kernel may clear those at any time.
+- It compared all that `F_GETFL` gives, including `O_DIRECTORY` and `O_LARGEFILE`, which only say how the file was found.
+- It looked for leftovers before the destination of a cancelled move had cleaned up.
+- It listed ferry's own files in `TMPDIR` when that was the working directory.
+- It held a move at a hold point while it waited for `ferry cancel`, or for a program that the move kept from forking. 100 programs took 549 s in place of 25.
+
+## What it leaves out
+
+It avoids what the manual says that ferry cannot tell: `mremap` that grows into the unmapped part of a nameless file, or over parts that were once
+set apart; `linkat` on a deleted file, or on one opened with `O_EXCL`; times of change; a lock that only a mapping holds. It allows an old copy to keep its name in a
+directory that the rank has made read-only, which the agent reports. It has one rank and no NFS; `make lab` and `make audit` have those.
+
+## stress-ng
+
+stress-ng forks every worker, and a rank with a child cannot move. A preloaded library of 50 lines starts MPI and makes the first `fork`
+return 0, so the rank itself goes on as the worker. At first no worker ever stopped: the handler of `SIGALRM` compares `getpid()`
+with the first process's, and so took the worker for the parent.
+
+With 6 drains each, 102 of 103 stressors passed, and 567 moves committed. Hard links and more than 4,096 files caused most refusals.
+
+It found the lost extended attributes on its own, and two things that remain:
+
+- `remap` fails after a move. `remap_file_pages` leaves pages of shared memory unmapped for a moment, and ferry cannot see those.
+- `dirmany` makes files without end. The agent reads every note before it refuses the move, and so outlasted a timeout of 20 s.
+
+`signest` showed that a pending `SIGSTKFLT`, with which ferry's stub reports, is swallowed. No kernel on x86 sends that signal.
+
+## Results
+
+**The goal of 10,000 programs without a difference is not met yet.** Both campaigns shared 13 cores, on a machine with a load average of
+about 200. On 5 quieter cores a program takes 1.1 to 1.3 seconds of one core.
+
+| Campaign | Programs | Dead jobs | Failed |
+|---|---|---|---|
+| From seed 10,000, stopped early | about 6,700 | 0 | 37: 30 from the causes above, by their symptoms, and 7 from those below |
+| Seeds 10,000 to 11,599, after the fixes above | 1,600 | 0 | 1 |
+
+In the second, 1,472 programs moved at least once. Of 6,561 attempts, 4,907 committed (75%), 477 were cancelled on purpose (7%), 151 ran into
+a timeout (2%), and the rest were refused (16%):
+
+| Refusals | Reason |
+|---|---|
+| 210 | A different file is at the destination, as after a write to input that every node has |
+| 199 | A hard link or named pipe |
+| 149 | A mapping reaches past the end of a deleted file |
+| 139 | A child process |
+| 105 | An open or working directory has been removed |
+| 77 | A socket pair of datagrams that is half closed |
+| 58 | An open file has another name |
+| 89 | Others, none over 24 |
+
+These differences are open. Each depends on timing, and none has been shrunk:
+
+| Seeds | Seen | Suspected |
+|---|---|---|
+| 10110, 14925, 13842, 16592, 18212 | A folder on a node's own disk is lost, has a new time, or comes back with mode 700 | The destination of a cancelled move still makes or removes folders while the next move arrives. 14925 failed again when replayed |
+| 15694 | A `SIGXFSZ` too many | A write that `RLIMIT_FSIZE` cut short is continued at a freeze, as if it were to a pipe |
+| 18658 | `d_ino` differs from `st_ino` | A move between two calls of a listing |
+| 13368 | An old copy keeps its name | Unknown |
