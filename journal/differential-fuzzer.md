@@ -96,9 +96,9 @@ about 200. On 5 quieter cores a program takes 1.1 to 1.3 seconds of one core.
 | Campaign | Programs | Dead jobs | Failed |
 |---|---|---|---|
 | From seed 10,000, stopped early | about 6,700 | 0 | 37: 30 from the causes above, by their symptoms, and 7 from those below |
-| Seeds 10,000 to 11,599, after the fixes above | 1,600 | 0 | 1 |
+| From seed 10,000 again, after the fixes above | 3,000 | 0 | 1 |
 
-In the second, 1,472 programs moved at least once. Of 6,561 attempts, 4,907 committed (75%), 477 were cancelled on purpose (7%), 151 ran into
+In the second, 2,789 programs moved at least once, and 9,246 moves committed. Of the 6,561 attempts in its first 1,600 programs, 4,907 committed (75%), 477 were cancelled on purpose (7%), 151 ran into
 a timeout (2%), and the rest were refused (16%):
 
 | Refusals | Reason |
@@ -116,7 +116,7 @@ These differences are open. Each depends on timing, and none has been shrunk:
 
 | Seeds | Seen | Suspected |
 |---|---|---|
-| 10110, 14925, 13842, 16592, 18212 | A folder on a node's own disk is lost, has a new time, or comes back with mode 700 | The destination of a cancelled move still makes or removes folders while the next move arrives. 14925 failed again when replayed |
+| 10110, 14925, 13842, 16592, 18212 | A folder on a node's own disk is lost, has a new time, or comes back with mode 700 | The destination of a cancelled move still makes or removes folders while the next move arrives. Replayed, 14925 failed once more under load, and once had a move abort with "cannot put ... in place" |
 | 15694 | A `SIGXFSZ` too many | A write that `RLIMIT_FSIZE` cut short is continued at a freeze, as if it were to a pipe |
 | 18658 | `d_ino` differs from `st_ino` | A move between two calls of a listing |
 | 13368 | An old copy keeps its name | Unknown |
