@@ -37,11 +37,8 @@ class Record:
 
 
 def make_pool(size):
-    """After Ctrl-C the pool sends SIGTERM, on which its workers close their testbeds."""
-    def prepare_worker():
-        signal.signal(signal.SIGINT, lambda *_: None)
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    return multiprocessing.Pool(size, prepare_worker)
+    """On Ctrl-C the workers wait for the pool's SIGTERM."""
+    return multiprocessing.Pool(size, lambda: signal.signal(signal.SIGINT, lambda *_: None))
 
 
 def describe_file(path):
@@ -58,6 +55,8 @@ class Testbed:
     """
 
     def __init__(self):
+        # So that its owner closes it. Only while it is open: an idle worker can miss a handler.
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
         self.ferry = ferry = Ferry()
         self.holds = HoldPoints(ferry)
         self.local, self.shared = (ferry.make_folder(ferry.root / name) for name in ("local", "shared"))
@@ -73,6 +72,7 @@ class Testbed:
 
     def close(self):
         self.ferry.close(check=False)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
     def disks_of(self, node):
         root = f"/proc/{self.cluster.network.hosts[node].pid}/root"
