@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from harness import FERRY, HoldPoints, program, wait_until
+from harness.steps import Steps
 
 LOGGER = program("moves/reopened_log")
 
@@ -253,7 +254,8 @@ def test_arriving_files_leave_the_destination_some_descriptors(ferry, hosts):
     for name, limit in ("host1", 300), ("host2", 500):
         ferry.execute("prlimit", f"--pid={hosts.agents[name].pid}", f"--nofile={limit}").ok()
     lower = "--accept", "limits"
-    assert "takes a descriptor" in job.ferry("move", "--json", 0, "--to", "host1", *lower).stdout
+    refused = job.ferry("move", "--json", 0, "--to", "host1", *lower).stdout
+    assert "takes a descriptor" in refused and "ulimit -Hn" in refused
     job.move([0], "host2", *lower)
     assert files_on(ferry, hosts, "host1") == [] and len(files_on(ferry, hosts, "host2")) == 301
     finish(ferry, job)
@@ -285,3 +287,18 @@ def test_files_that_are_replaced_all_the_time_do_not_bar_a_node_that_sees_them(f
         job.move([0], f"local{1 - turn % 2}")
     (ferry.folder / "stop").touch()
     job.wait().ok()
+
+
+@pytest.mark.parametrize("test", ["os.path.isdir('{}')", "os.access('{}/.', os.F_OK)"])
+def test_a_new_folder_that_the_rank_has_found_travels(ferry, hosts, test):
+    """As when each rank makes a folder unless it exists, and another was first."""
+    def make(name):
+        ferry.execute("mkdir", name, inside=hosts.network.inside("host0")).ok()
+    make("older")
+    steps = Steps(ferry, hosts, "pass", f"assert {test.format('older')} and {test.format('out')}",
+                  "open('out/result', 'w')")
+    make("out")
+    steps.advance()
+    steps.move("host1")
+    assert files_on(ferry, hosts, "host1") == ["out"]
+    steps.finish()

@@ -32,7 +32,7 @@ void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinati
     question.paths.push_back(path);
   }
   site_.fences.start_poll(std::move(question), roster_, [this, on_end](const auto& ending) {
-    on_end(std::visit([this](const auto& poll) { return judge(poll); }, ending));
+    on_end(std::visit([this](const auto& poll) { return this->judge(poll); }, ending));
   });
 }
 

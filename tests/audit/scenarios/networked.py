@@ -4,27 +4,27 @@ import time
 
 import nemesis
 from harness import Cluster
-from operators import drain_and_undrain, move, watch
+from operators import drain_and_undrain, move, signal_pids, watch
 
 from .endurance import endure
 
 
-def _start_on_cluster(session, *options, count=5, **how):
+def _start_on_cluster(session, *options, count=5, shared=None, **how):
     session.cluster = cluster = session.ferry.own(Cluster(session.ferry, count, max(16, session.record.ranks)))
     session.nodes = cluster.names
-    session.record.shares_a_file = session.dice.random() < 0.5
+    session.record.shares_a_file = session.dice.random() < 0.5 if shared is None else shared
     if not session.record.shares_a_file:
         for name in cluster.names:
             cluster.network.make_private(name, session.ferry.folder)
     session.start("--spares", 1, *options, **how)
 
 
-def weather(session, seconds):
+def weather(session, seconds, *more, shared=None):
     """Hosts in namespaces, often with no shared files: cuts, resets, pauses and reboots."""
-    _start_on_cluster(session, count=session.dice.choice((2, 3, 5, 5)))
+    _start_on_cluster(session, count=session.dice.choice((2, 3, 5, 5)), shared=shared)
     faults = nemesis.Weather(session.cluster)
     endure(session, 2 * seconds, move, drain_and_undrain, watch, faults.break_network,
-            faults.pause_node, faults.reset_connections, faults.reboot_drained_node)
+            faults.pause_node, faults.reset_connections, faults.reboot_drained_node, *more)
 
 
 def crowd(session, seconds):
@@ -32,6 +32,21 @@ def crowd(session, seconds):
     record = session.record
     record.ranks, record.megabytes, record.descriptors, record.habits = 24, 2, 54, ["every-pair"]
     weather(session, seconds)
+
+
+def locks_in_weather(session, seconds):
+    """The same weather, while ranks compete for file locks and get signals at their pids."""
+    session.record.megabytes, session.record.habits = 8, ["locks"]
+    weather(session, seconds, move, signal_pids, shared=True)
+
+
+def local_disks(session, seconds):
+    """No files are shared. Others take the names of arriving files, and drained nodes are rebooted."""
+    session.record.megabytes = 8
+    _start_on_cluster(session, count=4, shared=False)
+    faults = nemesis.Weather(session.cluster)
+    endure(session, seconds, move, move, drain_and_undrain, nemesis.take_file_name,
+           nemesis.take_file_name, faults.reset_connections, faults.reboot_drained_node)
 
 
 def hangups(session, seconds):
@@ -55,8 +70,16 @@ def blackout(session, _):
     session.cluster.power_off(victim)
 
 
+def _stop_whole_job_on(session, node):
+    """A node that has every rank has lost only its launcher, and the job rightly goes on there."""
+    status = session.cluster.command("status", "--json", on=node)
+    if status.status == 0 and all(rank["node"] == node for rank in status.json()["ranks"]):
+        session.note_fault("stopped on its only node", node)
+        session.cluster.command("stop", on=node)  # exits with 1, as it cannot ask the other agents
+
+
 def exile(session, _):
-    """A node is cut off for good while ranks move. It must tidy up unasked."""
+    """A node is cut off for good while ranks move. It must tidy up unasked, unless it has them all."""
     session.record.fate = "either"
     _start_on_cluster(session, "--node-timeout", 5)
     session.wait_under_way()
@@ -66,6 +89,8 @@ def exile(session, _):
     session.note_fault("lose touch", victim)
     session.cluster.network.isolate(victim, hearing=session.dice.random() < 0.3)
     session.stop()
+    if f"with ranks 0-{session.record.ranks - 1}" in session.launcher.wait().stderr:
+        _stop_whole_job_on(session, victim)
 
 
 def _move_bystander(session, dice):
