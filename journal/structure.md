@@ -10,7 +10,7 @@ The class was already spread over six files, but any method could change any of 
 - A variant of root, child and launcher does not fit. A member is a parent and a child at once, and a
   launcher or a retired agent without a parent judges as a root does.
 - Chosen: one class for each role, with private fields, and a `MemberState` for what they share. It
-  costs about 200 lines of declarations, and the shared state is still large.
+  costs about 270 lines, mostly declarations, and the shared state is still large.
 
 The simulator is deterministic, which made the proof cheap: four replays were equal byte for byte
 before and after, and so were all the counts of 500 seeds.

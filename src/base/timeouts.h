@@ -53,6 +53,16 @@ constexpr Duration agent_start = 2min;
 constexpr Duration cpu_query = 15s;
 // For an agent that is still clearing up after its last job.
 constexpr Duration busy_agent = 10s;
+// Before an agent that a launch has reserved and not started counts as idle again.
+constexpr Duration reserved_agent = 5min;
+// For an absent node to answer the offer of the running job. The offer is repeated.
+constexpr Duration rejoin_offer = 5s;
+// When all ranks fail alike, the first to do so must not cut short the one that says why.
+constexpr Duration rank_sigterm = 500ms;
+// After SIGTERM, for a rank's handler to run.
+constexpr Duration rank_sigkill = 2s;
+// Output that no launcher takes would otherwise keep an agent that must quit for a day.
+constexpr Duration agent_quit = 10s;
 // For an agent to hear that no job will come. If it does not, it ends by itself, later.
 constexpr Duration agent_dismissal = 3s;
 // Before the launcher kills the agents that it started, so that none is left behind.
@@ -84,6 +94,8 @@ constexpr Duration shared_lock_handover = 1s;
 
 // A command that touches a dying disk does not fail, it hangs.
 constexpr Duration health_command = 60s;
+// The job can lose a node without ranks, so it does not wait long to leave in good order.
+constexpr Duration empty_node_exit = 3s;
 // For a spare to run its probe of one second and answer, before the next is tried.
 constexpr Duration spare_benchmark = 5s;
 
@@ -93,7 +105,10 @@ constexpr Duration spare_benchmark = 5s;
 constexpr Duration agent_ping = 10s;
 // For an agent to send the job's spec, which grows with the job.
 constexpr Duration attach = 30s;
-// Longer than an agent waits for its root. Then a command takes the best answer that it has.
+// For the root, which holds a question back for 300 ms at most. Then an agent answers from its own
+// table.
+constexpr Duration status_from_root = 500ms;
+// Longer than status_from_root. Then a command takes the best answer that it has.
 constexpr Duration status_complete = 750ms;
 // For any answer at all, before the job counts as out of reach.
 constexpr Duration status_any = 15s;
@@ -116,6 +131,6 @@ constexpr Duration slurm_query = 20s;
 
 static_assert(link_connect < link_socket_connect);
 static_assert(stalled_link_life_min < link_silence && link_silence < stalled_link_life_max);
-static_assert(status_complete < status_any);
+static_assert(status_from_root < status_complete && status_complete < status_any);
 
 }  // namespace ferry::timeouts

@@ -5,12 +5,12 @@
 #include "agent/contact.h"
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/timeouts.h"
 #include "image/cpu/features.h"
 
 namespace ferry::agent {
 namespace {
 
-constexpr Duration launch_timeout = 5min;
 constexpr Duration late_offer_window = 10s;
 constexpr std::size_t visitors_max = 256;
 
@@ -224,7 +224,7 @@ void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
   reservation_->others =
       std::make_unique<Offering>(loop_, reservation_->offer.spec, root_key_, others,
                                  [this](const Result<>& outcome) { answer_parent(outcome); });
-  time_out_after(launch_timeout, "the launcher did not start the job");
+  time_out_after(timeouts::reserved_agent, "the launcher did not start the job");
 }
 
 void Daemon::answer_parent(const Result<>& outcome) {

@@ -20,13 +20,12 @@
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 namespace {
 
 constexpr Duration contact_check_period = 10s;
-constexpr Duration quit_timeout = 10s;
-constexpr Duration invitation_timeout = 5s;
 constexpr Duration trouble_line_interval = 1min;
 
 }  // namespace
@@ -139,7 +138,7 @@ struct Job::Parts {
     if (ending || invitations.contains(node)) return;
     const protocol::Offer offer{FERRY_VERSION, spec, {node, node + 1}, permit, true};
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
-                                offer, invitation_timeout,
+                                offer, timeouts::rejoin_offer,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
   }
 
@@ -190,7 +189,7 @@ struct Job::Parts {
 
   // Output that no launcher takes would otherwise keep the agent for a day.
   void finish_soon() {
-    quit_deadline.after(quit_timeout, [this] { finish(); });
+    quit_deadline.after(timeouts::agent_quit, [this] { finish(); });
   }
 
   void finish() {

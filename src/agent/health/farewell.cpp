@@ -3,15 +3,13 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 namespace {
 
 constexpr Duration grace = 300ms;
 constexpr Duration retry_delay_max = 5min;
-
-// The job can lose a node without ranks, so it does not wait long to leave in good order.
-constexpr Duration empty_patience = 3s;
 
 // A node out of touch may only be cut off, so it counts unless it is known to have no ranks.
 bool wants_to_go_on(const protocol::NodeView& node) {
@@ -47,7 +45,7 @@ void Farewell::drain() {
 // If every agent is quitting then so is the root, and it can see that without a message.
 void Farewell::check() {
   if (has_duties()) last_duty_ = Clock::now();
-  if (Clock::now() > last_duty_ + empty_patience) return on_free_();
+  if (Clock::now() > last_duty_ + timeouts::empty_node_exit) return on_free_();
   if (tree_.hops_to_root() > 0 || ranks_.reports().empty()) return;
   tree_.survey([&tree = tree_](const std::vector<protocol::NodeView>& nodes) {
     if (std::ranges::any_of(nodes, wants_to_go_on)) return;

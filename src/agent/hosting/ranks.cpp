@@ -14,15 +14,12 @@
 #include "agent/hosting/rank_variables.h"
 #include "agent/hosting/scratch_folders.h"
 #include "base/log.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 namespace {
 
 using protocol::agent_socket_number;
-
-// When all ranks fail alike, the first to do so must not cut short the one that says why.
-constexpr Duration grace_before_term = 500ms;
-constexpr Duration grace_before_kill = 2s;
 
 constexpr Duration starting_turn = 100ms;
 constexpr std::size_t held_signals_max = 64;
@@ -210,10 +207,10 @@ void Ranks::pronounce(protocol::Verdict verdict) {
 
 void Ranks::end_all() {
   if (std::exchange(ending_, true)) return;
-  next_signal_.after(grace_before_term, [this] {
+  next_signal_.after(timeouts::rank_sigterm, [this] {
     signal_now(SIGTERM);
     signal_now(SIGCONT);
-    next_signal_.after(grace_before_kill, [this] { signal_now(SIGKILL); });
+    next_signal_.after(timeouts::rank_sigkill, [this] { signal_now(SIGKILL); });
   });
 }
 

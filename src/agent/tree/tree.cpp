@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/timeouts.h"
 
 namespace ferry::agent {
 
@@ -9,8 +10,6 @@ namespace tree = protocol::tree;
 using protocol::history::Note;
 
 namespace {
-
-constexpr Duration stocktaking_patience = 500ms;
 
 std::string describe_parent(const protocol::JobSpec& spec, std::optional<NodeId> parent) {
   if (!parent) return "nobody";
@@ -79,7 +78,7 @@ void Tree::take_stock(std::function<void(const protocol::StatusReply&)> done) {
   const auto id = ask(tree::Survey{true}, [done, deadline](const tree::Answer::Content& content) {
     if (const auto* overview = std::get_if<tree::Overview>(&content)) done({*overview, true});
   });
-  deadline->after(stocktaking_patience, [this, id, done] {
+  deadline->after(timeouts::status_from_root, [this, id, done] {
     membership_.apply([id](Member& member, Instant) { member.withdraw(id); });
     done({membership_->guess_overview(), false});
     questions_.erase(id);
