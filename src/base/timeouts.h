@@ -70,6 +70,8 @@ constexpr Duration agent_sigkill = 5s;
 
 // ---- Moves.
 
+// For the files of an aborted arrival to be removed. The node may be drained for a disk that hangs.
+constexpr Duration discard_arrival = 10s;
 // To open a stream to the destination, before another destination is tried.
 constexpr Duration state_stream_dial = 10s;
 // Only a last resort: a move notices a silent partner much sooner, and cancels.

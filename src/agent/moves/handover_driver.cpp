@@ -18,7 +18,7 @@ drain::Duties HandoverDriver::sample() const {
       .close_to_verdict = site_.tree.is_close_to_verdict(),
       .exited = site_.ranks.reports(),
       .sending_exited_rank = exited_rank_sender_ && !exited_rank_sender_->finished()};
-  duties.discards_an_arrival = !site_.discarding.expired() && Clock::now() < site_.discard_deadline;
+  duties.discards_an_arrival = site_.is_discarding();
   if (!site_.leaving.empty()) duties.leaving = site_.leaving.begin()->first;
   for (const auto& [id, incoming] : incoming_) {
     if (incoming.adopted()) continue;

@@ -10,7 +10,7 @@ namespace ferry::agent {
 // Lets the source hear why the move failed before it sees the streams break.
 constexpr Duration hang_up_delay = 1s;
 
-constexpr Duration discard_timeout = 10s;
+constexpr Duration discard_poll_interval = 2ms;
 
 Incoming::Incoming(Site& site, Bookings& bookings, NodeId source, move::MoveId id,
                    move::Prepare request)
@@ -84,6 +84,9 @@ void Incoming::act(Destination::Book) {
 }
 
 void Incoming::act(Destination::GetReady) {
+  // An aborted arrival could remove a folder that this one has found, or take one for its own.
+  if (site_.is_discarding())
+    return timer_.after(discard_poll_interval, [this] { act(Destination::GetReady{}); });
   auto place = site_.ranks.make_berth(rank());
   if (!place) return concede(place.error());
   cargo_->berth = std::move(place->first);
@@ -208,7 +211,7 @@ void Incoming::act(Destination::Discard) {
   timer_.after(hang_up_delay, [this] { cancel_streams(); });
   std::shared_ptr<void> discarding = site_.discarding.lock();
   if (!discarding) site_.discarding = discarding = std::make_shared<bool>();
-  site_.discard_deadline = Clock::now() + discard_timeout;
+  site_.discard_deadline = Clock::now() + timeouts::discard_arrival;
   worker_.run(
       [cargo = cargo_, discarding] {
         cargo->arrival.reset();

@@ -44,13 +44,14 @@ struct Site {
   std::map<Rank, Outgoing*> leaving;
   LeftCopies left_copies;
 
-  // Shared by the tasks that remove aborted arrivals. A drain waits for them until the deadline,
-  // and no longer, because the node may be drained for a disk that hangs.
+  // Shared by the tasks that remove aborted arrivals. Drains and new arrivals wait for them.
   std::weak_ptr<void> discarding;
   Instant discard_deadline;
 
   // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
   std::map<Rank, std::uint32_t> unanswered_resumes;
+
+  bool is_discarding() const { return !discarding.expired() && Clock::now() < discard_deadline; }
 
   move::Seat issue_seat() { return {context.incarnation, ++seats_issued}; }
   void send(const move::Send& send) { context.mesh.send(send.to, net::Topic::move, send.message); }

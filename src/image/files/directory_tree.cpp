@@ -37,12 +37,28 @@ constexpr int links_followed_max = 40;
 // Ranks that arrive together often need the same missing directory.
 SharedRegistry<CreatedDirectory> created_directories;
 
-// The mutex makes creating and registering one step for the other arrivals.
-std::mutex creation_mutex;
+// For the other arrivals, the mutex makes one step of creating a directory and registering it, and
+// of giving up its last share and removing it.
+std::recursive_mutex creation_mutex;
 
-std::shared_ptr<CreatedDirectory> find_created(const Directory& parent, const std::string& name) {
+DirectoryPtr share(Directory directory) {
+  return {new Directory(std::move(directory)), [](const Directory* unused) {
+            const std::lock_guard lock(creation_mutex);
+            delete unused;
+          }};
+}
+
+// An arrival that has aborted may have removed the directory since it was opened.
+Result<DirectoryPtr> with_created(const Directory& parent, Directory directory) {
   const std::lock_guard lock(creation_mutex);
-  return created_directories.find({inode_of(parent.status), name});
+  directory.created =
+      created_directories.find({inode_of(parent.status), base_name(directory.path)});
+  struct statx now{};
+  const int flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;  // a file server must not hold the mutex up
+  if (statx(directory.get(), "", flags, STATX_NLINK, &now) != 0 || now.stx_nlink > 0)
+    return share(std::move(directory));
+  errno = ENOENT;
+  return fail_errno("the destination cannot reach {}", directory.path);
 }
 
 // Nothing if the directory exists already.
@@ -138,8 +154,8 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
     if (trusted) trusted = target->trusted;
     entry = FERRY_TRY(with_status(Fd(fcntl(target->get(), F_DUPFD_CLOEXEC, 0)), path));
   }
-  return std::make_shared<Directory>(Directory{path, std::move(entry.descriptor), entry.status,
-                                               std::move(trusted), find_created(parent, name)});
+  return with_created(parent,
+                      {path, std::move(entry.descriptor), entry.status, std::move(trusted)});
 }
 
 Result<DirectoryPtr> DirectoryTree::writable_ancestor(const std::string& path) {
