@@ -1,8 +1,10 @@
 #include "image/threads/short_transfer.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "image/borrow.h"
 #include "image/threads/detour.h"
 
 namespace ferry::image {
@@ -70,14 +72,22 @@ Result<> continue_message(const RemoteMemory& memory, Registers& registers) {
   return count_done(memory, registers);
 }
 
+// A freeze does not cut such a write short. To try its rest would raise SIGXFSZ at a size limit.
+bool has_written_to_file(const Registers& registers, int pidfd) {
+  if (registers.orig_rax != SYS_write && registers.orig_rax != SYS_writev) return false;
+  const Result<Fd> file = borrow(pidfd, static_cast<int>(registers.rdi));
+  struct stat status{};
+  return file && fstat(file->get(), &status) == 0 && S_ISREG(status.st_mode);
+}
+
 bool waits_for_all(std::uint64_t flags) {
   return (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL;
 }
 
 }  // namespace
 
-Result<> continue_transfer(const RemoteMemory& memory, Registers& registers) {
-  if (result_of(registers) <= 0) return {};
+Result<> continue_transfer(const RemoteMemory& memory, Registers& registers, int pidfd) {
+  if (result_of(registers) <= 0 || has_written_to_file(registers, pidfd)) return {};
   switch (registers.orig_rax) {
     case SYS_write:
     case SYS_sendto:

@@ -8,6 +8,6 @@ namespace ferry::image {
 
 // If the thread has stopped in such a call, has it transfer the rest when it is let go. Where the
 // transfer was short for another reason, the rest fails and the result stays the same.
-Result<> continue_transfer(const RemoteMemory& memory, Registers& registers);
+Result<> continue_transfer(const RemoteMemory& memory, Registers& registers, int pidfd);
 
 }  // namespace ferry::image
