@@ -83,16 +83,36 @@ std::ptrdiff_t count_description_locks(const std::vector<Descriptor>& descriptor
   return count;
 }
 
+// For each file. /proc/locks skips or repeats lines if other processes lock or unlock while it is
+// read, so a count stands only when several readings in a row agree.
+Result<std::vector<std::ptrdiff_t>> count_listed_locks(int pid, const std::vector<File>& files) {
+  constexpr int agreeing_min = 4;
+  constexpr int readings_max = 40;
+  std::vector<std::ptrdiff_t> last;
+  for (int reading = 0, agreeing = 0; reading < readings_max; ++reading) {
+    const std::string all = FERRY_TRY(read_file("/proc/locks"));
+    const auto lines = lines_of(all);
+    std::vector<std::ptrdiff_t> counts(files.size());
+    std::ranges::transform(files, counts.begin(), [&](const File& file) {
+      return std::ranges::count_if(lines,
+                                   [&](auto line) { return may_be_lock_of(pid, file, line); });
+    });
+    agreeing = counts == last ? agreeing + 1 : 1;
+    if (agreeing == agreeing_min) return counts;
+    last = std::move(counts);
+  }
+  return fail_transient("the node's list of file locks keeps changing");
+}
+
 }  // namespace
 
 Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
                                        const std::vector<Descriptor>& descriptors) {
   if (mapped.empty()) return {};
-  const std::string all = FERRY_TRY(read_file("/proc/locks"));
-  for (const File& file : mapped) {
-    const auto held = std::ranges::count_if(
-        lines_of(all), [&](std::string_view line) { return may_be_lock_of(pid, file, line); });
-    if (held > count_description_locks(descriptors, file))
+  const std::vector<std::ptrdiff_t> held = FERRY_TRY(count_listed_locks(pid, mapped));
+  for (std::size_t i = 0; i < mapped.size(); ++i) {
+    const File& file = mapped[i];
+    if (held[i] > count_description_locks(descriptors, file))
       return fail("it holds a lock on {} through a mapping alone; keep the file open", file.path);
   }
   return {};
