@@ -93,6 +93,7 @@ class Session:
         self.closing = threading.Event()
         self._inside = ()
         self._launchers = []
+        self._replacing = threading.Lock()
         self._actors = []
         self._began = time.monotonic()
 
@@ -116,8 +117,9 @@ class Session:
         self.launcher.wait_running()
 
     def replace_launcher(self, *options, **how):
-        self.launcher = self.ferry.start(*options, subcommand="attach", inside=self._inside, **how)
-        self._launchers.append(self.launcher)
+        with self._replacing:  # the old launcher may exit before the new one is known here
+            self.launcher = self.ferry.start(*options, subcommand="attach", inside=self._inside, **how)
+            self._launchers.append(self.launcher)
 
     def ask(self, verb, *words, due=None, kill_after=None):
         """Runs a command and records its answer. Returns its JSON if it succeeded."""
@@ -159,7 +161,8 @@ class Session:
             self._actors[-1].start()
 
     def _may_be_running(self):
-        return self.launcher.process.poll() in (None, -signal.SIGKILL)
+        with self._replacing:
+            return self.launcher.process.poll() in (None, -signal.SIGKILL)
 
     def dismiss_actors(self):
         self.closing.set()

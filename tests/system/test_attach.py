@@ -1,11 +1,10 @@
 """Jobs that have no launcher, and launchers that take over."""
 
-import fcntl
 import os
 import re
+import select
 import signal
 import subprocess
-import termios
 from pathlib import Path
 
 import pytest
@@ -85,7 +84,7 @@ def test_a_launcher_that_dies_waiting_for_its_reader_repeats_nothing(ferry):
             output += reader.read(100_000 - len(output))
         wait_until(lambda: any(b"pipe_write" in path.read_bytes() for path in
                                Path(f"/proc/{first.process.pid}/task").glob("*/wchan"))
-                   and unread_bytes(reader) > 50_000, "the launcher to wait")
+                   and is_full(fifo), "the launcher to wait")
         first.process.send_signal(signal.SIGUSR1)  # it travels behind the last receipt
         wait_until((ferry.folder / "heard").exists, "the signal")
         first.process.kill()
@@ -95,8 +94,10 @@ def test_a_launcher_that_dies_waiting_for_its_reader_repeats_nothing(ferry):
     assert output.split() == [b"%d" % number for number in range(1, 900001)]
 
 
-def unread_bytes(pipe):
-    return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), "little")
+def is_full(fifo):
+    """A pipe holds 16 buffers, however few bytes each of them has."""
+    with fifo.open("wb", buffering=0) as writer:
+        return not select.select([], [writer], [], 0)[1]
 
 
 def kill_launcher_after_one_line(ferry, stdin):
