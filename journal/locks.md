@@ -94,4 +94,19 @@ So the move is refused, and the work is in not refusing too much.
 The mark for MPI-IO was first made in one of the two functions that note an open file, and MPI-IO's opens take the other. Only the
 test on real NFS showed that.
 
-Ranks that open a log for each line are not seen. Noting every such open would also refuse ranks that take turns, which is safe.
+### A log that is opened for each line
+
+At first such ranks were not seen, because noting every open would also refuse ranks that take turns, which is safe. But that left
+a silent loss: `O_APPEND` is atomic on one client and not between two. A needless refusal has a remedy, so the library now notes each network
+file that is opened with `O_APPEND`, and the check counts it as open.
+
+| Where to note it | |
+|---|---|
+| A mark by inode number in the gate's file | The agent needs the path, to see that the file exists and to ask other nodes |
+| The library's memory | Misses a script's `>>`, and the agent would have to read each neighbour's memory |
+| A note for each path, as for local files | Unbounded for a rank that appends to a new file in each step |
+| **Notes in 256 slots, found by the path's hash** | Kept. Notes already move with the rank and are shared with its children |
+
+The others were only reasoned about. A path has eight slots to choose from, so that a rank's own log and the shared one do not keep replacing
+each other. A repeated open usually costs two more `readlink` calls, and none to the server. The note holds a path and no inode number, so that a log
+still counts after it has been rotated. The periodic check for `ferry status` leaves closed files out: any lookup of a path can wait for the server.

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/kernel_time.h"
+#include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/process_state.h"
@@ -91,7 +92,7 @@ void Process::note_lock_waiter() {
 }
 
 std::set<std::string> Process::written_paths() const {
-  std::set<std::string> paths;
+  std::set<std::string> paths = appended_paths(pid());
   for (const auto& [path, link] : open_for_writing(pid())) paths.insert(path);
   return paths;
 }

@@ -65,7 +65,8 @@ class Process {
   // end of its critical section.
   void note_lock_waiter();
 
-  // That it has open for writing. No file server is asked.
+  // That it has open for writing, or has appended to on a network file system. No file server is
+  // asked.
   std::set<std::string> written_paths() const;
 
   struct State;

@@ -44,6 +44,8 @@ def test_only_unsafe_writers_are_refused(ferry, site, version):
     check("if rank == 0: fcntl.flock(file, fcntl.LOCK_EX); fcntl.flock(file, fcntl.LOCK_UN)", True)
     check(APPEND + APPEND_LOCKED, False)
     check(f"file = open('{unlocked_folder}/other', 'a')" + APPEND_LOCKED, True)
+    check("file.close()", True)
+    check(f"if rank == 0: os.remove('{unlocked_folder}/other')", False)
     check("file = sqlite3.connect('base', timeout=600); file.execute(f'create table t{rank} (n)')", False)
     check("file = MPI.File.Open(MPI.COMM_WORLD, 'parallel', MPI.MODE_RDWR | MPI.MODE_CREATE)", False)
 
@@ -63,4 +65,43 @@ def test_log_that_another_node_writes_too_is_no_obstacle(ferry, site):
     assert "nfs-writers" in refusal(ranks, "--dry-run")
     ranks.must(3, APPEND)
     assert refusal(ranks) == ""
+    ranks.finish()
+
+
+def test_log_that_is_opened_for_each_line(ferry, site):
+    hosts = site(3)
+    folder = hosts.nfs(4)
+    ranks = start(ferry, hosts, folder, "-n", 4, "--spares", 1)
+    with_fopen = (
+        "import ctypes; c = ctypes.CDLL(None); c.fopen.restype = ctypes.c_void_p; "
+        "file = ctypes.c_void_p(c.fopen(b'log', b'a')); c.fputs(b'line', file); c.fclose(file)"
+    )
+
+    def is_refused(name):
+        reason = refusal(ranks, "--dry-run")
+        assert reason == "" or (f"{folder}/{name} " in reason and "--accept nfs-writers" in reason)
+        return reason != ""
+
+    on_both(ranks, "open(f'own{rank}', 'a').close()")
+    on_both(ranks, "file = open('locked', 'a')" + APPEND_LOCKED + "; file.close()")
+    ranks.must(1, with_fopen)
+    assert not is_refused("log")
+    ranks.must(0, with_fopen)
+    assert is_refused("log")
+    hosts.shell("head", "rm log", cwd=hosts.exported)
+    assert not is_refused("log")
+
+    # The notes are bounded, and a full table still takes the latest file.
+    ranks.must(1, "for n in range(300): open(f'step{n}', 'a').close()")
+    assert int(ranks.run(1, "result = sum(n.endswith('.appended') for n in os.listdir('/var/local/ferry-written'))")) <= 256
+    on_both(ranks, "open('second', 'a').close()")
+    assert is_refused("second")
+    ranks.must(3, "open('second', 'a').close()")
+    assert not is_refused("second")
+
+    # The notes move with the ranks.
+    on_both(ranks, "open('third', 'a').close()")
+    for rank in (0, 1):
+        ranks.job.ferry("move", rank, "--to", "host2", "--accept", "nfs-writers").ok()
+    assert is_refused("third")
     ranks.finish()

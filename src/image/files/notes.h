@@ -31,6 +31,11 @@ constexpr std::string_view original_note_suffix = ".original";
 constexpr std::string_view removed_note_suffix = ".removed";
 constexpr std::string_view original_note_format = "{} {} {} {}";
 
+// A file on a network file system is noted only if it is opened with O_APPEND, for nfs_writers.h.
+// The note's name is a slot of a hash table, and this suffix.
+constexpr std::string_view append_note_suffix = ".appended";
+constexpr std::size_t append_notes_max = 256;
+
 // Of the child that reads an original for its process. See guest/file_digest.cpp.
 constexpr const char* digest_child_name = "ferry-digest";
 

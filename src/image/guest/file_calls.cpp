@@ -28,6 +28,8 @@ void note_opened(int descriptor, int flags, Duration before) {
   if (in_mpi_file_open) note_mpi_file(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
     note_open_for_update(descriptor, before);
+  } else if ((flags & O_APPEND) != 0 && (flags & O_ACCMODE) != O_RDONLY) {
+    note_open_for_append(descriptor);
   } else if ((flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) {
     note_open(descriptor);
   }
@@ -50,6 +52,7 @@ int opening(int folder, const char* name, int flags, Open open) {
 
 // As far as note_opened() tells them apart.
 int flags_of(const char* mode) {
+  if (*mode == 'a') return O_WRONLY | O_APPEND;
   if (*mode != 'r') return O_WRONLY;
   return std::strchr(mode, '+') != nullptr ? O_RDWR : O_RDONLY;
 }

@@ -63,17 +63,28 @@ bool is_local(int descriptor, const struct stat& status, const struct stat& scra
   return false;
 }
 
-// Each of these is false if no note is needed.
-bool locate(int descriptor, Path& path) {
+enum class Storage : std::uint8_t { none, local, network };
+
+// `none` for all but files and folders that have a name.
+Storage storage_of(int descriptor) {
   struct stat status{};
   struct stat scratch{};
   if (syscall(SYS_stat, scratch_mount, &scratch) != 0 ||
       syscall(SYS_fstat, descriptor, &status) != 0)
-    return false;
-  if (status.st_nlink == 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) return false;
-  return is_local(descriptor, status, scratch) &&
-         path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()) &&
+    return Storage::none;
+  if (status.st_nlink == 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)))
+    return Storage::none;
+  return is_local(descriptor, status, scratch) ? Storage::local : Storage::network;
+}
+
+// Each of these is false if no note is needed.
+bool read_path(int descriptor, Path& path) {
+  return path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()) &&
          !path.view().starts_with(scratch_mount);
+}
+
+bool locate(int descriptor, Path& path) {
+  return storage_of(descriptor) == Storage::local && read_path(descriptor, path);
 }
 
 bool locate(int folder, const char* name, Path& path) {
@@ -119,6 +130,23 @@ bool is_older_than(const struct stat& status, Duration time) {
 void write_note(const ShortPath& note, const Path& path) {
   if (syscall(SYS_symlink, path.c_str(), note.c_str()) != 0 && errno != EEXIST)
     syscall(SYS_chmod, notes_folder, S_IRWXU | notes_lost_mode);
+}
+
+// If all its slots are taken, the path replaces another, which returns when it is next opened.
+void write_append_note(const Path& path) {
+  constexpr std::size_t probes = 8;
+  const std::size_t hash = std::hash<std::string_view>()(path.view());
+  const auto slot = [&](std::size_t probe) {
+    return ShortPath().append("{}/{}{}", notes_folder, (hash + probe) % append_notes_max,
+                              append_note_suffix);
+  };
+  Path noted;
+  for (std::size_t probe = 0; probe < probes; ++probe) {
+    if (!noted.read_link(slot(probe).c_str())) return write_note(slot(probe), path);
+    if (noted.view() == path.view()) return;
+  }
+  syscall(SYS_unlink, slot(0).c_str());
+  write_note(slot(0), path);
 }
 
 bool resolve_link(Path& path) {
@@ -203,6 +231,14 @@ void note_original(int folder, const char* name, bool follows_link) {
 void note_open(int descriptor) {
   const KeptErrno kept;
   if (Path path; locate(descriptor, path)) write_note(note_for(path), path);
+}
+
+void note_open_for_append(int descriptor) {
+  const KeptErrno kept;
+  const Storage storage = storage_of(descriptor);
+  Path path;
+  if (storage == Storage::none || !read_path(descriptor, path)) return;
+  storage == Storage::local ? write_note(note_for(path), path) : write_append_note(path);
 }
 
 void note_open_for_update(int descriptor, Duration before) {

@@ -7,6 +7,7 @@
 namespace ferry::image {
 
 void note_open(int descriptor);
+void note_open_for_append(int descriptor);
 
 // For an open that allows writing and changes nothing itself. `before` is file_time() from before
 // it.
