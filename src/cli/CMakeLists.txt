@@ -4,8 +4,10 @@ ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$")
 find_package(spdlog 1.10 REQUIRED)
 target_include_directories(ferry_cli SYSTEM PRIVATE
   $<TARGET_PROPERTY:spdlog::spdlog_header_only,INTERFACE_INCLUDE_DIRECTORIES>)
-set_source_files_properties(logging/logging.cpp PROPERTIES
-  COMPILE_DEFINITIONS "SPDLOG_FMT_EXTERNAL;$<$<BOOL:${FERRY_SANITIZE}>:FERRY_SANITIZED>")
+set_property(SOURCE logging/logging.cpp PROPERTY COMPILE_DEFINITIONS SPDLOG_FMT_EXTERNAL)
+if(FERRY_SANITIZE)
+  set_property(SOURCE logging/logging.cpp APPEND PROPERTY COMPILE_DEFINITIONS FERRY_SANITIZED)
+endif()
 
 add_executable(ferry main.cpp)
 target_link_libraries(ferry PRIVATE ferry_cli)
