@@ -31,6 +31,30 @@ rank 0's pid. And a command's last attempt may have failed for a child although 
 
 The three new scenarios of the short form take 56 of its 397 seconds of jobs.
 
+## Runs after the fixes
+
+All on ten cores of one machine, with five to nine jobs at once and other tests beside them. The load average was 150 to 290 when sampled
+for cf2ae75, and about 80 for 3a3c1d6. No job was repeated. "New four" are `locks`, `locks_in_weather`, `children` and `local_disks`, troubled for 20 s.
+
+| Commit | Jobs | Seeds from | Held | Messages | Commands | Moves committed, aborted | Faults |
+|---|---|---|---|---|---|---|---|
+| 3df3144 | One round, without the new checks | 11001 | 33 of 33 | 3,712,553 | 5,768 | 766, 144 | 187 |
+| cf2ae75 | Two rounds | 12001 | 74 of 74 | 4,988,742 | 10,655 | 1,778, 494 | 1,442 |
+| | MPICH | 12101 | 36 of 37 | 1,952,745 | 4,281 | 637, 160 | 751 |
+| | Intel MPI | 12201 | 37 of 37 | 2,842,182 | 3,398 | 742, 209 | 714 |
+| | Open MPI 5 | 12301 | 37 of 37 | 1,419,439 | 5,376 | 1,033, 271 | 765 |
+| | New four | 12401 | 39 of 40 | 1,478,910 | 15,703 | 1,175, 456 | 11,175 |
+| 3a3c1d6 | Two rounds | 13001 | 74 of 74 | 4,873,961 | 9,793 | 1,809, 405 | 1,510 |
+| | New four | 13401 | 24 of 24 | 1,316,000 | 9,947 | 868, 315 | 6,775 |
+
+Most of the faults are files put in the way for a few milliseconds. Together these runs had 448 locked sections with a move inside,
+and 17,339 signals to the pid of a frozen rank.
+
+| Found | Now |
+|---|---|
+| `local_disks --seed 12410 --seconds 20`: `drain` exited with 0 while the node still had the hidden `.ferry-arriving` copies of two moves that had been aborted some 30 ms before. `Handover::find_duty` does not wait for an aborted arrival to be discarded. If the node then loses power, they stay until another rank arrives in that folder | Not fixed in 3a3c1d6, whose run only missed the instant. The check stands |
+| `exile --seed 12101 --mpi mpich`: processes were left. Moves had put all three ranks on the node that was then cut off, and the job went on there without its launcher, as documented | The audit's fault. It now stops such a job from that node, and then requires that nothing is left |
+
 ## Earlier runs
 
 Commit 84aa0de, whose `src/` is that of 6e73b6b. **All 202 jobs held**, with the seeds of the run before, in which four had failed.
