@@ -65,7 +65,6 @@ verify: everything
 	spec/check spec/commit.pml
 	spec/check spec/flush.pml
 	$(simulate) seeds 0 10000
-	for seed in 34964 110312 278660 3569277; do $(simulate) seeds $$seed 1 || exit; done
 	$(simulate) cuts 0 400
 	$(simulate) scale 512 129
 

@@ -59,3 +59,7 @@ caught none of the first three. The last was not run.
 | A source waits long in vain more than once a minute (seeds 34964, 278660) | `source_test.cpp`. It showed only because a drain's ranks could not exit |
 | A roll call's answer stands when a child joins (seed 110312) | `shape_test.cpp`, in a test written for it |
 | A root retires just before its verdict (seed 3569277) | `handover_test.cpp` and `test_node_loss.py` |
+
+`make verify` used to pin four seeds that had each found a bug. The real drain draws other random numbers, so those seeds became four
+arbitrary runs, and the line was removed. Unit tests guard the four fixes, but no simulated run shows their harm any more. Scripted
+scenarios for them are still to be written.

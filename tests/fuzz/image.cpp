@@ -48,7 +48,7 @@ void receive_file(Input& input) {
                                             : input.draw<Bytes>()));
   }
   const Fd file(memfd_create("fuzz", MFD_CLOEXEC));
-  (void)image::receive_contents(tape, file.get(), stamp, "a file");
+  (void)image::receive_contents(tape, file.get(), {.path = "a file", .stamp = stamp});
 }
 
 }  // namespace

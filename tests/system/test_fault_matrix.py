@@ -136,7 +136,8 @@ def check_living_job(scene, case, incident):
 def check_lookup(scene):
     """The mover's old node is off, and the holder is as the fault has left it."""
     scene.finish()
-    assert re.search(rf"asking holder \d for rank {MOVER}", scene.nodes.agents[ROOT].stderr)
+    log = "".join(path.read_text() for path in scene.nodes.ferry.home.glob(f"logs/{ROOT}.*"))
+    assert re.search(rf"asking holder \d for rank {MOVER}", log)
 
 
 def set_scene(stage, twist):

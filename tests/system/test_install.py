@@ -93,7 +93,7 @@ def test_every_installed_binary_is_hardened(prefix):
     for path in binaries:
         listing = output_of("readelf", "--wide", "--dynamic", "--segments", "--dyn-syms", path)
         marks = ["BIND_NOW", "GNU_RELRO", r"GNU_STACK .* RW ", r"UND __stack_chk_fail\b"]
-        if path.name != "libferry-cpuid.so":  # which makes no call that has a fortified form
+        if path.name != "libferry-cpuid.so":  # the compiler can prove all of its calls safe
             marks.append(r"UND __\w+_chk\b")
         for mark in marks:
             assert re.search(mark, listing), f"{path.name} lacks {mark}"

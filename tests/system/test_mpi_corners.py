@@ -111,12 +111,21 @@ def test_a_program_without_mpi_is_left_alone(ferry):
 
 def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     library = BUILD / "lib/ferry/libferry.so"
-    c_library = subprocess.check_output(["cc", "-print-file-name=libc.so.6"], text=True).strip()
-    names, c_names = (set(subprocess.check_output(
-        ["nm", "-D", "--defined-only", "--without-symbol-versions", "-j", path], text=True).split())
-        for path in (library, c_library))
-    others = {name for name in names - c_names if not re.match("P?MPI_|PMIx?_", name)}
-    assert others == {"fi_prov_ini", "mca_sharedfp_lockedfile_file_open"}
-    assert not names & {"malloc", "free", "pthread_create", "sigaction"}
+    names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
+    assert {name for name in names if not re.match("P?MPI_|PMIx?_", name)} == set("""
+        __fxstat __fxstat64 __fxstatat __fxstatat64 __lxstat __lxstat64 __open64_2 __open_2
+        __openat64_2 __openat_2 __realpath_chk __xstat __xstat64 access canonicalize_file_name chdir
+        chmod chown clock clock_gettime creat creat64 eaccess euidaccess execl execle execlp execv
+        execve execvp execvpe faccessat fchmod fchmodat fchownat fcntl fcntl64 fi_prov_ini flock
+        fopen fopen64 freopen freopen64 fstat fstat64 fstatat fstatat64 fts64_close fts64_open
+        fts64_read fts_close fts_open fts_read ftw ftw64 futimens getdents64 getrusage glob glob64
+        lchown link linkat lockf lockf64 lstat lstat64 mca_sharedfp_lockedfile_file_open mkdir
+        mkdirat mkdtemp mkfifo mkfifoat mknod mkostemp mkostemp64 mkostemps mkostemps64 mkstemp
+        mkstemp64 mkstemps mkstemps64 mmap mmap64 nftw nftw64 open open64 openat openat64 opendir
+        popen posix_spawn posix_spawnp readdir readdir64 readdir64_r readdir_r readlink readlinkat
+        realpath remove rename renameat renameat2 rmdir scandir scandir64 scandirat scandirat64 stat
+        stat64 statx symlink symlinkat system times truncate truncate64 unlink unlinkat utime
+        utimensat utimes vfork write
+        """.split())
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []

@@ -73,7 +73,8 @@ def blackout(session, _):
 def _stop_whole_job_on(session, node):
     """A node that has every rank has lost only its launcher, and the job rightly goes on there."""
     status = session.cluster.command("status", "--json", on=node)
-    if status.status == 0 and all(rank["node"] == node for rank in status.json()["ranks"]):
+    places = [rank["node"] for rank in status.json()["ranks"]] if status.status == 0 else []
+    if places == [node] * session.record.ranks:
         session.note_fault("stopped on its only node", node)
         session.cluster.command("stop", on=node)  # exits with 1, as it cannot ask the other agents
 

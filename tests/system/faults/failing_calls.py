@@ -21,14 +21,15 @@ NUMBERS = {name: int(number) for name, number in re.findall(
     r"__NR_(\w+) (\d+)", Path("/usr/include/x86_64-linux-gnu/asm/unistd_64.h").read_text())}
 NAMES = {number: name for name, number in NUMBERS.items()}
 
-# With valid arguments the kernel has no way to fail these.
-INFALLIBLE = """alarm arch_prctl clock_gettime clock_nanosleep close close_range epoll_wait exit exit_group
+# With valid arguments the kernel has no way to fail these, or as close does, has done the work anyway.
+INFALLIBLE = """alarm clock_gettime clock_nanosleep close close_range epoll_wait exit exit_group
     futex getegid geteuid getgid getpid getppid getrandom gettid getuid pause restart_syscall rseq
     rt_sigaction rt_sigprocmask rt_sigreturn sched_yield set_robust_list set_tid_address
     timerfd_settime tkill umask uname wait4""".split()
 
 # Nor these, with that value for the argument of that index. The ptrace requests fail only if the
-# process has been killed.
+# process has been killed. F_SETFL can fail for O_DIRECT and O_NOATIME, which the comparison of
+# descriptors would show.
 PTRACE_DETACH, PTRACE_INTERRUPT = 17, 0x4207
 INFALLIBLE_WITH_ARGUMENT = [
     ("ptrace", 0, PTRACE_DETACH), ("ptrace", 0, PTRACE_INTERRUPT), ("prlimit64", 0, 0),
