@@ -112,7 +112,7 @@ a timeout (2%), and the rest were refused (16%):
 | 58 | An open file has another name |
 | 89 | Others, none over 24 |
 
-These differences are open. Each depends on timing, and none has been shrunk:
+These differences were open after the second campaign, and none had been shrunk:
 
 | Seeds | Seen | Suspected |
 |---|---|---|
@@ -120,3 +120,20 @@ These differences are open. Each depends on timing, and none has been shrunk:
 | 15694 | A `SIGXFSZ` too many | A write that `RLIMIT_FSIZE` cut short is continued at a freeze, as if it were to a pipe |
 | 18658 | `d_ino` differs from `st_ino` | A move between two calls of a listing |
 | 13368 | An old copy keeps its name | Unknown |
+
+## The first whole campaign
+
+Two of the suspicions above led to changes. A new arrival now waits until aborted ones have been removed, and a write to a regular
+file is no longer continued. Then seeds 10,000 to 19,999 ran on 14 cores of a busy machine. No job died, 9,388 programs
+moved, and 31,200 moves committed, which is 76% of the attempts. **Four programs still saw a silent difference.**
+
+| Seeds | Seen | Known so far |
+|---|---|---|
+| 18212, 17935, 19973 | A folder on a node's own disk has another time of modification | 18212 failed in four replays of four, each with six commits and no abort. So blaming cancelled moves for it was wrong. `choose_directories_to_restore` leaves a folder's time alone if it does not count the folder as the rank's, which is the first place to look |
+| 17912 | A timerfd had not expired when the undisturbed run's had | Not examined |
+| 18702 | Two undisturbed runs disagree about a mapping's contents | The fuzzer's own fault |
+
+Seeds 18658 and 13368 passed this time, but nothing was changed for them, so they still count as open.
+
+A review of the fuzzer found that `list_leftovers` excuses every old copy in a folder of mode 555, without checking that the
+agent has reported it. That could hide a defect.
