@@ -46,3 +46,6 @@ harmless, 53 calls were not made again, and one lost the timer slack.
 
 A wrong guess was that failing `getrlimit` and `fcntl(F_SETFL)` would teach something. They gave the agent a limit of no
 descriptors and a blocking socket, which the kernel never does, and were put on the list.
+
+After the fixes, a whole run of 3,219 calls did no harm: 1,802 failures left the rank at its source, 1,382 were harmless, and 35 calls were
+not made again.
