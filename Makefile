@@ -10,7 +10,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
 .PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale audit audit-short asan fuzz
-.PHONY: applications lab lab-short differential differential-short stress-ng
+.PHONY: reproducers applications lab lab-short differential differential-short stress-ng
 
 all:
 	@scripts/install-packages --check build
@@ -71,6 +71,7 @@ everything:
 test: everything
 	@$(MAKE) -j $$(($$(nproc) < 16 ? 1 : 2)) --output-sync=target \
 		system unit verify lint sanitize audit-short lab-short differential-short
+	@$(MAKE) reproducers
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
@@ -96,6 +97,10 @@ plant-bugs: everything
 
 system: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(($$(nproc) / 3 + 1))
+
+# REPRODUCERS takes pytest's options: make reproducers REPRODUCERS="-k disks/"
+reproducers: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/reproducers -n $$(($$(nproc) / 3 + 1)) $(REPRODUCERS)
 
 # Each worker boots guests of its own, and its tests share them.
 lab: everything

@@ -1,0 +1,59 @@
+"""Runs each case in cases/, and holds its verdict against the list in open-bugs."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.other_mpis import PACKAGES, OtherMpi
+from harness.paths import BUILD
+
+HERE = Path(__file__).parent
+CASES = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("cases/*/*.sh"))
+
+
+class BugShown(Exception):
+    """The case got to its question, and ferry gave the wrong answer."""
+
+
+def read_open_bugs():
+    """Maps each case that still fails to whether it is a race, which may also pass."""
+    lines = (line.split() for line in (HERE / "open-bugs").read_text().splitlines())
+    return {words[0]: "race" in words[1:] for words in lines if words and words[0] != "#"}
+
+
+OPEN_BUGS = read_open_bugs()
+
+
+def marked(case):
+    if case not in OPEN_BUGS:
+        return case
+    return pytest.param(case, marks=pytest.mark.xfail(
+        reason="an open bug", raises=BugShown, strict=not OPEN_BUGS[case]))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def other_mpis():
+    for name in PACKAGES:
+        OtherMpi(None, name)
+
+
+def test_every_open_bug_has_a_case():
+    assert set(OPEN_BUGS) <= set(CASES)
+
+
+@pytest.mark.parametrize("case", map(marked, CASES))
+def test_case(case):
+    if os.geteuid() != 0:
+        pytest.skip("a case's namespaces need root")
+    run = subprocess.run([HERE / "run", case], capture_output=True, text=True, errors="replace",
+                         env=os.environ | {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1"})
+    print(run.stdout, run.stderr)
+    verdict = run.stdout.partition("\n")[0]
+    if verdict.startswith("skip "):
+        pytest.skip(verdict)
+    assert "set-up:" not in verdict and "the case itself broke" not in verdict, verdict
+    if verdict.startswith("FAIL "):
+        raise BugShown(verdict)
+    assert verdict.startswith("ok "), run.stderr
