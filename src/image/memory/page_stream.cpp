@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/catching.h"
+#include "base/hang_watch.h"
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
 
@@ -109,7 +110,8 @@ class PageReceiver {
 Result<> on_each(Streams streams, const std::function<Result<>(Stream&)>& work) {
   Result<> outcome;
   std::atomic_flag failed;
-  const auto attempt = [&](Stream* stream) {
+  const auto attempt = [&, watch = HangWatch::current()](Stream* stream) {
+    const WatchedThread watched(watch);
     Result<> result = catching([&] { return work(*stream); });
     if (result || failed.test_and_set()) return;
     outcome = std::move(result);

@@ -4,12 +4,17 @@
 
 #include <utility>
 
+#include "base/hang_watch.h"
 #include "base/time.h"
 #include "base/timeouts/image.h"
 
 namespace ferry::image {
 
-Tracer::Tracer() : thread_([this] { serve(); }) {}
+Tracer::Tracer()
+    : thread_([this, watch = HangWatch::current()] {
+        const WatchedThread watched(watch);
+        serve();
+      }) {}
 
 Tracer::~Tracer() {
   hand_over([this] { ending_ = true; });

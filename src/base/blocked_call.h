@@ -1,0 +1,18 @@
+// What a thread is blocked in, as /proc shows it. Looking never waits for a file system.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace ferry {
+
+struct BlockedCall {
+  std::string fingerprint;  // changes when the call returns, or if a long one gets on
+  std::string path;         // empty if the call does not show it
+};
+
+// Nothing if the thread runs, waits for a CPU, or waits for a timer, a network stream, a child or
+// another thread. `thread` may be another process's.
+std::optional<BlockedCall> find_blocked_call(int thread);
+
+}  // namespace ferry
