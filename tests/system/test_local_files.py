@@ -251,12 +251,12 @@ def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry
 
 
 def test_a_rank_that_could_not_note_a_file_is_refused(ferry, hosts):
-    hosts.network.make_private("host0", ferry.temporary)
-    hosts.network.hosts["host0"].shell(f"mount -o remount,nr_inodes=200 {ferry.temporary}")
-    job = hosts.start("-n", 1, "--spares", 3, "sh", "-c",
-                      'seq -f $TMPDIR/%g 200 | xargs touch; : > unnoted; rm $TMPDIR/*; exec "$@"',
+    """No directory is crowded, so each file has a note. All but the last are removed again."""
+    script = ('for i in $(seq 132); do mkdir -p many/$i; seq -f many/$i/%g 1000 | xargs touch; done; '
+              ': > unnoted; rm -r many; exec "$@"')
+    job = hosts.start("-n", 1, "--spares", 3, "sh", "-c", script,
                       "sh", LOGGER, ferry.root / "stop").wait_running()
-    assert "TMPDIR was full" in job.ferry("move", "--json", 0, "--to", "host1").stdout
+    assert "notes of its files have overflowed" in job.ferry("move", "--json", 0, "--to", "host1").stdout
     (ferry.root / "stop").touch()
     job.wait().ok()
 
