@@ -19,7 +19,6 @@
 #include "base/retry.h"
 #include "base/spawn.h"
 #include "base/timeouts/image.h"
-#include "image/files/notes.h"
 #include "image/namespace_advice.h"
 
 namespace ferry::image {
@@ -40,7 +39,6 @@ void reap(int pid) {
 void clean_up(int keeper_pid, const std::filesystem::path& scratch_directory) {
   if (keeper_pid != 0) reap(keeper_pid);
   std::error_code ignored;
-  std::filesystem::remove_all(scratch_directory.native() + notes_suffix, ignored);
   if (std::filesystem::remove_all(scratch_directory, ignored) > 0) {
     rmdir(scratch_directory.parent_path().c_str());
   }

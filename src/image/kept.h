@@ -30,9 +30,6 @@ class Kept {
   int keeper_pid() const { return keeper_pid_; }
   int pidfd() const { return pidfd_.get(); }  // only in namespaces
   int socket() const { return socket_.get(); }
-  const std::string& scratch_directory() const {
-    return scratch_directory_;
-  }  // as the host sees it
   std::optional<int> wait_status() const;
   void ask(const keeper::Request& request) const;
 

@@ -109,7 +109,7 @@ void Process::send_signal(int number) {
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {
   FERRY_TRY(state_->identity);  // without namespaces it does not find the gate
-  return state_->lock_gate.block(state_->kept->scratch_directory(), inodes);
+  return state_->lock_gate.block(keeper_pid(), inodes);
 }
 
 void Process::note_lock_waiter() {

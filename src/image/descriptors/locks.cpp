@@ -9,6 +9,7 @@
 
 #include "base/timeouts/image.h"
 #include "image/borrow.h"
+#include "image/files/lock_gate_file.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -142,7 +143,8 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
               .path = seen.name,
               .inode = seen.status.st_ino,
               .visible_to_others = seen.name.starts_with('/') && !is_unlinked(seen.name) &&
-                                   !seen.name.starts_with(scratch_mount)};
+                                   !seen.name.starts_with(scratch_mount) &&
+                                   seen.name != lock_gate_path};
     if (words.at(8) != "EOF")
       lock.length = static_cast<std::int64_t>(leading_number(words[8])) - lock.start + 1;
     locks.push_back(lock);

@@ -261,7 +261,7 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
 
 Result<> Restorer::block_lock_calls(const std::set<std::uint64_t>& inodes) {
   Process::State& process = *state_->process;
-  return process.lock_gate.block(process.kept->scratch_directory(), inodes);
+  return process.lock_gate.block(process.kept->keeper_pid(), inodes);
 }
 
 // Nothing but SIGKILL ends a stop by ptrace.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -74,11 +75,21 @@ class NotesReader {
     if (struct stat status{}; lstat(seen_by(pid_, path).c_str(), &status) == 0) {
       kind.insert(path);
       if (S_ISDIR(status.st_mode)) paths_.directories.insert(path);
-    } else if (errno == EACCES) {
-      paths_.unreachable = path;
-    } else {
+    } else if (means_removed(errno)) {
       paths_.deleted.insert(path);
+    } else {
+      add_unreadable(path, errno);
     }
+  }
+
+  void add_unreadable(const std::string& path, int error_number) {
+    paths_.written.insert(path);
+    paths_.all_readable =
+        error_number == EACCES
+            ? fail("it has written {}, where a directory's mode bars the way; chmod u+rx that",
+                   path)
+            : fail("it has written {}, which cannot be read: {}", path,
+                   std::strerror(error_number));
   }
 
   void add_tree(const std::string& directory) {
@@ -88,14 +99,15 @@ class NotesReader {
     fs::recursive_directory_iterator entry(source, error);
     for (; !error && entry != decltype(entry)() && !is_full(); entry.increment(error))
       add_path(directory + entry->path().native().substr(source.size()), paths_.written);
-    if (error == std::errc::permission_denied) paths_.unreachable = directory;
+    if (error && !means_removed(error.value())) add_unreadable(directory, error.value());
   }
 
   void add_note(const fs::path& note) {
     if (is_original_note(note.native()) || is_network_note(note.native())) return;
     if (const auto conditional = read_conditional_note(note)) {
       struct stat status{};
-      if (lstat(seen_by(pid_, conditional->path).c_str(), &status) != 0 && errno != EACCES) return;
+      if (lstat(seen_by(pid_, conditional->path).c_str(), &status) != 0 && means_removed(errno))
+        return;
       const bool unchanged = stamp_of(status) == conditional->stamp;
       return add_path(conditional->path, unchanged ? paths_.unchanged : paths_.written);
     }
@@ -144,8 +156,12 @@ bool has_written_locally(int pid) {
 Result<NotedPaths> read_notes(int pid, NotesExtent extent) {
   struct stat directory{};
   stat(seen_by(pid, notes_directory).c_str(), &directory);
-  if ((directory.st_mode & notes_lost_mode) != 0)
-    return fail("its TMPDIR was full when it wrote a file, so ferry cannot tell which must travel");
+  if ((directory.st_mode & notes_lost_mode) != 0) {
+    return fail(
+        "ferry's notes of its files have overflowed ({} notes, or {} MiB of long paths), so ferry "
+        "cannot tell which must travel; keep so many files on a shared file system",
+        note_count_max, note_pages_bytes_max / mebibyte);
+  }
   NotesReader reader(pid, extent);
   FERRY_TRY(reader.read());
   return reader.take();

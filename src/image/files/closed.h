@@ -14,6 +14,11 @@ namespace ferry::image {
 // Programs recreate cache files, and every node has its own under the same names.
 bool is_cache(std::string_view path);
 
+// Whether a look at a path that has failed with this error shows that nothing is there.
+inline bool means_removed(int error_number) {
+  return error_number == ENOENT || error_number == ENOTDIR;
+}
+
 // A process may make files without end. A sample is all the notes, or else enough of them to show
 // which directories are crowded.
 enum class NotesExtent : bool { sample, all };
@@ -30,7 +35,7 @@ struct NotedPaths {
   std::set<std::string> unchanged;    // though opened for writing; none is in `written`
   std::set<std::string> deleted;      // since they were written
   std::set<std::string> read;         // after somebody else had written them; some may be gone
-  std::string unreachable;  // one that lies in or above a directory which the user cannot enter
+  Result<> all_readable;  // or why one of them, which counts as written, cannot be looked at
 };
 
 Result<NotedPaths> read_notes(int pid, NotesExtent extent);

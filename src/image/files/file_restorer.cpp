@@ -76,7 +76,8 @@ Result<> FileRestorer::receive_scratch_directory(Stream& stream) {
   scratch_inode_ = inode_of(directory->status);
   scratch_ = FERRY_TRY(receive_message<std::vector<ScratchItem>>(stream));
   SpaceNeeds needs;
-  needs.add(directory, "", usage_of(scratch_));
+  needs.add(directory, "", usage_of(scratch_, scratch_mount));
+  needs.add(nullptr, "", usage_of(scratch_, notes_directory));
   FERRY_TRY(check_room(needs));
   return receive_scratch(stream, scratch_, restore_target_.pid());
 }

@@ -11,6 +11,7 @@
 #include "image/files/closed.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
+#include "image/files/lock_gate_file.h"
 #include "image/files/nameless.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
@@ -60,7 +61,17 @@ bool is_same_inode(const File& file, const struct stat& status) {
 }  // namespace
 
 FileKind FileTable::kind_at(const std::string& path) const {
-  return path.starts_with(scratch_path_ + "/") ? FileKind::scratch : FileKind::named;
+  const bool travels_whole = path.starts_with(scratch_path_ + "/") || path == lock_gate_path;
+  return travels_whole ? FileKind::scratch : FileKind::named;
+}
+
+// A file that a failing disk hides is not a file that was removed. A file server answers ESTALE
+// for one that was.
+bool FileTable::look_at(const std::string& path, struct stat& status, int flags) {
+  if (fstatat(AT_FDCWD, seen_by(pid_, path).c_str(), &status, flags) == 0) return true;
+  if (!means_removed(errno) && errno != ESTALE && errno != EACCES && all_readable_)
+    all_readable_ = fail_errno("cannot read {}, which it has used", path);
+  return false;
 }
 
 FileIndex FileTable::add(const std::string& path, FileKind kind, const struct stat& status,
@@ -81,7 +92,7 @@ std::optional<FileIndex> FileTable::add_by_path(const std::string& path) {
   if (const auto known = find(path)) return known;
   const std::string source = seen_by(pid_, path);
   struct stat status{};
-  if (stat(source.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  if (!look_at(path, status) || !S_ISREG(status.st_mode)) return std::nullopt;
   return add(path, kind_at(path), status, source);
 }
 
@@ -240,7 +251,7 @@ void FileTable::add_unchanged(const std::set<std::string>& paths) {
     if (const auto known = find(path)) {
       File& file = files_[*known];
       file.written &= file.stamp.size == 0 || file.mapped_shared;
-    } else if (count < closed_inputs_max && stat(seen_by(pid_, path).c_str(), &status) == 0 &&
+    } else if (count < closed_inputs_max && look_at(path, status) &&
                bytes + status.st_size <= closed_input_bytes_max) {
       add_by_path(path);
       ++count;
@@ -255,7 +266,9 @@ void FileTable::add_symbolic_link(const std::string& path, Duration settled_befo
   const Result<std::string> target = read_link(source);
   const bool has_target = access(source.c_str(), F_OK) == 0;
   struct stat status{};
-  if (!target || lstat(source.c_str(), &status) != 0) return;
+  if (!target && !means_removed(target.error().error_number) && all_readable_)
+    all_readable_ = fail_transient("cannot read the link {}: {}", path, target.error().message);
+  if (!target || !look_at(path, status, AT_SYMLINK_NOFOLLOW)) return;
   File& file = files_.emplace_back(file_from(path, status));
   file.written = true;
   file.usage = usage_of(source, status);
@@ -267,16 +280,14 @@ Result<> FileTable::add_closed(FileList& list, NotedPaths noted, bool frozen) {
   const Duration settled_before =
       frozen ? Duration::max() : unix_time() - timeouts::file_time_lag_max;
   std::set<std::string>& paths = noted.written;
-  if (!noted.unreachable.empty())
-    return fail("it has written {}, where a directory's mode bars the way; chmod u+rx that",
-                noted.unreachable);
+  FERRY_TRY(noted.all_readable);
   add_unchanged(noted.unchanged);
   list.crowded_directories = describe_directories(pid_, take_crowded_directories(paths));
   list.parents = describe_directories(pid_, parents_of(paths));
   for (const std::string& path : paths) {
     const std::string source = seen_by(pid_, path);
     struct stat status{};
-    if (lstat(source.c_str(), &status) != 0) continue;
+    if (!look_at(path, status, AT_SYMLINK_NOFOLLOW)) continue;
     if (S_ISDIR(status.st_mode)) {
       list.own_directories.push_back(describe_directory(pid_, path, status));
     } else if (S_ISFIFO(status.st_mode) || (S_ISLNK(status.st_mode) && status.st_nlink > 1)) {
@@ -302,6 +313,7 @@ std::optional<FileIndex> FileTable::find(const std::string& path) const {
 }
 
 Result<std::vector<File>> FileTable::describe() const {
+  FERRY_TRY(all_readable_);
   std::vector<File> files = files_;
   for (FileIndex index = 0; index < files.size(); ++index) {
     File& file = files[index];

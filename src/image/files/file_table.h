@@ -97,10 +97,12 @@ class FileTable {
   Result<std::optional<FileIndex>> add_nameless(const Mapped& mapped);
   Result<bool> is_replacement(FileIndex index, std::uint64_t inode_before_look);
   FileKind kind_at(const std::string& path) const;
+  bool look_at(const std::string& path, struct stat& status, int flags = 0);
 
   int pid_;
   std::string scratch_path_;
   std::set<Inode>* replacements_;
+  Result<> all_readable_;  // or the first error that may have hidden a file
   std::vector<File> files_;
   std::vector<std::string> sources_;  // for each file, where the host can open it
   std::vector<HeldDirectory> directories_;

@@ -6,10 +6,9 @@
 
 namespace ferry::image {
 
-Result<> LockGate::block(const std::string& scratch_directory,
-                         const std::set<std::uint64_t>& inodes) {
+Result<> LockGate::block(int keeper_pid, const std::set<std::uint64_t>& inodes) {
   if (!file_ && !inodes.empty())
-    file_ = FERRY_TRY(open_file(scratch_directory + "/" + lock_gate_name, O_RDWR | O_CREAT));
+    file_ = FERRY_TRY(open_file(seen_by(keeper_pid, lock_gate_path), O_RDWR));
   const std::set<std::uint64_t> before = blocked_;
   Result<> outcome;
   for (const std::uint64_t inode : inodes) {

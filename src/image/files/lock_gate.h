@@ -13,7 +13,7 @@ class LockGate {
  public:
   // Makes lock calls wait on these files, and on no others. After an error nothing has changed; the
   // error number is EAGAIN if a call on one of them is under way.
-  Result<> block(const std::string& scratch_directory, const std::set<std::uint64_t>& inodes);
+  Result<> block(int keeper_pid, const std::set<std::uint64_t>& inodes);
 
  private:
   Result<> add(std::uint64_t inode);

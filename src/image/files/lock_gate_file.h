@@ -1,4 +1,4 @@
-// One file in a process's scratch directory, shared by the process, its children and its host.
+// One file beside a process's notes, shared by the process, its children and its host.
 //
 // Its locks are a gate. During each lock call on a file, the process holds a read lock on the byte
 // of the gate file whose offset is that file's inode number. A host that holds a write lock there
@@ -14,8 +14,8 @@
 
 namespace ferry::image {
 
-constexpr const char* lock_gate_name = ".ferry-locks";
-constexpr const char* lock_gate_path = "/var/local/ferry-tmp/.ferry-locks";
+// The keeper makes it, so it is there even if the notes have filled their file system.
+constexpr const char* lock_gate_path = "/var/local/ferry-written/lock.gate";
 
 inline struct flock gate_byte(std::uint64_t inode, short type) {
   constexpr std::uint64_t offsets = std::uint64_t{1} << 62;

@@ -1,6 +1,7 @@
 // The kernel forgets a file once it is closed, so the process keeps notes: a symbolic link to each
 // path that it has written on a host's own disk. They move with it, and its children and wrapper
-// scripts add to them. They lie beside its scratch directory, which a program may empty.
+// scripts add to them. They are on a tmpfs of its own, since a failing disk is a reason to move,
+// and no cleaner can reach them there. Reading them never waits for a disk.
 #pragma once
 
 #include <linux/magic.h>
@@ -18,6 +19,11 @@ namespace ferry::image {
 // create names in /var/local, which every Linux has and hardly any uses.
 constexpr const char* scratch_mount = "/var/local/ferry-tmp";
 constexpr const char* notes_directory = "/var/local/ferry-written";
+
+// The bounds of that tmpfs. A note takes 1 KiB of the kernel's memory, and a page as well if its
+// target has 128 bytes or more. So a process's notes never take more than 256 MiB.
+constexpr std::size_t note_count_max = 131072;
+constexpr std::size_t note_pages_bytes_max = 128 * mebibyte;
 
 // The most paths that can travel. Each costs time in the freeze, and a descriptor at the
 // destination.
@@ -86,11 +92,8 @@ constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 // A small file system of the process's own, which starts empty on each host and does not travel.
 constexpr const char* guest_mount = "/var/local/ferry-guest";
 
-// Added to the host's name for a scratch directory, to name the directory of notes.
-constexpr const char* notes_suffix = ".written";
-
 // This mode is set on the directory of notes when a note could not be made. Setting it needs no
-// room on the disk.
+// room. The process can never move then.
 constexpr mode_t notes_lost_mode = S_ISVTX;
 
 // A memfd with this name is declared to be private to the process, so no other process is searched

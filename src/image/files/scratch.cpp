@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "image/files/contents.h"
+#include "image/files/lock_gate_file.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -15,34 +16,24 @@
 namespace ferry::image {
 namespace {
 
-// A rank may make notes without end. If more of them lack room, the copy fails before the commit.
-constexpr std::size_t measured_notes_max = 16384;
-
 bool is_mount_point(const std::string& path) {
   return path == scratch_mount || path == notes_directory;
 }
 
 // As the process knows them, each directory before what is in it.
-std::vector<std::string> list_paths(int pid, std::error_code& error,
-                                    std::size_t notes_max = SIZE_MAX) {
-  std::vector<std::string> paths;
-  for (const std::string directory : {scratch_mount, notes_directory}) {
-    if (error) break;
-    paths.push_back(directory);
-    const std::string source = seen_by(pid, directory);
-    std::filesystem::recursive_directory_iterator entry(source, error);
-    std::size_t left = directory == notes_directory ? notes_max : SIZE_MAX;
-    for (; !error && entry != decltype(entry)() && left-- > 0; entry.increment(error))
-      paths.push_back(directory + entry->path().native().substr(source.size()));
-  }
+std::vector<std::string> list_paths(int pid, const std::string& directory, std::error_code& error) {
+  std::vector<std::string> paths{directory};
+  const std::string source = seen_by(pid, directory);
+  std::filesystem::recursive_directory_iterator entry(source, error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error))
+    paths.push_back(directory + entry->path().native().substr(source.size()));
   return paths;
 }
 
-Result<std::vector<ScratchItem>> list_items(int pid) {
-  std::vector<ScratchItem> items;
+Result<> add_items(int pid, const std::string& directory, std::vector<ScratchItem>& items) {
   std::map<ino_t, std::string> first_names;
   std::error_code error;
-  for (struct stat status{}; const std::string& path : list_paths(pid, error)) {
+  for (struct stat status{}; const std::string& path : list_paths(pid, directory, error)) {
     const std::string source = seen_by(pid, path);
     if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
     ScratchItem item{file_from(path, status), status.st_mode & S_IFMT};
@@ -52,12 +43,12 @@ Result<std::vector<ScratchItem>> list_items(int pid) {
     items.push_back(std::move(item));
   }
   if (error) return fail("cannot list its TMPDIR: {}", error.message());
-  return items;
+  return {};
 }
 
 int make_item(int pid, const ScratchItem& item) {
   const std::string path = seen_by(pid, item.file.path);
-  if (is_mount_point(item.file.path)) return 0;
+  if (is_mount_point(item.file.path) || item.file.path == lock_gate_path) return 0;
   if (S_ISDIR(item.type)) return mkdir(path.c_str(), S_IRWXU);
   if (!item.first_name.empty()) return link(seen_by(pid, item.first_name).c_str(), path.c_str());
   if (item.file.link) return symlink(item.file.link->target.c_str(), path.c_str());
@@ -70,8 +61,7 @@ Usage measure_scratch(int pid) {
   Usage usage;
   std::set<ino_t> counted;
   std::error_code ignored;
-  for (struct stat status{};
-       const std::string& path : list_paths(pid, ignored, measured_notes_max)) {
+  for (struct stat status{}; const std::string& path : list_paths(pid, scratch_mount, ignored)) {
     const std::string source = seen_by(pid, path);
     if (!is_mount_point(path) && lstat(source.c_str(), &status) == 0 &&
         counted.insert(status.st_ino).second)
@@ -81,7 +71,9 @@ Usage measure_scratch(int pid) {
 }
 
 Result<> send_scratch(Stream& stream, int pid) {
-  const std::vector<ScratchItem> items = FERRY_TRY(list_items(pid));
+  std::vector<ScratchItem> items;
+  FERRY_TRY(add_items(pid, scratch_mount, items));
+  FERRY_TRY(add_items(pid, notes_directory, items));
   FERRY_TRY(send_message(stream, items));
   for (const ScratchItem& item : items) {
     if (!item.has_contents()) continue;
@@ -91,10 +83,11 @@ Result<> send_scratch(Stream& stream, int pid) {
   return {};
 }
 
-Usage usage_of(const std::vector<ScratchItem>& items) {
+Usage usage_of(const std::vector<ScratchItem>& items, const std::string& directory) {
   Usage usage;
   for (const ScratchItem& item : items) {
-    if (item.first_name.empty() && !is_mount_point(item.file.path)) usage += item.file.usage;
+    if (item.first_name.empty() && item.file.path.starts_with(directory + '/'))
+      usage += item.file.usage;
   }
   return usage;
 }

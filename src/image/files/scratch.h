@@ -23,7 +23,7 @@ Result<> send_scratch(Stream& stream, int pid);
 // The list of items comes first, as a message. Everything that this creates is writable by the user
 // until restrict_scratch().
 Result<> receive_scratch(Stream& stream, const std::vector<ScratchItem>& items, int pid);
-Usage usage_of(const std::vector<ScratchItem>& items);
+Usage usage_of(const std::vector<ScratchItem>& items, const std::string& directory);
 Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
                           const MetadataPolicy& policy);
 

@@ -10,11 +10,11 @@ namespace ferry::image {
 namespace {
 
 // Asking a file server for its type takes a round trip, so the last answer is cached. The key
-// includes the scratch directory, because another host numbers its devices differently.
-bool is_local(int descriptor, const struct stat& status, const struct stat& scratch) {
+// includes the guest's file system, because another host numbers its devices differently.
+bool is_local(int descriptor, const struct stat& status, const struct stat& guest) {
   static std::atomic<std::uint64_t> last_networked = 0;
-  const std::uint64_t key = status.st_dev + (scratch.st_ino << 20) +
-                            (static_cast<std::uint64_t>(scratch.st_ctim.tv_nsec) << 34);
+  const std::uint64_t key = status.st_dev + (guest.st_dev << 20) +
+                            (static_cast<std::uint64_t>(guest.st_ctim.tv_nsec) << 34);
   if (key == last_networked) return false;
   struct statfs kind{};
   if (fstatfs(descriptor, &kind) != 0 || is_local_file_system(kind.f_type)) return true;
@@ -24,13 +24,12 @@ bool is_local(int descriptor, const struct stat& status, const struct stat& scra
 
 // Returns `none` for everything but files and directories that have a name.
 Storage storage_of(int descriptor, struct stat& status) {
-  struct stat scratch{};
-  if (syscall(SYS_stat, scratch_mount, &scratch) != 0 ||
-      syscall(SYS_fstat, descriptor, &status) != 0)
+  struct stat guest{};
+  if (syscall(SYS_stat, guest_mount, &guest) != 0 || syscall(SYS_fstat, descriptor, &status) != 0)
     return Storage::none;
   if (status.st_nlink == 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)))
     return Storage::none;
-  return is_local(descriptor, status, scratch) ? Storage::local : Storage::network;
+  return is_local(descriptor, status, guest) ? Storage::local : Storage::network;
 }
 
 }  // namespace

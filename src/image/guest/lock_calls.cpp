@@ -39,8 +39,7 @@ Pass open_gate(int descriptor, Coordination kind) {
   struct statx status{};
   if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status))
     return {};
-  const Pass pass{syscall(SYS_openat, AT_FDCWD, lock_gate_path, O_RDWR | O_CREAT | O_CLOEXEC,
-                          S_IRUSR | S_IWUSR),
+  const Pass pass{syscall(SYS_openat, AT_FDCWD, lock_gate_path, O_RDWR | O_CLOEXEC),
                   status.stx_ino};
   if (pass.gate >= 0) note_coordination(pass, kind);
   return pass;

@@ -7,8 +7,7 @@ namespace ferry::image {
 
 void write_note(const NoteTable& table, const Path& path);
 
-// Makes `note` the table's note of the path, which frees one block of the disk where removing it
-// and writing another would free two. False if there is no such note.
+// Makes `note` the table's note of the path. False if there is no such note.
 bool move_note(const ShortPath& note, const NoteTable& table, const Path& path);
 
 void remove_note(const NoteTable& table, const Path& path);

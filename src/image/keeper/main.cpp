@@ -87,7 +87,6 @@ class Keeper {
     const std::filesystem::path directory = orders_.scratch_directory;
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
-    std::filesystem::remove_all(orders_.scratch_directory + notes_suffix, ignored);
     rmdir(directory.parent_path().c_str());
   }
 
@@ -114,10 +113,7 @@ class Keeper {
       if (!scratch_lock_ || fstat(scratch_lock_.get(), &status) != 0) continue;
       if (status.st_uid != geteuid()) return fail("{} belongs to user {}", parent, status.st_uid);
       flock(scratch_lock_.get(), LOCK_SH);
-      const auto make = [&](const std::string& name) {
-        return mkdirat(scratch_lock_.get(), name.c_str(), S_IRWXU) == 0;
-      };
-      if (make(path.filename()) && make(path.filename().native() + notes_suffix)) return {};
+      if (mkdirat(scratch_lock_.get(), path.filename().c_str(), S_IRWXU) == 0) return {};
     }
     return fail_errno("cannot make a scratch directory in {}", parent);
   }

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "base/fd.h"
+#include "image/files/lock_gate_file.h"
 #include "image/files/notes.h"
 
 namespace ferry::image::keeper {
@@ -59,10 +60,17 @@ Result<> bind_mount(const fs::path& from, const fs::path& to) {
   return {};
 }
 
-Result<> mount_guest_file_system() {
-  if (mkdir(guest_mount, 0) == 0 && mount("ferry", guest_mount, "tmpfs", 0, "mode=755") == 0)
-    return {};
-  return fail_errno("cannot mount {}", guest_mount);
+Result<> mount_memory(const char* path, const std::string& options) {
+  if (mkdir(path, 0) == 0 && mount("ferry", path, "tmpfs", 0, options.c_str()) == 0) return {};
+  return fail_errno("cannot mount {}", path);
+}
+
+Result<> mount_notes() {
+  FERRY_TRY(mount_memory(notes_directory, fmt::format("mode=700,nr_inodes={},size={}",
+                                                      note_count_max, note_pages_bytes_max)));
+  constexpr mode_t mode = S_IRUSR | S_IWUSR;
+  if (mknod(lock_gate_path, S_IFREG, 0) == 0 && chmod(lock_gate_path, mode) == 0) return {};
+  return fail_errno("cannot make {}", lock_gate_path);
 }
 
 // Mounts `directory` at a path where the user cannot create names. In this namespace only, the
@@ -72,13 +80,12 @@ Result<> mount_in_new_tree(const std::string& directory, const fs::path& path) {
   const fs::path parent = path.parent_path();
   const Fd covered = FERRY_TRY(open_file(parent, O_PATH | O_DIRECTORY));
   const Fd mount_source = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
-  const Fd notes = FERRY_TRY(open_file(directory + notes_suffix, O_PATH | O_DIRECTORY));
   if (mount("ferry", parent.c_str(), "tmpfs", 0, "mode=755") != 0) {
     return fail_errno("cannot mount on {}", parent.native());
   }
   FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", mount_source.get()), path));
-  FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", notes.get()), notes_directory));
-  FERRY_TRY(mount_guest_file_system());
+  FERRY_TRY(mount_notes());
+  FERRY_TRY(mount_memory(guest_mount, "mode=755"));
   std::error_code error;
   for (const auto& entry :
        fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {
