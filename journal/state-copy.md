@@ -3,20 +3,16 @@
 Stop-and-copy stalls the job for T, the time that all the state needs on the wire. Only sending fewer
 bytes in the freeze can beat that, and whatever is done before the freeze must not slow the job.
 
-## Digests decide, and tracking only saves reading
+## Digests decide, and tracking only guides
 
 The source keeps a 128-bit digest of each page that went ahead (`memory/page_digests.h`, 32 bytes a page).
 In the freeze a page goes again unless its digest is the same. That holds whatever has happened to
-the mappings, and on any kernel. Write tracking adds one thing: a page that was protected before it
-was read, and still is, need not be read again.
+the mappings, and on any kernel. Write tracking tells the closing rounds and a snapshot which pages have changed.
 
-Trusting the tracker alone was only reasoned about. It leaves older kernels with nothing, and makes
-each gap in the tracking a wrong bit. One such gap is a read into pinned pages, as with `O_DIRECT`,
-which writes without a fault; so a rank that has read from files meanwhile is compared in full.
+At first the freeze did not read a page that was still protected. That [lost writes to pinned pages](bugs/direct-read-in-pre-copy.md).
 
-Do page hashes give pre-copy's gain? Most of it. The same bytes go, but the freeze must read all memory,
-which is mixed in with the sending. One rank of 1.5 GB with a tenth rewritten, on its quarter of 10 Gbit/s
-(T = 4.8 s), three moves each in turns, froze for 0.55 to 0.56 s with tracking and 0.66 to 0.68 s without:
+The freeze's reading is mixed in with the sending. One rank of 1.5 GB with a tenth rewritten, on its quarter of 10 Gbit/s
+(T = 4.8 s), three moves each in turns, froze for 0.55 to 0.56 s when it trusted the tracker and 0.66 to 0.68 s without:
 0.14 T, still within the target. A rank that writes almost nothing froze for 0.32 to 0.67 s without.
 
 The destination maps the plain memory early. In the freeze it keeps what is still mapped in the same

@@ -36,11 +36,6 @@ Result<Fd> make_userfaults(Tracee& tracee, int pidfd) {
   return userfaults;
 }
 
-bool may_have_pinned_pages(int pid) {
-  const Result<std::string> status = read_proc(pid, "status");
-  return !status || leading_number(value_after(*status, "VmPin")) != 0;
-}
-
 // Scanning a small gap takes less time than another call.
 Ranges bridging_gaps(const Ranges& pages) {
   Ranges spans;
@@ -57,8 +52,6 @@ Ranges bridging_gaps(const Ranges& pages) {
 // fails across such a split. A mapping that is replaced or moved later is no longer tracked.
 Result<DirtyTracker> DirtyTracker::start(Tracee& tracee, int pidfd, const Ranges& ranges) {
   DirtyTracker tracker;
-  tracker.pid_ = tracee.pid();
-  tracker.reads_ = FERRY_TRY(reads_of(tracee.pid()));
   tracker.pagemap_ = FERRY_TRY(open_file(proc_path(tracee.pid(), "pagemap"), O_RDONLY));
   tracker.userfaults_ = FERRY_TRY(make_userfaults(tracee, pidfd));
   for (const Range& mapping : FERRY_TRY(anonymous_mappings(tracee.pid()))) {
@@ -70,15 +63,9 @@ Result<DirtyTracker> DirtyTracker::start(Tracee& tracee, int pidfd, const Ranges
 }
 
 // Protects only present pages, because a protected hole would look like a page in swap.
-//
-// A card writes to a pinned page without a fault, and its driver pins queues in the program's heap.
-// The kernel does not say which pages are pinned. Pinning counts as a write, so only a page that is
-// pinned at this moment can escape.
 Result<Ranges> DirtyTracker::protect(Range range) const {
-  Result<Ranges> written = scan_pages(
-      pagemap_.get(), range, {.all_of = page_is::present | page_is::written, .protect = true});
-  if (!*saw_pinned_pages_ && may_have_pinned_pages(pid_)) *saw_pinned_pages_ = true;
-  return written;
+  return scan_pages(pagemap_.get(), range,
+                    {.all_of = page_is::present | page_is::written, .protect = true});
 }
 
 Ranges DirtyTracker::unwritten(const Ranges& pages) const {
@@ -98,20 +85,6 @@ void DirtyTracker::with_split_off(Range page, const std::function<void()>& work)
   if (ioctl(userfaults_.get(), UFFDIO_UNREGISTER, &request.range) != 0) return;
   std::ignore = catching([&] { return work(), Result<>(); });
   ioctl(userfaults_.get(), UFFDIO_REGISTER, &request);  // this merges the three parts again
-}
-
-// No read is under way while the process is stopped. Reads of an eventfd take eight bytes each, and
-// are harmless.
-bool DirtyTracker::may_have_missed_writes() const {
-  const auto now = reads_of(pid_);
-  return *saw_pinned_pages_ || !now || now->bytes_from_storage != reads_.bytes_from_storage ||
-         now->bytes - reads_.bytes > sizeof(std::uint64_t) * (now->calls - reads_.calls);
-}
-
-Result<DirtyTracker::Reads> DirtyTracker::reads_of(int pid) {
-  const std::string text = FERRY_TRY(read_proc(pid, "io"));
-  const auto count = [&](const char* label) { return leading_number(value_after(text, label)); };
-  return Reads{count("syscr"), count("rchar"), count("read_bytes")};
 }
 
 }  // namespace ferry::image

@@ -108,8 +108,8 @@ void Precopy::update_progress(PrecopyProgress& precopy_progress) {
   closing_ = left <= closing_bytes_max;
 }
 
-Ranges Precopy::settled() const {
-  if (!tracker_ || tracker_->may_have_missed_writes()) return {};
+Ranges Precopy::seemingly_unchanged() const {
+  if (!tracker_) return {};
   return tracker_->unwritten(difference(page_digests_.pages(), unwatched_));
 }
 

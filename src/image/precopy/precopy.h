@@ -20,8 +20,9 @@ class Precopy {
   Result<> send_round(Streams streams, PrecopyProgress& precopy_progress);
   bool another_round_pays() const { return another_round_pays_; }
 
-  // For the frozen process: the pages whose current contents the destination is known to have.
-  Ranges settled() const;
+  // The pages that have had no write fault since they were sent. That is enough for a twin, whose
+  // memory is compared in the end, but not for the freeze.
+  Ranges seemingly_unchanged() const;
 
   const std::optional<DirtyTracker>& tracker() const { return tracker_; }
   PageDigests& page_digests() { return page_digests_; }

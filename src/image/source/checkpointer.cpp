@@ -187,7 +187,7 @@ struct Checkpointer::State {
 
   bool tracks_writes() const { return precopy && precopy->tracker(); }
 
-  // Without dirty tracking the freeze reads all pages, so the cost of smaps does not matter.
+  // Only the dirty tracker can split a page off, as the cursors need.
   std::jthread place_smaps_cursors() {
     if (!tracks_writes()) return {};
     return std::jthread([this](const std::stop_token& stop) {
@@ -204,12 +204,11 @@ struct Checkpointer::State {
         std::bind_front(&DirtyTracker::with_split_off, &*precopy->tracker()));
   }
 
-  // Ends the pre-copy's use of its digests.
+  // Ends the pre-copy's use of its digests. No page is settled: see dirty_tracker.h.
   HeldMemory take_precopied_memory(const Layout& layout) {
     if (!precopy) return {};
     precopy->page_digests().keep_only(still_mapped(early, layout));
-    Ranges settled = precopy->settled();
-    return {std::move(settled), std::move(precopy->page_digests())};
+    return {.digests = std::move(precopy->page_digests())};
   }
 
   Result<HeldMemory> compare_with_twin(Stream& stream) {

@@ -68,7 +68,7 @@ Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, cons
   const Ranges all = FERRY_TRY(changed_pages(pagemap.get(), mappings, Backing::anonymous));
   FERRY_TRY(
       while_stopped_([&](Frozen& frozen) { return map_buffers(frozen.tracee(), size_of(all)); }));
-  const Ranges expected = precopy ? difference(all, precopy->settled()) : all;
+  const Ranges expected = precopy ? difference(all, precopy->seemingly_unchanged()) : all;
   const auto has_room = [this](std::uint64_t bytes) {
     if (!options_.has_spare_cpus) options_.rotate_cpu();
     return options_.has_memory(bytes);
@@ -129,7 +129,7 @@ Result<> ReplaySource::capture(Frozen& frozen, const std::optional<Precopy>& pre
   snapshot_.files = std::move(found.files.files);
   snapshot_.control = options_.control;
   kept_ = still_mapped(early, layout);
-  if (precopy) settled_ = intersection(precopy->settled(), kept_);
+  if (precopy) settled_ = intersection(precopy->seemingly_unchanged(), kept_);
   pages_ = difference(FERRY_TRY(find_pages(memory_.pid(), layout, settled_)), {log_range_});
   FERRY_TRY(buffer_->fill(frozen.tracee(), layout, pages_, options_.has_memory));
   options_.on_step(ReplayStep::snapshot);

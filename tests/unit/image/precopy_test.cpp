@@ -31,7 +31,6 @@ std::string run(const Hosted& hosted, const std::string& line) {
   return hosted.read_line();
 }
 
-// By signal, since a process that reads is no longer trusted to the dirty tracker.
 std::string with_handler(const std::string& change) {
   return fmt::format(
       "signal.signal(signal.SIGUSR1, lambda *_: (exec('''{}''', globals()), "
