@@ -150,6 +150,11 @@ audit: everything
 audit-short: everything
 	FERRY_BUILD=$(BUILD) tests/audit/run --quick --each 1 --seconds 4
 
+# PROMISES takes scenarios and options: make promises PROMISES="--minutes 30 twins disks"
+.PHONY: promises
+promises: everything
+	FERRY_BUILD=$(BUILD) tests/promises/run $(PROMISES)
+
 asan: everything
 	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link
 

@@ -1,0 +1,9 @@
+"""Holds a record against the promises. Their numbers are those of list.md."""
+
+from .commands import Commands
+from .outcome import Outcome
+from .ranks import Ranks
+
+
+class Checker(Outcome, Ranks, Commands):
+    """Runs every method whose name begins with check_."""

@@ -1,0 +1,97 @@
+// The recorded MPI program. It judges nothing: it writes down what it sends and what it gets.
+//
+//   load KEY=VALUE...       see `options` below
+//
+// RECORDS/log.RANK has one line for each fact:
+//   S LANE PEER NUMBER LENGTH HASH    a message was handed to MPI
+//   R LANE PEER NUMBER LENGTH HASH    a message was received
+//   V NAME STEP VALUE                 a value that any run with this seed must also see
+//   F KIND BITS                       a floating-point sum; one kind always has the same terms
+//   T COUNTER VALUE                   a ticket was drawn
+//   E COUNTER VALUE                   a counter's last value
+//   D STEP                            this step's restart file is synced, renamed and closed
+//   I OFFSET LENGTH HASH              a piece of standard input
+//   G COUNT                           the signals that have arrived so far
+//   X WHAT                            a call has failed
+//   Q LINES                           it fails on request, after so many lines of standard output
+//   Z STEPS                           the end
+// RECORDS/beat.RANK has a thread's heartbeats: NUMBER REALTIME NODE MONOTONIC PID HOST STEP.
+#pragma once
+
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <inttypes.h>
+#include <mpi.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdarg.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+typedef uint64_t u64;
+enum { max_ranks = 64 };
+
+extern struct options {
+  long seed, steps;  // without steps, it runs until there is a file RECORDS/stop
+  long mb, dirty;    // the state, and the percentage of it that each step rewrites
+  long traffic;      // messages for each neighbour and step, on average
+  long big;          // the longest message
+  long pace;         // microseconds of sleep in each step
+  long group;        // ranks that start on one node
+  long linger;       // rank R lives on for R times as many milliseconds after MPI_Finalize
+  const char *records, *with;
+} options;
+
+extern int rank, ranks;
+extern _Atomic long step;
+extern u64 digest;
+extern FILE* record;
+
+int with(const char* feature);
+u64 mix(u64 a, u64 b);
+u64 dice(u64 a, u64 b, u64 c);
+void fill(void* to, size_t length, u64 x);
+u64 hash(const void* from, size_t length);
+u64 hash_of_file(const char* name);
+const char* path(const char* format, ...);
+long nanoseconds(clockid_t clock);
+
+void note(const char* format, ...);
+void value(const char* name, u64 x);
+long checked(long result, int good, const char* call);
+#define MPI(call)                                 \
+  ({                                              \
+    int r_ = MPI_##call;                          \
+    checked(r_, r_ == MPI_SUCCESS, "MPI_" #call); \
+  })
+#define SYS(call)                               \
+  ({                                            \
+    long r_;                                    \
+    while ((r_ = call) < 0 && errno == EINTR) { \
+    }                                           \
+    checked(r_, r_ >= 0, #call);                \
+  })
+
+struct lane {
+  int id;
+  MPI_Comm comm;
+  u64 sent[max_ranks], digest;
+};
+
+// The parts of a run.
+void* beat(void* unused);
+void* exchange(void* lane);
+void collectives(void), compute(void);
+void open_windows(void), one_sided(void), close_windows(void);
+void files(void), sharing(void), parallel_io(void), locks(void);
+void start_children(void), children(void), end_children(void);

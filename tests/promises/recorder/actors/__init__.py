@@ -1,0 +1,5 @@
+"""Operators and faults. The job calls each of its actors again and again, in a thread of its own."""
+
+from .faults import *
+from .finales import *
+from .operators import *

@@ -1,0 +1,122 @@
+"""What ends a job in place of the plain stop."""
+
+import contextlib
+import signal
+import struct
+import time
+from collections import Counter
+
+from ..lab import ROOT, send
+from .common import between, switch_off, switch_on
+
+
+def crash(job, rng, threads):
+    """A node with ranks loses power in the midst of moves. It may come back."""
+    name = None
+    while not name and not job.ended.is_set():
+        busy = [name for name in job.occupied() if job.hosts[name].init]
+        name = rng.choice([name for name in busy if name in job.claims] or busy or [None])
+        time.sleep(rng.random() * 0.3)
+    how, host = rng.choice(["power", "power", "reboot", "agent", "exile", "coma"]), job.hosts[name]
+    if how in ("power", "reboot"):
+        switch_off(job, name, "crash")
+    else:
+        job.note("power-off", node=name, why="crash", how=how)
+    job.calm.set()
+    if how == "reboot":
+        time.sleep(rng.random() * 5)
+        switch_on(job, rng, name)
+    elif how == "agent":
+        send(host.having("agent"), signal.SIGKILL)
+    elif how != "power":  # it is back at about the node timeout, or well after
+        others = [other for other in job.hosts if other != name]
+        job.paused.add(name)
+        if how == "exile":
+            job.lab.drop("exile", between(job, [name], others), between(job, others, [name]))
+        else:
+            send(host.having("agent", "rank"), signal.SIGSTOP)
+        time.sleep(job.plan["node_timeout"] + rng.choice([-1, 0, 1, 2, 10]) + rng.random())
+        job.lab.drop("exile")
+        send(host.having("agent", "rank"), signal.SIGCONT)
+        job.paused.discard(name)
+    job.settle(threads)
+
+
+def rift(job, rng, threads):
+    """Two nodes cannot reach each other any more, while drains go on."""
+    here, there = ([name] for name in rng.sample((job.occupied() + job.nodes)[:max(2, len(job.occupied()))], 2))
+    with job.fault("rift", ways=[here, there]):
+        job.lab.drop("rift", *[between(job, here, there), between(job, there, here)][:rng.choice([1, 2])])
+        job.ended.wait(rng.random() * 20)
+        job.settle(threads)
+        job.stop()
+        job.ended.wait(150)
+
+
+def failure(job, rng, threads):
+    """The job is ended, or one of its ranks fails, in the midst of moves."""
+    how, rank = rng.choice(["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"]), rng.randrange(job.plan["ranks"])
+    job.note("failure", how=how, rank=rank)
+    if how == "stop":
+        job.command("stop", wants_json=False)
+    elif how.startswith("SIG"):
+        job.launcher.send_signal(getattr(signal, how))
+    else:
+        (ROOT / f"records/fail.{rank}").symlink_to(how)
+    if not job.ended.wait(150):
+        job.note_stuck(f"the job, after {how}")
+
+
+def unattended(job, rng, threads):
+    """The job ends without a launcher. Drains go on, and only later somebody attaches."""
+    job.launcher.event.update(ousted=True, killed=True)
+    with job.fault("launcher"):
+        job.launcher.kill()
+        time.sleep(rng.random() * 8)
+        job.stop()
+        time.sleep(rng.random() * 10)
+        job.start_launcher(["attach"])
+
+
+def spread(job, rng, threads):
+    """Waits in peace for crowded ranks to spread out."""
+    def crowded():
+        """Ranks that started on one node move together, and only if that was another node."""
+        places, size = job.places(), job.plan["per_node"]
+        counts = Counter(places.values())
+        groups = Counter((node, job.nodes[rank // size]) for rank, node in places.items())
+        room = size - min(counts[name] for name in job.nodes)
+        return sorted({node for (node, home), count in groups.items() if counts[node] > size and node != home and count <= room})
+    job.settle(threads)
+    job.wait_until(lambda: not crowded(), 100, 0.5)
+    job.note("spread", crowded=crowded(), places=job.places())
+    job.command("status")
+    job.command("history", last=True)
+
+
+def blackout(job, rng, threads):
+    """All nodes lose power at one instant."""
+    job.settle(threads)
+    for name in job.nodes:
+        send(job.hosts[name].having("agent", "rank"), signal.SIGSTOP)
+    job.paused.add("job")
+    job.last_places = job.places()
+    for name in job.nodes:
+        if job.hosts[name].init:
+            switch_off(job, name, "crash")
+
+
+def salvage(job):
+    """After a blackout: what each rank's last node has of the files that the rank had synced."""
+    for name in set(job.last_places.values()):
+        host = job.hosts[name]
+        host.boot(empty_disk=False)
+        for rank in (rank for rank, place in job.last_places.items() if place == name):
+            found = {}
+            for file in "restart", "grid":
+                with contextlib.suppress(OSError):
+                    data = host.path(job.lab.directory / f"out.{rank}" / file).read_bytes()
+                    found[file] = {"size": len(data), "zeros": bytes(64) in data,
+                                   "step": struct.unpack("q", data[:8])[0] if len(data) >= 8 else None}
+            job.note("salvage", rank=rank, node=name, files=found)
+        host.power_off()
