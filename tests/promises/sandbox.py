@@ -19,7 +19,7 @@ def judge(directory, forged=None):
     """`forged` names the forgeries that need no further try; None means all."""
     record = Record(directory)
     checker = Checker(record)
-    sound = checker.complete and not checker.broken
+    sound = checker.status is not None and not checker.broken
     return {"made": checker.made, "broken": checker.broken, "totals": checker.totals, "reasons": checker.reasons,
             "status": checker.status, "errors": [event["text"] for event in record.of("driver-error")],
             "forgeries": forge(record, forged) if sound and forged is not None else {}}
@@ -32,7 +32,7 @@ def main():
         for name, source in task["binds"].items():
             shell(f"mkdir {stage}/{name}; mount --bind {source} {stage}/{name}")
         shell(f"mount --move {stage} {ROOT}; mount -t tmpfs shm /dev/shm")
-    job = Job(task["plan"])
+    job = Job(task["plan"], task["cgroup_prefix"])
     try:
         job.run()
     except Exception:

@@ -3,7 +3,8 @@
 from .commands import Commands
 from .outcome import Outcome
 from .ranks import Ranks
+from .site import Site
 
 
-class Checker(Outcome, Ranks, Commands):
+class Checker(Outcome, Ranks, Commands, Site):
     """Runs every method whose name begins with check_."""

@@ -95,11 +95,16 @@ class Checks:
         """Faults, absent nodes and other orders in that time, or just before."""
         found = [event for event in self.record.of("fault")
                  if event["time"] < end and event.get("end", NEVER) + 12 > start]
-        found += [event for event in self.record.of("second network stays down") if event["time"] < end]
+        found += [event for event in self.record.of("second network stays down", "narrows stay") if event["time"] < end]
         found += [event for event in self.record.of("power-off", "power-on", "sigterm") if start - 1 < event["time"] < end]
         found += [event for event in self.record.commands("drain", "move", "cancel", "undrain") if event is not but
                   and event["time"] < end and event["end"] + 20 * (event.get("killed") or "--no-wait" in event["words"]) > start]
         return found + [event for event in self.history if is_spread(event) and start < event["time"] < end + 10]
+
+    def longest_silence(self, rank, start, end):
+        """Between that rank's heartbeats."""
+        times = [start, *(time for beat in self.record.beats[rank] if start < (time := int(beat[1]) / 1e9) < end), end]
+        return max(later - earlier for earlier, later in zip(times, times[1:]))
 
     def reopened(self, node, time):
         """When the driver first did what may open that node, after `time`."""
@@ -128,7 +133,7 @@ class Checks:
                        "moves that spread out": sum(is_spread(move) for move in moves),
                        "moves whose twin predicted half the state": sum(m["predicted_bytes"] > self.plan["load"]["mb"] << 19 for m in moves)})
         totals.update(f"moves by {move['method']}" for move in moves)
-        totals.update(f"faults: {event['what']}" for event in record.of("fault"))
+        totals.update(f"faults: {event['what']}" for event in record.of("fault", "outage"))
         for move in self.history:
             if move.get("outcome") in ("aborted", "refused"):
                 totals[f"attempts {move['outcome']}"] += 1

@@ -47,7 +47,7 @@ class Commands(Checks):
                 if move["outcome"] in ("aborted", "refused"):
                     self.hold(15, move["reason"] and move["phase"], f"{what} gives no reason")
             for move in (answer or {}).get("moves", []):
-                if move["reason"] and order["status"] and order["time"] > self.started and not self.record.of("rot") \
+                if move["reason"] and order["status"] and order["time"] > self.started and not self.record.of("rot") and not self.may_refuse(order, move) \
                         and "reaper" not in self.plan["actors"]:
                     self.hold(13, EXCUSES.search(move["reason"]), f"{what} failed for rank {move['rank']}: {move['reason']}")
             if order["status"] == 1:
@@ -67,12 +67,18 @@ class Commands(Checks):
             if option(order, "--timeout") and alone:
                 self.hold(19, order["end"] - order["time"] < float(option(order, "--timeout")) + 15, f"{what} took {order['end'] - order['time']:.0f} s")
             if alone and order.get("owned") and order["time"] > self.started and not option(order, "--to") \
-                    and float(option(order, "--timeout") or 60) >= 30 and self.had_room(order):
+                    and float(option(order, "--timeout") or 60) >= 30 and self.had_room(order) and not self.plan["memory_limit"]:
                 self.hold(13, order["status"] == 0, f"{what}: {order['errors'][:400]}")
             if alone and option(order, "--method"):
                 for move in committed:
                     self.hold(35, move["method"] in ("stop-and-copy", "pre-copy", "replay")[:1 + ["stop-and-copy", "pre-copy", "replay"].index(
                         option(order, "--method"))], f"{what} used {move['method']}")
+
+    def may_refuse(self, order, move):
+        """For a fault that lasts, or for a memory limit."""
+        return self.plan["memory_limit"] and "memory" in move["reason"] or any(
+            event["what"] in ("hang", "name server") and event["time"] < order["end"] and order["time"] < event["end"]
+            for event in self.record.of("fault"))
 
     def was_on(self, rank, node, time):
         """Then, for all that its heartbeats can tell."""
@@ -108,6 +114,19 @@ class Commands(Checks):
         if self.plan["scenario"] == "twins" and len(twins) > 2:
             self.hold(34, any(move["predicted_bytes"] > self.plan["load"]["mb"] << 19 for move in twins),
                       f"none of {len(twins)} twins predicted half of the state", len(twins))
+
+    def check_attempts(self):
+        for order in self.orders:
+            moves, alone = (order["answer"] or {}).get("moves", []), not self.disturbances(order["time"], order["end"], but=order)
+            for at, move in enumerate(moves):
+                if alone and any(earlier["rank"] == move["rank"] and earlier["outcome"] == "aborted" and earlier["method"] == "replay"
+                                 for earlier in moves[:at]):
+                    self.hold(37, move["method"] != "replay", f"{self.describe(order)} gave rank {move['rank']} a second twin")
+            freeze = max((move["freeze_seconds"] for move in moves if move["outcome"] == "committed"), default=0)
+            if alone and freeze > 3 and order["end"] < self.end:
+                for rank in set(self.record.ranks) - {move["rank"] for move in moves}:
+                    self.hold(9, self.longest_silence(rank, order["time"], order["end"]) < freeze - 0.5,
+                              f"{self.describe(order)} stopped rank {rank}, which did not move")
 
     def check_statuses(self):
         answered = [(order["end"], move) for order in self.orders for move in attempts(order) if move["outcome"] == "committed"]

@@ -21,7 +21,7 @@ class Outcome(Checks):
         if self.plan["finale"] == "unattended":
             self.hold(92, self.status == 0, f"attach exited with {self.status}: {words}")
         end = self.launcher.get("end", NEVER)
-        causes = [(12, len(self.orders)), (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend")])),
+        causes = [(12, len(self.orders)), (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang")])),
                   (49, len([e for e in record.of("fault") if e["what"] == "second network"])),
                   (86, len(record.of("launcher")) - 1),
                   (40, len([e for e in record.of("power-off") if e["why"] == "drained"])),
@@ -48,8 +48,9 @@ class Outcome(Checks):
         return "in the commit" * any(f" to {loss['node']}: " in line and "commit begins" in line for line in recent)
 
     def hold_failure(self, event, words):
-        wanted = {"exit": 42, "abort": 43, "kill": 137, "stop": 143, "SIGINT": 130, "SIGTERM": 143}[event["how"]]
-        self.hold(91 if wanted in (130, 143) else 90, self.status == wanted, f"exit {self.status} after {event['how']}: {words}")
+        wanted = {"exit": 42, "abort": 43, "kill": 137, "stop": 143, "SIGINT": 130, "SIGTERM": 143, "scancel": 143, "spawn": 125}[event["how"]]
+        promise = {"scancel": 47, "spawn": 63}.get(event["how"], 91 if wanted in (130, 143) else 90)
+        self.hold(promise, self.status == wanted, f"exit {self.status} after {event['how']}: {words}")
         for count in self.record.facts[event["rank"]]["Q"] if self.plan["wrapper"] != "tee" else []:
             printed = sum(line.startswith(f"@{event['rank']} ") for line in self.record.printed[-1]["stdout"])
             self.hold(85, printed == int(count), f"rank {event['rank']} wrote {count} lines before it failed, and {printed} came")

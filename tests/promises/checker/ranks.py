@@ -1,24 +1,16 @@
 """What the ranks have seen."""
 
 import re
-import struct
 from collections import Counter, defaultdict
 
+from recorder.actors.common import hash_of
 from recorder.job import input_bytes
 
-from .base import Checks, first_difference
+from .base import NEVER, Checks, first_difference, logged_at
 
-PROMISE_OF_VALUE = {"group": 2, "window": 61, "held": 83, "mpi-io": 64, "neighbour": 80, "flag": 75, "listing": 75,
+PROMISE_OF_VALUE = {"group": 2, "own-work": 2, "staged": 2, "mesh": 2, "window": 61, "held": 83, "mpi-io": 64, "neighbour": 80, "flag": 75, "listing": 75,
                     **dict.fromkeys(["system", "popen", "pclose", "worker", "worker-status", "sink", "sink-status"], 65)}
-
-
-def hash_of(data):
-    """As in load/common.c."""
-    h = len(data)
-    for word, in struct.iter_unpack("<Q", data + bytes(-len(data) % 8)):
-        h = (h ^ word) * 0x100000001b3 & 2**64 - 1
-        h ^= h >> 29
-    return h
+PROMISE_OF_CONSTANT = {"name": 79, "traits": 78}
 
 
 class Ranks(Checks):
@@ -48,9 +40,9 @@ class Ranks(Checks):
             for line in facts["F"]:
                 kind, bits = line.split()
                 sums[rank, kind].add(bits)
-                self.made[79 if kind == "name" else 60] += 1
+                self.made[PROMISE_OF_CONSTANT.get(kind, 60)] += 1
         for (rank, kind), seen in sums.items():
-            self.hold(79 if kind == "name" else 60, len(seen) == 1, f"rank {rank} saw {sorted(seen)[:3]}", 0)
+            self.hold(PROMISE_OF_CONSTANT.get(kind, 60), len(seen) == 1, f"rank {rank} saw {sorted(seen)[:3]}", 0)
 
     def check_tickets(self):
         tickets, ends = defaultdict(list), {}
@@ -129,6 +121,32 @@ class Ranks(Checks):
             if sent and self.complete:
                 self.hold(88, due <= int(facts["G"][-1]) <= len(sent), f"rank {rank} got {facts['G'][-1]} of {len(sent)} signals", len(sent))
 
+    def check_numbered_signals(self):
+        for event in self.record.of("numbered signals") if self.complete else []:
+            arrived = Counter(map(int, self.record.facts[event["rank"]]["J"]))
+            until = min(self.left_at(event), self.end)
+            for number, time in event["sent"]:
+                self.hold(70, arrived[number] == 1 or not arrived[number] and time > until,
+                          f"signal {number}, sent to rank {event['rank']} on {event['node']} {self.at(time)}, came {arrived[number]} times")
+
+    def left_at(self, event):
+        """When the commit began that took the rank from that pid. A later signal is not due."""
+        began = NEVER
+        for line in self.record.logs.get(f"{event['node']}.log", []):
+            if f" rank {event['rank']} to " in line and "commit begins" in line:
+                began = logged_at(line)
+            if f" rank {event['rank']} to " in line and ": committed" in line and logged_at(line) > event["asked"] - 1:
+                return began
+        return NEVER
+
+    def check_usage(self):
+        for rank, facts in enumerate(self.record.facts):
+            columns = zip(*(map(int, line.split()) for line in facts["U"]))
+            falls = [name for name, column in zip(("CPU clock", "user time", "count of faults"), columns) if list(column) != sorted(column)]
+            self.hold(71, not falls, f"rank {rank}'s {falls} went back", len(facts["U"]))
+        pids = [pid for facts in self.record.facts for pid in facts["C"]]
+        self.hold(73, len(set(pids)) == len(pids), f"the ranks' children had the pids {pids}", len(pids))
+
     def check_suspensions(self):
         faults = self.record.of("fault")
         for event in faults:
@@ -147,3 +165,8 @@ class Ranks(Checks):
             restart, grid = event["files"].get("restart", {}), event["files"].get("grid", {})
             self.hold(77, not confirmed or (restart.get("step") or 0) >= int(confirmed[-1]) and grid.get("size") == 100000 and not grid["zeros"],
                       f"rank {event['rank']} had synced its grid and step {confirmed[-1:]}, but {event['node']} has {event['files']}")
+        for event in self.record.of("all disks"):
+            for rank, facts in enumerate(self.record.facts):
+                for name, oldest in [("grid", 0), ("restart.new", int(facts["D"][-1]))] if facts["D"] else []:
+                    good = {digest for file, step, digest in map(str.split, facts["B"]) if file == name and int(step) >= oldest}
+                    self.hold(77, good & set(event["hashes"]), f"no disk has rank {rank}'s synced {name} of step {oldest}, under any name")

@@ -18,6 +18,7 @@ void start_children(void) {
     }
     _exit(7);
   }
+  note("C %d\n", worker);
   close(down[0]), close(up[1]);
   to_worker = down[1], from_worker = up[0];
   sink = popen(path("trap '' USR2; gzip -1 | gzip -d | cat > piped.%d", rank), "we");

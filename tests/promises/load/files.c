@@ -27,6 +27,10 @@ static void write_file(const char* name, int flags, size_t length, int sync) {
   data[0] = step;
   int file = SYS(open(name, O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0644));
   SYS(write(file, data, length));
+  if (sync && !(flags & O_APPEND)) {
+    note("B %s %ld %" PRIx64 "\n", strrchr(name, '/') + 1, step, hash(data, length));
+    fflush(record);
+  }
   if (sync) SYS(fsync(file));
   SYS(close(file));
   free(data);
@@ -98,6 +102,39 @@ void files(void) {
   SYS(fstat(table, &by_descriptor));
   note("F name %lx.%lx\nF name %lx.%lx\n", by_name.st_dev, by_name.st_ino, by_descriptor.st_dev,
        by_descriptor.st_ino);
+}
+
+// A closed file with a hole, a mode, an attribute and an old time.
+void file_traits(void) {
+  enum { size = 1 << 22 };
+  const char* name = path("traits.%d", rank);
+  if (step == 0) {
+    int file = SYS(open(name, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    SYS(pwrite(file, &digest, 8, size));
+    SYS(fchmod(file, 0641));
+    fsetxattr(file, "user.origin", "load", 4, 0);  // not every file system has them
+    SYS(futimens(file, (struct timespec[]){{1000000000, 0}, {1100000000, 0}}));
+    close(file);
+  }
+  struct stat found;
+  char origin[8] = "";
+  SYS(stat(name, &found));
+  getxattr(name, "user.origin", origin, 7);
+  note("F traits %o.%d.%ld.%ld.%d.%s\n", found.st_mode, found.st_uid, found.st_mtime, found.st_size,
+       found.st_blocks < size / 1024, origin);
+}
+
+// Input on a file server, which stays open and mapped, and is not needed again.
+void project(void) {
+  if (step > 0) return;
+  int file = SYS(open("/media/project/mesh", O_RDONLY | O_CLOEXEC));
+  value("mesh", hash(mmap(NULL, 65536, PROT_READ, MAP_PRIVATE, file, 0), 65536));
+}
+
+// The job's script has staged input in its TMPDIR, and collects the results from there.
+void job_tmpdir(void) {
+  value("staged", hash_of_file(path("%s/staged", getenv("TMPDIR"))));
+  write_file(path("%s/result.%d", getenv("TMPDIR"), rank), O_APPEND, 8, 0);
 }
 
 // Ranks that started on one node pass data through its disk.

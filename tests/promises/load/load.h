@@ -9,9 +9,14 @@
 //   F KIND BITS                       a floating-point sum; one kind always has the same terms
 //   T COUNTER VALUE                   a ticket was drawn
 //   E COUNTER VALUE                   a counter's last value
+//   B NAME STEP HASH                  this version of a file is about to be synced
 //   D STEP                            this step's restart file is synced, renamed and closed
 //   I OFFSET LENGTH HASH              a piece of standard input
 //   G COUNT                           the signals that have arrived so far
+//   J NUMBER                          a numbered signal has arrived
+//   C PID                             the pid of a child
+//   M KIBIBYTES                       the most memory that it has had on this node
+//   U CLOCK USER FAULTS               its CPU time and usage so far
 //   X WHAT                            a call has failed
 //   Q LINES                           it fails on request, after so many lines of standard output
 //   Z STEPS                           the end
@@ -32,9 +37,11 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -44,6 +51,7 @@ enum { max_ranks = 64 };
 extern struct options {
   long seed, steps;  // without steps, it runs until there is a file RECORDS/stop
   long mb, dirty;    // the state, and the percentage of it that each step rewrites
+  long peak;         // MiB that some steps need besides
   long traffic;      // messages for each neighbour and step, on average
   long big;          // the longest message
   long pace;         // microseconds of sleep in each step
@@ -95,3 +103,12 @@ void collectives(void), compute(void);
 void open_windows(void), one_sided(void), close_windows(void);
 void files(void), sharing(void), parallel_io(void), locks(void);
 void start_children(void), children(void), end_children(void);
+void flood(void), buffered_sends(void);
+void peak(void), keep_secret(void), note_usage(void);
+void file_traits(void), project(void), job_tmpdir(void);
+
+// For the main programs. run_step gives 0 after the last step.
+void set_option(const char* word);
+void begin_run(void), end_run(void);
+int run_step(void);
+void note_own_work(int64_t result);

@@ -22,3 +22,33 @@ void compute(void) {
   digest = mix(digest, hash(heap[slot].bytes, kept));
   fill(heap[slot].bytes, heap[slot].length = length, digest);
 }
+
+// Every fourth step needs more memory for a moment.
+void peak(void) {
+  if (step % 4) return;
+  size_t length = options.peak << 20;
+  char* bytes = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memset(bytes, 1, length);
+  MPI(Barrier(MPI_COMM_WORLD));
+  munmap(bytes, length);
+}
+
+// Puts a word into each page of a buffer that is in no message, so that a spy can look for it.
+void keep_secret(void) {
+  enum { length = 1 << 20 };
+  static char* volatile bytes;
+  fill(bytes = malloc(length), length, rank);
+  for (int at = 0; at < length; at += 4096) sprintf(bytes + at, "secret %ld.", options.seed);
+}
+
+void note_usage(void) {
+  struct rusage usage;
+  getrusage(RUSAGE_SELF, &usage);
+  long kibibytes = 0;
+  FILE* status = with("floods") ? fopen("/proc/self/status", "re") : NULL;
+  for (char line[256]; status && fgets(line, sizeof line, status);)
+    sscanf(line, "VmHWM: %ld", &kibibytes);
+  if (status) fclose(status), note("M %ld\n", kibibytes);
+  note("U %ld %ld %ld\n", nanoseconds(CLOCK_PROCESS_CPUTIME_ID),
+       usage.ru_utime.tv_sec * 1000000 + usage.ru_utime.tv_usec, usage.ru_minflt);
+}

@@ -1,5 +1,6 @@
 """Builds the recorded programs for each MPI."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -18,5 +19,17 @@ def build(mpi, directory):
         prefix = OtherMpi(None, mpi).prefix
         compiler = ["cc", f"-I{prefix}/include"]
         libraries = [f"-L{prefix}/lib", f"-Wl,-rpath,{ROOT}/mpis/{mpi}/lib", "-lmpi"]
-    subprocess.run([*compiler, "-O2", "-Wall", "-D_GNU_SOURCE", "-pthread", *sorted(HERE.glob("load/*.c")),
-                    *libraries, "-o", directory / mpi / NAME], check=True)
+    compiler += ["-O2", "-Wall", "-D_GNU_SOURCE", "-pthread", *sorted(HERE.glob("load/*.c"))]
+    subprocess.run([*compiler, *libraries, "-o", directory / mpi / NAME], check=True)
+    if mpi == "openmpi4":  # the one that Debian's mpi4py and mpi_f08 are built for
+        library = directory / mpi / "libload.so"
+        subprocess.run([*compiler, "-shared", "-fPIC", "-Wl,-Bsymbolic", "-o", library], check=True)
+        subprocess.run(["mpif90.openmpi", "-O2", HERE / "load/main.f90", f"-L{library.parent}", "-lload",
+                        "-Wl,-rpath,$ORIGIN", "-o", library.with_name(NAME + "-fortran")], check=True)
+        shutil.copy(HERE / "load/main.py", library.parent)
+
+
+def command(mpi, language):
+    directory = ROOT / "programs" / mpi
+    return {"c": [directory / NAME], "fortran": [directory / f"{NAME}-fortran"],
+            "python": ["/usr/bin/python3", directory / "main.py"]}[language]

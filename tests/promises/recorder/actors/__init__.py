@@ -3,3 +3,5 @@
 from .faults import *
 from .finales import *
 from .operators import *
+from .outages import *
+from .strangers import *

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import struct
 import time
 
 from ..lab import ROOT, shell
@@ -101,3 +102,12 @@ def await_log_line(job, pattern, seconds):
                 if match := re.search(pattern, log.read()):
                     return name, match
     return None, None
+
+
+def hash_of(data):
+    """As in load/common.c."""
+    h = len(data)
+    for word, in struct.iter_unpack("<Q", data + bytes(-len(data) % 8)):
+        h = (h ^ word) * 0x100000001b3 & 2**64 - 1
+        h ^= h >> 29
+    return h

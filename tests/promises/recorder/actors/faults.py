@@ -103,7 +103,13 @@ def second_network(job, rng):
 
 def rot(job, rng):
     """The disk of a node fails, which the program itself does not use. The node is drained, and gets a new one."""
-    with job.claim(rng, 1, job.occupied() if rng.random() < 0.7 else job.nodes) as names:
+    among = job.occupied() if rng.random() < 0.7 else job.nodes
+    if job.plan["after_drains"]:  # the disk is that of the source or the destination, just afterwards
+        source = rng.choice(job.occupied())
+        moves = (job.command("drain", source)["answer"] or {}).get("moves", [])
+        among = [source, *(move["to"] for move in moves if move["outcome"] == "committed")]
+        job.command("undrain", source)
+    with job.claim(rng, 1, among) as names:
         if not names:
             return
         name, how = names[0], rng.choice(["dead", "read-only", "hung", "full"])

@@ -6,8 +6,8 @@ import struct
 import time
 from collections import Counter
 
-from ..lab import ROOT, send
-from .common import between, switch_off, switch_on
+from ..lab import DISK, ROOT, send
+from .common import await_log_line, between, hash_of, order_options, switch_off, switch_on
 
 
 def crash(job, rng, threads):
@@ -55,10 +55,15 @@ def rift(job, rng, threads):
 
 def failure(job, rng, threads):
     """The job is ended, or one of its ranks fails, in the midst of moves."""
-    how, rank = rng.choice(["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"]), rng.randrange(job.plan["ranks"])
+    how, rank = rng.choice(job.plan["failures"]), rng.randrange(job.plan["ranks"])
     job.note("failure", how=how, rank=rank)
     if how == "stop":
         job.command("stop", wants_json=False)
+    elif how == "scancel":
+        job.calm.set()
+        for name in job.nodes:
+            job.note("sigterm", node=name)
+        send([pid for name in job.nodes for pid in job.hosts[name].having("agent")], signal.SIGTERM)
     elif how.startswith("SIG"):
         job.launcher.send_signal(getattr(signal, how))
     else:
@@ -94,23 +99,49 @@ def spread(job, rng, threads):
     job.command("history", last=True)
 
 
-def blackout(job, rng, threads):
-    """All nodes lose power at one instant."""
-    job.settle(threads)
+def _cut_all_power(job):
+    job.paused.add("job")
     for name in job.nodes:
         send(job.hosts[name].having("agent", "rank"), signal.SIGSTOP)
-    job.paused.add("job")
-    job.last_places = job.places()
+    places = job.places()
     for name in job.nodes:
         if job.hosts[name].init:
             switch_off(job, name, "crash")
+    return places
+
+
+def blackout(job, rng, threads):
+    """All nodes lose power at one instant."""
+    job.settle(threads)
+    job.last_places, job.given_up = _cut_all_power(job), []
+
+
+def aftershock(job, rng, threads):
+    """All nodes lose power as soon as a drain has succeeded, or in its midst."""
+    job.settle(threads)
+    words = ["drain", rng.choice(job.occupied()), *order_options(job, rng)]
+    if rng.random() < 0.5:
+        job.aside(job.command, *words)
+        job.calm.clear()
+        await_log_line(job, rng.choice(["the state is sent", "commit begins", "committed"]), 10)
+        time.sleep(rng.random() ** 3 * 0.2)
+        job.last_places, job.given_up = {}, []
+        _cut_all_power(job)
+        return
+    order = job.command(*words)
+    moves = (order["answer"] or {}).get("moves", [])
+    job.last_places = _cut_all_power(job) | {move["rank"]: move["to"] for move in moves if move["outcome"] == "committed"}
+    job.given_up = words[1:2] * (order["status"] == 0)
 
 
 def salvage(job):
-    """After a blackout: what each rank's last node has of the files that the rank had synced."""
-    for name in set(job.last_places.values()):
+    """After all power was lost: what the disks have of the files that the ranks had synced."""
+    hashes = set()
+    for name in set(job.nodes) - set(job.given_up):
         host = job.hosts[name]
         host.boot(empty_disk=False)
+        hashes.update(f"{hash_of(path.read_bytes()):x}" for path in host.path(DISK).rglob("*")
+                      if not path.is_symlink() and path.is_file() and path.stat().st_size < 250000)
         for rank in (rank for rank, place in job.last_places.items() if place == name):
             found = {}
             for file in "restart", "grid":
@@ -120,3 +151,4 @@ def salvage(job):
                                    "step": struct.unpack("q", data[:8])[0] if len(data) >= 8 else None}
             job.note("salvage", rank=rank, node=name, files=found)
         host.power_off()
+    job.note("all disks", hashes=sorted(hashes))

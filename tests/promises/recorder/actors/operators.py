@@ -1,9 +1,10 @@
 """People and programs that give orders."""
 
+import re
 import signal
 import time
 
-from ..lab import ROOT, send
+from ..lab import ROOT, proc, queue_signal, send
 from .common import attach, duration, list_disk, node_state, order_options, restart, switch_off
 
 
@@ -142,8 +143,24 @@ def signaller(job, rng):
         return
     before = min(counts())
     event = job.note("signal")
-    job.launcher.send_signal(signal.SIGUSR2)
+    job.launcher.send_signal(rng.choice([signal.SIGUSR1, signal.SIGUSR2]))
     event["seen"] = job.wait_until(lambda: min(counts()) > before, 100, 0.5)  # else two could merge
+
+
+def messenger(job, rng):
+    """Sends numbered real-time signals to the pid that the status gives for a rank."""
+    status = job.command("status")
+    ranks = (status["answer"] or {}).get("ranks", [])
+    moving = {move.get("rank") for move in (status["answer"] or {}).get("moves", [])}
+    if not ranks:
+        return
+    rank = rng.choice([rank for rank in ranks if rank["rank"] in moving] or ranks)
+    for pid in job.hosts[rank["node"]].having("rank"):
+        if re.search(rf"NSpid:\t\d+\t{rank['pid']}\t", proc(pid, "status")):
+            event = job.note("numbered signals", rank=rank["rank"], node=rank["node"], asked=status["time"], sent=[])
+            while len(event["sent"]) < 100 and queue_signal(pid, signal.SIGRTMIN + 3, number := next(job.signal_numbers)):
+                event["sent"].append([number, time.time()])
+                time.sleep(0.01)
 
 
 def suspender(job, rng):

@@ -1,44 +1,8 @@
-"""Shows that the checker can fail: each forgery of a sound record must break its promise.
+"""Forgeries of messages, results, orders and files."""
 
-A forgery that the record has no material for raises LookupError or StopIteration.
-"""
-
-import copy
-
-from . import Checker
-from .base import attempts, named_nodes, option
-
-FORGERIES = []
-
-
-def breaks(promise):
-    return lambda function: FORGERIES.append((promise, function))
-
-
-def _replace_word(lines, at, index, word):
-    words = lines[at].split(" ")
-    words[index] = word
-    lines[at] = " ".join(words)
-
-
-def _value(record, name):
-    values = record.facts[1]["V"]
-    _replace_word(values, next(at for at, line in enumerate(values) if line.startswith(name + " ")), 2, "bad")
-
-
-def _ticket(record, kind):
-    tickets = record.facts[0]["T"]
-    tickets.append(next(line for line in tickets if line.startswith(kind)))
-
-
-def _commit(record):
-    return next((order, move) for order in record.commands("drain", "move") for move in attempts(order)
-                if move["outcome"] == "committed" and not order.get("killed") and order["end"] < record.time_of("stop") - 6)
-
-
-def _own_lines(record, stream="stdout"):
-    lines = record.printed[-1][stream]
-    return lines, [at for at, line in enumerate(lines) if line.startswith("@1 ")]
+from .. import Checker
+from ..base import attempts, named_nodes, option
+from .common import breaks, first_commit, own_lines, repeat_ticket, replace_word, spoil_value
 
 
 @breaks(1)
@@ -65,13 +29,13 @@ def messages_swapped(record):
 
 @breaks(1)
 def message_changed(record):
-    _replace_word(record.facts[0]["R"], 9, 4, "bad")
+    replace_word(record.facts[0]["R"], 9, 4, "bad")
 
 
 @breaks(2)
 def digest_changed(record):
-    lines, own = _own_lines(record)
-    _replace_word(lines, own[1], 3, "0" * 16)
+    lines, own = own_lines(record)
+    replace_word(lines, own[1], 3, "0" * 16)
 
 
 @breaks(3)
@@ -81,7 +45,7 @@ def two_incarnations(record):
 
 @breaks(3)
 def epoch_in_two_places(record):
-    order, move = _commit(record)
+    order, move = first_commit(record)
     order["answer"]["moves"].append({**move, "to": move["from"]})
 
 
@@ -110,7 +74,7 @@ def job_ended(record):
 
 @breaks(16)
 def dry_run_moved(record):
-    _commit(record)[0]["words"].append("--dry-run")
+    first_commit(record)[0]["words"].append("--dry-run")
 
 
 @breaks(17)
@@ -122,7 +86,7 @@ def wrong_destination(record):
 
 @breaks(24)
 def status_contradicts_answer(record):
-    order, _ = _commit(record)
+    order, _ = first_commit(record)
     order["answer"]["ok"] = not order["answer"]["ok"]
 
 
@@ -153,22 +117,22 @@ def stayed_crowded(record):
 
 @breaks(60)
 def sum_changed(record):
-    _replace_word(record.facts[0]["F"], 0, 1, "bad")
+    replace_word(record.facts[0]["F"], 0, 1, "bad")
 
 
 @breaks(61)
 def window_changed(record):
-    _value(record, "window")
+    spoil_value(record, "window")
 
 
 @breaks(62)
 def increment_lost(record):
-    _ticket(record, "window")
+    repeat_ticket(record, "window")
 
 
 @breaks(65)
 def child_forgot(record):
-    _value(record, "worker")
+    spoil_value(record, "worker")
 
 
 @breaks(66)
@@ -178,12 +142,12 @@ def clock_jumped(record):
 
 @breaks(74)
 def file_changed(record):
-    _value(record, "journal")
+    spoil_value(record, "journal")
 
 
 @breaks(75)
 def file_came_back(record):
-    _value(record, "flag")
+    spoil_value(record, "flag")
 
 
 @breaks(76)
@@ -198,34 +162,34 @@ def inode_changed(record):
 
 @breaks(80)
 def neighbours_parted(record):
-    _value(record, "neighbour")
+    spoil_value(record, "neighbour")
 
 
 @breaks(83)
 def lock_was_free(record):
-    _value(record, "held")
+    spoil_value(record, "held")
 
 
 @breaks(84)
 def two_in_the_section(record):
-    _ticket(record, "lock")
+    repeat_ticket(record, "lock")
 
 
 @breaks(85)
 def line_lost(record):
-    lines, own = _own_lines(record)
+    lines, own = own_lines(record)
     del lines[own[1:-1][0]]
 
 
 @breaks(85)
 def last_line_lost(record):
-    lines, own = _own_lines(record)
+    lines, own = own_lines(record)
     del lines[own[1:][-1]]
 
 
 @breaks(85)
 def error_line_twice(record):
-    lines, own = _own_lines(record, "stderr")
+    lines, own = own_lines(record, "stderr")
     lines.insert(own[-1], lines[own[-1]])
 
 
@@ -233,7 +197,7 @@ def error_line_twice(record):
 def attach_skipped(record):
     if len(record.printed) < 2:
         raise LookupError
-    lines, own = _own_lines(record)
+    lines, own = own_lines(record)
     gone = lines[own[1:-1][0]].split()[1]
     for printed in record.printed:
         printed["stdout"][:] = [line for line in printed["stdout"] if not line.startswith("@1 ") or line.split()[1] == "end"
@@ -242,7 +206,7 @@ def attach_skipped(record):
 
 @breaks(87)
 def input_had_a_hole(record):
-    _replace_word(record.facts[0]["I"], 3, 0, "1")
+    replace_word(record.facts[0]["I"], 3, 0, "1")
 
 
 @breaks(88)
@@ -254,26 +218,8 @@ def signal_twice(record):
 
 @breaks(95)
 def history_forgot(record):
-    _, move = _commit(record)
+    _, move = first_commit(record)
     if any(event["why"] != "drained" for event in record.of("power-off")):
         raise LookupError
     answer = record.commands("history")[-1]["answer"]
     answer["moves"] = [found for found in answer["moves"] if found["rank"] != move["rank"]]
-
-
-def forge(record, done):
-    """Tries the forgeries that are not in `done`. Gives for each whether it was caught."""
-    caught = {}
-    for promise, forgery in FORGERIES:
-        if forgery.__name__ in done:
-            continue
-        forged = copy.copy(record)
-        forged.events, forged.beats = copy.deepcopy(record.events), [[list(beat) for beat in beats] for beats in record.beats]
-        forged.facts = [type(facts)(list, {kind: list(lines) for kind, lines in facts.items()}) for facts in record.facts]
-        forged.printed = [{stream: list(lines) for stream, lines in printed.items()} for printed in record.printed]
-        try:
-            forgery(forged)
-        except (LookupError, StopIteration):
-            continue
-        caught[forgery.__name__] = promise in Checker(forged).broken
-    return caught

@@ -1,0 +1,29 @@
+"""Shows that the checker can fail: each forgery of a sound record must break its promise.
+
+A forgery that the record has no material for raises LookupError or StopIteration.
+"""
+
+import copy
+
+from .. import Checker
+from . import moves, site  # they fill FORGERIES
+from .common import FORGERIES
+
+
+def forge(record, done):
+    """Tries the forgeries that are not in `done`. Gives for each whether it was caught."""
+    caught = {}
+    for promise, forgery in FORGERIES:
+        if forgery.__name__ in done or forgery.needs_exit_0 and record.of("launcher")[-1].get("status"):
+            continue
+        forged = copy.copy(record)
+        forged.events, forged.beats = copy.deepcopy(record.events), [[list(beat) for beat in beats] for beats in record.beats]
+        forged.facts = [type(facts)(list, {kind: list(lines) for kind, lines in facts.items()}) for facts in record.facts]
+        forged.printed = [{stream: list(lines) for stream, lines in printed.items()} for printed in record.printed]
+        forged.packed = list(record.packed)
+        try:
+            forgery(forged)
+        except (LookupError, StopIteration):
+            continue
+        caught[forgery.__name__] = promise in Checker(forged).broken
+    return caught

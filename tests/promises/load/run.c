@@ -1,0 +1,165 @@
+// Signals, the standard streams, and the run.
+#include "load.h"
+
+// ---- Signals
+
+enum { most_numbers = 1 << 16 };
+static atomic_long signals, arrived;
+static atomic_int numbers[most_numbers];
+
+static void take_signal(int kind, siginfo_t* info, void* unused) {
+  if (kind == SIGRTMIN + 3)
+    numbers[arrived++ % most_numbers] = info->si_value.sival_int;
+  else
+    signals++;
+}
+
+static void catch_signals(void) {
+  struct sigaction action = {.sa_sigaction = take_signal, .sa_flags = SA_RESTART | SA_SIGINFO};
+  sigaction(SIGUSR1, &action, NULL), sigaction(SIGUSR2, &action, NULL);
+  sigaction(SIGRTMIN + 3, &action, NULL);
+}
+
+static void note_signals(void) {
+  static long counted, listed;
+  if (signals != counted) note("G %ld\n", counted = signals);
+  for (int number; (number = atomic_exchange(&numbers[listed % most_numbers], 0)); listed++)
+    note("J %d\n", number);
+}
+
+// ---- Standard streams
+
+static void input(void) {
+  static long offset;
+  char block[2048];
+  size_t got = fread(block, 1, 1 + dice(27, 0, 0) % sizeof block, stdin);
+  note("I %ld %zu %" PRIx64 "\n", offset, got, hash(block, got));
+  offset += got;
+}
+
+static long lines[2];
+
+static void output(void) {
+  int loud = with("loud");
+  for (int i = loud ? dice(28, rank, 0) % 12 : 0; i >= 0; i--) {
+    int to_error = dice(29, rank, i) % 5 == 0;
+    int width = dice(30, rank, i) % (loud && dice(31, rank, i) % 30 == 0 ? 20000 : 60);
+    static char line[21000];
+    int length = sprintf(line, "@%d %ld %ld %016" PRIx64 " %0*d.\n", rank, lines[to_error]++, step,
+                         digest, width, 0);
+    fwrite(line, 1, length, to_error ? stderr : stdout);
+  }
+  fflush(stdout);
+}
+
+// ---- The run
+
+static void fail_if_asked(void) {
+  char how = 0;
+  if (readlink(path("%s/fail.%d", options.records, rank), &how, 1) < 0) return;
+  note("Q %ld\n", lines[0]);
+  fflush(record);
+  if (how == 'a') MPI_Abort(MPI_COMM_WORLD, 43);
+  MPI_Comm other;
+  if (how == 's') MPI_Comm_spawn("true", NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, NULL);
+  if (how == 'k') raise(SIGKILL);
+  _exit(42);
+}
+
+void set_option(const char* word) {
+  sscanf(word, "seed=%ld", &options.seed), sscanf(word, "steps=%ld", &options.steps);
+  sscanf(word, "mb=%ld", &options.mb), sscanf(word, "dirty=%ld", &options.dirty);
+  sscanf(word, "traffic=%ld", &options.traffic), sscanf(word, "big=%ld", &options.big);
+  sscanf(word, "pace=%ld", &options.pace), sscanf(word, "linger=%ld", &options.linger);
+  sscanf(word, "group=%ld", &options.group), sscanf(word, "peak=%ld", &options.peak);
+  if (!strncmp(word, "records=", 8)) options.records = strdup(word + 8);
+  if (!strncmp(word, "with=", 5)) options.with = strdup(word + 5);
+}
+
+static int is_over(void) {
+  int over = rank == 0 && (options.steps ? step + 1 >= options.steps
+                                         : !access(path("%s/stop", options.records), F_OK));
+  MPI(Bcast(&over, 1, MPI_INT, 0, MPI_COMM_WORLD));
+  return over;
+}
+
+static struct lane lanes[2] = {{.id = 0}, {.id = 1}};
+
+void begin_run(void) {
+  catch_signals();
+  int begun, level = with("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED;
+  MPI_Initialized(&begun);
+  if (!begun) MPI_Init_thread(NULL, NULL, level, &level);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  record = fopen(path("%s/log.%d", options.records, rank), "ae");
+  if (!record || ranks > max_ranks) exit(3);
+  if (with("children")) start_children();
+  if (with("secret")) keep_secret();
+  pthread_t heart;
+  pthread_create(&heart, NULL, beat, NULL);
+  for (int i = 0; i < 2; i++) MPI(Comm_dup(MPI_COMM_WORLD, &lanes[i].comm));
+  if (with("windows")) open_windows();
+  digest = mix(options.seed, rank);
+  note_usage();
+}
+
+static void exchange_messages(void) {
+  pthread_t second;
+  if (with("threads")) pthread_create(&second, NULL, exchange, &lanes[1]);
+  exchange(&lanes[0]);
+  if (with("threads")) pthread_join(second, NULL);
+  digest = mix(digest, mix(lanes[0].digest, lanes[1].digest));
+  if (with("floods")) flood();
+  if (with("buffered")) buffered_sends();
+}
+
+static void use_files(void) {
+  if (with("files")) files();
+  if (with("traits")) file_traits();
+  if (with("project")) project();
+  if (with("staged")) job_tmpdir();
+  if (with("sharing")) sharing();
+  if (with("mpi-io") && step % 4 == 1) parallel_io();
+  if (with("locks")) locks();
+}
+
+int run_step(void) {
+  exchange_messages();
+  compute();
+  if (options.peak) peak();
+  if (step % 4 == 0) collectives();
+  if (with("windows")) one_sided();
+  use_files();
+  if (with("children")) children();
+  if (with("input") && rank == 0) input();
+  output();
+  note_signals();
+  note_usage();
+  fflush(record);
+  if (with("failing")) fail_if_asked();
+  if (options.pace) usleep(dice(32, rank, 0) % (2 * options.pace));
+  return (step % 4 != 3 || !is_over()) && ++step;
+}
+
+void note_own_work(int64_t result) {
+  value("own-work", result);
+  digest = mix(digest, result);
+}
+
+void end_run(void) {
+  long steps = step + 1;
+  MPI(Barrier(MPI_COMM_WORLD));
+  if (with("windows")) close_windows();
+  if (with("children")) end_children();
+  step = -1;
+  collectives();  // only ends the one that is pending
+  MPI(Finalize());
+  usleep(rank * options.linger * 1000);
+  printf("@%d end %016" PRIx64, rank, digest);
+  puts(".");
+  note_signals();
+  note("G %ld\nZ %ld\n", signals, steps);
+  fflush(record);
+}

@@ -1,0 +1,97 @@
+"""Another user of a node, and somebody who looks for secrets. Each writes down what it has got."""
+
+import contextlib
+import json
+import re
+import socket
+import stat
+import subprocess
+import time
+
+from ..lab import FERRY, PORT, ROOT, proc
+from .common import node_state
+
+STRANGER = 54321
+
+
+def _as_stranger(host, script):
+    process = host.spawn("timeout", 40, "bash", "-c", f"export HOME=/run/stranger FERRY_HOME=/run/stranger TMPDIR=/run/stranger; {script}",
+                         uid=STRANGER, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, errors="replace")
+    output = process.communicate()[0]
+    return process.returncode, output
+
+
+def _contact(job):
+    return next(job.hosts["head"].path(job.lab.environment["FERRY_HOME"]).glob("jobs/*.json"))
+
+
+def _give_wrong_keys(job, host):
+    """The stranger knows all about the job but its key."""
+    contact, home = _contact(job), host.path("/run/stranger")
+    (home / "jobs").mkdir(parents=True, exist_ok=True)
+    (home / "jobs" / contact.name).write_text(json.dumps({**json.loads(contact.read_text()), "key": "5a" * 32}))
+    (home / "key").write_text("5a" * 32)
+    subprocess.run(f"chown -R {STRANGER} {home}; chmod -R go= {home}", shell=True, check=True)
+
+
+def stranger(job, rng):
+    """Gives orders with a wrong key, sends rubbish, and tries to read the job or to drain its node."""
+    with job.claim(rng, 1, job.occupied()) as names:
+        if not names:
+            return
+        host, other = job.hosts[names[0]], rng.choice(job.nodes)
+        _give_wrong_keys(job, host)
+        order = rng.choice(["status", "history", "stop", f"drain {host.name}", f"move 0 --to {other}", "attach",
+                            f"run --launcher none --key /run/stranger/key --host {other} true"])
+        status, output = _as_stranger(host, f"{FERRY} {order}")
+        job.note("intrusion", without="key", what=order, got=output[:200] if status == 0 else None)
+        _as_stranger(host, f"for n in 1 5 64 4000 100000; do head -c $n /dev/urandom >/dev/tcp/{other}/{PORT}; done")
+
+        _as_stranger(host, f"{FERRY} drain --here --no-wait")
+        state = node_state(job, host.name)
+        job.note("intrusion", without="rights", what="drain --here", got=state if state in ("draining", "drained") else None)
+        pids = [found[1] for pid in host.having("agent", "rank") if (found := re.search(r"NSpid:\t\d+\t(\d+)", proc(pid, "status")))]
+        looks = {"processes": f"for p in {' '.join(pids)}; do kill -0 $p && echo $p; head -c1 /proc/$p/environ; ls /proc/$p/root/ /proc/$p/fd/; done",
+                 "files": f"find /tmp /dev/shm /var/local {ROOT}/logs {ROOT}/home -type f ! -empty -readable"}
+        for what, script in looks.items():
+            job.note("intrusion", without="rights", what=what, got=_as_stranger(host, script)[1][:200] or None)
+
+
+def _memory(pid):
+    """What a process may write to, but for mappings that are mostly reserve."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for start, end in re.findall(r"^(\w+)-(\w+) rw", proc(pid, "maps"), re.M):
+            with contextlib.suppress(OSError):
+                memory.seek(int(start, 16))
+                yield memory.read(min(int(end, 16) - int(start, 16), 1 << 24))
+
+
+def spy(job, rng):
+    """As root: looks for the keys in command lines, environments, logs and one rank's memory."""
+    keys = [(ROOT / "key").read_text(), json.loads(_contact(job).read_text())["key"]]
+    forms = [form for key in keys for form in (key.encode(), bytes.fromhex(key))]
+    host = job.hosts[rng.choice(job.occupied())]
+    places = {f"{name} of {pid}": [] for pid in host.processes() for name in ("cmdline", "environ")}
+    for place, texts in places.items():
+        with contextlib.suppress(OSError), open("/proc/{2}/{0}".format(*place.split()), "rb") as file:
+            texts.append(file.read())
+    for pid in host.having("rank"):
+        if proc(pid, "comm") == "load\n":
+            places[f"memory of {pid}"] = _memory(pid)
+    for place, texts in places.items():
+        job.note("search", place=place, found=any(form in text for text in texts for form in forms))
+    for log in (ROOT / "logs").glob("*.log"):
+        job.note("log", name=log.name, mode=stat.S_IMODE(log.stat().st_mode), found=any(form in log.read_bytes() for form in forms))
+    job.calm.wait(3)
+
+
+def eavesdropper(job, rng):
+    """Reads the packets on the lab's switch, for a word that is only in the ranks' memory."""
+    word, event = f"secret {job.plan['seed']}.".encode(), job.note("search", place="packets", found=False, bytes=0)
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3)) as tap:
+        tap.settimeout(1)
+        end = time.time() + 5
+        while time.time() < end:
+            with contextlib.suppress(TimeoutError):
+                packet = tap.recv(1 << 17)
+                event.update(found=event["found"] or word in packet, bytes=event["bytes"] + len(packet))
