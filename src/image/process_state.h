@@ -9,11 +9,22 @@
 #include "image/files/file.h"
 #include "image/files/lock_gate.h"
 #include "image/kept.h"
+#include "image/memory/ranges.h"
 #include "image/neighbour_rank.h"
 #include "image/process_tree.h"
 #include "image/properties/mounts.h"
 
 namespace ferry::image {
+
+// What a replay has mapped in a rank's main process. A range that is not mapped is empty.
+struct ReplayBuffers {
+  int pid = 0;
+  std::uint64_t control = 0;  // the address of the library's replay::Control
+  Range log;                  // with the twin's pointer table
+  Range snapshot;
+
+  bool is_empty() const { return log.size == 0 && snapshot.size == 0; }
+};
 
 struct Process::State {
   std::unique_ptr<Kept> kept;
@@ -28,6 +39,7 @@ struct Process::State {
   std::vector<LeftDirectory> left_directories;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   LockGate lock_gate;
+  ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end
   std::atomic<bool> has_lock_waiter = false;  // until the next freeze
   AcceptedLosses accepted;                    // by the move that is under way
   std::vector<NeighbourRank> neighbours;      // likewise

@@ -158,6 +158,10 @@ class Checkpointer {
   // the host calls unlock() instead, and drops the Process.
   void thaw();
 
+  // Likewise, from any thread, while another call hangs in a file system. That call fails when it
+  // returns, and does not stop the process again. No other move of it may begin until then.
+  void abandon();
+
   // True if the frozen process had locks that others can see, and has released them all.
   bool unlock();
 

@@ -5,10 +5,11 @@ namespace ferry::net {
 FileWorker::FileWorker(Loop& loop) : look_timer_(loop), failure_timer_(loop), worker_(loop) {}
 
 void FileWorker::run(Task work) {
-  if (unfinished_++ == 0) look_timer_.every(timeouts::hang_look_interval, [this] { look(); });
+  count_work();
   worker_.run(
       [watch = watch_, work = std::move(work)] {
         const WatchedThread watched(watch);
+        watch->abandoned = false;
         work();
         return Result<>();
       },
@@ -16,7 +17,7 @@ void FileWorker::run(Task work) {
 }
 
 FileWorker::Wanted FileWorker::expect(std::function<void(const Error&)> fail) {
-  if (unfinished_++ == 0) look_timer_.every(timeouts::hang_look_interval, [this] { look(); });
+  count_work();
   if (hang_) failure_timer_.after(0s, [this] { fail_next(); });
   expected_.push_back({std::make_shared<std::atomic<bool>>(!hang_), std::move(fail)});
   return expected_.back().wanted;
@@ -24,6 +25,7 @@ FileWorker::Wanted FileWorker::expect(std::function<void(const Error&)> fail) {
 
 bool FileWorker::finish(bool is_wanted) {
   if (is_wanted) expected_.pop_front();
+  longest_ = {};
   if (--unfinished_ > 0) return is_wanted;
   look_timer_.cancel();
   if (expected_.empty()) hang_.reset();
@@ -31,22 +33,40 @@ bool FileWorker::finish(bool is_wanted) {
   return is_wanted;
 }
 
-void FileWorker::look() {
-  if (hang_) return;
-  const auto [looks, path] = watch_->look();
-  const Duration blocked = looks * timeouts::hang_look_interval;
-  if (blocked < limit_) return;
-  hang_ = Error{fmt::format("{} has not answered for {:g} s; check its disk or file server",
-                            path.empty() ? "a file system" : path, to_seconds(blocked)),
+void FileWorker::count_work() {
+  if (unfinished_++ > 0) return;
+  look_timer_.every(timeouts::hang_look_interval, [this] {
+    if (hang_) return;
+    longest_ = watch_->look();
+    abandon_if_due();
+  });
+}
+
+void FileWorker::set_time_limit(Duration limit) {
+  limit_ = limit;
+  abandon_if_due();
+}
+
+void FileWorker::abandon_if_due() {
+  if (longest_.looks * timeouts::hang_look_interval >= limit_) abandon();
+}
+
+void FileWorker::abandon() {
+  if (hang_ || unfinished_ == 0) return;
+  const Duration blocked = longest_.looks * timeouts::hang_look_interval;
+  const std::string time =
+      blocked < timeouts::file_system_hang ? "" : fmt::format(" for {:g} s", to_seconds(blocked));
+  hang_ = Error{fmt::format("{} has not answered{}; check its disk or file server",
+                            longest_.path.empty() ? "a file system" : longest_.path, time),
                 ETIME};
   watch_->abandoned = true;
   for (const Expected& each : expected_) *each.wanted = false;
-  fail_next();
+  failure_timer_.after(0s, [this] { fail_next(); });
 }
 
 // One at a time, since each `done` may destroy this.
 void FileWorker::fail_next() {
-  if (expected_.empty()) return;
+  if (!hang_ || expected_.empty()) return;
   const Error error = *hang_;
   const Expected next = std::move(expected_.front());
   expected_.pop_front();

@@ -34,10 +34,11 @@ class FileWorker {
         });
   }
 
-  // For cleaning up: this runs however late.
+  // For cleaning up: this runs however late, and does not count as abandoned.
   void run(Task work);
 
-  void set_time_limit(Duration limit) { limit_ = limit; }  // also for work that has begun
+  void set_time_limit(Duration limit);  // also for work that has begun
+  void abandon();                       // all work that has not ended, even if it gets on
 
   // If work has been abandoned and has not returned yet, the error that it got.
   const std::optional<Error>& hang() const { return hang_; }
@@ -51,13 +52,15 @@ class FileWorker {
 
   Wanted expect(std::function<void(const Error&)> fail);
   bool finish(bool is_wanted);
-  void look();
+  void count_work();
+  void abandon_if_due();
   void fail_next();
 
   std::shared_ptr<HangWatch> watch_ = std::make_shared<HangWatch>();
   Duration limit_ = timeouts::file_system_hang;
   std::deque<Expected> expected_;  // the work whose `done` has not been called, in order
   std::size_t unfinished_ = 0;     // also counts abandoned work
+  HangWatch::Hang longest_;        // at the last look
   std::optional<Error> hang_;
   Timer look_timer_;
   Timer failure_timer_;

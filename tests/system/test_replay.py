@@ -3,6 +3,8 @@
 import functools
 import os
 import re
+import signal
+from pathlib import Path
 
 import pytest
 
@@ -179,6 +181,22 @@ def test_a_cancelled_replay_leaves_nothing_in_the_rank(ferry):
     ferry.command("cancel", "local1").ok()
     assert drain.wait().status == 1
     stepper.finish()
+
+
+def test_a_rank_that_exits_during_its_replay_is_not_blamed_on_the_destination(ferry):
+    stepper = Stepper(ferry)
+    pid = stepper.job.rank(2)["pid"]
+    keeper = int(Path(f"/proc/{pid}/stat").read_text().split()[3])
+    ferry.spawn(FERRY, "move", 2, "--to", "local2", "--method", "replay", "--bandwidth", "1MB/s")
+    wait_until(lambda: "its snapshot of" in stepper.log(), "a snapshot")
+    os.kill(keeper, signal.SIGSTOP)  # so the copy fails before the agent is told of the end
+    try:
+        os.kill(pid, signal.SIGKILL)
+        ending = r"rank 2: \w+ in its \S+ phase: (.*)"
+        wait_until(lambda: re.search(ending, stepper.log()), "the move to end")
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert re.search(ending, stepper.log())[1].startswith("the rank exited")
 
 
 @pytest.mark.parametrize("options, habits, method, reason", [

@@ -1,9 +1,12 @@
 #include "agent/moves/incoming.h"
 
+#include <csignal>
+
 #include "agent/moves/memory.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
+#include "image/borrow.h"
 
 namespace ferry::agent {
 
@@ -95,7 +98,10 @@ void Incoming::act(Destination::Book) {
 
 void Incoming::act(Destination::GetReady) {
   // An aborted arrival could remove a directory that this one has found, or take one for its own.
-  if (move_context_.is_discarding()) {
+  const AbandonedWork& earlier = move_context_.abandoned_arrival;
+  const bool is_hung = !earlier.state.expired();
+  if (is_hung && Clock::now() >= earlier.awaited_until) return abort_move(earlier.error);
+  if (is_hung || move_context_.is_discarding()) {
     if (!std::exchange(has_waited_for_discard_, true))
       log_info("{}: waits until an aborted move's files are removed", log_subject_);
     return timer_.after(timeouts::discard_poll_interval, [this] { act(Destination::GetReady{}); });
@@ -116,6 +122,8 @@ void Incoming::act(Destination::GetReady) {
         if (!prepared) return abort_move(prepared.error());
         if (!booked_) return;
         bookings_.assign(rank(), worker_state_->restorer->pid());
+        if (auto pidfd = image::open_pidfd(worker_state_->restorer->pid()))
+          restore_target_ = std::move(*pidfd);
         const Result<> added =
             bookings_.add_files(rank(), worker_state_->restorer->file_memory_bytes());
         if (!added) return abort_move(added.error());
@@ -186,6 +194,7 @@ void Incoming::unpack(const Result<>& received) {
 
 void Incoming::act(Destination::Run) {
   log_info("{}: committed", log_subject_);
+  worker_.set_time_limit(Duration::max());  // the rank has no other place any more
   worker_.run(
       [worker_state = worker_state_]() -> Result<> {
         worker_state->process = FERRY_TRY(worker_state->restorer->release(worker_state->lock_news));
@@ -242,13 +251,21 @@ void Incoming::act(Destination::Discard) {
   std::shared_ptr<void> discarding = move_context_.discarding.lock();
   if (!discarding) move_context_.discarding = discarding = std::make_shared<bool>();
   move_context_.discard_deadline = Clock::now() + timeouts::discard_restorer;
-  worker_.run(
-      [worker_state = worker_state_, discarding] {
-        HoldPoint::block("abort.discard");
-        worker_state->restorer.reset();
-        return Result<>();
-      },
-      [this](const Result<>&) { host_ends_ = {}; });
+  worker_.run([worker_state = worker_state_, discarding] {
+    HoldPoint::block("abort.discard");
+    worker_state->restorer.reset();
+  });
+  worker_.run([] { return Result<>(); }, [this](const Result<>&) { host_ends_ = {}; });
+  worker_.set_time_limit(timeouts::failed_move_work);
+  if (worker_.hang()) abandon_work(*worker_.hang());
+}
+
+// The new process must not keep its memory, which is no longer booked, or its locks.
+void Incoming::abandon_work(const Error& hang) {
+  syscall(SYS_pidfd_send_signal, restore_target_.get(), SIGKILL, nullptr, 0);
+  const bool was_early = !machine().abort_reason().reason.ends_with(hang.message);
+  move_context_.abandoned_arrival = {move_context_.discarding, hang,
+                                     was_early ? move_context_.discard_deadline : Clock::now()};
 }
 
 void Incoming::cancel_streams() {

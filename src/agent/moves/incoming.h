@@ -7,6 +7,7 @@
 #include "agent/moves/move_heartbeat.h"
 #include "agent/moves/move_streams.h"
 #include "image/transfer.h"
+#include "net/file_worker.h"
 #include "protocol/move/destination.h"
 
 namespace ferry::agent {
@@ -66,6 +67,7 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   void commit_after_companions(NodeId voter, move::Grant grant, Instant deadline);
   void adopt();
   void confirm();
+  void abandon_work(const Error& hang);
   void cancel_streams();
   void stop_job(std::string_view why);
 
@@ -75,6 +77,7 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   std::string log_subject_;
   std::shared_ptr<WorkerState> worker_state_ = std::make_shared<WorkerState>();
   HostEnds host_ends_;
+  Fd restore_target_;  // a pidfd
   std::optional<MoveHeartbeat> heartbeat_;
   protocol::MovePhase source_phase_ = protocol::MovePhase::prepare;
   bool has_waited_for_discard_ = false;
@@ -85,7 +88,7 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   std::uint32_t control_messages_ = 0;
   std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
   net::Timer timer_;
-  net::Worker worker_;
+  net::FileWorker worker_;
 };
 
 }  // namespace ferry::agent

@@ -19,6 +19,13 @@ using protocol::history::Note;
 
 class Outgoing;
 
+// The work of a failed move that still hangs in a file system.
+struct AbandonedWork {
+  std::weak_ptr<void> state;  // expires when it has returned and cleaned up
+  Error error;
+  Instant awaited_until;  // it may have been given up early, for the sake of a thaw
+};
+
 struct MoveContext {
   Context& context;
   Ranks& ranks;
@@ -37,6 +44,10 @@ struct MoveContext {
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LeftCopies left_copies;
   std::set<Rank> unpublished;  // arrivals that are ready, and whose files have no names yet
+
+  // No move may begin beside these: they still use the rank, or would remove what arrives here.
+  std::map<Rank, AbandonedWork> abandoned_departures;
+  AbandonedWork abandoned_arrival;
 
   // Shared by the tasks that remove aborted arrivals. Drains and new arrivals wait for them.
   std::weak_ptr<void> discarding;

@@ -27,6 +27,7 @@ Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses 
       order_ranks_(std::move(order_ranks)),
       path_timer_(move_context.context.loop),
       copy_timer_(move_context.context.loop),
+      hang_timer_(move_context.context.loop),
       worker_(move_context.context.loop) {
   worker_state_->process = move_context.ranks.process(rank());
   worker_state_->accepted = std::move(accepted);
@@ -83,10 +84,17 @@ void Outgoing::act(const move::Send& send) {
 
 void Outgoing::act(Source::Inspect) {
   if (!worker_state_->process) return abort_for_exit();
+  if (const AbandonedWork& earlier = move_context_.abandoned_departures[rank()];
+      !earlier.state.expired()) {
+    if (Clock::now() >= earlier.awaited_until) return refuse(earlier.error);
+    return hang_timer_.after(timeouts::abandoned_work_poll_interval,
+                             [this] { act(Source::Inspect{}); });
+  }
+  checkpointer_ = worker_state_->checkpointer =
+      std::make_shared<image::Checkpointer>(*worker_state_->process, worker_state_->accepted);
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
        left = move_context_.left_copies.paths(), writers = file_check_.neighbours()]() -> Result<> {
-        worker_state->checkpointer.emplace(*worker_state->process, worker_state->accepted);
         worker_state->checkpointer->set_neighbours(ranks, left);
         worker_state->manifest = FERRY_TRY(worker_state->checkpointer->inspect());
         worker_state->shared_files = worker_state->checkpointer->shared_files(writers);
@@ -129,16 +137,38 @@ void Outgoing::refuse(const Error& obstacle) {
 void Outgoing::act(Source::ResumeAtSource) {
   file_check_.lift_fence();
   close_streams();
-  worker_.run(
-      [worker_state = worker_state_] {
-        if (worker_state->checkpointer) worker_state->checkpointer->thaw();
-        worker_state->checkpointer.reset();
-        return Result<>();
-      },
-      [this](const Result<>&) {
-        if (flush_sent_) let_run_here();
-        feed([](Source& source, Instant now) { source.on_resumed_at_source(now); });
-      });
+  hang_timer_.after(timeouts::failed_move_work, [this] { worker_.abandon(); });
+  worker_.run([worker_state = worker_state_] {
+    if (worker_state->checkpointer) worker_state->checkpointer->thaw();
+    worker_state->checkpointer.reset();
+  });
+  worker_.run([] { return Result<>(); },
+              [this](const Result<>& thawed) {
+                thawed || !net::is_hang(thawed.error()) ? finish_resume()
+                                                        : thaw_beside_hang(thawed.error());
+              });
+}
+
+void Outgoing::thaw_beside_hang(const Error& hang) {
+  log_info("{}: resuming it here, although the work of its move has not ended", log_.subject());
+  const bool was_early = outcome().reason.find(hang.message) == std::string::npos;
+  move_context_.abandoned_departures[rank()] = {
+      worker_state_, hang, Clock::now() + (was_early ? timeouts::file_system_hang : 0s)};
+  hang_timer_.after(timeouts::thaw_of_abandoned_rank, [this] { finish_resume(); });
+  thaw_worker_.emplace(move_context_.context.loop)
+      .run(
+          [worker_state = worker_state_, weak = checkpointer_] {
+            if (const auto checkpointer = weak.lock()) checkpointer->abandon();
+            return Result<>();
+          },
+          [this](const Result<>&) { finish_resume(); });
+}
+
+void Outgoing::finish_resume() {
+  hang_timer_.cancel();
+  if (std::exchange(resumed_here_, true)) return;
+  if (flush_sent_) let_run_here();
+  feed([](Source& source, Instant now) { source.on_resumed_at_source(now); });
 }
 
 void Outgoing::let_run_here() {
@@ -190,6 +220,9 @@ void Outgoing::act(Source::KillSourceCopy) {
         return signals;
       },
       [this](const Result<Bytes>& signals) {
+        if (!signals)
+          log_warning("{}: its copy here stays: {}", log_.subject(), signals.error().message);
+        lost_late_signals_ = !signals;
         if (signals && !signals->empty()) forward(*signals);
       });
   worker_.run(
@@ -244,7 +277,7 @@ move::Outcome Outgoing::outcome() const {
   outcome.twin_failure = replay.failure();
   outcome.dirty_tracking = worker_state_->precopy_progress.dirty_tracking;
   outcome.control_messages += tree_messages_ + file_check_.messages();
-  if (late_signals_ && late_signals_->failed()) {
+  if (lost_late_signals_ || (late_signals_ && late_signals_->failed())) {
     outcome.warning += outcome.warning.empty() ? "" : "; ";
     outcome.warning += "a signal that was sent to its old pid may not have reached it";
   }

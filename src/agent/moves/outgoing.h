@@ -11,6 +11,7 @@
 #include "agent/moves/rank_profile.h"
 #include "agent/moves/shared_files.h"
 #include "image/transfer.h"
+#include "net/file_worker.h"
 #include "protocol/drain/move_group.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/precopy_time.h"
@@ -66,7 +67,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   struct WorkerState {
     std::shared_ptr<image::Process> process;
     AcceptedLosses accepted;
-    std::optional<image::Checkpointer> checkpointer;
+    std::shared_ptr<image::Checkpointer> checkpointer;
     image::Manifest manifest;
     image::SharedFiles shared_files;
     image::PrecopyProgress precopy_progress;
@@ -119,6 +120,8 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   bool has_rank_exited() const;
   void fail_copy(const Error& error);
   void await_explanation(const Error& error);
+  void thaw_beside_hang(const Error& hang);
+  void finish_resume();
   void let_run_here();
   void refuse(const Error& obstacle);
   void forward(Bytes signals);
@@ -128,6 +131,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   MoveContext& move_context_;
   MoveLog log_;
   std::shared_ptr<WorkerState> worker_state_ = std::make_shared<WorkerState>();
+  std::weak_ptr<image::Checkpointer> checkpointer_;
   SharedFileCheck file_check_;
   std::shared_ptr<protocol::drain::MoveGroup> group_;
   std::vector<Rank> order_ranks_;
@@ -156,13 +160,17 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   // Set only if the copy failed here, while its streams were whole.
   std::optional<std::pair<std::string, move::RetryPolicy>> own_copy_failure_;
   bool flush_sent_ = false;
+  bool resumed_here_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;
+  bool lost_late_signals_ = false;
   bool found_child_ = false;
   std::optional<LateSignalSender> late_signals_;
   Tree::SignalLog signals_seen_;
   std::shared_ptr<Outgoing*> alive_ = std::make_shared<Outgoing*>(this);
-  net::Worker worker_;
+  net::Timer hang_timer_;
+  std::optional<net::Worker> thaw_worker_;  // only if worker_ hangs
+  net::FileWorker worker_;
 };
 
 // Whether the ranks here leave a CPU for the work of their moves.

@@ -46,7 +46,7 @@ void Outgoing::measure_link(std::uint64_t bytes_max) {
   worker_.run([worker_state = worker_state_,
                bytes_max] { return image::measure_link(worker_state->streams, bytes_max); },
               [this](const Result<double>& measured) {
-                if (!measured) return await_explanation(measured.error());
+                if (!measured) return fail_copy(measured.error());
                 link_bytes_per_second_ = *measured;
                 move_context_.on_change();
               });
@@ -84,7 +84,7 @@ void Outgoing::act(Source::Replay) {
       [this](const Result<>& started) {
         meter_->shares_cpus = false;
         is_twin_starting_ = false;
-        if (!started) return await_explanation(started.error());
+        if (!started) return fail_copy(started.error());
         if (twin_progress().stage == move::TwinProgress::Stage::running)
           log_info("{}: its twin runs, {:.2f} s behind", log_.subject(),
                    to_seconds(twin_progress().lag));
@@ -98,7 +98,7 @@ void Outgoing::forward_log() {
   worker_.run([worker_state = worker_state_] { return worker_state->checkpointer->forward_log(); },
               [this](const Result<>& forwarded) {
                 meter_->yielding = false;
-                if (!forwarded) return await_explanation(forwarded.error());
+                if (!forwarded) return fail_copy(forwarded.error());
                 const std::string failure = worker_state_->replay_progress.failure();
                 if (!failure.empty()) log_warning("{}: no twin: {}", log_.subject(), failure);
                 if (failure.empty())

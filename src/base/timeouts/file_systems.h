@@ -8,8 +8,14 @@ namespace ferry::timeouts {
 // How long one system call may stay blocked before its work is abandoned. A rank may be frozen
 // meanwhile. A loaded file server answers much sooner.
 constexpr Duration file_system_hang = 20s;
-// The same once a move has failed, when the rank's thaw is all that waits for the work.
-constexpr Duration file_system_hang_before_thaw = 1s;
+// How long a failed move waits for its work to end by itself. The rank is still frozen meanwhile.
+constexpr Duration failed_move_work = 1s;
+// How long a failed move then waits for the thaw. The rank may itself wait for that file system.
+constexpr Duration thaw_of_abandoned_rank = 6s;
+// How long a twin that has been killed may stay blocked before its move fails. The rank is frozen.
+constexpr Duration killed_twin_hang = 2s;
+// Between tests of whether an earlier move's work has returned, which holds up the rank's next.
+constexpr Duration abandoned_work_poll_interval = 50ms;
 // Between looks at the threads of such work. Each look reads a few files in /proc.
 constexpr Duration hang_look_interval = 250ms;
 

@@ -68,7 +68,7 @@ Result<TwinStatus> TwinHost::receive(Stream& stream, const LogChunk& chunk) {
   const bool is_open = control_.read().value_or(ControlCopy()).state == LogState::open;
   if (chunk.is_last && !std::exchange(log_is_closed_, true) && is_open)
     std::ignore = control_.write(&ControlCopy::state, LogState::closed);
-  if (twin_ && chunk.gives_up) twin_->stop();
+  if (twin_ && chunk.gives_up) FERRY_TRY(twin_->stop());
   return status();
 }
 
@@ -96,7 +96,7 @@ TwinStatus TwinHost::status() {
   if (!has_ended || (control.state == LogState::played && log_is_closed_)) return status;
   status.failure = control.state == LogState::diverged
                        ? "it made another MPI call than the rank did"
-                       : twin_->stop();
+                       : twin_->stop().value_or("");
   return status;
 }
 
@@ -112,6 +112,7 @@ Result<Layout> TwinHost::read_layout() const {
 }
 
 Result<Prediction> TwinHost::finish(const DigestRequest& request) {
+  if (twin_) FERRY_TRY(twin_->stop());
   twin_.reset();
   Prediction prediction{FERRY_TRY(read_layout())};
   const Ranges mapped = ranges_of(prediction.layout);

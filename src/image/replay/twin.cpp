@@ -6,8 +6,11 @@
 
 #include <cstring>
 
+#include "base/blocked_call.h"
 #include "base/catching.h"
+#include "base/timeouts/file_systems.h"
 #include "image/borrow.h"
+#include "image/proc.h"
 #include "image/replay/twin_files.h"
 #include "image/replay/twin_filter.h"
 #include "image/replay/twin_supervisor.h"
@@ -91,11 +94,12 @@ std::string trace_until_end(int pidfd, std::ptrdiff_t threads) {
 
 // No thread runs any of the program's code before the filter is in place.
 Result<> run(int pid, int pidfd, Fd fd_socket, const Snapshot& snapshot,
-             const std::vector<int>& cpus, std::optional<TwinSupervisor>& supervisor) {
+             const std::vector<int>& cpus, std::shared_ptr<const TwinSupervisor>& supervisor) {
   Tracee twin(pid, FERRY_TRY(RemoteMemory::open(pid)));
   FERRY_TRY(set_up(twin, std::move(fd_socket), snapshot, cpus));
-  supervisor.emplace(FERRY_TRY(install_twin_filter(twin, pidfd)), pidfd,
-                     FERRY_TRY(RemoteMemory::open(pid)));
+  supervisor =
+      TwinSupervisor::start(FERRY_TRY(install_twin_filter(twin, pidfd)), FERRY_TRY(open_pidfd(pid)),
+                            FERRY_TRY(RemoteMemory::open(pid)));
   FERRY_TRY(twin.restore_contexts());
   for (const auto& [thread, context] : twin.threads()) std::ignore = trace(PTRACE_CONT, thread);
   return {};
@@ -111,7 +115,7 @@ std::string kill_at_limit(int pidfd, const TwinMemoryLimit& limit) {
 std::string run_to_end(int pid, int pidfd, Fd fd_socket, const Snapshot& snapshot,
                        const std::vector<int>& cpus, const TwinMemoryLimit& limit) {
   std::future<std::string> excess;
-  std::optional<TwinSupervisor> supervisor;
+  std::shared_ptr<const TwinSupervisor> supervisor;
   const Result<> started = catching([&] {
     excess = std::async(std::launch::async, kill_at_limit, pidfd, limit);
     return run(pid, pidfd, std::move(fd_socket), snapshot, cpus, supervisor);
@@ -130,10 +134,16 @@ std::string run_to_end(int pid, int pidfd, Fd fd_socket, const Snapshot& snapsho
 
 Result<std::unique_ptr<Twin>> Twin::start(int pid, Fd fd_socket, Snapshot snapshot,
                                           std::vector<int> cpus, TwinMemoryLimit limit) {
-  std::unique_ptr<Twin> twin(new Twin(FERRY_TRY(open_pidfd(pid))));
-  twin->end_ =
-      std::async(std::launch::async, run_to_end, pid, twin->pidfd_.get(), std::move(fd_socket),
-                 std::move(snapshot), std::move(cpus), std::move(limit));
+  std::unique_ptr<Twin> twin(new Twin(pid, FERRY_TRY(open_pidfd(pid))));
+  std::packaged_task task([pid, pidfd = FERRY_TRY(open_pidfd(pid)), watch = twin->watch_,
+                           socket = std::move(fd_socket), snapshot = std::move(snapshot),
+                           cpus = std::move(cpus), limit = std::move(limit)]() mutable {
+    const WatchedThread watched(watch);
+    return run_to_end(pid, pidfd.get(), std::move(socket), snapshot, cpus, limit);
+  });
+  std::future<std::string> end = task.get_future();
+  std::thread(std::move(task)).detach();
+  twin->end_ = std::move(end);
   return twin;
 }
 
@@ -141,10 +151,27 @@ bool Twin::has_ended() const {
   return end_.wait_for(Duration()) == std::future_status::ready;
 }
 
-const std::string& Twin::stop() {
-  static const std::string never_started;
+Result<> Twin::await_end() const {
+  std::string last_calls;
+  for (Duration blocked{};
+       end_.wait_for(timeouts::hang_look_interval) != std::future_status::ready;) {
+    const HangWatch::Hang hang = watch_->look();
+    std::string calls = hang.looks > 0 ? "tracer" : "";
+    for (const int thread : list_proc(pid_, "task").value_or(std::vector<int>()))
+      calls += find_blocked_call(thread).value_or(BlockedCall()).fingerprint;
+    blocked = !calls.empty() && calls == last_calls ? blocked + timeouts::hang_look_interval : 0s;
+    last_calls = std::move(calls);
+    if (blocked >= timeouts::killed_twin_hang)
+      return fail("the twin hangs in {}", hang.path.empty() ? "a file system" : hang.path);
+  }
+  return {};
+}
+
+Result<std::string> Twin::stop() {
   kill_by_pidfd(pidfd_.get());
-  return end_.valid() ? end_.get() : never_started;
+  if (!end_.valid()) return "";
+  if (ended_) ended_ = await_end();
+  return ended_.map([this] { return end_.get(); });
 }
 
 }  // namespace ferry::image

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "base/hang_watch.h"
 #include "image/replay/messages.h"
 #include "image/replay/twin_memory.h"
 
@@ -18,19 +19,25 @@ class Twin {
   // as its only descriptor. The snapshot's pages are in place.
   static Result<std::unique_ptr<Twin>> start(int pid, Fd fd_socket, Snapshot snapshot,
                                              std::vector<int> cpus, TwinMemoryLimit limit);
-  ~Twin() { stop(); }
+  ~Twin() { std::ignore = stop(); }
 
   bool has_ended() const;
 
   // Kills it if it runs, and waits until it writes no more memory and has freed its thread ids.
-  // Returns how it ended, for a log.
-  const std::string& stop();
+  // Returns how it ended, for a log. An error means that it hangs in a file system, and may yet
+  // write memory.
+  Result<std::string> stop();
 
  private:
-  explicit Twin(Fd pidfd) : pidfd_(std::move(pidfd)) {}
+  Twin(int pid, Fd pidfd) : pid_(pid), pidfd_(std::move(pidfd)) {}
 
+  Result<> await_end() const;
+
+  int pid_;
   Fd pidfd_;
-  std::shared_future<std::string> end_;  // ready once the tracing thread has reaped all its threads
+  std::shared_ptr<HangWatch> watch_ = std::make_shared<HangWatch>();  // of the tracing thread
+  std::shared_future<std::string> end_;  // ready once that has reaped all the twin's threads
+  Result<> ended_;                       // after stop()
 };
 
 }  // namespace ferry::image

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <thread>
 
 #include "base/catching.h"
 #include "base/timeouts/image.h"
@@ -50,14 +51,21 @@ std::int64_t skip_shared_futex_call(std::uint64_t operation, bool has_timeout) {
 
 }  // namespace
 
-TwinSupervisor::TwinSupervisor(Fd listener, int pidfd, RemoteMemory memory)
-    : listener_(std::move(listener)),
-      pidfd_(pidfd),
-      memory_(std::move(memory)),
-      thread_([this] { std::ignore = catching([this] { return serve(), Result<>(); }); }) {}
+TwinSupervisor::TwinSupervisor(Fd listener, Fd pidfd, RemoteMemory memory)
+    : listener_(std::move(listener)), pidfd_(std::move(pidfd)), memory_(std::move(memory)) {}
+
+std::shared_ptr<const TwinSupervisor> TwinSupervisor::start(Fd listener, Fd pidfd,
+                                                            RemoteMemory memory) {
+  const std::shared_ptr<TwinSupervisor> self(
+      new TwinSupervisor(std::move(listener), std::move(pidfd), std::move(memory)));
+  std::thread([self] {
+    std::ignore = catching([&] { return self->serve(), Result<>(); });
+  }).detach();
+  return self;
+}
 
 void TwinSupervisor::serve() {
-  std::array<pollfd, 2> events{{{listener_.get(), POLLIN}, {pidfd_, POLLIN}}};
+  std::array<pollfd, 2> events{{{listener_.get(), POLLIN}, {pidfd_.get(), POLLIN}}};
   while (events[1].revents == 0 && (events[0].revents & POLLHUP) == 0) {
     seccomp_notif call{};
     if (poll(events.data(), events.size(), -1) <= 0 || (events[0].revents & POLLIN) == 0) continue;
@@ -117,7 +125,7 @@ std::int64_t TwinSupervisor::open(const seccomp_notif& call, int directory, Addr
 // The offset moves on, for a program that asks for it or reads on from there.
 std::int64_t TwinSupervisor::skip_write(int descriptor, std::uint64_t bytes) const {
   const auto count = static_cast<std::int64_t>(std::min<std::uint64_t>(bytes, INT_MAX));
-  if (const Result<Fd> file = borrow(pidfd_, descriptor)) lseek(file->get(), count, SEEK_CUR);
+  if (const Result<Fd> file = borrow(pidfd_.get(), descriptor)) lseek(file->get(), count, SEEK_CUR);
   return count;
 }
 

@@ -5,7 +5,7 @@
 #include <linux/seccomp.h>
 
 #include <atomic>
-#include <thread>
+#include <memory>
 
 #include "image/trace/remote_memory.h"
 
@@ -13,12 +13,14 @@ namespace ferry::image {
 
 class TwinSupervisor {
  public:
-  // It serves on a thread of its own until the twin has ended, and the destructor waits for that.
-  TwinSupervisor(Fd listener, int pidfd, RemoteMemory memory);
+  // It serves on a thread of its own until the twin has ended. Nobody waits for that thread, which
+  // may hang in a file system.
+  static std::shared_ptr<const TwinSupervisor> start(Fd listener, Fd pidfd, RemoteMemory memory);
 
   std::string last_denied_call() const;  // its name; empty if there was none
 
  private:
+  TwinSupervisor(Fd listener, Fd pidfd, RemoteMemory memory);
   void serve();
 
   // These return the call's result, or the negated number of its error.
@@ -31,10 +33,9 @@ class TwinSupervisor {
   std::string read_path(Address address) const;
 
   Fd listener_;
-  int pidfd_;
+  Fd pidfd_;
   RemoteMemory memory_;
   std::atomic<int> last_denied_call_ = -1;
-  std::jthread thread_;
 };
 
 }  // namespace ferry::image

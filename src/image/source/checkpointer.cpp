@@ -17,12 +17,11 @@
 #include "image/precopy/precopy.h"
 #include "image/precopy/smaps_cursors.h"
 #include "image/proc.h"
-#include "image/source/frozen_tree.h"
+#include "image/source/freezer.h"
 #include "image/source/inspection.h"
 #include "image/source/listing_watch.h"
 #include "image/source/replay_source.h"
 #include "image/source/requirements.h"
-#include "image/trace/tracer.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -53,26 +52,18 @@ std::vector<int> host_pids_of(const Process::State& rank) {
 struct Checkpointer::State {
   Process::State& process;
   int main_pid = 0;  // on this host; known from inspect() or freeze() on
-  SleepWatch sleepers;
   LockWatch locks;
   ListingWatch listings;
   Layout early;
   std::optional<Precopy> precopy;
   SmapsCursors smaps_cursors;
   std::optional<ReplaySource> replay;  // from start_twin() on, unless the snapshot failed
-  std::optional<FrozenTree> frozen;
   std::optional<FileTable> files;
   std::vector<FileIndex> travelled_files;
   std::vector<LocalSharing> local_sharing;  // as of the last inspection
 
   std::optional<TreeImage> image;
-  std::optional<Tracer> tracer;  // whose end kills a process that is still frozen
-
-  Result<> check_alive() const {
-    if (process.kept->wait_status())
-      return fail("the process has ended");  // its pid may be another's
-    return {};
-  }
+  Freezer freezer{process};
 
   Result<Inspection> inspect_running() {
     const TreeMembers members = FERRY_TRY(process.list_tree());
@@ -83,12 +74,12 @@ struct Checkpointer::State {
   void observe() {
     const std::vector<int> pids = host_pids_of(process);
     locks.observe(pids);
-    sleepers.observe(pids);
+    freezer.observe(pids);
   }
 
   // Lets the stopped process run for a moment.
   void step(Duration stopping_time) {
-    frozen->thaw();
+    freezer.thaw();
     std::this_thread::sleep_for(std::clamp<Duration>(stopping_time, timeouts::lock_stop_pause_min,
                                                      timeouts::lock_stop_pause_max));
   }
@@ -99,9 +90,8 @@ struct Checkpointer::State {
     const Instant first = Clock::now();
     for (int stops = 1;; ++stops) {
       const Instant began = Clock::now();
-      FERRY_TRY(check_alive());
-      FERRY_TRY(frozen.emplace(process).stop(sleepers));
-      const bool is_listing = listings.is_in_passing_listing(frozen->host_pids());
+      FERRY_TRY(freezer.stop());
+      const bool is_listing = listings.is_in_passing_listing(freezer.tree().host_pids());
       if (!is_listing && !(replay && replay->is_writing_log())) return {};
       if (is_listing && stops == 1)
         log_info("pid {}: waiting for the end of a listing", process.kept->pid());
@@ -118,14 +108,14 @@ struct Checkpointer::State {
       const Instant began = Clock::now();
       FERRY_TRY(stop_between_listings());
       const Duration stopping_time = Clock::now() - began;
-      const Locking locking = locks.locking_of(frozen->host_pids());
+      const Locking locking = locks.locking_of(freezer.tree().host_pids());
       if (locking == Locking::none) return {};
       const bool lasting = locking == Locking::lasting && stops >= stops_for_lasting_locks;
       const Duration waited = Clock::now() - first;
       const bool last_stop = waited > timeouts::contended_lock_release;
       const bool overdue = waited > timeouts::lock_release && stops >= stops_for_passing_locks;
       if (contended ? last_stop : lasting || overdue) {
-        contended = FERRY_TRY(has_contended_lock(frozen->host_pids()));
+        contended = FERRY_TRY(has_contended_lock(freezer.tree().host_pids()));
         if (!contended) return {};
         if (last_stop) return fail_transient("it holds a file lock that another process waits for");
       }
@@ -133,36 +123,18 @@ struct Checkpointer::State {
     }
   }
 
-  void thaw() {
-    if (frozen) tracer->run([this] { frozen->thaw(); });
-    tracer.reset();  // this also releases a thread that never stopped
-    frozen.reset();
-  }
-
   void end_replay() {
-    if (replay) replay->clean_up();
+    if (replay) freezer.remove_replay_buffers();
     replay.reset();
-  }
-
-  // Stops the main process for a moment.
-  Result<> while_stopped(const std::function<Result<>(Frozen&)>& work) {
-    Result<> outcome = tracer.emplace().run([&]() -> Result<> {
-      FERRY_TRY(check_alive());
-      return work(*FERRY_TRY(frozen.emplace(process).stop_one(main_pid, sleepers)));
-    });
-    thaw();
-    return outcome;
   }
 
   Result<DirtyTracker> track_writes(const Ranges& pages) {
     if (std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr)
       return fail("FERRY_NO_WRITE_TRACKING is set");
-    Result<DirtyTracker> tracker;
-    const auto start = [&](Frozen& main) {
-      tracker = DirtyTracker::start(main.tracee(), main.pidfd(), pages);
-      return Result<>();
-    };
-    FERRY_TRY(while_stopped(start));
+    Frozen& main = *FERRY_TRY(freezer.stop_one(main_pid));
+    Result<DirtyTracker> tracker =
+        freezer.trace([&] { return DirtyTracker::start(main.tracee(), main.pidfd(), pages); });
+    freezer.thaw();
     return tracker;
   }
 
@@ -214,8 +186,8 @@ struct Checkpointer::State {
   Result<HeldMemory> compare_with_twin(Stream& stream) {
     const Image& main = image->processes.front();
     return replay->compare(stream, main.resources.layout, [&](auto blocks, std::uint64_t seed) {
-      return tracer->run(
-          [&] { return digest_inside(frozen->process(main).tracee(), blocks, seed); });
+      return freezer.trace(
+          [&] { return digest_inside(freezer.tree().process(main).tracee(), blocks, seed); });
     });
   }
 
@@ -223,26 +195,34 @@ struct Checkpointer::State {
   Result<Ranges> send_memory(const Image& of, HeldMemory held, Streams streams) {
     const Layout& layout = of.resources.layout;
     const PageSource source =
-        FERRY_TRY(pages_of_frozen(frozen->process(of).memory(), layout, held.settled));
+        FERRY_TRY(pages_of_frozen(freezer.tree().process(of).memory(), layout, held.settled));
     return send_pages(source, layout, held.digests, held.settled, streams);
   }
 
   // In a trial the process still has its transient links.
   Result<> capture(bool trial) {
-    const int pid = live_members(frozen->members()).front().host_pid;
+    const int pid = live_members(freezer.tree().members()).front().host_pid;
     if (main_pid != 0 && pid != main_pid) return fail_transient("its MPI program has ended");
     main_pid = pid;
-    if (replay) FERRY_TRY(replay->end_recording(frozen->main().tracee()));
-    const CpuNeeds cpu = current_cpu_needs(frozen->host_pids(), process.cpu);
+    FERRY_TRY(freezer.trace([&] {
+      Tracee& main = freezer.tree().main().tracee();
+      return replay ? replay->end_recording(main)
+                    : unmap_replay_buffers(process.replay_buffers, main);
+    }));
+    const CpuNeeds cpu = current_cpu_needs(freezer.tree().host_pids(), process.cpu);
     if (!cpu.limit_gap.empty() && process.cpu.limit_gap.empty())
       return fail_transient("it has loaded new code since the destination checked its CPU");
     Inspection found =
-        FERRY_TRY(inspect_tree(process, frozen->members(), !trial, read_smaps_at_cursors()));
-    if (FERRY_TRY(frozen->map_all_shared_memory(found)))
-      found = FERRY_TRY(inspect_tree(process, frozen->members(), !trial));
+        FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial, read_smaps_at_cursors()));
+    if (FERRY_TRY(freezer.trace([&] { return freezer.tree().map_all_shared_memory(found); })))
+      found = FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial));
     local_sharing = found.files.local_sharing;
-    if (replay) replay->hide_own_mappings(found.processes.front().resources.layout);
-    image = FERRY_TRY(frozen->capture(found));
+    TreeImage captured = FERRY_TRY(freezer.trace([&] {
+      if (replay) replay->hide_own_mappings(found.processes.front().resources.layout);
+      return freezer.tree().capture(found);
+    }));
+    FERRY_TRY(freezer.tree().add_known_files(captured, found));
+    image = std::move(captured);
     files = std::move(found.table);
     return {};
   }
@@ -264,6 +244,7 @@ void Checkpointer::set_neighbours(std::vector<NeighbourRank> neighbours,
 Result<Manifest> Checkpointer::inspect() {
   Process::State& process = state_->process;
   FERRY_TRY(process.identity);
+  if (!process.replay_buffers.is_empty()) state_->freezer.remove_replay_buffers();
   Result<Inspection> outcome = state_->inspect_running();
   for (int looks = 1; !outcome && looks < looks_max; ++looks) {
     std::this_thread::sleep_for(timeouts::inspection_retry);
@@ -286,9 +267,8 @@ Result<Manifest> Checkpointer::inspect() {
 }
 
 Result<> Checkpointer::try_capture() {
-  Result<> outcome = state_->tracer.emplace().run([this] {
-    return state_->stop_between_locks().and_then([this] { return state_->capture(true); });
-  });
+  Result<> outcome =
+      state_->stop_between_locks().and_then([this] { return state_->capture(true); });
   thaw();
   return outcome;
 }
@@ -304,7 +284,7 @@ Result<> Checkpointer::try_dirty_tracking() {
 
 Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_progress,
                                   Tracking tracking) {
-  FERRY_CHECK(!state_->precopy && !state_->tracer && !streams.empty());
+  FERRY_CHECK(!state_->precopy && !state_->freezer.is_stopped() && !streams.empty());
   FERRY_TRY(state_->begin_precopy(tracking));
   if (!state_->precopy) return {};
   precopy_progress.started = true;
@@ -326,12 +306,12 @@ Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_prog
 Result<> Checkpointer::start_twin(Streams streams, const TwinOptions& options,
                                   ReplayProgress& progress) {
   State& state = *state_;
-  FERRY_CHECK(!state.replay && !state.tracer);
+  FERRY_CHECK(!state.replay && !state.freezer.is_stopped());
   FERRY_TRY(send_message(*streams.front(), Stage(ReplayRequest{})));
   progress.set_failure(FERRY_TRY(receive_message<std::string>(*streams.front())));
   if (!progress.failure().empty()) return {};
   state.replay.emplace(state.process, FERRY_TRY(RemoteMemory::open(state.main_pid)), options,
-                       progress, std::bind_front(&State::while_stopped, &state));
+                       progress, state.freezer);
   if (const Result<> taken = state.replay->take_snapshot(state.precopy, state.early); !taken) {
     progress.set_failure(taken.error().message);
     state.end_replay();
@@ -351,17 +331,17 @@ Result<> Checkpointer::forward_log() {
 
 Result<> Checkpointer::stop() {
   FERRY_TRY(state_->process.identity);
-  FERRY_CHECK(!state_->tracer);
+  FERRY_CHECK(!state_->freezer.is_stopped());
   if (state_->replay) FERRY_TRY(state_->replay->await_next_call());
-  Result<> outcome = state_->tracer.emplace().run([this] { return state_->stop_between_locks(); });
+  Result<> outcome = state_->stop_between_locks();
   if (!outcome) thaw();
   return outcome;
 }
 
 Result<> Checkpointer::freeze() {
   FERRY_CHECK(!state_->image);
-  if (!state_->tracer) FERRY_TRY(stop());
-  Result<> outcome = state_->tracer->run([this] { return state_->capture(false); });
+  if (!state_->freezer.is_stopped()) FERRY_TRY(stop());
+  Result<> outcome = state_->capture(false);
   if (!outcome) thaw();
   return outcome;
 }
@@ -415,14 +395,19 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
 bool Checkpointer::unlock() {
   State& state = *state_;
   FERRY_CHECK(state.image);
-  return state.tracer->run([&] { return state.frozen->release_visible_locks(*state.image); });
+  const auto release = [&]() -> Result<bool> {
+    return state.freezer.tree().release_visible_locks(*state.image);
+  };
+  return state.freezer.trace(release).value_or(false);
 }
 
 Bytes Checkpointer::late_signals() {
   FERRY_CHECK(state_->image);
-  const auto late =
-      state_->tracer->run([this] { return state_->frozen->late_signals(*state_->image); });
-  return late.empty() ? Bytes() : encode(late);
+  const auto read = [this]() -> Result<Bytes> {
+    const auto late = state_->freezer.tree().late_signals(*state_->image);
+    return late.empty() ? Bytes() : encode(late);
+  };
+  return state_->freezer.trace(read).value_or(Bytes());
 }
 
 Checkpointer::LeftBehind Checkpointer::left_behind() const {
@@ -441,8 +426,12 @@ Checkpointer::LeftBehind Checkpointer::left_behind() const {
   return left;
 }
 
+void Checkpointer::abandon() {
+  state_->freezer.abandon();
+}
+
 void Checkpointer::thaw() {
-  state_->thaw();
+  state_->freezer.thaw();
   state_->end_replay();
   state_->precopy.reset();
   state_->image.reset();

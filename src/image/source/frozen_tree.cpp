@@ -77,7 +77,6 @@ Result<Frozen*> FrozenTree::stop_one(int pid, const SleepWatch& sleepers) {
 
 void FrozenTree::thaw() {
   for (auto& [pid, process] : processes_) process.thaw();
-  processes_.clear();
 }
 
 std::vector<int> FrozenTree::host_pids() const {
@@ -96,11 +95,9 @@ Result<bool> FrozenTree::map_all_shared_memory(const Inspection& found) {
 
 Result<TreeImage> FrozenTree::capture(Inspection& found) {
   TreeImage image{.nodes = FERRY_TRY(read_mmap_bases(members_))};
-  bool has_ids = false;
   for (InspectedProcess& process : found.processes) {
     host_pids_[process.member.node.pid] = process.member.host_pid;
-    image.processes.push_back(
-        FERRY_TRY(process.member.explain(capture_process(process, found, has_ids))));
+    image.processes.push_back(FERRY_TRY(process.member.explain(capture_process(process, found))));
   }
   FERRY_TRY(capture_usage_of_children(image));
   image.files = std::move(found.files);
@@ -124,15 +121,22 @@ Result<> FrozenTree::capture_usage_of_children(TreeImage& image) {
   return {};
 }
 
-// `has_ids` is whether an earlier process has listed the files that all know.
-Result<Image> FrozenTree::capture_process(InspectedProcess& process, const Inspection& found,
-                                          bool& has_ids) {
+// The first process that has the library lists the files that all know.
+Result<> FrozenTree::add_known_files(TreeImage& image, const Inspection& found) {
+  const FileList* files = &image.files;
+  for (std::size_t i = 0; i < image.processes.size(); ++i) {
+    Image& each = image.processes[i];
+    each.known_files = FERRY_TRY(found.processes.at(i).member.explain(
+        capture_known_files(process(each).memory(), each.resources.working_directory, files)));
+    if (each.known_files) files = nullptr;
+  }
+  return {};
+}
+
+Result<Image> FrozenTree::capture_process(InspectedProcess& process, const Inspection& found) {
   Frozen& frozen = processes_.at(process.member.host_pid);
   Image image = FERRY_TRY(frozen.capture(found.table));
   image.resources = std::move(process.resources);
-  image.known_files = FERRY_TRY(capture_known_files(
-      frozen.memory(), image.resources.working_directory, has_ids ? nullptr : &found.files));
-  has_ids |= image.known_files.has_value();
   FERRY_TRY(frozen.finish_layout(image, found.files));
   // Whoever has paused the main process is outside the rank, and will continue this copy.
   if (frozen.tracee().has_stop_signal() && !process.member.is_main)

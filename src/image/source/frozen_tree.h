@@ -16,7 +16,7 @@ class FrozenTree {
   Result<> stop(const SleepWatch& sleepers);
   // The others run on.
   Result<Frozen*> stop_one(int pid, const SleepWatch& sleepers);
-  void thaw();
+  void thaw();  // only once
 
   // These follow stop().
   const TreeMembers& members() const { return members_; }
@@ -26,6 +26,9 @@ class FrozenTree {
   Result<bool> map_all_shared_memory(const Inspection& found);  // as in Frozen
   Result<TreeImage> capture(Inspection& found);
 
+  // Completes that image. It looks at files, and so is not for the tracer's thread.
+  Result<> add_known_files(TreeImage& image, const Inspection& found);
+
   // These follow capture(), and pass over a process that has been killed.
   std::vector<LateSignals> late_signals(const TreeImage& image);
   bool release_visible_locks(const TreeImage& image);  // false if there were none
@@ -33,7 +36,7 @@ class FrozenTree {
  private:
   Result<bool> stop_listed(const SleepWatch& sleepers, bool may_wait);
   Result<bool> stop_member(const TreeMember& member, const SleepWatch& sleepers, bool may_wait);
-  Result<Image> capture_process(InspectedProcess& process, const Inspection& found, bool& has_ids);
+  Result<Image> capture_process(InspectedProcess& process, const Inspection& found);
   Result<> capture_usage_of_children(TreeImage& image);
 
   const Process::State& rank_;

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "base/timeouts/image.h"
@@ -58,6 +59,7 @@ Result<> ReplaySource::forward_log() {
 // its start, or inside one that waits, which leaves the program's memory as it was.
 Result<> ReplaySource::await_next_call() {
   if (log_->status().has_ended) return {};
+  FERRY_TRY(check_not_abandoned());
   FERRY_TRY(control_.write(&ControlCopy::requests, replay::record | replay::park));
   const Instant began = Clock::now();
   Instant outside_at = began;
@@ -84,8 +86,8 @@ bool ReplaySource::is_writing_log() const {
 Result<> ReplaySource::end_recording(Tracee& tracee) {
   frozen_at_ = Clock::now();
   FERRY_TRY(control_.write(&ControlCopy::requests, 0));
-  if (!has_log_mapping_ || !is_writing_log()) return {};
-  has_log_mapping_ = false;
+  if (rank_.replay_buffers.log.size == 0 || !is_writing_log()) return {};
+  rank_.replay_buffers.log = {};
   Calls calls(tracee);
   calls.attempt(SYS_madvise, log_range_.start, log_range_.size, MADV_DONTNEED);
   FERRY_TRY(calls.run());
@@ -94,8 +96,8 @@ Result<> ReplaySource::end_recording(Tracee& tracee) {
 
 void ReplaySource::hide_own_mappings(Layout& layout) const {
   std::erase_if(layout.mappings, [&](const Mapping& mapping) {
-    return (has_log_mapping_ && log_range_.contains(mapping.range.start)) ||
-           (buffer_ && buffer_->range().contains(mapping.range.start));
+    return rank_.replay_buffers.log.contains(mapping.range.start) ||
+           rank_.replay_buffers.snapshot.contains(mapping.range.start);
   });
 }
 

@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/timeouts/image.h"
 #include "image/memory/changed_pages.h"
@@ -41,14 +42,21 @@ Result<> map_buffer(Tracee& tracee, Range range) {
 }  // namespace
 
 ReplaySource::ReplaySource(Process::State& rank, RemoteMemory memory, TwinOptions options,
-                           ReplayProgress& progress, WhileStopped while_stopped)
+                           ReplayProgress& progress, Freezer& freezer)
     : rank_(rank),
       memory_(std::move(memory)),
       options_(std::move(options)),
       control_(memory_, options_.control),
       progress_(progress),
-      while_stopped_(std::move(while_stopped)),
+      freezer_(freezer),
       log_range_{replay::pointer_table_address, replay::pointer_table_bytes + options_.log_bytes} {}
+
+Result<> ReplaySource::while_stopped(const std::function<Result<>(Tracee&)>& work) {
+  Frozen& main = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
+  Result<> outcome = freezer_.trace([&] { return work(main.tracee()); });
+  freezer_.thaw();
+  return outcome;
+}
 
 // The buffers would count against these limits, and could make the program's own allocation fail.
 Result<> ReplaySource::check_limits() const {
@@ -66,8 +74,7 @@ Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, cons
   const Fd pagemap = FERRY_TRY(open_file(proc_path(memory_.pid(), "pagemap"), O_RDONLY));
   const Ranges mappings = FERRY_TRY(anonymous_mappings(memory_.pid()));
   const Ranges all = FERRY_TRY(changed_pages(pagemap.get(), mappings, Backing::anonymous));
-  FERRY_TRY(
-      while_stopped_([&](Frozen& frozen) { return map_buffers(frozen.tracee(), size_of(all)); }));
+  FERRY_TRY(while_stopped([&](Tracee& tracee) { return map_buffers(tracee, size_of(all)); }));
   const Ranges expected = precopy ? difference(all, precopy->seemingly_unchanged()) : all;
   const auto has_room = [this](std::uint64_t bytes) {
     if (!options_.has_spare_cpus) options_.rotate_cpu();
@@ -79,7 +86,9 @@ Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, cons
   early_smaps_ = read_proc(memory_.pid(), "smaps").value_or("");
   FERRY_TRY(park_outside_call());
   const Instant began = Clock::now();
-  FERRY_TRY(while_stopped_([&](Frozen& frozen) { return capture(frozen, precopy, early); }));
+  const Result<> captured = capture(precopy, early);
+  freezer_.thaw();
+  FERRY_TRY(captured);
   taken_at_ = Clock::now();
   log_info("pid {}: its snapshot of {} MiB stopped it for {:.0f} ms", memory_.pid(),
            size_of(pages_) / mebibyte, 1e3 * to_seconds(taken_at_ - began));
@@ -89,16 +98,20 @@ Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, cons
 Result<> ReplaySource::map_buffers(Tracee& tracee, std::uint64_t memory_bytes) {
   if (FERRY_TRY(locks_future_mappings(tracee)))
     return fail("it has called mlockall, so the kernel could not drop a snapshot to free memory");
+  ReplayBuffers& mapped = rank_.replay_buffers;
+  FERRY_TRY(unmap_replay_buffers(mapped, tracee));
   FERRY_TRY(map_buffer(tracee, log_range_));
-  has_log_mapping_ = true;
+  mapped = {memory_.pid(), options_.control, log_range_};
   const SnapshotBuffer buffer(2 * memory_bytes + buffer_margin_bytes);
   FERRY_TRY(map_buffer(tracee, buffer.range()));
   buffer_ = buffer;
+  mapped.snapshot = buffer.range();
   return {};
 }
 
 // A twin cannot go on in the middle of the engine.
 Result<> ReplaySource::park_outside_call() {
+  FERRY_TRY(check_not_abandoned());
   FERRY_TRY(control_.write(&ControlCopy::requests, replay::park));
   for (const Instant until = Clock::now() + timeouts::call_end; Clock::now() < until;) {
     const ControlCopy control = FERRY_TRY(control_.read());
@@ -115,10 +128,15 @@ std::optional<std::string> ReplaySource::take_early_smaps() {
   return std::nullopt;
 }
 
-Result<> ReplaySource::capture(Frozen& frozen, const std::optional<Precopy>& precopy,
-                               const Layout& early) {
+Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layout& early) {
+  Frozen& frozen = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
   const TreeMembers members = FERRY_TRY(rank_.list_tree());
   Inspection found = FERRY_TRY(inspect_tree(rank_, members, false, take_early_smaps()));
+  return freezer_.trace([&] { return copy_state(frozen, std::move(found), precopy, early); });
+}
+
+Result<> ReplaySource::copy_state(Frozen& frozen, Inspection found,
+                                  const std::optional<Precopy>& precopy, const Layout& early) {
   Image& image = snapshot_.image = FERRY_TRY(frozen.capture(found.table));
   image.resources = std::move(found.processes.front().resources);
   Layout& layout = image.resources.layout;
@@ -156,31 +174,8 @@ Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests)
   progress_.has_started = true;
   snapshot_ = {};
   std::ignore =
-      while_stopped_([&](Frozen& frozen) { return unmap_buffers(frozen.tracee(), false); });
+      while_stopped([&](Tracee& tracee) { return unmap_snapshot(rank_.replay_buffers, tracee); });
   return {};
-}
-
-Result<> ReplaySource::unmap_buffers(Tracee& tracee, bool with_log) {
-  Calls calls(tracee);
-  if (buffer_) calls.attempt(SYS_munmap, buffer_->range().start, buffer_->range().size);
-  with_log = with_log && has_log_mapping_ && FERRY_TRY(control_.read()).recorders == 0;
-  if (with_log) calls.attempt(SYS_munmap, log_range_.start, log_range_.size);
-  FERRY_TRY(calls.run());
-  buffer_.reset();
-  has_log_mapping_ = has_log_mapping_ && !with_log;
-  return {};
-}
-
-// A buffer that stays is ordinary memory of the rank, which costs only space.
-void ReplaySource::clean_up() {
-  constexpr int attempts_max = 5;
-  if (!has_log_mapping_ && !buffer_) return;
-  std::ignore = control_.write(&ControlCopy::requests, 0);
-  for (int attempt = 0; attempt < attempts_max && (has_log_mapping_ || buffer_); ++attempt) {
-    std::this_thread::sleep_for(attempt * timeouts::log_forward_interval);
-    if (!while_stopped_([&](Frozen& frozen) { return unmap_buffers(frozen.tracee(), true); }))
-      return;
-  }
 }
 
 }  // namespace ferry::image

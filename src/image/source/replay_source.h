@@ -5,7 +5,7 @@
 #include "image/precopy/precopy.h"
 #include "image/replay/log_sender.h"
 #include "image/replay/snapshot_buffer.h"
-#include "image/source/frozen.h"
+#include "image/source/freezer.h"
 
 namespace ferry::image {
 
@@ -17,13 +17,11 @@ struct HeldMemory {
 
 class ReplaySource {
  public:
-  // Stops the main process, runs the work on the tracer's thread, and lets the process go on.
-  using WhileStopped = std::function<Result<>(const std::function<Result<>(Frozen&)>&)>;
-
   ReplaySource(Process::State& rank, RemoteMemory memory, TwinOptions options,
-               ReplayProgress& progress, WhileStopped while_stopped);
+               ReplayProgress& progress, Freezer& freezer);
 
-  // An error means that there will be no twin. Nothing has been sent then, and clean_up() is due.
+  // An error means that there will be no twin. Nothing has been sent then, and the buffers must be
+  // removed.
   Result<> take_snapshot(const std::optional<Precopy>& precopy, const Layout& early);
 
   // From here on an error means that the move has failed. A twin that fails is no error.
@@ -40,16 +38,16 @@ class ReplaySource {
   using Digest = std::function<Result<BlockDigests>(std::span<const Range>, std::uint64_t seed)>;
   Result<HeldMemory> compare(Stream& stream, const Layout& layout, const Digest& digest);
 
-  // Of a process that runs on here.
-  void clean_up();
-
  private:
+  // Stops the main process, runs the work on the tracer's thread, and lets the process go on.
+  Result<> while_stopped(const std::function<Result<>(Tracee&)>& work);
   Result<> check_limits() const;
   Result<> map_buffers(Tracee& tracee, std::uint64_t memory_bytes);
   Result<> park_outside_call();
   std::optional<std::string> take_early_smaps();
-  Result<> capture(Frozen& frozen, const std::optional<Precopy>& precopy, const Layout& early);
-  Result<> unmap_buffers(Tracee& tracee, bool with_log);
+  Result<> capture(const std::optional<Precopy>& precopy, const Layout& early);
+  Result<> copy_state(Frozen& frozen, Inspection found, const std::optional<Precopy>& precopy,
+                      const Layout& early);
   Result<> forward_log_until(const std::function<Result<bool>()>& is_over, bool is_complete,
                              Duration interval, Duration interval_max);
   Result<> await_twin();
@@ -59,11 +57,8 @@ class ReplaySource {
   const TwinOptions options_;
   const RemoteControl control_;
   ReplayProgress& progress_;
-  const WhileStopped while_stopped_;
+  Freezer& freezer_;
   const Range log_range_;  // with the twin's pointer table
-
-  // What this has mapped in the process. The log stays for good if a thread may still write to it.
-  bool has_log_mapping_ = false;
   std::optional<SnapshotBuffer> buffer_;
 
   std::string early_smaps_;  // read just before the snapshot

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <tuple>
 
+#include "base/hang_watch.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
 
@@ -33,6 +34,7 @@ Result<> Tracee::take_over(int thread, Registers registers, std::uint64_t blocke
 }
 
 Result<> Tracee::resume(int thread, int request, int awaited_signal, long delivered_signal) {
+  const WatchedThread watched(thread);
   for (long signal = delivered_signal;;) {
     FERRY_TRY(trace(request, thread, 0L, signal));
     int status = 0;

@@ -13,6 +13,7 @@ namespace ferry::image {
 Tracer::Tracer()
     : thread_([this, watch = HangWatch::current()] {
         const WatchedThread watched(watch);
+        pthread_setname_np(pthread_self(), "tracer");
         serve();
       }) {}
 

@@ -18,7 +18,7 @@ class FileWorkerTest : public testing::Test {
  protected:
   FileWorkerTest() {
     mkfifo(path.c_str(), 0600);
-    worker.set_time_limit(timeouts::file_system_hang_before_thaw);
+    worker.set_time_limit(timeouts::failed_move_work);
   }
   ~FileWorkerTest() override { unlink(path.c_str()); }
 

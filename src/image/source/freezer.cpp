@@ -1,0 +1,103 @@
+#include "image/source/freezer.h"
+
+#include <thread>
+
+#include "base/check.h"
+#include "base/timeouts/image.h"
+#include "image/replay/remote_control.h"
+#include "image/trace/calls.h"
+
+namespace ferry::image {
+namespace {
+
+Result<> unmap(Range& range, Tracee& tracee) {
+  if (range.size == 0) return {};
+  Calls calls(tracee);
+  calls.attempt(SYS_munmap, range.start, range.size);
+  FERRY_TRY(calls.run());
+  range = {};
+  return {};
+}
+
+}  // namespace
+
+Result<> unmap_snapshot(ReplayBuffers& buffers, Tracee& tracee) {
+  return unmap(buffers.snapshot, tracee);
+}
+
+Result<> unmap_replay_buffers(ReplayBuffers& buffers, Tracee& tracee) {
+  if (buffers.is_empty()) return {};
+  // A process that has executed another program has none of them.
+  const auto control = RemoteControl(tracee.memory(), buffers.control).read();
+  if (!control || tracee.pid() != buffers.pid) buffers = {};
+  FERRY_TRY(unmap_snapshot(buffers, tracee));
+  return control && control->recorders == 0 ? unmap(buffers.log, tracee) : Result<>();
+}
+
+void Freezer::observe(std::span<const int> pids) {
+  const std::scoped_lock lock(mutex_);
+  sleepers_.observe(pids);
+}
+
+Result<> Freezer::begin_stop() {
+  if (is_abandoned_) return fail("the move has been given up");
+  FERRY_CHECK(!tracer_);
+  if (rank_.kept->wait_status()) return fail("the process has ended");  // its pid may be another's
+  tracer_.emplace();
+  tree_.emplace(rank_);
+  return {};
+}
+
+Result<> Freezer::stop() {
+  const std::scoped_lock lock(mutex_);
+  FERRY_TRY(begin_stop());
+  Result<> stopped = trace([this] { return tree_->stop(sleepers_); });
+  if (!stopped) thaw();
+  return stopped;
+}
+
+Result<Frozen*> Freezer::stop_one(int pid) {
+  const std::scoped_lock lock(mutex_);
+  FERRY_TRY(begin_stop());
+  Result<Frozen*> stopped = trace([&] { return tree_->stop_one(pid, sleepers_); });
+  if (!stopped) thaw();
+  return stopped;
+}
+
+void Freezer::thaw() {
+  const std::scoped_lock lock(mutex_);
+  if (tracer_) tracer_->run([this] { tree_->thaw(); });
+  tracer_.reset();  // this also releases a thread that never stopped
+  tree_.reset();
+}
+
+// What stays is unmapped at the rank's next stop.
+void Freezer::remove_replay_buffers() {
+  constexpr int attempts_max = 5;
+  const std::scoped_lock lock(mutex_);
+  ReplayBuffers& buffers = rank_.replay_buffers;
+  if (buffers.control == 0 || rank_.kept->wait_status()) return;
+  if (const Result<RemoteMemory> memory = RemoteMemory::open(buffers.pid)) {
+    const RemoteControl control(*memory, buffers.control);
+    if (control.read()) std::ignore = control.write(&replay::ControlCopy::requests, 0);
+  }
+  for (int attempt = 0; attempt < attempts_max && !buffers.is_empty(); ++attempt) {
+    std::this_thread::sleep_for(attempt * timeouts::log_forward_interval);
+    const Result<Frozen*> main = stop_one(buffers.pid);
+    if (!main) return;
+    std::ignore = trace([&] { return unmap_replay_buffers(buffers, (*main)->tracee()); });
+    thaw();
+  }
+}
+
+void Freezer::abandon() {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(is_abandoned_, true)) return;
+  if (tracer_) tracer_->run([this] { tree_->thaw(); });
+  tracer_.reset();
+  Freezer other(rank_);
+  other.sleepers_ = sleepers_;
+  other.remove_replay_buffers();
+}
+
+}  // namespace ferry::image
