@@ -2,7 +2,7 @@
 
 from recorder.wrappers import PACKED_LINES
 
-from .base import Checks, attempts
+from .base import NEVER, Checks, attempts
 
 LONGEST_FREEZE = 75  # seconds: a twin may be awaited for 60, and a step of a move for about 20
 MOST_GROWTH = 256 << 10  # KiB: four times the bounds in docs/architecture.md
@@ -11,7 +11,7 @@ MOST_GROWTH = 256 << 10  # KiB: four times the bounds in docs/architecture.md
 class Site(Checks):
     def check_hangs(self):
         for event in self.record.of("fault"):
-            if event["what"] != "hang" or "nodes" not in event or event["end"] > self.end:
+            if event["what"] != "hang" or "nodes" not in event or event["end"] > self.launcher.get("end", NEVER):
                 continue
             what = f"the {event.get('how', 'hung')} {event['of']} of {event['nodes']} {self.at(event['time'])}"
             for rank in self.record.ranks:
@@ -26,7 +26,7 @@ class Site(Checks):
         stuck = [event for event in self.record.of("stuck") if "command" not in event["what"]]
         if self.record.of("second network stays down"):
             self.hold(49, not stuck, "the job stood still although the listed network was sound")
-        for event in self.record.of("traffic"):
+        for event in self.record.of("traffic") if "eth1" in self.plan["options"] else []:
             self.hold(48, event["received"][1] > event["received"][0], f"eth0 and eth1 had carried {event['received']} bytes")
         if self.record.of("narrows stay"):
             said = any("MTU" in line for printed in self.record.printed for line in printed["stderr"])

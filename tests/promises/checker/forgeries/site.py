@@ -6,7 +6,7 @@ from .common import breaks, replace_word, spoil_value
 
 
 def _event(record, kind, **fields):
-    return next(event for event in record.of(kind) if fields.items() <= event.items() and event.get("end", 0) < Checker(record).end)
+    return next(event for event in record.of(kind) if fields.items() <= event.items())
 
 
 def _undisturbed_moves(record):
@@ -92,6 +92,8 @@ def scancel_passed_for_a_loss(record):
 
 @breaks(48)
 def wrong_network(record):
+    if "eth1" not in record.plan["options"]:
+        raise LookupError
     record.of("traffic")[0]["received"].reverse()
 
 

@@ -27,7 +27,7 @@ def bad_disks(rng):
 def hangs(rng):
     """A file server hangs, for one node or all, before or during a drain"""
     return dict(active=2, per_node=2, spares=2, features=["project", *some(rng, "loud")], ragged=False, traffic=1, pace=30000,
-                tmpdir=rng.choice([None, None, "server"]), mb=rng.choice([4, 20]), node_timeout=20, seconds=15, actors=["hung_server"])
+                tmpdir=rng.choice([None, None, "server"]), mb=rng.choice([4, 20]), node_timeout=20, seconds=30, actors=["hung_server"])
 
 
 @scenario
