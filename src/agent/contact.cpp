@@ -27,6 +27,7 @@ std::string to_text(const Contact& contact) {
   for (const protocol::NodeSpec& node : contact.nodes) {
     nodes.push_back({{"name", node.name},
                      {"host", node.address.host},
+                     {"ip", node.address.ip_at_launch},
                      {"port", node.address.port},
                      {"slots", node.slots},
                      {"runs_batch_script", node.runs_batch_script},
@@ -96,7 +97,7 @@ Result<Contact> parse_contact(std::string_view text) try {
     const auto slots = parse_number<std::uint32_t>(node.at("slots").dump());
     if (!port || !slots) return fail("a node's port or slots are out of range");
     contact.nodes.push_back({node.at("name"),
-                             {node.at("host"), *port},
+                             {node.at("host"), *port, node.value("ip", "")},
                              *slots,
                              node.value("runs_batch_script", false),
                              node.value("may_lack_no_kill", false)});

@@ -6,11 +6,15 @@
 #include <string>
 
 #include "net/loop.h"
+#include "net/name_cache.h"
 
 namespace ferry::net {
 
 struct Loop::State {
+  explicit State(Loop& loop) : names(loop) {}
+
   asio::io_context context;
+  NameCache names;
   std::map<std::string, std::weak_ptr<void>> mss_clamped_paths;  // by address
 };
 

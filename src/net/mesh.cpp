@@ -100,6 +100,8 @@ void Mesh::adopt(NodeId caller, std::shared_ptr<Connection> connection, Incarnat
 }
 
 void Mesh::disconnect(NodeId node, Incarnation incarnation) {
+  // Its successor may have another IP address. The answer is kept although nobody waits for it.
+  if (node < addresses_.size()) std::ignore = find_ip(loop_, addresses_[node], [](const auto&) {});
   const auto found = peers_.find(node);
   if (found == peers_.end() || !found->second->adopted || found->second->caller != incarnation)
     return;

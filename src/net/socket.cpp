@@ -14,7 +14,6 @@ namespace ferry::net {
 namespace {
 
 using Endpoint = asio::ip::tcp::endpoint;
-using Resolver = asio::ip::tcp::resolver;
 
 constexpr int small_segment_bytes = 536;
 
@@ -30,13 +29,11 @@ Result<Fd> make_socket(const Endpoint& endpoint) {
   return made;
 }
 
-// IPv4 first, so that both ends of a name with several addresses pick the same one.
-Result<Endpoint> choose(const Address& address, asio::error_code error,
-                        const Resolver::results_type& found) {
-  if (error || found.empty()) return fail("cannot resolve {}: {}", address.host, error.message());
-  const auto is_v4 = [](const auto& entry) { return entry.endpoint().address().is_v4(); };
-  const auto first_v4 = std::find_if(found.begin(), found.end(), is_v4);
-  return (first_v4 != found.end() ? first_v4 : found.begin())->endpoint();
+Result<Endpoint> make_endpoint(const std::string& ip, std::uint16_t port) {
+  asio::error_code not_numeric;
+  const auto numeric = asio::ip::make_address(ip, not_numeric);
+  if (not_numeric) return fail("{} is not an IP address", ip);
+  return Endpoint(numeric, port);
 }
 
 bool is_mss_clamped(Loop& loop, const Address& address) {
@@ -62,7 +59,7 @@ std::string describe_endpoint(int socket, GetName get_name) {
   return fmt::format("{} (boot {:.8})", text, boot);
 }
 
-class Connecting : public std::enable_shared_from_this<Connecting> {
+class Connecting {
  public:
   Connecting(Loop& loop, Address address, Packets packets, std::function<void(Result<Fd>)> done)
       : loop_(loop),
@@ -73,16 +70,12 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
 
   void start(Duration timeout) {
     timer_.after(timeout, [this] { finish(failure(ETIMEDOUT)); });
-    asio::error_code not_numeric;
-    const auto numeric = asio::ip::make_address(address_.host, not_numeric);
-    if (!not_numeric) return connect_or_fail(Endpoint(numeric, address_.port));
-    resolver_.emplace(loop_.state().context);
-    resolver_->async_resolve(
-        address_.host, std::to_string(address_.port), Resolver::numeric_service,
-        [weak = weak_from_this()](asio::error_code error, const Resolver::results_type& found) {
-          const auto self = weak.lock();
-          if (self && self->done_) self->connect_or_fail(choose(self->address_, error, found));
-        });
+    if (const auto numeric = make_endpoint(address_.host, address_.port))
+      return connect_or_fail(numeric);
+    lookup_ = find_ip(loop_, address_, [this](const Result<std::string>& ip) {
+      connect_or_fail(
+          ip.and_then([&](const auto& to) { return make_endpoint(to, address_.port); }));
+    });
   }
 
  private:
@@ -118,6 +111,7 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
 
   void finish(Result<Fd> outcome) {
     timer_.cancel();
+    lookup_.reset();
     watch_.reset();
     socket_.reset();
     std::exchange(done_, nullptr)(std::move(outcome));
@@ -128,7 +122,7 @@ class Connecting : public std::enable_shared_from_this<Connecting> {
   Packets packets_;
   std::function<void(Result<Fd>)> done_;
   Timer timer_;
-  std::optional<Resolver> resolver_;
+  Pending lookup_;
   Fd socket_;
   std::optional<Watch> watch_;
 };
@@ -153,12 +147,27 @@ std::string to_string(const Address& address) {
   return fmt::format("{}:{}", address.host, address.port);
 }
 
+Pending find_ip(Loop& loop, const Address& address, std::function<void(Result<std::string>)> done) {
+  if (!make_endpoint(address.host, 0)) return loop.state().names.find(address, std::move(done));
+  auto soon = std::make_shared<Timer>(loop);
+  soon->after(0s, [done = std::move(done), ip = address.host] { done(ip); });
+  return soon;
+}
+
+// Connecting a datagram socket chooses a route, and sends nothing.
+std::string own_ip_towards(const std::string& ip) {
+  Result<Endpoint> endpoint = make_endpoint(ip, 1);
+  if (!endpoint) return "";
+  const Fd probe(socket(endpoint->protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  socklen_t size = endpoint->size();
+  const bool has_route = connect(probe.get(), endpoint->data(), size) == 0 &&
+                         getsockname(probe.get(), endpoint->data(), &size) == 0;
+  return has_route ? endpoint->address().to_string() : "";
+}
+
 Result<Fd> listen_on(const Address& address) {
-  asio::io_context context;
-  asio::error_code error;
-  const auto found = Resolver(context).resolve(address.host, std::to_string(address.port),
-                                               Resolver::numeric_service, error);
-  const Endpoint endpoint = FERRY_TRY(choose(address, error, found));
+  const std::string ip = FERRY_TRY(look_up_now(address.host));
+  const Endpoint endpoint = FERRY_TRY(make_endpoint(ip, address.port));
   Fd listener = FERRY_TRY(make_socket(endpoint));
   set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(listener.get(), endpoint.data(), endpoint.size()) != 0 ||

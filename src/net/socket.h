@@ -17,7 +17,7 @@ using Pending = std::shared_ptr<void>;
 struct Target {
   Target(Address listed_address, std::string other_ip = "")  // NOLINT(*-explicit-*)
       : listed(std::move(listed_address)), ip(std::move(other_ip)) {}
-  Address dialed() const { return {ip.empty() ? listed.host : ip, listed.port}; }
+  Address dialed() const { return ip.empty() ? listed : Address{ip, listed.port}; }
 
   Address listed;
   std::string ip;
@@ -25,6 +25,12 @@ struct Target {
 
 Result<Address> parse_address(std::string_view host_and_port);
 std::string to_string(const Address& address);
+
+// The IP address that a dial to this address would take. See name_cache.h.
+[[nodiscard]] Pending find_ip(Loop& loop, const Address& address,
+                              std::function<void(Result<std::string>)> done);
+// The address from which this host would call that one. Empty if it has no route.
+std::string own_ip_towards(const std::string& ip);
 
 Result<Fd> listen_on(const Address& address);  // port 0 picks a free one
 std::uint16_t local_port(int socket);

@@ -15,6 +15,7 @@ namespace ferry::protocol {
 struct Address {
   std::string host;
   std::uint16_t port = 0;
+  std::string ip_at_launch;  // dialed while no name server answers; empty if it is not known
 };
 
 struct NodeSpec {
@@ -95,7 +96,8 @@ struct JobSpec {
   std::vector<std::uint32_t> rank_programs;  // for each rank, which of those it runs
   AgentOptions agents;
   bool native = false;
-  std::string link = "auto";  // between nodes: auto, tcp or rdma
+  bool slurm_polls_memory = false;  // and kills a job whose resident sizes add up to over --mem
+  std::string link = "auto";        // between nodes: auto, tcp or rdma
   LineLabel label = LineLabel::none;
   std::optional<std::string> input;  // the whole input of rank 0, unless the launchers read it
   std::optional<InputSource> input_source;  // the first launcher's

@@ -30,6 +30,16 @@ constexpr Duration accept_retry = 10ms;
 // The interval between warnings about one node, as a node that is gone is dialed again and again.
 constexpr Duration connection_warning_interval = 1min;
 
+// ---- Name servers.
+
+// How long a dial waits for a name server before it takes the address that it knows. One that works
+// answers far sooner, so a node that has returned with a new address is found at once.
+constexpr Duration prompt_name_lookup = 200ms;
+// What one lookup takes at most when the first two of three name servers are dead.
+constexpr Duration slow_name_lookup = 12s;
+// The limit for looking up all nodes at the launch. Those that are left are looked up when dialed.
+constexpr Duration launch_name_lookups = 90s;
+
 // ---- Links between ranks.
 
 // A connect that takes this long starts a lookup, because a node that is switched off sends no

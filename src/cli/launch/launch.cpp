@@ -5,6 +5,7 @@
 #include "base/installation.h"
 #include "base/log.h"
 #include "cli/launch/common_cpu.h"
+#include "cli/launch/node_addresses.h"
 #include "cli/launch/reminders.h"
 
 namespace ferry::cli {
@@ -26,6 +27,8 @@ Result<> Launch::start() {
 }
 
 Result<> Launch::start_agents_and_ranks() {
+  const NodeAddresses addresses(loop_, spec_.nodes, on_step_done());
+  FERRY_TRY(await_step());
   const Reminders reminders(loop_, spec_.nodes, credentials_);
   agents_.start(on_step_done());
   FERRY_TRY(await_step());

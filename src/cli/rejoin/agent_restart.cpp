@@ -9,6 +9,7 @@
 #include "agent/contact.h"
 #include "agent/request.h"
 #include "base/timeouts/commands.h"
+#include "base/timeouts/network.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/slurm_allocation.h"
 
@@ -41,7 +42,7 @@ class AgentRestart {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_WRONLY));
     start_.emplace(loop_, command_, announced_, [this](const Result<>& listens) {
       if (!listens) return finish(tl::unexpected(listens.error()));
-      give_up_at_ = Clock::now() + timeouts::agent_rejoin;
+      listens_since_ = Clock::now();
       ping();
     });
     pid_ = FERRY_TRY(start_->run(credentials_.key, is_child() ? STDERR_FILENO : nothing.get()));
@@ -59,16 +60,25 @@ class AgentRestart {
     const auto* serving = answer ? std::get_if<protocol::Serving>(&answer->reply) : nullptr;
     if (serving != nullptr && serving->this_job)
       return finish(is_child() ? std::exchange(pid_, 0) : 0);
+    const Duration waited = Clock::now() - listens_since_;
+    // The node may have a new address, which a slow name server has yet to give.
+    const bool is_named = node_.address.ip_at_launch != node_.address.host;
+    if (!answer && !has_answered_ && is_named && waited < timeouts::slow_name_lookup)
+      return ping_again();
     if (!answer && !has_answered_) {
       return finish(fail("the job knows {} at {}, which does not lead to the new agent: {}",
                          node_.name, net::to_string(node_.address), answer.error().message));
     }
-    if (!answer || Clock::now() > give_up_at_) {
+    if (!answer || waited > timeouts::agent_rejoin) {
       return finish(fail(
           "the job has not taken up the new agent of {}; see `ferry status`, and the node's log",
           node_.name));
     }
     has_answered_ = true;
+    ping_again();
+  }
+
+  void ping_again() {
     timer_.after(timeouts::rejoin_poll_interval, [this] { ping(); });
   }
 
@@ -83,7 +93,7 @@ class AgentRestart {
   std::optional<AgentStart> start_;
   pid_t pid_ = 0;  // of the command, while this object has to wait for it
   bool has_answered_ = false;
-  Instant give_up_at_;
+  Instant listens_since_;
   net::Pending ping_;
   net::Timer timer_;
 };
@@ -91,9 +101,10 @@ class AgentRestart {
 }  // namespace
 
 std::vector<std::string> rejoin_arguments(const protocol::JobSpec& spec, NodeId node) {
-  const auto& [host, port] = spec.nodes[node].address;
-  std::vector<std::string> arguments = agent_arguments(
-      {is_loopback(host) ? "127.0.0.1" : "0.0.0.0", port}, spec.nodes[node].name, spec.agents);
+  const protocol::Address& listed = spec.nodes[node].address;
+  std::vector<std::string> arguments =
+      agent_arguments({is_loopback(listed.host) ? "127.0.0.1" : "0.0.0.0", listed.port},
+                      spec.nodes[node].name, spec.agents);
   arguments.push_back("--rejoin=" + agent::format_job_id(spec.id));
   return arguments;
 }
