@@ -34,9 +34,9 @@ def test_the_file_of_a_job_that_is_out_of_reach_does_not_hide_a_running_one(ferr
     lost.process.kill()
     nodes.power_off("host0")
     (stale,) = ferry.home.glob("jobs/*")
-    job = ferry.start("--job", "model", "--local", 1, ENDS, "never")
+    job = ferry.start("--job", "model", "--local", 1, ENDS, "never", inside=nodes.network.inside("head"))
     job.wait_for_output("ready")
-    status = ferry.command("status", "--json").ok()
+    status = nodes.command("status", "--json").ok()
     assert status.json()["nodes"][0]["name"] == "local0" and f"remove {stale}" in status.stderr
     (ferry.directory / "stop").touch()
     job.wait().ok()

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -93,10 +94,19 @@ class Ferry:
 
     def spawn(self, *command, inside=(), env=None, cwd=None, kind=Running, **options):
         """Any program, in the background. `inside` is a prefix that enters a host."""
+        if not inside and command[0] == self.program:
+            self._check_jobs_are_local()
         # The directory is entered last: entering a host's mounts leaves it.
         words = [*inside, *(AS_NOBODY if self.unprivileged else []),
                  "env", f"--chdir={cwd or self.directory}", *command]
         return kind(words, self._log_stem(command), env={**self.environment, **(env or {})}, **options)
+
+    def _check_jobs_are_local(self):
+        """Outside a test's own network, a call to one of its hosts would leave this machine."""
+        for contact in filter(Path.is_file, self.home.glob("jobs/*.json")):
+            with contextlib.suppress(OSError):
+                remote = re.search(rb'"ip": ?"(?!127\.|::1"|")', contact.read_bytes())
+                assert not remote, "a job has hosts of its own, so run commands on one of those"
 
     def _log_stem(self, command):
         stem = self._logs / f"{next(self._numbers):06}"
