@@ -80,6 +80,7 @@ simulate = $(BUILD)/tests/simulator/simulate
 
 verify: everything
 	spec/check spec/commit.pml
+	spec/check spec/group.pml
 	spec/check spec/flush.pml
 	spec/check spec/replay.pml
 	$(simulate) seeds 0 12000
@@ -129,7 +130,7 @@ stress-ng: everything
 
 # The cases wait far more than they compute.
 matrix: everything
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_fault_matrix.py --whole-matrix \
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_fault_matrix*.py --whole-matrix \
 		-n $$((3 * $$(nproc)))
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_failing_calls.py --whole-matrix \
 		-n $$(nproc)

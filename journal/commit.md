@@ -69,6 +69,19 @@ said `Committed`, and then found nothing to run, while the source killed the onl
 the vote, which a lost message draws out to seconds. The agent now looks at the process as it takes the grant,
 and concedes. The model and the simulator needed no change: there a destination may concede at any time before it commits.
 
+That left the time from this look until the process was let go. So a destination now says `Committed` only afterwards, and concedes if the
+process is dead just before the tracer detaches. It cannot wait that long in three cases, in which the job stops with 125 if the process
+dies in between: the rank needs the source's locks, a companion may already run, or the release has taken over half a second.
+
+## Groups
+
+Ranks that share files on a node's disk must not run on two nodes. One vote for all of them would need one witness and one set of messages
+for moves that begin, fail and are retried separately. It is not needed: the destination may refuse any grant, so it can decide for the
+group by itself. Each consent names the companions, and `decide()` commits them all once all can commit, or aborts them all.
+
+The source takes a rank back only if that rank can never commit. Then none of its companions can, so they resume too, even one that was granted.
+`spec/group.pml` checks both halves. The price is that one member's failure in the vote costs the attempt of all.
+
 ## Telling slow from silent
 
 The source must give up on a silent destination in 2.5 s, yet a copy may take minutes. Before the rank is

@@ -39,7 +39,7 @@ have noted a directory above the new file. It is a heuristic. Where it errs, a s
 
 A drain cannot wait for evidence, so it assumes sharing whenever a rank has written to the local disk: one destination if one has room, and no rank runs
 until all files are there. The wait is at the source, before the vote, where any move can still abort. A wait after the commit would have had to last
-for a whole copy. The destination only bridges the milliseconds between the grants.
+for a whole copy. The destination then [commits them in one step](commit.md#groups).
 
 The job stands still until its last rank runs anyway. A group in which no move brings files does not wait at all.
 
@@ -50,8 +50,6 @@ or two writers of one log would bring two versions of it.
 Two traps. A rank that is packed for its move makes other ranks' lock fences wait, so a move that waited for such a rank would deadlock. Hence two
 waits: all have sent, and then all are ready. And only the destination knows whether it sees the source's directory, as stand-in nodes and containers do.
 So the source lists the evidence and the destination judges it.
-
-The votes stay separate. If the destination cannot name one rank's files after another rank has committed, the two are parted until the retry.
 
 ## A directory that another rank has made
 

@@ -10,7 +10,8 @@ are the longer forms.
 
 | Model | Holds | States | Time |
 |---|---|---|---|
-| `spec/commit.pml` | Never two copies. The move is decided whenever source and destination can talk, directly or through the witness. With only source and witness the rank runs on, unless a grant was given | 132,432 | 2 s |
+| `spec/commit.pml` | Never two copies. The move is decided whenever source and destination can talk, directly or through the witness. With only source and witness the rank runs on, unless a grant was given | 4,286,160 | 18 s |
+| `spec/group.pml` | Of two companions, never does one run at the destination while the other stays. Without the destination both resume, if either may | 29,580 | 1 s |
 | `spec/flush.pml` | Once and in order, no link at a freeze and no deadlock, with two messages each way, both ranks moving and one fault | 5,001,758 | 17 s |
 
 In the vote a message is a flag that stays set, which covers loss, repetition and any delay without

@@ -14,7 +14,7 @@
 #define IDS 2 /* for each of destination and witness; 0 is none */
 
 mtype:source = { booking, copying, voting, withdrawing, confirming, source_done, source_dead };
-mtype:destination = { no_id, receiving, ready, requesting, committed, running, aborted };
+mtype:destination = { no_id, receiving, ready, requesting, releasing, committed, running, aborted };
 mtype:vote = { no_vote, open, commit_granted, abort_granted, saw_commit, saw_abort };
 
 mtype:source s_stage = booking;
@@ -148,16 +148,25 @@ inline request_commit() {
 }
 
 inline take_grant() {
-  if :: d_stage == requesting -> d_stage = committed; tell_state() :: else fi
+  if :: d_stage == requesting -> d_stage = releasing :: else fi
 }
 
+inline announce_commit() {
+  if :: d_stage == releasing -> d_stage = committed; tell_state() :: else fi
+}
+
+/* on_release_failed(), if the new process has died before it has run. */
+inline concede() { d_stage = aborted; tell_state() }
+
 inline on_running() {
-  if :: d_stage == committed -> run_rank(); ran_at_destination = true; d_stage = running; tell_state()
+  if :: d_stage == releasing || d_stage == committed ->
+     run_rank(); ran_at_destination = true; d_stage = running; tell_state()
   :: else
   fi
 }
 
 inline abort_move() {
+  announce_commit();
   if :: UNDECIDED -> d_stage = aborted :: else fi;
   tell_state(); report_outcome()
 }
@@ -201,7 +210,7 @@ inline answer_request_abort() {
   on(FROM_DESTINATION(net.aborted_), resume_at_source()) \
   on(FROM_DESTINATION(net.committed_), kill_source_copy()) \
   on(FROM_DESTINATION(net.running_), confirm()) \
-  on(net.close && d_stage != committed, forget_id())
+  on(net.close && d_stage != releasing && d_stage != committed, forget_id())
 
 #define DESTINATION_AND_WITNESS(on) \
   on(FINDS(net.ask_commit), answer_request_commit()) \
@@ -272,6 +281,8 @@ active proctype move() {
 
   /* Work that finishes, timers, and the root's answer to Locate. */
   MAY(d_stage == receiving, d_stage = ready; tell_state())
+  MAY(true, announce_commit())
+  MAY(d_stage == releasing, concede())
   MAY(true, on_running())
   MAY(true, abort())
   MAY(UNDECIDED, abort_move())

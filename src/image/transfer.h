@@ -201,6 +201,8 @@ class Restorer {
   // After publish() and the commit: takes the remaining locks, and lets the threads go. It waits
   // for locks that the source's copy still holds, so the source must be told to drop that first.
   Result<std::unique_ptr<Process>> release(const LockNews& news = {});
+  bool needs_source_locks() const;  // whether release() has any to wait for
+  bool may_have_run() const;        // after release() has failed
 
   struct State;
   explicit Restorer(std::unique_ptr<State> state);

@@ -58,6 +58,10 @@ int serve(Destination& destination, Instant now) {
                             destination.on_streams_open(now);
                           },
                           [&](Destination::Receive) { destination.on_received(now); },
+                          [&](Destination::Publish) {
+                            destination.on_published(true);
+                            if (destination.can_commit()) destination.commit(now);
+                          },
                           [&](Destination::Run) { ++decisions, destination.on_running(0, now); },
                           [&](Destination::Discard) { ++decisions; }, [](const auto&) {}},
                action);

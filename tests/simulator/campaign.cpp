@@ -15,10 +15,20 @@ namespace {
 constexpr std::uint64_t replay_every = 100;
 
 // A campaign in which one of these never happens has lost its teeth.
-constexpr std::array must_happen = {
-    "jobs finished", "jobs stopped",     "moves committed",  "moves aborted",
-    "nodes drained", "calls redirected", "faults: restarts", "calls to strangers",
-    "drains failed", "moves planned",    "handovers undone", "exited ranks handed over"};
+constexpr std::array must_happen = {"jobs finished",
+                                    "jobs stopped",
+                                    "moves committed",
+                                    "moves aborted",
+                                    "nodes drained",
+                                    "calls redirected",
+                                    "faults: restarts",
+                                    "calls to strangers",
+                                    "drains failed",
+                                    "moves planned",
+                                    "handovers undone",
+                                    "exited ranks handed over",
+                                    "ranks that followed their group",
+                                    "commits conceded"};
 
 thread_local std::uint64_t seed_in_progress = 0;
 

@@ -116,6 +116,16 @@ void Cluster::note_witness_lost(NodeId node) {
   }
 }
 
+void Cluster::close_move(protocol::move::MoveId id, bool has_run) {
+  const auto closed = open_moves.extract(id);
+  if (!closed) return;
+  GroupFate& fate = *closed.mapped().group_fate;
+  if (std::exchange(has_run ? fate.has_run : fate.has_stayed, true) && has_run)
+    ++stage.tally["ranks that followed their group"];
+  require(!fate.has_run || !fate.has_stayed, "an inseparable group of node {} is parted",
+          closed.mapped().source);
+}
+
 // A destination that was granted the rank counts as its host. So does one whose witness is gone
 // too, for then nobody can know.
 bool Cluster::may_stop() const {

@@ -49,6 +49,12 @@ class Cluster {
   void disconnect(NodeId node, protocol::tree::Identity old);
   Agent* old_agent(NodeId node);  // null if there is none
 
+  // What has become of the ranks of an inseparable group.
+  struct GroupFate {
+    bool has_run = false;
+    bool has_stayed = false;
+  };
+
   // What an observer knows of a move that has neither run the rank nor given it back.
   struct OpenMove {
     NodeId source = 0;
@@ -57,10 +63,12 @@ class Cluster {
     bool granted = false;
     bool destination_lost = false;
     bool witness_lost = false;
+    std::shared_ptr<GroupFate> group_fate = std::make_shared<GroupFate>();
   };
   std::map<protocol::move::MoveId, OpenMove> open_moves;
   std::function<void(const OpenMove&)> on_move_step = [](const OpenMove&) {};
   void note_witness_lost(NodeId node);
+  void close_move(protocol::move::MoveId id, bool has_run);
 
   void on_job_exit(NodeId node, const protocol::JobExit& job_exit);
   bool may_stop() const;

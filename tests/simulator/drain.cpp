@@ -98,6 +98,7 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
         },
         action);
   }
+  form_groups();
   return acted;
 }
 
@@ -106,7 +107,9 @@ void Moves::request_cluster_view(const std::shared_ptr<DrainTask>& task) {
       [this, asker = std::weak_ptr(task)](const std::vector<NodeView>& nodes) {
         const auto alive = asker.lock();
         if (!alive) return;
-        alive->on_cluster_view({.nodes = nodes}, sample(), stage_.now());
+        drain::NodeState node = sample();
+        if (stage_.dice.percent(50)) node.with_local_files = {0};  // all then go to one node
+        alive->on_cluster_view({.nodes = nodes}, node, stage_.now());
         serve(alive);
       });
 }

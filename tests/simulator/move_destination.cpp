@@ -14,13 +14,17 @@ void Moves::perform(Incoming& move, const Destination::Action& action) {
                    work(move, [this](Incoming& it) { it.machine.on_prepared(stage_.now()); });
                  },
                  [&](Destination::Receive) { move.receiving = true; },
+                 [&](Destination::Publish) {
+                   work(move,
+                        [this](Incoming& it) { it.machine.on_published(stage_.dice.percent(20)); });
+                 },
                  [&](Destination::Run) {
                    agent_.later(work_time(), [this, id = move.machine.plan().id] {
-                     if (incoming_.contains(id)) run(incoming_.at(id));
+                     if (incoming_.contains(id)) release(incoming_.at(id));
                    });
                  },
                  [&](Destination::Discard) { discard(move); },
-                 [&](Destination::StopJob) { agent_.stop_job("a rank could not be resumed"); },
+                 [&](const Destination::StopJob& stop) { agent_.stop_job(stop.reason); },
              },
              action);
 }
@@ -61,6 +65,13 @@ void Moves::book(Incoming& move) {
   move.machine.on_booked(stage_.now());
 }
 
+// The new process is killed only while the move has not said that it has committed.
+void Moves::release(Incoming& move) {
+  if (move.machine.phase() == MovePhase::resume || !fails()) return run(move);
+  ++stage_.tally["commits conceded"];
+  move.machine.on_release_failed("the new process was killed", false, stage_.now());
+}
+
 void Moves::run(Incoming& move) {
   const Rank rank = move.request.rank;
   const Epoch epoch = move.request.epoch;
@@ -68,13 +79,14 @@ void Moves::run(Incoming& move) {
   ++stage_.tally["moves committed"];
   cluster_.process(rank).thaw(*move.agent_state.image, agent_.host_resources_for(rank));
   cluster_.process(rank).set_moving(false);
-  cluster_.open_moves.erase(move.machine.plan().id);
+  cluster_.close_move(move.machine.plan().id, true);
   move.booked = false;
   move.adopted = true;
   agent_.residents[rank].report = {rank, epoch, 0, RankStage::initialized};
   agent_.on_rank_change(rank);
   agent_.resume(rank);
   agent_.link_broker.router.arrived(rank, epoch, move.agent_state.peers, stage_.now());
+  move.machine.on_released(stage_.now());
   move.machine.on_running(0, stage_.now());
 }
 

@@ -105,6 +105,7 @@ void Moves::flush(Outgoing& move) {
   cluster_.process(rank).set_moving(true);
   require(!move.machine.plan().dry_run, "a dry run disturbs rank {}", rank);
   move.flush_sent = true;
+  if (move.group) move.group->advance(rank, MoveGroup::Step::flushing);
   agent_.link_broker.router.hold(rank, stage_.now());
   cluster_.process(rank).tell(Flush{});
 }
@@ -134,7 +135,8 @@ void Moves::copy(Outgoing& move) {
   move.heartbeat->image = move.image;
   move.heartbeat->peers = agent_.link_broker.router.known_peers(move.machine.plan().rank);
   beat(move.machine.plan().id, false);
-  move.machine.on_copied(stage_.now());
+  move.awaits_group = move.group != nullptr;
+  if (!move.group) move.machine.on_copied(stage_.now());
 }
 
 void Moves::resume_at_source(Outgoing& move) {
@@ -149,7 +151,7 @@ void Moves::resume_at_source(Outgoing& move) {
     agent_.link_broker.router.release(rank);
   }
   move.has_rank = false;
-  cluster_.open_moves.erase(move.machine.plan().id);
+  cluster_.close_move(move.machine.plan().id, false);
   move.machine.on_resumed_at_source(stage_.now());
 }
 

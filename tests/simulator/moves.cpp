@@ -154,6 +154,13 @@ bool Moves::act() {
   for (auto& [id, move] : outgoing_) {
     if (all_prepared && !move.task) move.machine.proceed(stage_.now());
   }
+  for (auto& [id, move] : outgoing_) {
+    if (move.group) move.group->observe(move.machine);
+  }
+  for (auto& [id, move] : outgoing_) {
+    if (move.group) follow_group(move);
+  }
+  decide_arrivals();
   const auto serve_all = [&](auto& moves) {
     for (auto& [id, move] : moves) {
       for (const auto& action : move.machine.take_actions()) ++deeds, perform(move, action);
@@ -169,6 +176,7 @@ bool Moves::act() {
 std::size_t Moves::end_finished_moves() {
   for (const auto& [id, move] : outgoing_) {
     if (!move.task || !move.machine.done()) continue;
+    move.group->observe(move.machine);
     move::Outcome outcome = move.machine.outcome();
     if (move.twin.stage != move::TwinProgress::Stage::none) outcome.method = move::Method::replay;
     move.task->on_move_ended(std::move(outcome), false, agent_.heard_at, stage_.now());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/drain/handover.h"
+#include "protocol/drain/move_group.h"
 #include "protocol/drain/task.h"
 #include "protocol/move/destination.h"
 #include "protocol/move/source.h"
@@ -45,6 +46,7 @@ class Moves {
   using Source = protocol::move::Source;
   using Destination = protocol::move::Destination;
   using DrainTask = protocol::drain::DrainTask;
+  using MoveGroup = protocol::drain::MoveGroup;
   using MoveId = protocol::move::MoveId;
 
   static constexpr const char* undrained = "undrained";
@@ -60,7 +62,9 @@ class Moves {
     protocol::move::TwinProgress twin;
     bool twin_is_unsound = false;  // any other runs until the drain ends its replay
     bool replay_is_over = false;
-    std::shared_ptr<DrainTask> task;  // null if it came from start()
+    std::shared_ptr<DrainTask> task;   // null if it came from start()
+    std::shared_ptr<MoveGroup> group;  // likewise
+    bool awaits_group = false;
   };
   using HarmedRank = std::pair<Rank, std::weak_ptr<DrainTask>>;
   struct Incoming {
@@ -97,6 +101,11 @@ class Moves {
   bool take_exited_rank(const protocol::RankReport& report);
   void on_complete(const DrainTask& task, const protocol::move::Completion& completion);
 
+  // move_group.cpp
+  void form_groups();
+  void follow_group(Outgoing& move);
+  void decide_arrivals();
+
   // move_source.cpp
   void perform(Outgoing& move, const Source::Action& action);
   void work(Outgoing& move, std::function<void(Outgoing&)> finish);
@@ -113,6 +122,7 @@ class Moves {
   void perform(Incoming& move, const Destination::Action& action);
   void work(Incoming& move, std::function<void(Incoming&)> finish);
   void book(Incoming& move);
+  void release(Incoming& move);
   void run(Incoming& move);
   void discard(Incoming& move);
 

@@ -177,6 +177,24 @@ def test_a_restore_target_that_is_killed_before_the_grant_costs_only_the_move(st
     check_second_choice(scene, drain, "killed")
 
 
+def test_a_restore_target_that_is_killed_after_the_grant_costs_only_the_move(stage):
+    scene = stage(*LAYOUT, LONG_TIMEOUT)
+    drain, _ = scene.hold_at("destination.resume", *DRAIN)
+    restore_target = kill_restore_target(scene)
+    wait_until(lambda: not is_alive(restore_target), "the restore_target to die")
+    scene.holds.release("destination.resume")
+    check_second_choice(scene, drain, "killed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="commit-window: nobody can know whether the rank has run")
+def test_a_destination_that_dies_within_the_commit_costs_only_the_move(stage):
+    scene = stage(*LAYOUT, SHORT_TIMEOUT)
+    scene.hold_at("destination.resume", *DRAIN)
+    scene.nodes.power_off("host3")
+    scene.outlast_node_timeout(time.monotonic() + SHORT_TIMEOUT)
+    scene.finish()
+
+
 @pytest.mark.parametrize("options, reason", [([], "hard limit on virtual memory"),
                                              (["--accept", "limits"], "Cannot allocate memory")])
 def test_the_restore_target_meets_a_limit_on_its_memory(stage, options, reason):

@@ -14,7 +14,6 @@ struct AgentRankState {
   Tree::SignalLog signals_seen;  // by the rank; its next host sends it the job's later ones
   std::vector<protocol::fence::Fence> fences;       // that the rank is behind
   std::vector<std::string> written_by_other_ranks;  // of the files that it has locked
-  std::vector<Rank> companions;  // arrive at the same time, with files that it may look for
 };
 
 // All that is left of a rank that has exited.

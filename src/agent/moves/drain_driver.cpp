@@ -108,7 +108,7 @@ void DrainDriver::act(drain::StartMove& start) {
   start.plan.probe_cooldown_until = move_context_.probe_cooldown_until;
   auto& group = new_groups_[start.plan.destination];
   if (!group) group = std::make_shared<drain::MoveGroup>();
-  group->add(start.plan.rank);
+  group->add(start.plan.rank, start.plan.id);
   moves_.emplace_back(move_context_, std::move(start.plan), AcceptedLosses{start.accepted},
                       std::move(start.node_list), group, std::move(start.remaining));
 }

@@ -27,40 +27,18 @@ Incoming::~Incoming() {
 }
 
 void Incoming::receive(NodeId from, const move::ToDestination& message) {
-  feed([=, this](Destination& destination, Instant now) {
-    const auto* grant = std::get_if<move::Grant>(&message);
-    if (grant == nullptr || !destination.is_valid_grant(from, *grant))
-      return destination.receive(from, message, now);
-    if (!std::exchange(publishing_, true)) return publish_and_commit(from, *grant);
-    if (from != destination.plan().source) ++control_messages_;  // the source counts its own
+  feed([=](Destination& destination, Instant now) { destination.receive(from, message, now); });
+}
+
+void Incoming::abort_if_killed() {
+  if (!machine().can_commit() || worker_state_->restorer->is_whole()) return;
+  apply([this](Destination& destination, Instant now) {
+    destination.abort_move({name_here("the rank's new process was killed")}, now);
   });
 }
 
-// This is the last moment at which a failure, or the death of the new process, costs only the move
-// and not the job.
-void Incoming::publish_and_commit(NodeId voter, move::Grant grant) {
-  worker_.run([worker_state = worker_state_] { return worker_state->restorer->publish(); },
-              [=, this](const Result<>& published) {
-                if (!published) return abort_move(published.error());
-                if (!booked_) return;
-                move_context_.unpublished.erase(rank());
-                commit_after_companions(voter, grant, Clock::now() + timeouts::companion_grant);
-              });
-}
-
-void Incoming::commit_after_companions(NodeId voter, move::Grant grant, Instant deadline) {
-  const auto is_late = [this](Rank other) { return move_context_.unpublished.contains(other); };
-  if (std::ranges::any_of(worker_state_->agent_state.companions, is_late)) {
-    if (Clock::now() < deadline)
-      return timer_.after(timeouts::companion_poll_interval,
-                          [=, this] { commit_after_companions(voter, grant, deadline); });
-    log_warning("{}: not waiting any longer for the ranks that move with it", log_subject_);
-  }
-  feed([=, this](Destination& destination, Instant now) {
-    if (!destination.is_valid_grant(voter, grant)) return;
-    if (worker_state_->restorer->is_whole()) return destination.receive(voter, grant, now);
-    abort_move("the rank's new process was killed");
-  });
+std::string Incoming::name_here(std::string_view problem) const {
+  return fmt::format("{}: {}", move_context_.name_of(move_context_.context.self), problem);
 }
 
 void Incoming::abort_move(std::string reason) {
@@ -69,7 +47,7 @@ void Incoming::abort_move(std::string reason) {
 
 void Incoming::abort_move(const Error& error) {
   const move::DestinationAborted why{
-      fmt::format("{}: {}", move_context_.name_of(move_context_.context.self), error.message),
+      name_here(error.message),
       error.transient ? move::RetryPolicy::try_later : move::RetryPolicy::try_elsewhere};
   feed([=](Destination& destination, Instant now) { destination.abort_move(why, now); });
 }
@@ -185,11 +163,20 @@ void Incoming::unpack(const Result<>& received) {
       received ? move_context_.output.unpack(rank(), worker_state_->agent_state.output) : received;
   if (!unpacked) return abort_move(unpacked.error());
   unpacked_ = true;
-  move_context_.unpublished.insert(rank());
   log_info("{}: the process is rebuilt", log_subject_);
   feed([warning = worker_state_->restorer->warning()](Destination& destination, Instant now) {
     destination.on_received(now, warning);
   });
+}
+
+void Incoming::act(Destination::Publish) {
+  worker_.run([worker_state = worker_state_] { return worker_state->restorer->publish(); },
+              [this](const Result<>& published) {
+                if (!published) return abort_move(published.error());
+                if (!booked_) return;
+                feed([needs = worker_state_->restorer->needs_source_locks()](
+                         Destination& destination, Instant) { destination.on_published(needs); });
+              });
 }
 
 void Incoming::act(Destination::Run) {
@@ -202,12 +189,18 @@ void Incoming::act(Destination::Run) {
         worker_state->restorer.reset();
         return {};
       },
-      [this](const Result<>& released) {
-        released ? adopt() : stop_job(released.error().message);
-      });
+      [this](const Result<>& released) { released ? adopt() : fail_release(released.error()); });
+}
+
+void Incoming::fail_release(const Error& error) {
+  const bool may_have_run = !worker_state_->restorer || worker_state_->restorer->may_have_run();
+  feed([why = name_here(error.message), may_have_run](Destination& destination, Instant now) {
+    destination.on_release_failed(why, may_have_run, now);
+  });
 }
 
 void Incoming::adopt() {
+  feed([](Destination& destination, Instant now) { destination.on_released(now); });
   const AgentRankState& agent_state = worker_state_->agent_state;
   const protocol::RankReport report{rank(), request_.epoch, worker_state_->process->pid(),
                                     agent_state.stage};
@@ -245,7 +238,6 @@ void Incoming::act(Destination::Discard) {
   if (!std::exchange(booked_, false)) return;
   bookings_.release(rank());
   move_context_.link_broker.release(rank());
-  move_context_.unpublished.erase(rank());
   if (unpacked_) move_context_.output.forget(rank());
   timer_.after(timeouts::hang_up_delay, [this] { cancel_streams(); });
   std::shared_ptr<void> discarding = move_context_.discarding.lock();
@@ -274,16 +266,12 @@ void Incoming::cancel_streams() {
   }
 }
 
-void Incoming::act(Destination::StopJob) {
-  stop_job("its frozen copy, out of reach there, still holds file locks, or the file system hangs");
-}
-
-void Incoming::stop_job(std::string_view why) {
+void Incoming::act(const Destination::StopJob& stop) {
   move_context_.tree.stop_job(
       {protocol::exit_stopped_by_ferry,
        fmt::format("rank {} failed in the resume phase on node {}, having left node {}: {}", rank(),
                    move_context_.name_of(move_context_.context.self),
-                   move_context_.name_of(report().source), why)});
+                   move_context_.name_of(report().source), stop.reason)});
 }
 
 protocol::MoveReport Incoming::report() const {
@@ -294,6 +282,7 @@ protocol::MoveReport Incoming::report() const {
 std::string_view Incoming::hold_point_before(const Action& action) const {
   if (std::holds_alternative<Destination::Book>(action)) return "destination.prepare";
   if (std::holds_alternative<Destination::Receive>(action)) return "destination.copy";
+  if (std::holds_alternative<Destination::Run>(action)) return "destination.resume";
   const auto* send = std::get_if<move::Send>(&action);
   if (send == nullptr) return "";
   if (std::get_if<move::RequestCommit>(std::get_if<move::ToWitness>(&send->message.body))) {

@@ -20,6 +20,7 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
 
   void receive(NodeId from, const move::ToDestination& message);
   void abort_move(std::string reason);
+  void abort_if_killed();  // just before the commit; the machine knows the result at once
   void on_unlocked() { worker_state_->lock_news.source_unlocked = true; }
   void on_resumed(const protocol::Resumed& resumed);
 
@@ -55,21 +56,21 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   void act(Destination::Book);
   void act(Destination::GetReady);
   void act(Destination::Receive);
+  void act(Destination::Publish);
   void act(Destination::Run);
   void act(Destination::Discard);
-  void act(Destination::StopJob);
+  void act(const Destination::StopJob& stop);
 
   void abort_move(const Error& error);
   void take_state_stream(StreamPlace place, std::unique_ptr<Stream>& stream);
   void hear_heartbeat(const Result<protocol::MovePhase>& beat);
   void unpack(const Result<>& received);
-  void publish_and_commit(NodeId voter, move::Grant grant);
-  void commit_after_companions(NodeId voter, move::Grant grant, Instant deadline);
+  void fail_release(const Error& error);
   void adopt();
   void confirm();
   void abandon_work(const Error& hang);
   void cancel_streams();
-  void stop_job(std::string_view why);
+  std::string name_here(std::string_view problem) const;
 
   MoveContext& move_context_;
   Bookings& bookings_;
@@ -83,7 +84,6 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   bool has_waited_for_discard_ = false;
   bool booked_ = false;
   bool unpacked_ = false;
-  bool publishing_ = false;
   bool adopted_ = false;
   std::uint32_t control_messages_ = 0;
   std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();

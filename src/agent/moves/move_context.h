@@ -43,7 +43,6 @@ struct MoveContext {
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LeftCopies left_copies;
-  std::set<Rank> unpublished;  // arrivals that are ready, and whose files have no names yet
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;

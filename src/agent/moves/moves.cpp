@@ -1,6 +1,8 @@
 // Routes the events of a move to this node's role in that move. orders.cpp serves the commands.
 #include "agent/moves/moves.h"
 
+#include "protocol/move/group_commit.h"
+
 namespace ferry::agent {
 
 Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBroker& link_broker,
@@ -25,7 +27,18 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       net::Topic::drain, [this](Caller caller, const auto& order) { execute(caller, order); });
 }
 
+void Moves::decide_arrivals() {
+  move::Arrivals arrivals;
+  for (auto& [id, incoming] : incoming_) {
+    incoming.abort_if_killed();
+    arrivals[id] = &incoming.machine();
+  }
+  for (const move::Verdict& verdict : move::decide(arrivals))
+    incoming_.at(verdict.move).apply(std::bind_front(&move::Verdict::apply_to, verdict));
+}
+
 void Moves::advance() {
+  decide_arrivals();
   std::erase_if(incoming_, [](const auto& entry) { return entry.second.finished(); });
   exited_rank_receivers_.remove_if(
       [](const ExitedRankReceiver& receiver) { return receiver.finished(); });

@@ -55,6 +55,7 @@ class Moves {
   void answer_when_in_tree(Caller caller);
   void answer_when_root_knows(Caller caller);
   void answer_when_root_knows(Caller caller, Instant limit);
+  void decide_arrivals();
   void advance();
   std::uint32_t stalls_ready() const;
 

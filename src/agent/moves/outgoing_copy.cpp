@@ -106,7 +106,6 @@ void Outgoing::await_companions_if_sent() {
 // rank's own fence is up, because the fences of other ranks must wait for this move once the rank
 // is packed.
 void Outgoing::send_agent_state() {
-  agent_state_.companions = {companions_.begin(), companions_.end()};
   agent_state_.fences = move_context_.fences.pack(rank());
   agent_state_.written_by_other_ranks = file_check_.written_by_other_ranks();
   worker_.run(

@@ -30,10 +30,7 @@ void Outgoing::report_to_group() {
     group_->make_inseparable(rank(), local_sharers_);
   group_->set_has_twin(rank(), twin_progress().stage == move::TwinProgress::Stage::running);
   if (flush_sent_) group_->advance(rank(), GroupStep::flushing);
-  if (machine().is_destination_ready()) group_->advance(rank(), GroupStep::ready);
-  const move::Outcome& outcome = machine().outcome();
-  if (!outcome.reason.empty() || outcome.ending == move::Ending::aborted)
-    group_->fail(rank(), outcome.reason);
+  group_->observe(machine());
 }
 
 void Outgoing::wait_for_group(GroupStep step) {
@@ -46,7 +43,11 @@ void Outgoing::wait_for_group(GroupStep step) {
 
 void Outgoing::follow_group() {
   report_to_group();
-  if (!group_->is_alive(rank()) || machine().phase() >= protocol::MovePhase::commit) return;
+  if (const std::string parting = group_->describe_parting(); !parting.empty())
+    return move_context_.tree.stop_job({protocol::exit_stopped_by_ferry, parting});
+  if (std::string reason = group_->reason_to_stay(rank()); !reason.empty())
+    return feed([reason](Source& source, Instant now) { source.on_companion_stayed(reason, now); });
+  if (!group_->is_alive(rank()) || machine().phase() > protocol::MovePhase::commit) return;
   if (std::string reason = group_->reason_to_abort(rank()); !reason.empty())
     return abort(std::move(reason), move::RetryPolicy::wait);
   if (awaited_step_ == GroupStep::flushing && group_->may_stop(rank())) {
@@ -63,7 +64,9 @@ void Outgoing::follow_group() {
   } else if (awaited_step_ == GroupStep::ready &&
              group_->have_reached(companions_, GroupStep::ready)) {
     awaited_step_.reset();
-    feed([](Source& source, Instant now) { source.on_copied(now); });
+    feed([companions = group_->enter_vote(rank(), companions_)](Source& source, Instant now) {
+      source.on_copied(now, companions);
+    });
   }
 }
 

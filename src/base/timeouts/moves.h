@@ -64,11 +64,6 @@ constexpr Duration pause_detection = 400ms;
 constexpr Duration hang_up_delay = 1s;
 // The interval between checks of the removal of an aborted arrival, which holds up the next one.
 constexpr Duration discard_poll_interval = 2ms;
-// For the other ranks of a group to get their commits granted, which their source does at once.
-// Shorter than the time for which a source waits in a vote.
-constexpr Duration companion_grant = 2s;
-// Between looks at those ranks. The job stands still meanwhile.
-constexpr Duration companion_poll_interval = 1ms;
 // Between repeats of signals that reached a rank's old node. The move ends only once they arrive.
 constexpr Duration late_signal_retry = 50ms;
 // The interval between checks of the file with which a test holds a move, so that tests lose little

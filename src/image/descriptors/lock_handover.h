@@ -21,6 +21,8 @@ class LockHandover {
   // Before the commit, and after the last close in the process, which would drop POSIX locks.
   Result<> take_available(Tracee& restore_target, const std::vector<Descriptor>& descriptors);
 
+  bool needs_source() const { return !remaining_.empty() || shares_with_source_; }
+
   // After the commit. Returns a warning, or an empty text.
   Result<std::string> take_remaining(Tracee& restore_target, const LockNews& news) const;
 

@@ -46,6 +46,7 @@ class RestoreTarget {
   Result<> compare_memory(const Image& image);
 
   // After the commit.
+  bool needs_source_locks() const { return locks_.needs_source(); }
   Result<std::string> take_remaining_locks(const LockNews& news) {
     return locks_.take_remaining(tracee_, news);
   }

@@ -56,6 +56,7 @@ struct Restorer::State {
   Tracer tracer;                   // whose end kills a process that was not released
   std::optional<TwinHost> twin;    // from the snapshot until the digests
   bool has_had_twin = false;
+  bool may_have_run = false;
 
   Result<> start_restore_target(const HostResources& host_resources,
                                 const Requirements& requirements) {
@@ -272,6 +273,16 @@ bool Restorer::is_whole() const {
   });
 }
 
+bool Restorer::needs_source_locks() const {
+  return std::ranges::any_of(state_->image->processes, [this](const Image& each) {
+    return state_->tree.process(each).needs_source_locks();
+  });
+}
+
+bool Restorer::may_have_run() const {
+  return state_->may_have_run;
+}
+
 Result<> Restorer::publish() {
   FERRY_CHECK(state_->image && state_->process);
   return state_->files->publish();
@@ -280,12 +291,17 @@ Result<> Restorer::publish() {
 Result<std::unique_ptr<Process>> Restorer::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
+  if (!needs_source_locks() && !is_whole()) return fail("the rank's new process was killed");
   const Result<> locked = state.take_remaining_locks(news);
   // Also if the job must stop, since the source's copies lose their names.
   std::tie(state.process->left_copies, state.process->left_directories) = state.files->keep();
   FERRY_TRY(locked);
   state.files.reset();
-  FERRY_TRY(state.tracer.run([&] { return state.tree.let_go(); }));
+  FERRY_TRY(state.tracer.run([&]() -> Result<> {
+    if (!is_whole()) return fail("the rank's new process was killed");
+    state.may_have_run = true;
+    return state.tree.let_go();
+  }));
   state.last_warning = warning();
   return std::make_unique<Process>(std::move(state.process));
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/move/group_commit.h"
+
 namespace ferry::protocol::drain {
 
 void MoveGroup::advance(Rank rank, Step step) {
@@ -61,6 +63,53 @@ bool MoveGroup::may_stop(Rank rank) const {
 
 bool MoveGroup::may_capture(Rank rank) const {
   return !is_inseparable(rank) || have_reached(inseparable_, Step::stopped);
+}
+
+std::vector<move::Companion> MoveGroup::enter_vote(Rank rank, const std::set<Rank>& awaited) {
+  if (members_.at(rank).voters.empty()) {
+    std::set<Rank> voters{rank};
+    for (const Rank other : awaited) {
+      if (is_alive(other) && members_.at(other).voters.empty()) voters.insert(other);
+    }
+    for (const Rank each : voters) members_.at(each).voters = voters;
+  }
+  std::vector<move::Companion> companions;
+  for (const Rank other : members_.at(rank).voters) {
+    if (other != rank) companions.push_back({other, members_.at(other).id});
+  }
+  return companions;
+}
+
+void MoveGroup::observe(const move::Source& source) {
+  const Rank rank = source.plan().rank;
+  const move::Outcome& outcome = source.outcome();
+  if (source.is_destination_ready()) advance(rank, Step::ready);
+  const bool has_stayed = source.stays() && outcome.ending != move::Ending::planned;
+  if (has_stayed || !outcome.reason.empty()) fail(rank, outcome.reason);
+  if (has_stayed) members_.at(rank).result = Result::stayed;
+  if (outcome.ending == move::Ending::committed) members_.at(rank).result = Result::left;
+}
+
+std::string MoveGroup::reason_to_stay(Rank rank) const {
+  const Member& member = members_.at(rank);
+  for (const auto& [other, reason] : failures_) {
+    const bool has_stayed = members_.at(other).result == Result::stayed;
+    if (member.result == Result::open && has_stayed && member.voters.contains(other))
+      return move::describe_staying(other, reason);
+  }
+  return "";
+}
+
+std::string MoveGroup::describe_parting() const {
+  for (const auto& [rank, member] : members_) {
+    for (const auto& [other, reason] : failures_) {
+      if (member.result != Result::left || members_.at(other).result != Result::stayed) continue;
+      if (member.voters.contains(other) || (is_inseparable(rank) && is_inseparable(other)))
+        return fmt::format("rank {} has left, and rank {}, which may use its files, has not: {}",
+                           rank, other, reason);
+    }
+  }
+  return "";
 }
 
 }  // namespace ferry::protocol::drain

@@ -4,6 +4,9 @@
 // brings files, none goes to the vote until all are ready. Ranks that are known to share files are
 // inseparable: all stop before any is read, and if one move fails, they all do.
 //
+// Moves that have waited for each other enter the vote as companions: they commit together or not
+// at all.
+//
 // A rank with a twin stops only at its next MPI call. The ranks without a twin run on until then,
 // because the work that they would leave undone could not start until the twins have finished.
 //
@@ -15,7 +18,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/ids.h"
+#include "protocol/move/source.h"
 
 namespace ferry::protocol::drain {
 
@@ -30,7 +33,7 @@ class MoveGroup {
     failed,  // at any point
   };
 
-  void add(Rank rank) { members_[rank]; }
+  void add(Rank rank, move::MoveId id = {}) { members_[rank].id = id; }
   void advance(Rank rank, Step step);  // never back
   void fail(Rank rank, const std::string& reason);
   void set_brings_no_files(Rank rank) { members_.at(rank).may_bring_files = false; }
@@ -51,11 +54,30 @@ class MoveGroup {
   bool may_stop(Rank rank) const;
   bool may_capture(Rank rank) const;
 
+  // Makes `rank` and those of `awaited` that are alive companions for good, unless they already
+  // have theirs. Returns the companions of `rank`, for its consent.
+  std::vector<move::Companion> enter_vote(Rank rank, const std::set<Rank>& awaited);
+
+  // Takes in the failure or the result of a member's move, after every event of it.
+  void observe(const move::Source& source);
+
+  // Not empty if a companion has resumed at the source, so that `rank` does so too.
+  std::string reason_to_stay(Rank rank) const;
+
+  // Not empty if one rank has left and another that it must not be parted from has stayed. The job
+  // must stop then.
+  std::string describe_parting() const;
+
  private:
+  enum class Result : std::uint8_t { open, left, stayed };
+
   struct Member {
     Step step = Step::preparing;
     bool may_bring_files = true;  // only turns false
     bool has_twin = false;
+    move::MoveId id;
+    std::set<Rank> voters;         // itself and its companions, who all have this set; set once
+    Result result = Result::open;  // set once
   };
 
   std::map<Rank, Member> members_;                      // complete before the first move begins

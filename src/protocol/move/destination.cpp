@@ -50,6 +50,33 @@ void Destination::on_received(Instant now, std::string warning) {
   announce(Step::ready, now);
 }
 
+void Destination::on_published(bool needs_source_locks) {
+  if (step_ != Step::publishing) return;
+  needs_source_locks_ = needs_source_locks;
+  step_ = Step::published;
+}
+
+// A move says that it has committed as late as it can, because until then the death of the new
+// process costs only the move. It cannot wait if it needs the source's locks, or if a companion may
+// run first.
+void Destination::commit(Instant now) {
+  FERRY_CHECK(can_commit());
+  step_ = Step::releasing;
+  retry_.start(now);
+  if (needs_source_locks_ || !companions_.empty()) announce_commit(now);
+  actions_.emplace_back(Run{});
+}
+
+void Destination::on_released(Instant now) {
+  announce_commit(now);
+}
+
+void Destination::on_release_failed(std::string reason, bool may_have_run, Instant now) {
+  if (step_ == Step::releasing && !may_have_run) return announce_abort({std::move(reason)}, now);
+  announce_commit(now);
+  actions_.emplace_back(StopJob{std::move(reason)});
+}
+
 void Destination::on_running(std::uint32_t control_messages, Instant now, std::string warning) {
   if (step_ != Step::committed) return;
   warning_ = std::move(warning);
@@ -67,9 +94,10 @@ void Destination::receive(NodeId from, const ToDestination& message, Instant now
   std::visit(Overloaded{
                  [&](const Prepare&) { tell_state(); },
                  [&](const Consent& consent) { request_commit(consent, now); },
-                 [&](const Grant& grant) { take_grant(from, grant, now); },
+                 [&](const Grant& grant) { take_grant(from, grant); },
                  [&](const AbortDestination&) {
                    if (step_ >= Step::committed) tell_state();
+                   announce_commit(now);
                    abort_move({"the source withdrew"}, now);
                    if (from != plan_.source) report_outcome();
                  },
@@ -81,44 +109,51 @@ void Destination::receive(NodeId from, const ToDestination& message, Instant now
 void Destination::request_commit(const Consent& consent, Instant now) {
   if (consent.destination != plan_.voter_id) return;
   witness_ = consent.witness;
+  companions_ = consent.companions;
   if (step_ == Step::ready) announce(Step::requesting, now);
 }
 
-bool Destination::is_valid_grant(NodeId from, const Grant& grant) const {
+void Destination::take_grant(NodeId from, const Grant& grant) {
   const bool by_source = from == plan_.source && grant.voter == plan_.id;
   const bool by_witness = witness_ && from == witness_->node && grant.voter == witness_->voter_id;
-  return step_ == Step::requesting && (by_source || by_witness);
+  if (step_ != Step::requesting || !(by_source || by_witness)) return;
+  step_ = Step::publishing;
+  retry_.stop();
+  actions_.emplace_back(Publish{});
 }
 
-void Destination::take_grant(NodeId from, const Grant& grant, Instant now) {
-  if (!is_valid_grant(from, grant)) return;
+void Destination::announce_commit(Instant now) {
+  if (step_ != Step::releasing) return;
   phase_ = MovePhase::resume;
-  announce(Step::committed, now);  // first, because Run waits for the source's file locks
-  actions_.emplace_back(Run{});
+  announce(Step::committed, now);
 }
 
 void Destination::abort_move(DestinationAborted why, Instant now) {
-  if (step_ >= Step::committed) return;
+  if (is_undecided()) announce_abort(std::move(why), now);
+}
+
+void Destination::announce_abort(DestinationAborted why, Instant now) {
   abort_reason_ = std::move(why);
   actions_.emplace_back(Discard{});
   announce(Step::destination_aborted, now);
 }
 
 void Destination::close(Instant) {
-  if (step_ == Step::committed) return;
-  if (step_ < Step::committed) actions_.emplace_back(Discard{});
+  if (step_ == Step::releasing || step_ == Step::committed) return;
+  if (is_undecided()) actions_.emplace_back(Discard{});
   step_ = Step::done;
   retry_.stop();
 }
 
 void Destination::tick(Instant now) {
   if (now >= timeout_at()) {
-    if (step_ < Step::committed) return abort_move({"the source fell silent"}, now);
+    if (is_undecided()) return abort_move({"the source fell silent"}, now);
     if (step_ > Step::committed) return close(now);
     step_began_ = now;
-    actions_.emplace_back(StopJob{});
+    actions_.emplace_back(StopJob{"its frozen copy, out of reach there, still holds file locks"});
   }
   if (!retry_.fires(now)) return;
+  if (step_ == Step::releasing) return announce_commit(now);  // the source must not stay in doubt
   tell_state();
   report_outcome();
 }
@@ -126,14 +161,15 @@ void Destination::tick(Instant now) {
 // A source in doubt stops the job after one node timeout. So the result is kept for two node
 // timeouts.
 Instant Destination::timeout_at() const {
-  if (step_ < Step::committed) return heard_at_ + timing_.node_timeout;
-  if (step_ == Step::committed) return step_began_ + timing_.node_timeout;
+  if (is_undecided()) return heard_at_ + timing_.node_timeout;
+  if (step_ <= Step::committed)
+    return step_ == Step::committed ? step_began_ + timing_.node_timeout : never;
   return done() ? never : step_began_ + 2 * (timing_.node_timeout + timing_.silence);
 }
 
 void Destination::announce(Step step, Instant now) {
   FERRY_CHECK(step > step_);
-  FERRY_CHECK(step != Step::committed || step_ == Step::requesting);
+  FERRY_CHECK(step != Step::committed || step_ == Step::releasing);
   FERRY_CHECK(step != Step::destination_aborted || step_ < Step::committed);
   step_ = step;
   step_began_ = now;

@@ -1,8 +1,10 @@
 // The state machine of the destination of one move. The destination runs the rank only after the
-// source's consent and one grant. Until then it may abort the move, for any reason.
+// source's consent and one grant, and together with its companions. Until then it may abort the
+// move, for any reason.
 //
 // The driver creates a Destination for each Prepare of an unknown move, drives it like a Source,
-// and drops it when it is done. Other messages for unknown moves get no answer.
+// and drops it when it is done. Other messages for unknown moves get no answer. It calls commit()
+// as group_commit.h says.
 #pragma once
 
 #include <utility>
@@ -21,15 +23,18 @@ class Destination {
     VoterId voter_id;  // never used before
   };
 
-  // Each action names the event that answers it. Book, GetReady and Receive may instead be answered
-  // by abort_move().
+  // Each action names the event that answers it. Those from Book to Publish may instead be
+  // answered by abort_move().
   struct Book {};      // on_booked(): take a slot and memory
   struct GetReady {};  // on_prepared(), and later on_streams_open()
   struct Receive {};   // on_received()
-  struct Run {};       // on_running()
+  struct Publish {};   // on_published(): give the rank's files their names
+  struct Run {};       // on_released() and on_running(), or on_release_failed()
   struct Discard {};   // stop all of the above, and give back what was booked
-  struct StopJob {};   // Run has taken longer than the node timeout
-  using Action = std::variant<Send, Book, GetReady, Receive, Run, Discard, StopJob>;
+  struct StopJob {
+    std::string reason;
+  };
+  using Action = std::variant<Send, Book, GetReady, Receive, Publish, Run, Discard, StopJob>;
 
   Destination(Plan plan, Timing timing, Instant now);
 
@@ -39,6 +44,11 @@ class Destination {
   void on_streams_open(Instant now);
   void on_stream_broken(std::string reason, Instant now);
   void on_received(Instant now, std::string warning = "");
+  // `needs_source_locks`: Run waits until the source has given up its copy.
+  void on_published(bool needs_source_locks);
+  void commit(Instant now);
+  void on_released(Instant now);
+  void on_release_failed(std::string reason, bool may_have_run, Instant now);
   void on_running(std::uint32_t control_messages, Instant now,
                   std::string warning = {});  // the messages that resuming caused
   void receive(NodeId from, const ToDestination& message, Instant now);
@@ -53,7 +63,10 @@ class Destination {
   const Plan& plan() const { return plan_; }
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
   const DestinationAborted& abort_reason() const { return abort_reason_; }
-  bool is_valid_grant(NodeId from, const Grant& grant) const;  // whether receiving it would commit
+  const std::vector<Companion>& companions() const { return companions_; }
+  bool is_undecided() const { return step_ < Step::releasing; }
+  bool can_commit() const { return step_ == Step::published; }
+  bool has_failed() const { return step_ >= Step::destination_aborted; }  // or is forgotten
   // The result is final, and only has to reach the source.
   bool settled() const { return step_ >= Step::running; }
   bool done() const { return step_ == Step::done; }
@@ -66,6 +79,9 @@ class Destination {
     receiving,
     ready,
     requesting,
+    publishing,
+    published,
+    releasing,  // has told nobody, and can still abort if the process turns out to be dead
     committed,
     running,
     destination_aborted,
@@ -73,7 +89,9 @@ class Destination {
   };
 
   void request_commit(const Consent& consent, Instant now);
-  void take_grant(NodeId from, const Grant& grant, Instant now);
+  void take_grant(NodeId from, const Grant& grant);
+  void announce_commit(Instant now);
+  void announce_abort(DestinationAborted why, Instant now);
   void close(Instant now);
   void announce(Step step, Instant now);
   void tell_state();
@@ -84,13 +102,16 @@ class Destination {
 
   Plan plan_;
   Timing timing_;
-  // Never goes back. Only `requesting` leads to `committed`, which leads only to `running`.
+  // Never goes back. Only `published` and `releasing` lead to `committed`, which leads only to
+  // `running`.
   Step step_ = Step::booking;
   Instant step_began_;                    // the timeouts from `committed` on count from here
   MovePhase phase_ = MovePhase::prepare;  // resume exactly if the move has committed
   Instant heard_at_;                      // the last message or heartbeat from the source
   Retry retry_;  // repeats the current state to the source; stopped when done
   std::optional<RegisteredWitness> witness_;  // set by a Consent that names plan_.voter_id
+  std::vector<Companion> companions_;         // likewise
+  bool needs_source_locks_ = false;           // set once, by on_published()
   std::string warning_;                       // the latest; it includes the earlier warnings
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows

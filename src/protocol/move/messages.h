@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "base/bytes.h"
 #include "protocol/ids.h"
@@ -30,6 +31,12 @@ struct RegisteredWitness {
   VoterId voter_id;
 };
 
+// Another move between the same two nodes, which commits together with this one or not at all.
+struct Companion {
+  Rank rank = 0;
+  MoveId move;
+};
+
 // ---- To the destination.
 
 struct Prepare {
@@ -42,6 +49,7 @@ struct Prepare {
 struct Consent {
   VoterId destination;
   std::optional<RegisteredWitness> witness;
+  std::vector<Companion> companions;  // the Consent of each names this move and all the others
 };
 
 // From the source or the witness.

@@ -97,7 +97,8 @@ void Source::on_frozen(Instant now) {
   actions_.emplace_back(Copy{});
 }
 
-void Source::on_copied(Instant now) {
+void Source::on_copied(Instant now, std::vector<Companion> companions) {
+  companions_ = std::move(companions);
   copied_ = true;
   consent_if_ready(now);
 }
@@ -235,7 +236,7 @@ void Source::give_up_waiting(Instant now) {
 // Sends, or repeats, the message that the current step needs an answer to.
 void Source::ask() {
   if (step_ == Step::booking) tell_destination(*request_);
-  if (step_ == Step::voting) tell_destination(Consent{*destination_, witness_});
+  if (step_ == Step::voting) tell_destination(Consent{*destination_, witness_, companions_});
   if (step_ == Step::withdrawing) {
     tell_destination(AbortDestination{});
     if (witness_) tell_witness(witness_->node, RequestAbort{witness_->voter_id});

@@ -63,7 +63,7 @@ class Source {
   void on_replayed(Instant now);
   void on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now);
   void on_frozen(Instant now);
-  void on_copied(Instant now);
+  void on_copied(Instant now, std::vector<Companion> companions = {});
   void on_resumed_at_source(Instant now);
   void on_located(Epoch epoch, Instant now);
   void receive(NodeId from, const ToSource& message, Instant now);
@@ -82,6 +82,9 @@ class Source {
   // For any failure or cancellation. Once the vote has begun, the move may commit all the same.
   void abort(std::string reason, RetryPolicy retry_policy, Instant now);
 
+  // One of the companions has resumed here. So this move can never commit, whoever has granted it.
+  void on_companion_stayed(std::string reason, Instant now);
+
   std::vector<Action> take_actions();  // also checks the invariants
   Instant deadline() const;
   MovePhase phase() const { return phase_; }
@@ -91,6 +94,7 @@ class Source {
   bool needs_neighbours() const { return needs_neighbours_; }
   const std::string& twin_obstacle() const { return twin_obstacle_; }
   bool is_destination_ready() const { return ready_; }
+  bool stays() const { return step_ > Step::withdrawing && outcome_.ending != Ending::committed; }
   bool done() const { return step_ == Step::done; }
   const Outcome& outcome() const { return outcome_; }
 
@@ -166,6 +170,8 @@ class Source {
 
   bool needs_neighbours_ = false;  // set once, from the destination's Prepared
   std::string twin_obstacle_;      // likewise
+
+  std::vector<Companion> companions_;  // set with copied_
 
   bool copied_ = false;   // the source has sent the whole process; set from voting on
   bool ready_ = false;    // the destination has reported Ready; set from voting on

@@ -1,7 +1,7 @@
 // The source's part in the vote. The source resumes the rank in only three cases: it never
-// consented, the destination has aborted, or neither voter can ever grant the commit. The source
-// kills its copy only when the destination reports the commit, because a destination may still
-// abort after a grant was sent.
+// consented, the destination has aborted, or neither voter can ever grant the commit. It is enough
+// that one of them holds for a companion. The source kills its copy only when the destination
+// reports the commit, because a destination may still abort after a grant was sent.
 #include "base/check.h"
 #include "protocol/move/source.h"
 
@@ -41,6 +41,15 @@ void Source::abort(std::string reason, RetryPolicy retry_policy, Instant now) {
   outcome_.retry_policy = retry_policy;
   const bool may_commit = step_ == Step::voting && (granted_ || witness_);
   may_commit ? withdraw(now) : resume_at_source(now);
+}
+
+void Source::on_companion_stayed(std::string reason, Instant now) {
+  if (step_ > Step::withdrawing) return;
+  if (step_ != Step::withdrawing) {
+    outcome_.reason = std::move(reason);
+    outcome_.retry_policy = RetryPolicy::wait;
+  }
+  resume_at_source(now);
 }
 
 void Source::withdraw(Instant now) {

@@ -36,6 +36,27 @@ TEST_F(MoveDestination, SaysThatItHasCommittedBeforeItWaitsForLocks) {
   EXPECT_TRUE(stopped);
 }
 
+TEST_F(MoveDestination, ConcedesIfItsProcessIsKilledBeforeItHasRun) {
+  needs_source_locks = false;
+  is_killed = true;
+  start();
+  EXPECT_TRUE(resumed_at_source && discarded && !source_copy_killed && !stopped);
+}
+
+TEST_F(MoveDestination, StopsTheJobIfItsProcessIsKilledAfterItHasSaidThatItHasCommitted) {
+  is_killed = true;
+  start();
+  EXPECT_TRUE(stopped && !resumed_at_source);
+}
+
+TEST_F(MoveDestination, DoesNotLeaveTheSourceInDoubtWhileARunIsSlow) {
+  needs_source_locks = releases = false;
+  start();
+  EXPECT_FALSE(source_copy_killed);
+  pass(timing.retry);
+  EXPECT_TRUE(source_copy_killed);
+}
+
 TEST_F(MoveDestination, CannotAbortAMoveThatItRanAndForgot) {
   lose = [](const Packet& packet) {
     return packet.is<Committed>() || packet.is<Running>() || packet.is<OutcomeReport>();

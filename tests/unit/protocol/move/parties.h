@@ -116,6 +116,8 @@ class Parties : public testing::Test {
   bool flushes = true;
   bool copies = true;
   bool releases = true;
+  bool needs_source_locks = true;
+  bool is_killed = false;  // the new process, after the grant
   bool resumed_at_source = false;
   bool source_copy_killed = false;
   bool ran = false;
@@ -190,12 +192,19 @@ class Parties : public testing::Test {
                    },
                    [&](Destination::GetReady) { destination->on_prepared(now); },
                    [&](Destination::Receive) {},
+                   [&](Destination::Publish) {
+                     destination->on_published(needs_source_locks);
+                     if (destination->can_commit()) destination->commit(now);
+                   },
                    [&](Destination::Run) {
+                     if (is_killed) return destination->on_release_failed("killed", false, now);
                      ran = true;
-                     if (releases) destination->on_running(4, now);
+                     if (!releases) return;
+                     destination->on_released(now);
+                     destination->on_running(4, now);
                    },
                    [&](Destination::Discard) { discarded = true; },
-                   [&](Destination::StopJob) { stopped = true; },
+                   [&](const Destination::StopJob&) { stopped = true; },
                },
                action);
   }

@@ -1,0 +1,17 @@
+# A new process that was killed after the grant ended the job
+
+**Symptom.** Only the new process was killed, after the grant and before it had run. The job ended with 137, although the source still had its copy.
+
+**Cause.** The destination said `Committed` before it let the process go, and could not concede from then on.
+
+**Fix.** In part. The destination now says so only after the release, looks at the process just before the tracer detaches, and concedes if it is dead.
+`spec/commit.pml` shows that this is safe.
+
+Two parts are open, and stop the job with 125. If the destination's agent or node dies after a grant, no other node can tell whether the rank has
+run, so [no fix is possible](../commit.md#the-window-that-remains). And a rank that takes over a lock, or has companions, must say `Committed`
+first: its source frees the lock only on that word, and a companion may already run. Such a process is last looked at when its group commits.
+
+**Cost.** The source keeps its frozen copy until the rank has been let go. No message is added.
+
+**Test.** `test_a_restore_target_that_is_killed_after_the_grant_costs_only_the_move` and `destination_test.cpp`.
+`test_a_destination_that_dies_within_the_commit_costs_only_the_move` is expected to fail.

@@ -1,0 +1,53 @@
+// The moves that commit together, at both ends.
+#include "protocol/move/group_commit.h"
+#include "simulator/agent.h"
+
+namespace ferry::simulator {
+
+using namespace protocol;
+
+// Of the moves that a task has just started. Half of the groups are inseparable.
+void Moves::form_groups() {
+  std::map<NodeId, std::vector<Outgoing*>> by_destination;
+  for (auto& [id, move] : outgoing_) {
+    if (move.task && !move.group) by_destination[move.machine.plan().destination].push_back(&move);
+  }
+  for (const auto& [destination, members] : by_destination) {
+    const auto group = std::make_shared<MoveGroup>();
+    const auto fate = std::make_shared<Cluster::GroupFate>();
+    const bool is_inseparable = members.size() > 1 && stage_.dice.percent(50);
+    for (Outgoing* member : members) {
+      const Source::Plan& plan = member->machine.plan();
+      member->group = group;
+      group->add(plan.rank, plan.id);
+      if (!is_inseparable) continue;
+      group->make_inseparable(plan.rank, {members.front()->machine.plan().rank});
+      cluster_.open_moves.at(plan.id).group_fate = fate;
+    }
+  }
+}
+
+void Moves::follow_group(Outgoing& move) {
+  MoveGroup& group = *move.group;
+  const Rank rank = move.machine.plan().rank;
+  if (const std::string parting = group.describe_parting(); !parting.empty())
+    agent_.stop_job(parting);
+  if (const std::string reason = group.reason_to_stay(rank); !reason.empty())
+    return move.machine.on_companion_stayed(reason, stage_.now());
+  if (const std::string reason = group.reason_to_abort(rank); !reason.empty())
+    return move.machine.abort(reason, move::RetryPolicy::wait, stage_.now());
+  if (!move.awaits_group || !group.is_alive(rank)) return;
+  const std::set<Rank> companions = group.companions_of(rank);
+  if (!group.have_reached(companions, MoveGroup::Step::ready)) return;
+  move.awaits_group = false;
+  move.machine.on_copied(stage_.now(), group.enter_vote(rank, companions));
+}
+
+void Moves::decide_arrivals() {
+  move::Arrivals arrivals;
+  for (const auto& [id, move] : incoming_) arrivals[id] = &move.machine;
+  for (const move::Verdict& verdict : move::decide(arrivals))
+    verdict.apply_to(incoming_.at(verdict.move).machine, stage_.now());
+}
+
+}  // namespace ferry::simulator
