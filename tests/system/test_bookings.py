@@ -52,7 +52,7 @@ def test_files_on_tmpfs_count_as_memory_when_booked_and_again_when_they_arrive(f
     pid = job.rank(0)["pid"]
     limit = anonymous_bytes(pid) + (24 << 20)
     hosts.network.hosts["host1"].shell(f"echo {limit} > /sys/fs/cgroup/memory.max")
-    file = Path(f"/proc/{pid}/root/var/local/ferry-tmp/file")
+    file = Path(f"/proc/{pid}/root/var/local/ferry-tmp/0/file")
 
     file.write_bytes(bytes(limit))
     assert "files on tmpfs" in job.ferry("move", "--dry-run", 0, "--to", "host1").stderr

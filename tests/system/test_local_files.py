@@ -209,7 +209,7 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
         return int(destination.shell(f"df --output=used {disk}").split()[1])
 
     def digest():
-        inside = ferry.directory if directory == "." else "/var/local/ferry-tmp"
+        inside = ferry.directory if directory == "." else "/var/local/ferry-tmp/0"
         return subprocess.check_output(
             ["md5sum", "restart.0"], cwd=f"/proc/{job.rank(0)['pid']}/root{inside}")
 

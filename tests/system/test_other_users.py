@@ -28,7 +28,7 @@ def finish(ferry, job):
 def test_nothing_of_a_job_is_open_to_others_whatever_the_umask(ferry):
     for directory in (ferry.root, ferry.home, ferry.temporary):
         directory.chmod(0o1777)
-    job = ferry.start("-n", 4, "--local", 3, "--spares", 1, "sh", "-c",
+    job = ferry.start("-n", 4, "--local", 3, "--spares", 1, "-x", "TMPDIR=", "sh", "-c",
                       f"touch $TMPDIR/mine; exec {ENDS} never", umask=0).wait_running()
     job.drain("local0")
     assert len([*ferry.temporary.glob("*/*/mine")]) >= 4

@@ -138,8 +138,8 @@ def test_a_time_limit_ends_the_job(ferry):
 
 
 @pytest.mark.parametrize("mode", [[], ["--native"]])
-def test_children_and_temporary_files_of_ranks_go_with_the_job(ferry, mode):
-    ferry.run("--local", 2, *mode, "sh", "-c", "touch $TMPDIR/leftover; setsid sleep 1000 &").ok()
+def test_children_of_ranks_go_with_the_job(ferry, mode):
+    ferry.run("--local", 2, *mode, "sh", "-c", "setsid sleep 1000 &").ok()
     ferry.check_nothing_left()
 
 

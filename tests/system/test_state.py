@@ -23,7 +23,7 @@ class MovedProgram:
         if cluster:
             self.job = cluster.start(*arguments, **options)
         else:
-            self.job = ferry.start("--local", 3, *arguments, **options)
+            self.job = ferry.start("--local", 3, "-x", "TMPDIR=", *arguments, **options)
         self.route = itertools.cycle(f"{'host' if cluster else 'local'}{i}" for i in (1, 2, 0))
 
     def asks(self):

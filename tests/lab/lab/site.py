@@ -149,8 +149,9 @@ class Site:
         """How many that node's device has sent."""
         return int(self.hosts[name].shell("cat /sys/class/infiniband/*/ports/1/hw_counters/sent_pkts"))
 
-    def start(self, *arguments, on="head", **options):
-        """`ferry run` on all the nodes."""
+    def start(self, *arguments, on="head", env=None, **options):
+        """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
+        options["env"] = {"TMPDIR": "", **(env or {})}
         return self.ferry.start(*self.run_options, *arguments, inside=self.hosts[on].inside, **options)
 
     def command(self, *arguments, on="head", **options):

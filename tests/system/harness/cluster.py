@@ -42,8 +42,9 @@ class Cluster:
         self.agents[name].wait_for(
             lambda: self.network.hosts[name].shell(f"ss -Hltn sport = {PORT}"), f"{name} to listen")
 
-    def start(self, *arguments, on="head", **options):
-        """`ferry run` on all the nodes."""
+    def start(self, *arguments, on="head", env=None, **options):
+        """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
+        options["env"] = {"TMPDIR": "", **(env or {})}
         return self.ferry.start("--launcher", "none", "--key", self._key, "--hostfile",
                                 self._hostfile, *arguments, inside=self.network.inside(on),
                                 **options)

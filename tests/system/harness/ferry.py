@@ -145,7 +145,7 @@ class Ferry:
                             *arguments, **options)
 
     def processes(self):
-        return processes_with("FERRY_TEST", self.root) + keepers_in(self.temporary)
+        return processes_with("FERRY_TEST", self.root) + keepers_in(self.root)
 
     def wait_all_gone(self, timeout=60):
         wait_until(lambda: not self.processes(), "every process of the job to end", timeout)

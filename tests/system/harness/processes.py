@@ -62,11 +62,12 @@ def processes_with(variable, value):
 
 
 def keepers_in(directory):
-    """A keeper has no environment to know it by, but holds its rank's TMPDIR open."""
+    """A keeper has no environment to know it by, but has its agent's working directory, and may hold
+    its rank's TMPDIR open."""
     def holds(pid):
         try:
             return any(os.readlink(link).startswith(f"{directory}/")
-                       for link in Path(f"/proc/{pid}/fd").iterdir())
+                       for link in [f"/proc/{pid}/cwd", *Path(f"/proc/{pid}/fd").iterdir()])
         except OSError:
             return False
     return [pid for pid, name in _read_of_each_process("comm")

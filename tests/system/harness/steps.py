@@ -19,7 +19,7 @@ class Steps:
         self._root, self._ranks, self._count, self._done = ferry.root, ranks, len(steps), 0
         rank = ["-n", ranks, "/usr/bin/python3", "-c", SCRIPT, ferry.root, *steps]
         self.job = (hosts.start("--spares", len(hosts.names) - 1, *rank) if hosts
-                    else ferry.start("--local", 2, "--spares", 1, *rank))
+                    else ferry.start("--local", 2, "--spares", 1, "-x", "TMPDIR=", *rank))
         self.job.wait_for_output("step 0 done", ranks)
         self.job.wait_running()
 
