@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <future>
 #include <thread>
@@ -17,6 +18,7 @@
 #include "base/packet.h"
 #include "base/random.h"
 #include "base/retry.h"
+#include "base/scratch_variable.h"
 #include "base/spawn.h"
 #include "base/timeouts/image.h"
 #include "image/namespace_advice.h"
@@ -38,10 +40,17 @@ void reap(int pid) {
 // The keeper removes the directory itself, unless it was killed.
 void clean_up(int keeper_pid, const std::filesystem::path& scratch_directory) {
   if (keeper_pid != 0) reap(keeper_pid);
+  if (scratch_directory.empty()) return;
   std::error_code ignored;
   if (std::filesystem::remove_all(scratch_directory, ignored) > 0) {
     rmdir(scratch_directory.parent_path().c_str());
   }
+}
+
+void set_variable(std::vector<std::string>& environment, const std::string& name,
+                  const std::string& value) {
+  std::erase_if(environment, [&](const auto& entry) { return entry.starts_with(name + '='); });
+  environment.push_back(name + '=' + value);
 }
 
 Result<int> pid_behind(int pidfd) {
@@ -69,18 +78,25 @@ Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& exte
   return marks;
 }
 
+bool has_own_tmpdir(const std::vector<std::string>& environment) {
+  return std::ranges::any_of(environment, [](const std::string& entry) {
+    return entry.starts_with("TMPDIR=") && entry != "TMPDIR=";
+  });
+}
+
 Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
                                           const HostResources& host_resources,
                                           std::optional<keeper::ExecSettings> settings) {
   auto kept = std::make_unique<Kept>();
-  kept->scratch_directory_ = name_scratch_directory(host_resources);
+  if (!orders.identity || orders.identity->scratch_is_tmpdir)
+    kept->scratch_directory_ = name_scratch_directory(host_resources);
   orders.scratch_directory = kept->scratch_directory_;
   orders.cpus = host_resources.cpus;
   for (const ExternalFd& external_fd : host_resources.external_fds)
     orders.external_fd_numbers.push_back(external_fd.number);
-  std::erase_if(orders.environment, [](const auto& entry) { return entry.starts_with("TMPDIR="); });
-  orders.environment.push_back(
-      "TMPDIR=" + (orders.identity ? orders.identity->scratch_path : orders.scratch_directory));
+  const auto& scratch = orders.identity ? orders.identity->scratch_path : orders.scratch_directory;
+  set_variable(orders.environment, scratch_variable, scratch);
+  if (!has_own_tmpdir(orders.environment)) set_variable(orders.environment, "TMPDIR", scratch);
   FERRY_TRY(kept->spawn(settings));
   FERRY_TRY(kept->send_orders(orders, host_resources));
   FERRY_TRY(kept->await_start());
@@ -164,6 +180,11 @@ std::optional<int> Kept::wait_status() const {
 
 void Kept::ask(const keeper::Request& request) const {
   std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
+}
+
+void Kept::keep_temporary_files() {
+  ask(keeper::KeepTemporaryFiles{});
+  scratch_directory_.clear();
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {

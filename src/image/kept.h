@@ -18,6 +18,9 @@ struct ExternalFdMark {
 };
 Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& external_fds);
 
+// An empty TMPDIR counts as none.
+bool has_own_tmpdir(const std::vector<std::string>& environment);
+
 class Kept {
  public:
   // Fills in the orders' scratch directory, CPUs and external descriptors from `host_resources`.
@@ -32,6 +35,7 @@ class Kept {
   int socket() const { return socket_.get(); }
   std::optional<int> wait_status() const;
   void ask(const keeper::Request& request) const;
+  void keep_temporary_files();
 
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
@@ -47,7 +51,7 @@ class Kept {
   Fd pidfd_;
   int keeper_pid_ = 0;
   int pid_ = 0;
-  std::string scratch_directory_;
+  std::string scratch_directory_;  // to remove if the keeper is killed
 };
 
 // The error number of a start that failed only because namespaces are not available. No system call

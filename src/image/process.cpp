@@ -30,7 +30,8 @@ keeper::Identity first_identity(const Launch& launch) {
   uname(&names);
   return {.pid = pids_of_job(launch).first + static_cast<std::int32_t>(launch.index),
           .host_name = names.nodename,
-          .scratch_path = scratch_mount,
+          .scratch_path = fmt::format("{}/{}", scratch_mount, launch.index),
+          .scratch_is_tmpdir = !has_own_tmpdir(launch.environment),
           .clocks = host_clock_offsets(),
           .started = read_clock(CLOCK_REALTIME_COARSE)};
 }
@@ -105,6 +106,10 @@ bool Process::is_ending() const {
 
 void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
+}
+
+void Process::keep_temporary_files() {
+  state_->kept->keep_temporary_files();
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {

@@ -25,9 +25,8 @@ using FreeMemory = std::function<std::uint64_t()>;
 struct HostResources {
   std::vector<ExternalFd> external_fds;  // standard input, output and error among them
   std::vector<int> cpus;                 // empty: wherever the host may run
-  std::string
-      scratch_directory;    // this host's own, and gone with the Process; the program's TMPDIR
-  FreeMemory free_memory;   // if the host can tell
+  std::string scratch_directory;         // this host's own, for a program that has no TMPDIR
+  FreeMemory free_memory;                // if the host can tell
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
 };
 
@@ -55,6 +54,7 @@ class Process {
   std::optional<int> wait_status();
   bool is_ending() const;  // or has ended. The kernel shows that before wait_status() does
   void send_signal(int number);
+  void keep_temporary_files();              // once it has ended here; see keeper/leftovers.h
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees

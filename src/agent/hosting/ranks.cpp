@@ -202,6 +202,7 @@ void Ranks::reap(Rank rank) {
   protocol::RankReport report = hosted->report;
   const auto job_exit = job_exit_for_exit(describe(rank), report.stage, *wait_status);
   report.exited = !job_exit && !ending_;
+  hosted->process->keep_temporary_files();
   if (job_exit) end_job(*job_exit);
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank);

@@ -17,9 +17,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string temporary_directory() {
-  const char* chosen = std::getenv("TMPDIR");
-  return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "/tmp";
+// It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
+const std::string& temporary_directory() {
+  static const std::string directory = [] {
+    const char* chosen = std::getenv("TMPDIR");
+    return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "/tmp";
+  }();
+  return directory;
+}
+
+bool is_writable_by_others(const struct stat& status) {
+  return (status.st_mode & (S_IWGRP | S_IWOTH)) != 0;
+}
+
+// Where another user may rename, a name proves nothing about the user's directory that has it.
+bool can_trust_names_in(const std::string& directory) {
+  struct stat status{};
+  return stat(directory.c_str(), &status) == 0 &&
+         (status.st_uid == 0 || status.st_uid == geteuid()) &&
+         (!is_writable_by_others(status) || (status.st_mode & S_ISVTX) != 0);
 }
 
 bool has_scratch_name(const fs::path& path) {
@@ -36,6 +52,7 @@ void remove_if_orphaned(const fs::path& path) {
   if (!directory || flock(directory->get(), LOCK_EX | LOCK_NB) != 0) return;
   struct stat status{};
   if (fstat(directory->get(), &status) != 0 || status.st_uid != geteuid()) return;
+  if (is_writable_by_others(status)) return;  // they could have moved it here
   if (std::error_code ignored; status.st_nlink > 0) fs::remove_all(path, ignored);
 }
 
@@ -48,8 +65,9 @@ std::string name_scratch_directory(JobId job, Rank rank) {
 }
 
 void remove_orphaned_scratch_directories() {
-  const std::string parent = temporary_directory();
+  const std::string& parent = temporary_directory();
   if (image::is_networked(parent)) return;  // locks on other machines may not be visible
+  if (!can_trust_names_in(parent)) return;
   std::error_code error;
   fs::directory_iterator entry(parent, error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {

@@ -1,4 +1,4 @@
-// Where this node keeps the TMPDIR of each rank.
+// Where this node keeps the TMPDIR of each rank whose job has set none.
 #pragma once
 
 #include <string>

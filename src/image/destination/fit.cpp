@@ -17,13 +17,14 @@ namespace {
 class FileFit {
  public:
   FileFit(const Requirements& requirements, Process::State& restore_target)
-      : list_(without_shared_directories(requirements.files)),
+      : identity_(requirements.identity),
+        list_(without_shared_directories(requirements.files)),
         tree_(restore_target.kept->pid(), list_.owners),
         policy_{restore_target.accepted, restore_target.warnings} {}
 
   Result<SpaceBooking> run(Usage scratch_usage) {
     const DirectoryPtr scratch = FERRY_TRY(tree_.open(scratch_mount));
-    needs_.add(scratch, "", scratch_usage);
+    needs_.add(FERRY_TRY(tree_.open(identity_.scratch_path)), "", scratch_usage);
     add_copies_of_originals(list_, tree_, inode_of(scratch->status));
     for (const File& file : list_.files) FERRY_TRY(add_file(file));
     for (const DirectoryPtr& directory : receiving_) remove_orphaned_staged_files(*directory);
@@ -39,8 +40,10 @@ class FileFit {
   Result<> add_file(const File& file) {
     if (file.kind == FileKind::memfd) needs_.add(nullptr, "", file.usage);
     if (file.kind == FileKind::unlinked)
-      needs_.add(FERRY_TRY(choose_nameless_directory(file, list_, tree_, policy_.accepted)), "",
-                 file.usage);
+      needs_.add(FERRY_TRY(choose_nameless_directory(
+                     file, list_, tree_, {identity_.scratch_path, identity_.scratch_is_tmpdir},
+                     policy_.accepted)),
+                 "", file.usage);
     if (file.kind != FileKind::named || !travels(FERRY_TRY(decide(file, list_, tree_)).decision))
       return {};
     const DirectoryPtr directory = FERRY_TRY(tree_.writable_ancestor(file.path));
@@ -60,6 +63,7 @@ class FileFit {
     return {};
   }
 
+  const keeper::Identity& identity_;
   FileList list_;
   DirectoryTree tree_;
   MetadataPolicy policy_;

@@ -76,7 +76,8 @@ Result<> FileRestorer::receive_scratch_directory(Stream& stream) {
   scratch_inode_ = inode_of(directory->status);
   scratch_ = FERRY_TRY(receive_message<std::vector<ScratchItem>>(stream));
   SpaceNeeds needs;
-  needs.add(directory, "", usage_of(scratch_, scratch_mount));
+  const std::string& path = identity_.scratch_path;
+  needs.add(FERRY_TRY(tree_->open(path)), "", usage_of(scratch_, path));
   needs.add(nullptr, "", usage_of(scratch_, notes_directory));
   FERRY_TRY(check_room(needs));
   return receive_scratch(stream, scratch_, restore_target_.pid());
@@ -202,7 +203,9 @@ Result<struct stat> FileRestorer::fill_staged(Stream& stream, const Place& place
 Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
   Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::missing};
   if (file.kind == FileKind::unlinked)
-    place.directory = FERRY_TRY(choose_nameless_directory(file, list_, *tree_, policy_.accepted));
+    place.directory = FERRY_TRY(choose_nameless_directory(
+        file, list_, *tree_, {identity_.scratch_path, identity_.scratch_is_tmpdir},
+        policy_.accepted));
   place.entry = FERRY_TRY(create_nameless(file, place.directory.get()));
   return place;
 }

@@ -17,6 +17,7 @@ class FileRestorer {
  public:
   FileRestorer(Process::State& restore_target, FreeMemory free_memory)
       : restore_target_(*restore_target.kept),
+        identity_(restore_target.identity.value_or(keeper::Identity())),
         policy_{restore_target.accepted, restore_target.warnings},
         free_memory_(std::move(free_memory)) {}
   FileRestorer(const FileRestorer&) = delete;
@@ -71,6 +72,7 @@ class FileRestorer {
   void keep_directories_in_use();
 
   const Kept& restore_target_;
+  keeper::Identity identity_;
   MetadataPolicy policy_;
   FreeMemory free_memory_;
   Inode scratch_inode_;

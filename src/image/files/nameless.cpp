@@ -46,6 +46,17 @@ Result<> check_suits(const Directory& directory, const File& file, const FileLis
   return fail("{} has room for {} bytes and not {}", directory.path, room, bytes_needed);
 }
 
+// A scratch directory in memory is the last resort, since the file may grow.
+Result<DirectoryPtr> choose_substitute(const File& file, const FileList& list, DirectoryTree& tree,
+                                       const ScratchPlace& scratch) {
+  if (scratch.is_tmpdir) return tree.open(scratch.path);
+  for (const char* path : {"/var/tmp", "/tmp"}) {
+    Result<DirectoryPtr> directory = tree.open(path);
+    if (directory && check_suits(**directory, file, list)) return directory;
+  }
+  return tree.open(scratch.path);
+}
+
 }  // namespace
 
 NamelessNeeds nameless_needs_at(const std::string& path) {
@@ -56,19 +67,20 @@ NamelessNeeds nameless_needs_at(const std::string& path) {
 }
 
 Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList& list,
-                                               DirectoryTree& tree,
+                                               DirectoryTree& tree, const ScratchPlace& scratch,
                                                const AcceptedLosses& accepted) {
-  if (file.path.starts_with(scratch_mount)) return tree.open(scratch_mount);
+  if (file.path.starts_with(scratch_mount)) return tree.open(scratch.path);
   Result<DirectoryPtr> own = tree.writable_ancestor(file.path);
   const Result<> suits = own.and_then([&](auto& found) { return check_suits(*found, file, list); });
   if (suits) return own;
   if (has_never_had_a_name(file)) {
-    FERRY_TRY(accepted.check(Loss::nameless_files,
-                             "it has a file from O_TMPFILE that would go to its TMPDIR, where "
-                             "linkat cannot name it, because at the destination {}",
-                             suits.error().message));
+    FERRY_TRY(
+        accepted.check(Loss::nameless_files,
+                       "it has a file from O_TMPFILE that would go to another directory, where "
+                       "linkat cannot name it, because at the destination {}",
+                       suits.error().message));
   }
-  return tree.open(scratch_mount);
+  return choose_substitute(file, list, tree, scratch);
 }
 
 // A scratch directory on NFS has no O_TMPFILE.

@@ -5,6 +5,11 @@
 
 namespace ferry::image {
 
+struct ScratchPlace {
+  std::string path;
+  bool is_tmpdir = true;  // or else it is in memory
+};
+
 // At the source: the needs that follow from the file system that `path` is on.
 NamelessNeeds nameless_needs_at(const std::string& path);
 
@@ -12,7 +17,8 @@ NamelessNeeds nameless_needs_at(const std::string& path);
 // is suitable, or else in the scratch directory. In the scratch directory, linkat() cannot give a
 // name to a file from O_TMPFILE. That counts as a loss.
 Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList& list,
-                                               DirectoryTree& tree, const AcceptedLosses& accepted);
+                                               DirectoryTree& tree, const ScratchPlace& scratch,
+                                               const AcceptedLosses& accepted);
 
 // An empty file of the right size. Without a directory it is a memfd.
 Result<DirectoryEntry> create_nameless(const File& file, const Directory* directory);

@@ -16,7 +16,9 @@
 namespace ferry::image {
 
 // These are not in /tmp, where any user could take the name first on the next host. Only root can
-// create names in /var/local, which every Linux has and hardly any uses.
+// create names in /var/local, which every Linux has and hardly any uses. The first is
+// read-only, is as old as the process's stay on the host, and holds only its scratch directory.
+// That has the rank's number, so that one path never means two files in two ranks.
 constexpr const char* scratch_mount = "/var/local/ferry-tmp";
 constexpr const char* notes_directory = "/var/local/ferry-written";
 

@@ -82,7 +82,9 @@ Result<bool> shields_less(const Directory& here, const Metadata& source) {
 // The process's notes also name directories that it only tried to make, as `mkdir -p` does.
 OwnDirectory describe_directory(int pid, const std::string& path, const struct stat& status) {
   const Birth birth = birth_of(seen_by(pid, path));
-  const Duration arrived_at = birth_of(seen_by(pid, scratch_mount)).time;
+  struct stat stay{};
+  stat(seen_by(pid, scratch_mount).c_str(), &stay);
+  const Duration arrived_at = to_duration(stay.st_ctim);
   return {.file = {.path = path, .stamp = stamp_of(status), .device = status.st_dev},
           .birth = birth,
           .made = arrived_at != Duration() && birth.time >= arrived_at};

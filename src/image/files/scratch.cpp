@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "image/files/contents.h"
+#include "image/files/directory_tree.h"
 #include "image/files/lock_gate_file.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -17,7 +18,7 @@ namespace ferry::image {
 namespace {
 
 bool is_mount_point(const std::string& path) {
-  return path == scratch_mount || path == notes_directory;
+  return parent_of(path) == scratch_mount || path == notes_directory;
 }
 
 // As the process knows them, each directory before what is in it.
@@ -57,11 +58,11 @@ int make_item(int pid, const ScratchItem& item) {
 
 }  // namespace
 
-Usage measure_scratch(int pid) {
+Usage measure_scratch(int pid, const std::string& scratch_path) {
   Usage usage;
   std::set<ino_t> counted;
   std::error_code ignored;
-  for (struct stat status{}; const std::string& path : list_paths(pid, scratch_mount, ignored)) {
+  for (struct stat status{}; const std::string& path : list_paths(pid, scratch_path, ignored)) {
     const std::string source = seen_by(pid, path);
     if (!is_mount_point(path) && lstat(source.c_str(), &status) == 0 &&
         counted.insert(status.st_ino).second)
@@ -70,9 +71,9 @@ Usage measure_scratch(int pid) {
   return usage;
 }
 
-Result<> send_scratch(Stream& stream, int pid) {
+Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path) {
   std::vector<ScratchItem> items;
-  FERRY_TRY(add_items(pid, scratch_mount, items));
+  FERRY_TRY(add_items(pid, scratch_path, items));
   FERRY_TRY(add_items(pid, notes_directory, items));
   FERRY_TRY(send_message(stream, items));
   for (const ScratchItem& item : items) {

@@ -69,7 +69,8 @@ Duration rank_start_time{};
 
 [[gnu::constructor]] void read_rank_start_time() {
   const KeptErrno kept;
-  rank_start_time = birth_of(scratch_mount);
+  if (struct stat status{}; syscall(SYS_stat, scratch_mount, &status) == 0)
+    rank_start_time = to_duration(status.st_ctim);
 }
 
 bool is_born_since_rank_start(const Path& path) {

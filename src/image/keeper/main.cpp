@@ -22,8 +22,8 @@
 #include "base/directories.h"
 #include "base/overloaded.h"
 #include "base/packet.h"
-#include "image/files/notes.h"
 #include "image/keeper/child.h"
+#include "image/keeper/leftovers.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
@@ -55,7 +55,7 @@ class Keeper {
  public:
   Result<> run() {
     std::vector<Fd> external_fds = FERRY_TRY(take_orders());
-    FERRY_TRY(make_scratch_directory());
+    if (!orders_.scratch_directory.empty()) FERRY_TRY(make_scratch_directory());
     if (!orders_.identity) {
       prctl(PR_SET_CHILD_SUBREAPER, 1);
     } else if (auto isolated = isolate(); !isolated) {
@@ -85,8 +85,11 @@ class Keeper {
       unlinkat(AT_FDCWD, path.c_str(), is_directory ? AT_REMOVEDIR : 0);
     if (!scratch_lock_) return;
     const std::filesystem::path directory = orders_.scratch_directory;
-    std::error_code ignored;
-    std::filesystem::remove_all(directory, ignored);
+    if (std::error_code ignored; keeps_temporary_files_) {
+      keep_leftovers(directory, directory.parent_path().parent_path());
+    } else {
+      std::filesystem::remove_all(directory, ignored);
+    }
     rmdir(directory.parent_path().c_str());
   }
 
@@ -147,13 +150,18 @@ class Keeper {
     }
   }
 
+  // A host that closes its end with the wait status unread causes a reset, which the kernel reports
+  // ahead of the host's last requests.
   Result<> execute() {
-    const Packet packet = *FERRY_TRY(receive_packet(host_socket));
+    auto received = receive_packet(host_socket);
+    if (!received && received.error().error_number == ECONNRESET) return {};
+    const Packet packet = *FERRY_TRY(std::move(received));
     std::visit(
         Overloaded{
             [&](const AccessPidCounter& request) { answer(request, packet.descriptors.at(0)); },
             [&](const Signal& signal) { signal_child(signal.number); },
             [&](const RemoveAtExit& remove_at_exit) { remove_at_exit_.push_back(remove_at_exit); },
+            [&](KeepTemporaryFiles) { keeps_temporary_files_ = true; },
             [&](KeepDirectories) {
               std::erase_if(remove_at_exit_, std::mem_fn(&RemoveAtExit::is_directory));
             }},
@@ -190,6 +198,7 @@ class Keeper {
 
   Orders orders_;
   Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
+  bool keeps_temporary_files_ = false;
   int child_ = 0;
   std::vector<RemoveAtExit> remove_at_exit_;
 };

@@ -73,24 +73,32 @@ Result<> mount_notes() {
   return fail_errno("cannot make {}", lock_gate_path);
 }
 
-// Mounts `directory` at a path where the user cannot create names. In this namespace only, the
-// parent directory is covered by a read-only copy with three more entries: this path,
-// `notes_directory` and `guest_mount`.
-Result<> mount_in_new_tree(const std::string& directory, const fs::path& path) {
-  const fs::path parent = path.parent_path();
+Result<> mount_scratch(const Fd& directory, const std::string& path) {
+  if (mkdir(scratch_mount, 0) != 0 || chmod(scratch_mount, 0755) != 0)
+    return fail_errno("cannot make {}", scratch_mount);
+  if (!directory) return mount_memory(path.c_str(), "mode=700");
+  return bind_mount(fmt::format("/proc/self/fd/{}", directory.get()), path);
+}
+
+// Mounts `directory`, or memory if there is none, at a path where the user cannot create names. In
+// this namespace only, /var/local is covered by a read-only copy with three more entries:
+// `scratch_mount`, `notes_directory` and `guest_mount`.
+Result<> mount_in_new_tree(const std::string& directory, const std::string& path) {
+  const fs::path parent = fs::path(scratch_mount).parent_path();
   const Fd covered = FERRY_TRY(open_file(parent, O_PATH | O_DIRECTORY));
-  const Fd mount_source = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
+  Fd mount_source;
+  if (!directory.empty()) mount_source = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
   if (mount("ferry", parent.c_str(), "tmpfs", 0, "mode=755") != 0) {
     return fail_errno("cannot mount on {}", parent.native());
   }
-  FERRY_TRY(bind_mount(fmt::format("/proc/self/fd/{}", mount_source.get()), path));
+  FERRY_TRY(mount_scratch(mount_source, path));
   FERRY_TRY(mount_notes());
   FERRY_TRY(mount_memory(guest_mount, "mode=755"));
   std::error_code error;
   for (const auto& entry :
        fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {
     const fs::path twin = parent / entry.path().filename();
-    if (twin == path || twin == notes_directory || twin == guest_mount) continue;
+    if (twin == scratch_mount || twin == notes_directory || twin == guest_mount) continue;
     if (entry.is_symlink(error)) {
       fs::copy_symlink(entry, twin, error);
     } else {

@@ -26,7 +26,8 @@ struct ClockOffsets {
 struct Identity {
   std::int32_t pid = 0;
   std::string host_name;
-  std::string scratch_path;  // where the process sees its scratch directory
+  std::string scratch_path;       // where the process sees its scratch directory
+  bool scratch_is_tmpdir = true;  // or else it has only MPI's own files, and is in memory
   ClockOffsets clocks;
   Duration started{};  // Unix time
 };
@@ -45,7 +46,8 @@ struct Orders {
   std::vector<std::string> arguments;  // none: a restore target, which sleeps until it is traced
   std::vector<std::string> environment;
   std::string working_directory;
-  std::string scratch_directory;  // made by the keeper, so that it is removed however the host ends
+  // Made by the keeper, so that it is removed however the host ends. Empty for one in memory.
+  std::string scratch_directory;
   std::vector<std::int32_t> external_fd_numbers;
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;  // for a program
@@ -68,6 +70,9 @@ struct RemoveAtExit {
 // them.
 struct KeepDirectories {};
 
+// The process has ended on this host, so what it has left in its TMPDIR has no other copy.
+struct KeepTemporaryFiles {};
+
 // Comes with the write end of a pipe, which gets a PidCounterReply.
 struct AccessPidCounter {
   std::optional<std::int32_t> new_last_pid;
@@ -80,7 +85,8 @@ struct PidCounter {
 
 using PidCounterReply = std::variant<PidCounter, Error>;
 
-using Request = std::variant<AccessPidCounter, Signal, RemoveAtExit, KeepDirectories>;
+using Request =
+    std::variant<AccessPidCounter, Signal, RemoveAtExit, KeepDirectories, KeepTemporaryFiles>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

@@ -88,6 +88,7 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
 
 Mounts network_mounts(Mounts mounts) {
   std::erase_if(mounts, std::not_fn(is_network));
+  std::erase_if(mounts, is_made_by_keeper);
   return mounts;
 }
 

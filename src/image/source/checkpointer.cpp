@@ -377,7 +377,7 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
                         : state_->take_precopied_memory(processes.front().resources.layout);
   FERRY_TRY(state_->files->sync());
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
-  FERRY_TRY(send_scratch(stream, pid));
+  FERRY_TRY(send_scratch(stream, pid, state_->process.identity->scratch_path));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
   answer.needs_neighbours = request.needs_neighbours;
   answer.creates_names = request.creates_names;

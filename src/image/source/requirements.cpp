@@ -64,7 +64,7 @@ Result<Requirements> requirements_of(const Process::State& rank, const Inspectio
   needs.memory.topology = read_topology(rank.cpus);
   needs.host.inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
   needs.host.network_mounts = network_mounts(FERRY_TRY(read_mounts(keeper_pid)));
-  needs.scratch = measure_scratch(main.host_pid);
+  needs.scratch = measure_scratch(main.host_pid, rank.identity->scratch_path);
   needs.lineage = FERRY_TRY(lineage_of(found, rank.identity->pid));
   for (const InspectedProcess& process : found.processes)
     FERRY_TRY(look_at_running(process.member, [&] { return add_needs(process, needs); }));

@@ -14,6 +14,7 @@
 #include "rank/mpi/hidden_placement.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/mpich_waits.h"
+#include "rank/mpi/own_tmpdir.h"
 #include "rank/mpi/plain_hardware.h"
 #include "rank/mpi/segments.h"
 #include "rank/pmi/placement.h"
@@ -91,6 +92,7 @@ int start_library(const char* name, Arguments... arguments) {
   prepare_library(version);
   serve_pmi(version);
   const HiddenPlacement placement;
+  const OwnTmpdir tmpdir;
   std::optional<PlainHardware> hardware;
   if (!pmi::job_is_native()) hardware.emplace();
   std::optional<SegmentDirectory> segments;

@@ -1,0 +1,63 @@
+// Preloaded into the program. Python's multiprocessing listens for its own workers in a private
+// directory below TMPDIR, and only a socket in the scratch directory can move. So that is where it
+// is bound, and the name that was asked for is a symbolic link to it.
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cstddef>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/scratch_variable.h"
+#include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
+#include "image/guest/note_text.h"
+
+namespace ferry::image {
+namespace {
+
+using SocketPath = Text<sizeof(sockaddr_un::sun_path) - 1>;
+
+// Empty unless it is one of those.
+std::string_view name_for_workers(const sockaddr* address, socklen_t size) {
+  constexpr std::size_t start = offsetof(sockaddr_un, sun_path);
+  if (address == nullptr || size <= start || size > sizeof(sockaddr_un) ||
+      address->sa_family != AF_UNIX)
+    return {};
+  const char* const text = reinterpret_cast<const sockaddr_un*>(address)->sun_path;
+  const std::string_view name(text, strnlen(text, size - start));
+  if (!name.starts_with('/') || name.starts_with(scratch_mount)) return {};
+  const std::string_view directory = name.substr(0, name.rfind('/'));
+  return directory.substr(directory.rfind('/') + 1).starts_with("pymp-") ? name : "";
+}
+
+bool bind_in_scratch(int socket, std::string_view name) {
+  const KeptErrno kept;
+  const char* const scratch = std::getenv(scratch_variable);
+  if (scratch == nullptr || !std::string_view(scratch).starts_with(scratch_mount)) return false;
+  const auto link = SocketPath().append("{}", name);
+  const auto real =
+      SocketPath().append("{}/{}/{:x}", scratch, runtime_directory_name, note_hash(name));
+  if (link.view() != name || symlink(real.c_str(), link.c_str()) != 0) return false;
+  syscall(SYS_mkdir, SocketPath().append("{}/{}", scratch, runtime_directory_name).c_str(),
+          S_IRWXU);
+  syscall(SYS_unlink, real.c_str());
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::ranges::copy(real.view(), address.sun_path);
+  if (syscall(SYS_bind, socket, &address, sizeof address) == 0) return true;
+  unlink(link.c_str());
+  return false;
+}
+
+}  // namespace
+}  // namespace ferry::image
+
+#pragma GCC visibility push(default)
+
+int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
+  const std::string_view name = ferry::image::name_for_workers(address, size);
+  if (!name.empty() && ferry::image::bind_in_scratch(socket, name)) return 0;
+  return FERRY_NEXT(bind)(socket, address, size);
+}
+
+#pragma GCC visibility pop
