@@ -5,7 +5,8 @@ waited for good.
 
 **Cause.** The thread that opens files for a twin was blocked, and ending the twin joined that thread.
 
-**Fix.** That thread owns what it uses, and nobody waits for it. If the twin itself stays blocked for 2 s after it was killed, the
+**Fix.** That thread owns what it uses, and nobody waits for it. A twin that has been blocked for 2 s is given up.
+If it stays blocked for 2 s after it was killed, the
 move fails and is tried again without a twin.
 
 **Cost.** One thread of the agent stays until the server answers.

@@ -118,7 +118,10 @@ std::optional<BlockedCall> find_blocked_call(int thread) {
       call.is_among(short_calls)
           ? line_with(read_about(thread, fmt::format("fdinfo/{}", call.descriptor())), "pos:")
           : line_with(status, "\nvoluntary_ctxt_switches:");
-  return BlockedCall{line + path + progress, path};
+  return BlockedCall{line + path + progress, path,
+                     is_uninterruptible || call.is_among(calls_with_path) ||
+                         call.is_among(calls_with_directory_and_path) ||
+                         (call.is_among(short_calls) && !path.empty())};
 }
 
 }  // namespace ferry

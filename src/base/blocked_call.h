@@ -9,6 +9,7 @@ namespace ferry {
 struct BlockedCall {
   std::string fingerprint;  // changes when the call returns, or if a long one gets on
   std::string path;         // empty if the call does not show it
+  bool is_on_file = false;  // and not on a pipe, a socket or a signal, as an idle thread may be
 };
 
 // Nothing if the thread runs, waits for a CPU, or waits for a timer, a network stream, a child or

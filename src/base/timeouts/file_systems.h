@@ -12,8 +12,9 @@ constexpr Duration file_system_hang = 20s;
 constexpr Duration failed_move_work = 1s;
 // How long a failed move then waits for the thaw. The rank may itself wait for that file system.
 constexpr Duration thaw_of_abandoned_rank = 6s;
-// How long a twin that has been killed may stay blocked before its move fails. The rank is frozen.
-constexpr Duration killed_twin_hang = 2s;
+// How long a twin may stay blocked before it is killed, and then again before its move fails. The
+// rank may be frozen meanwhile.
+constexpr Duration twin_hang = 2s;
 // Between tests of whether an earlier move's work has returned, which holds up the rank's next.
 constexpr Duration abandoned_work_poll_interval = 50ms;
 // Between looks at the threads of such work. Each look reads a few files in /proc.

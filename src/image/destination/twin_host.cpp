@@ -90,6 +90,7 @@ Result<> TwinHost::append_to_log(Stream& stream, std::uint64_t bytes) {
 TwinStatus TwinHost::status() {
   // The source's kernel may have dropped a part of it.
   if (!twin_) return {0, true, "the snapshot is incomplete"};
+  if (!twin_->has_ended() && twin_->hangs()) return {0, true, "it hung in a file system"};
   const bool has_ended = twin_->has_ended();
   const ControlCopy control = control_.read().value_or(ControlCopy());
   TwinStatus status{control.tail, has_ended};

@@ -151,26 +151,29 @@ bool Twin::has_ended() const {
   return end_.wait_for(Duration()) == std::future_status::ready;
 }
 
-Result<> Twin::await_end() const {
-  std::string last_calls;
-  for (Duration blocked{};
-       end_.wait_for(timeouts::hang_look_interval) != std::future_status::ready;) {
-    const HangWatch::Hang hang = watch_->look();
-    std::string calls = hang.looks > 0 ? "tracer" : "";
-    for (const int thread : list_proc(pid_, "task").value_or(std::vector<int>()))
-      calls += find_blocked_call(thread).value_or(BlockedCall()).fingerprint;
-    blocked = !calls.empty() && calls == last_calls ? blocked + timeouts::hang_look_interval : 0s;
-    last_calls = std::move(calls);
-    if (blocked >= timeouts::killed_twin_hang)
-      return fail("the twin hangs in {}", hang.path.empty() ? "a file system" : hang.path);
+bool Twin::hangs() {
+  if (Clock::now() < next_look_) return blocked_time_ >= timeouts::twin_hang;
+  next_look_ = Clock::now() + timeouts::hang_look_interval;
+  const HangWatch::Hang hang = watch_->look();
+  std::string calls = hang.looks > 0 ? "tracer" : "";
+  for (const int thread : list_proc(pid_, "task").value_or(std::vector<int>())) {
+    const std::optional<BlockedCall> call = find_blocked_call(thread);
+    if (call && call->is_on_file) calls += call->fingerprint;
   }
-  return {};
+  const bool is_same = !calls.empty() && calls == blocked_calls_;
+  blocked_time_ = is_same ? blocked_time_ + timeouts::hang_look_interval : 0s;
+  blocked_calls_ = std::move(calls);
+  blocked_path_ = hang.path.empty() ? "a file system" : hang.path;
+  return blocked_time_ >= timeouts::twin_hang;
 }
 
 Result<std::string> Twin::stop() {
   kill_by_pidfd(pidfd_.get());
   if (!end_.valid()) return "";
-  if (ended_) ended_ = await_end();
+  blocked_time_ = {};
+  while (ended_ && end_.wait_for(timeouts::hang_look_interval) != std::future_status::ready) {
+    if (hangs()) ended_ = fail("the twin hangs in {}", blocked_path_);
+  }
   return ended_.map([this] { return end_.get(); });
 }
 

@@ -23,6 +23,9 @@ class Twin {
 
   bool has_ended() const;
 
+  // Whether it has been blocked in a file system for a while. Time passes only while this is asked.
+  bool hangs();
+
   // Kills it if it runs, and waits until it writes no more memory and has freed its thread ids.
   // Returns how it ended, for a log. An error means that it hangs in a file system, and may yet
   // write memory.
@@ -31,13 +34,15 @@ class Twin {
  private:
   Twin(int pid, Fd pidfd) : pid_(pid), pidfd_(std::move(pidfd)) {}
 
-  Result<> await_end() const;
-
   int pid_;
   Fd pidfd_;
   std::shared_ptr<HangWatch> watch_ = std::make_shared<HangWatch>();  // of the tracing thread
   std::shared_future<std::string> end_;  // ready once that has reaped all the twin's threads
-  Result<> ended_;                       // after stop()
+  Instant next_look_;
+  std::string blocked_calls_;  // at the last look
+  std::string blocked_path_;
+  Duration blocked_time_{};
+  Result<> ended_;  // after stop()
 };
 
 }  // namespace ferry::image
