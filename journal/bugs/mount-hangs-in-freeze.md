@@ -13,4 +13,5 @@ s. The move then fails with that call's path ([journal](../hung-file-systems.md)
 other rank, and a source does not move that rank.
 
 **Test.** `control/mount-hangs-in-freeze`, `control/source-mount-hangs-in-freeze`, `control/spare-with-hung-mount`,
-`file_worker_test.cpp`.
+`file_worker_test.cpp`,
+`test_fault_matrix_hangs.py`.

@@ -4,45 +4,87 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <mutex>
 #include <optional>
 
 #include "base/spawn.h"
+#include "net/worker.h"
 
 namespace ferry::agent {
 namespace {
 
-class RunningProgram {
+// Starting a program and waiting for its end can both wait for a file system, so a worker does
+// them.
+class Child {
  public:
-  RunningProgram(net::Loop& loop, std::vector<std::string> arguments,
-                 std::function<void(Result<std::string>)> done)
-      : done_(std::move(done)), failure_(loop) {
-    const Result<> started = start(loop, std::move(arguments));
-    if (!started) failure_.after(0s, [this, started] { finish(tl::unexpected(started.error())); });
-  }
-
-  ~RunningProgram() {
-    if (pid_ != 0 && kill(-pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
-  }
-
- private:
-  Result<> start(net::Loop& loop, std::vector<std::string> arguments) {
+  Result<> start(std::vector<std::string> arguments, int out) {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDONLY));
-    Pipe pipe = FERRY_TRY(make_pipe());
-    const int out = pipe.write_end.get();
-    pid_ = FERRY_TRY(spawn({std::move(arguments), {nothing.get(), out, out}}));
-    output_ = std::move(pipe.read_end);
-    watch_.emplace(loop, output_.get());
-    watch_->when_readable([this] { read_output(); });
+    const pid_t pid = FERRY_TRY(spawn({std::move(arguments), {nothing.get(), out, out}}));
+    const std::scoped_lock lock(mutex_);
+    pid_ = pid;
     return {};
   }
 
+  // From any thread.
+  void kill_group() {
+    const std::scoped_lock lock(mutex_);
+    if (pid_ != 0) kill(-pid_, SIGKILL);
+  }
+
+  int reap() {
+    int status = 0;
+    if (pid_ == 0) return status;
+    siginfo_t ended{};
+    TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &ended, WEXITED | WNOWAIT));
+    const std::scoped_lock lock(mutex_);
+    waitpid(std::exchange(pid_, 0), &status, 0);
+    return status;
+  }
+
+ private:
+  std::mutex mutex_;
+  pid_t pid_ = 0;
+};
+
+class RunningProgram {
+ public:
+  RunningProgram(net::Loop& loop, std::vector<std::string> arguments,
+                 std::function<void(Result<std::string>)> done, net::Task on_first_output)
+      : done_(std::move(done)), on_first_output_(std::move(on_first_output)), worker_(loop) {
+    worker_.run(
+        [child = child_, arguments = std::move(arguments)]() -> Result<Fd> {
+          Pipe pipe = FERRY_TRY(make_pipe());
+          FERRY_TRY(child->start(arguments, pipe.write_end.get()));
+          return std::move(pipe.read_end);
+        },
+        [this, &loop](Result<Fd> output) {
+          if (!output) return finish(tl::unexpected(output.error()));
+          output_ = std::move(*output);
+          watch_.emplace(loop, output_.get()).when_readable([this] { read_output(); });
+        });
+  }
+
+  ~RunningProgram() {
+    child_->kill_group();
+    worker_.run([child = child_] {
+      child->kill_group();  // it may have been starting
+      child->reap();
+    });
+  }
+
+ private:
   void read_output() {
     std::array<char, 16 * kibibyte> block;
     const ssize_t count = read(output_.get(), block.data(), block.size());
+    if (count > 0 && on_first_output_) std::exchange(on_first_output_, nullptr)();
     if (count > 0 && text_.size() < 16 * mebibyte) text_.append(block.data(), count);
     if (count != 0) return watch_->when_readable([this] { read_output(); });
-    int status = 0;
-    TEMP_FAILURE_RETRY(waitpid(std::exchange(pid_, 0), &status, 0));
+    worker_.run([child = child_] { return Result<int>(child->reap()); },
+                [this](const Result<int>& status) { finish_with(status.value_or(SIGKILL)); });
+  }
+
+  void finish_with(int status) {
     text_.erase(text_.find_last_not_of('\n') + 1);
     if (status == 0) return finish(text_);
     const bool not_run = WEXITSTATUS(status) == 126 || WEXITSTATUS(status) == 127;
@@ -52,18 +94,20 @@ class RunningProgram {
   void finish(Result<std::string> outcome) { std::exchange(done_, nullptr)(std::move(outcome)); }
 
   std::function<void(Result<std::string>)> done_;
-  net::Timer failure_;
-  pid_t pid_ = 0;
+  net::Task on_first_output_;
+  std::shared_ptr<Child> child_ = std::make_shared<Child>();
   Fd output_;
   std::optional<net::Watch> watch_;
   std::string text_;
+  net::Worker worker_;
 };
 
 }  // namespace
 
 net::Pending run_program(net::Loop& loop, std::vector<std::string> arguments,
-                         std::function<void(Result<std::string>)> done) {
-  return std::make_shared<RunningProgram>(loop, std::move(arguments), std::move(done));
+                         std::function<void(Result<std::string>)> done, net::Task on_first_output) {
+  return std::make_shared<RunningProgram>(loop, std::move(arguments), std::move(done),
+                                          std::move(on_first_output));
 }
 
 }  // namespace ferry::agent

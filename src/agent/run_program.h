@@ -12,6 +12,7 @@ namespace ferry::agent {
 // the error's message. The error has an error number only if the program, or a shell's command,
 // could not be run at all. Destroying the Pending kills the program.
 [[nodiscard]] net::Pending run_program(net::Loop& loop, std::vector<std::string> arguments,
-                                       std::function<void(Result<std::string>)> done);
+                                       std::function<void(Result<std::string>)> done,
+                                       net::Task on_first_output = {});
 
 }  // namespace ferry::agent

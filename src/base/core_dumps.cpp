@@ -1,6 +1,9 @@
 #include "base/core_dumps.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <mutex>
 
 namespace ferry {
 namespace {
@@ -10,6 +13,8 @@ namespace {
 constexpr rlim_t no_core_bytes = 1;
 
 std::mutex limit_mutex;
+int lifters = 0;
+rlim_t own_limit_bytes = 0;  // while there are lifters
 
 rlimit core_limits() {
   rlimit limits{};
@@ -35,13 +40,16 @@ void forbid_core_dumps() {
   set_limit(no_core_bytes);
 }
 
-InheritedCoreLimit::InheritedCoreLimit()
-    : lock_(limit_mutex), own_limit_bytes_(core_limits().rlim_cur) {
+InheritedCoreLimit::InheritedCoreLimit() {
+  const std::scoped_lock lock(limit_mutex);
+  if (lifters++ > 0) return;
+  own_limit_bytes = core_limits().rlim_cur;
   set_limit(first_limit_bytes());
 }
 
 InheritedCoreLimit::~InheritedCoreLimit() {
-  set_limit(own_limit_bytes_);
+  const std::scoped_lock lock(limit_mutex);
+  if (--lifters == 0) set_limit(own_limit_bytes);
 }
 
 }  // namespace ferry

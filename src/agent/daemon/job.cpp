@@ -180,13 +180,16 @@ struct Job::Parts {
     ending = true;
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
-    moves.end();
+    moves.end([this] {
+      moves_ended = true;
+      leave_if_finished();
+    });
     ranks.end_all();
     leave_if_finished();
   }
 
   void leave_if_finished() {
-    if (!ending || leaving || ranks.any_alive() || !output.settled()) return;
+    if (!moves_ended || leaving || ranks.any_alive() || !output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
   }
@@ -226,6 +229,7 @@ struct Job::Parts {
   const bool rejoins;
   net::Task on_over;
   bool ending = false;
+  bool moves_ended = false;
   bool leaving = false;
   std::map<NodeId, Instant> next_trouble_line;
   Instant next_fallback_note;

@@ -7,6 +7,12 @@
 
 namespace ferry::agent {
 
+// Slurm sends a job's signals to all its processes. The empty line starts the clock, because the
+// working directory's server is no part of this node. The outer shell keeps the pipe open until the
+// command ends, even if the command closes its output.
+constexpr const char* script = R"(trap "" HUP USR1 USR2; cd "$1"; echo
+export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5"; (eval "set --; $2"); exit $?)";
+
 HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
     : context_(context), tree_(tree), moves_(moves), timer_(context.loop) {
   if (!context.spec.auto_drain_config.health_command.empty()) timer_.after(0s, [this] { run(); });
@@ -14,17 +20,23 @@ HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
 
 void HealthCommand::run() {
   const protocol::JobSpec& spec = context_.spec;
-  // The outer shell keeps the pipe open until the command ends, even if the command closes its
-  // output.
-  program_ =
-      run_program(context_.loop,
-                  {"env", "FERRY_JOB=" + spec.name, "FERRY_NODE=" + spec.nodes[context_.self].name,
-                   "sh", "-c", R"(cd "$1"; PATH="$PATH:$3" sh -c "$2"; exit $?)", "sh",
-                   spec.parts.front().working_directory, spec.auto_drain_config.health_command,
-                   installed_file("health")},
-                  [this](const Result<std::string>& output) { handle_result(output); });
-  // It is not killed, since that would wait for the same disk.
-  timer_.every(timeouts::health_command, [this] {
+  program_ = run_program(
+      context_.loop,
+      {"/bin/sh", "-c", script, "sh", spec.parts.front().working_directory,
+       spec.auto_drain_config.health_command, installed_file("health"), spec.name,
+       spec.nodes[context_.self].name},
+      [this](const Result<std::string>& output) { handle_result(output); },
+      [this] { start_clock(); });
+}
+
+// The time is counted in ticks, so that a suspension of the job is none. The command is not killed,
+// since that would wait for the same disk.
+void HealthCommand::start_clock() {
+  running_time_ = {};
+  timer_.every(timeouts::health_command_tick, [this] {
+    running_time_ += timeouts::health_command_tick;
+    if (running_time_ < timeouts::health_command) return;
+    running_time_ = {};
     drain(fmt::format("it has not ended in {:g} s", to_seconds(timeouts::health_command)));
   });
 }

@@ -11,6 +11,7 @@ class HealthCommand {
 
  private:
   void run();
+  void start_clock();
   void handle_result(const Result<std::string>& output);
   void drain(std::string_view reason);
 
@@ -19,6 +20,7 @@ class HealthCommand {
   Moves& moves_;
   net::Pending program_;
   net::Timer timer_;
+  Duration running_time_{};
   Instant next_drain_;
   bool told_missing_ = false;
 };

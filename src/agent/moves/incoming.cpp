@@ -240,10 +240,7 @@ void Incoming::act(Destination::Discard) {
   move_context_.link_broker.release(rank());
   if (unpacked_) move_context_.output.forget(rank());
   timer_.after(timeouts::hang_up_delay, [this] { cancel_streams(); });
-  std::shared_ptr<void> discarding = move_context_.discarding.lock();
-  if (!discarding) move_context_.discarding = discarding = std::make_shared<bool>();
-  move_context_.discard_deadline = Clock::now() + timeouts::discard_restorer;
-  worker_.run([worker_state = worker_state_, discarding] {
+  worker_.run([worker_state = worker_state_, discarding = move_context_.begin_discard()] {
     HoldPoint::block("abort.discard");
     worker_state->restorer.reset();
   });

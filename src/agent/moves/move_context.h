@@ -7,6 +7,8 @@
 #include "agent/moves/fences.h"
 #include "agent/moves/left_copies.h"
 #include "agent/moves/meter.h"
+#include "base/log.h"
+#include "net/file_worker.h"
 #include "protocol/directory/holders.h"
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
@@ -48,7 +50,8 @@ struct MoveContext {
   std::map<Rank, AbandonedWork> abandoned_departures;
   AbandonedWork abandoned_arrival;
 
-  // Shared by the tasks that remove aborted arrivals. Drains and new arrivals wait for them.
+  // Shared by the tasks that remove aborted arrivals or stale copies. Drains and new arrivals wait
+  // for them.
   std::weak_ptr<void> discarding;
   Instant discard_deadline;
 
@@ -56,6 +59,26 @@ struct MoveContext {
   std::map<Rank, std::uint32_t> unanswered_resumes;
 
   bool is_discarding() const { return !discarding.expired() && Clock::now() < discard_deadline; }
+
+  std::shared_ptr<void> begin_discard() {
+    std::shared_ptr<void> token = discarding.lock();
+    if (!token) discarding = token = std::make_shared<bool>();
+    discard_deadline = Clock::now() + timeouts::discard_restorer;
+    return token;
+  }
+
+  // After all other work of that worker.
+  void rename_stale(net::FileWorker& worker, LeftCopies::Copies stale, net::Task done) {
+    const std::shared_ptr<void> token = stale.empty() ? nullptr : begin_discard();
+    worker.run([stale = std::move(stale), token] { return LeftCopies::rename(stale), Result<>(); },
+               [this, has_copies = token != nullptr, done](const Result<>& renamed) {
+                 if (!renamed && has_copies) {
+                   say("copies that are out of date keep their names: {}", renamed.error().message);
+                   abandoned_arrival = {discarding, renamed.error()};
+                 }
+                 done();
+               });
+  }
 
   move::VoterId issue_voter_id() { return {context.incarnation, ++voter_ids_issued}; }
   void send(const move::Send& send) { context.mesh.send(send.to, net::Topic::move, send.message); }

@@ -12,6 +12,7 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       bookings_(move_context_),
       witness_(context.loop, context.mesh, context.incarnation),
       handover_(move_context_, witness_, incoming_),
+      file_worker_(context.loop),
       advance_(context.loop) {
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
@@ -68,9 +69,9 @@ bool Moves::is_busy() const {
   });
 }
 
-void Moves::end() {
+void Moves::end(net::Task done) {
   ended_ = true;
-  LeftCopies::rename(move_context_.left_copies.take_all());
+  move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), std::move(done));
   for (DrainDriver& task : tasks_) task.cancel("the job is ending");
   for (auto& [id, incoming] : incoming_) incoming.abort_move("the job is ending");
 }
@@ -163,7 +164,8 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 void Moves::on_rank_change(Rank rank) {
   move_context_.on_change();
   if (move_context_.hosts(rank)) return;
-  if (move_context_.running_ranks() == 0) LeftCopies::rename(move_context_.left_copies.take_all());
+  if (move_context_.running_ranks() == 0)
+    move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), [] {});
   move_context_.unanswered_resumes.erase(rank);
   if (move_context_.leaving.contains(rank)) {
     move_context_.leaving.at(rank)->abort_for_exit();

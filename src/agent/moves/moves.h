@@ -22,8 +22,9 @@ class Moves {
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_busy() const;  // whether a rank is arriving or leaving
 
-  // When the job ends: aborts all moves, and accepts no new ones.
-  void end();
+  // When the job ends: aborts all moves, and accepts no new ones. `done` is called when the copies
+  // that ranks have left here have been renamed.
+  void end(net::Task done);
 
   void on_rank_message(Rank rank, const protocol::FromRank& message);
   void on_rank_change(Rank rank);
@@ -72,6 +73,7 @@ class Moves {
   Instant started_at_ = Clock::now();
   bool ended_ = false;
   std::uint32_t reported_stalls_ = protocol::all_stalls;
+  net::FileWorker file_worker_;
   net::Timer advance_;
 };
 

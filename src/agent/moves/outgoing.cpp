@@ -225,15 +225,10 @@ void Outgoing::act(Source::KillSourceCopy) {
         lost_late_signals_ = !signals;
         if (signals && !signals->empty()) forward(*signals);
       });
-  worker_.run(
-      [stale] {
-        LeftCopies::rename(stale);
-        return Result<>();
-      },
-      [this](const Result<>&) {
-        copy_dying_ = false;
-        move_context_.on_change();
-      });
+  move_context_.rename_stale(worker_, stale, [this] {
+    copy_dying_ = false;
+    move_context_.on_change();
+  });
 }
 
 void Outgoing::forward(Bytes signals) {

@@ -10,6 +10,8 @@ namespace ferry::timeouts {
 // How long the health command may run. A command that touches a failing disk hangs instead of
 // failing.
 constexpr Duration health_command = 60s;
+// That time is counted in these steps. A suspension of the job counts as one.
+constexpr Duration health_command_tick = 1s;
 // How long a node without ranks tries to leave cleanly. It is short, because the job can lose such
 // a node.
 constexpr Duration empty_node_exit = 3s;

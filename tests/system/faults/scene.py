@@ -21,13 +21,14 @@ class Scene:
     """The launcher runs on the host `head` and the commands on `desk`, so each can fail alone."""
 
     def __init__(self, ferry, node_count, layout, node_timeout, settings=LIGHT_TRAFFIC, rate=400,
-                 timing=(), wrapper=(), **cluster_options):
+                 timing=(), wrapper=(), set_up=lambda nodes: None, **cluster_options):
         self.ferry, self.node_timeout = ferry, node_timeout
         self.holds = HoldPoints(ferry)
         self.nodes = ferry.own(Cluster(
             ferry, node_count, logins=("head", "desk"),
             agent_env={**self.holds.environment, "FERRY_LOG": "debug"}, **cluster_options))
         self.network = self.nodes.network
+        set_up(self.nodes)
         self.trial = Trial(ferry, f"{layout} --node-timeout {node_timeout}", settings=settings,
                            timing=["--rate", rate, "--ticks", "ticks", *timing],
                            start=self.nodes.start, holds=self.holds, wrapper=wrapper)

@@ -1,0 +1,135 @@
+"""A file server that stops answering one node, at any moment of a move.
+
+A sample of the moments runs by default, and all of them with --whole-matrix.
+"""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from faults.moments import MOMENTS, Moment
+from faults.scene import Scene
+from harness import Trial, wait_until
+from harness.processes import send_signal
+
+SOURCE, FIRST, SECOND = "host1", "host2", "host3"
+NODE_TIMEOUT = 12  # shorter than a hang, so an agent that waited for it would be lost
+STALL_SECONDS_MAX = 30
+
+WHOLE = [(moment.point, victim) for moment in MOMENTS for victim in ("source", "destination")]
+SAMPLE = [("source.prepare", "source"), ("source.replay", "source"), ("source.freeze", "source"),
+          ("source.copy", "source"), ("source.commit", "source"), ("destination.prepare", "destination"),
+          ("source.twin-start", "destination"), ("source.freeze", "destination"),
+          ("destination.resume", "destination")]
+
+
+def pytest_generate_tests(metafunc):
+    if "point" in metafunc.fixturenames:
+        metafunc.parametrize("point, victim", WHOLE if metafunc.config.getoption("whole_matrix") else SAMPLE)
+
+
+class Server:
+    """One directory that each node mounts through a client of its own. The ranks hold files there, and never use them."""
+
+    def __init__(self, ferry):
+        if not os.access("/dev/fuse", os.W_OK):
+            pytest.skip("the kernel offers no /dev/fuse")
+        self._exported, self.directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+        (self._exported / "input").write_text("input")
+        self.wrapper = ["sh", "-c", 'exec 7<"$0/input" 8>>"$0/log.$$"; exec "$@"', self.directory]
+        self._clients = {}
+
+    def mount(self, nodes):
+        for name in nodes.names:
+            before = set(nodes.network.processes(name))
+            nodes.network.hosts[name].shell(
+                f"bindfs -o entry_timeout=0,attr_timeout=0 {self._exported} {self.directory} >/dev/null")
+            self._clients[name] = list(set(nodes.network.processes(name)) - before)
+
+    @contextlib.contextmanager
+    def hung_at(self, name):
+        send_signal(self._clients[name], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            send_signal(self._clients[name], signal.SIGCONT)
+
+
+def longest_stall(scene, drain):
+    """In seconds, until the job has made progress after the drain's end."""
+    longest, steps, stepped_at = 0, 0, time.monotonic()
+    while longest <= STALL_SECONDS_MAX:
+        was_over = not drain.is_running()
+        time.sleep(0.2)
+        longest = max(longest, time.monotonic() - stepped_at)
+        if (now := scene.job.stdout.count("step ")) > steps:
+            steps, stepped_at = now, time.monotonic()
+            if was_over:
+                break
+    return longest
+
+
+def test_a_hung_file_system_costs_a_move_at_most(ferry, namespaces, point, victim):
+    server = Server(ferry)
+    scene = Scene(ferry, 4, "-n 2 --spares 2", NODE_TIMEOUT, wrapper=server.wrapper, set_up=server.mount)
+    drain, parties = scene.hold_at(point, "drain", SOURCE, "--to", f"{FIRST},{SECOND}")
+    with server.hung_at(parties[victim]):
+        scene.holds.release(point)
+        assert longest_stall(scene, drain) <= STALL_SECONDS_MAX
+        answer = drain.wait()
+        assert answer.status == 0 or (victim == "source" and not Moment.at(point).copied), answer
+        for move in answer.json()["moves"]:
+            assert move["outcome"] == "committed" or re.search(rf"{server.directory}\b|twin", move["reason"]), move
+        assert answer.status == 0 or str(server.directory) in answer.stderr
+    if answer.status != 0:
+        scene.command("drain", SOURCE).ok()
+    scene.trial.wait_for_progress()
+    scene.trial.finish()
+
+
+# What never waits for a disk. The links in /proc lead to files that can, but for a rank's own mounts.
+IN_MEMORY = re.compile(r"/(dev|sys)/|/memfd:|/proc/(?!\w+/(root|cwd|fd)/)"
+                       r"|(/proc/\d+/root)?(/proc$|/var/local/ferry-written)")
+
+
+def files_touched(trace, threads):
+    """The calls of those threads that name a file which may be on a disk."""
+    for line in re.findall(rf"^(?:{'|'.join(threads)})<.*", trace, re.M):
+        paths = re.findall(r'(?:"|\d<)(/[^>"]*)', line) + re.findall(r'AT_FDCWD<([^>]*)>, "[^/"]', line)
+        if " readlink(\"/proc/" not in line and not all(map(IN_MEMORY.match, paths)):
+            yield line
+
+
+@pytest.mark.parametrize("method", ["pre-copy", "replay"])
+def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluster, method):
+    nodes = cluster(3)
+    wrapper = ["sh", "-c", 'echo >closed.$$; exec 7<. 8>>log.$$; flock -s 8; exec "$@"', "sh"]
+    trial = Trial(ferry, "-n 2 --spares 1 --health-command true --health-period 0.1", start=nodes.start,
+                  settings=["--state", "24M", "--rewrite", 0.002], wrapper=wrapper)
+    tracers = {}
+    for name, agent in nodes.agents.items():
+        tracers[name] = subprocess.Popen(
+            ["strace", "-f", "-qq", "--detach-on=execve", "--decode-fds=path", "--decode-pids=comm", "-s0",
+             "--trace=%file,%desc", "-o", ferry.root / f"{name}.trace", "-p", str(agent.pid)])
+        wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{agent.pid}/status").read_text(), "strace")
+    try:
+        nodes.command("drain", SOURCE, "--method", method).ok()
+        trial.wait_for_progress()
+        (ferry.directory / "stop").touch()
+        trial.job.wait().ok()
+    finally:
+        for tracer in tracers.values():
+            tracer.terminate()
+            tracer.wait()
+    traces = {name: (ferry.root / f"{name}.trace").read_text() for name in nodes.names}
+    assert "<tracer>" in traces[SOURCE]
+    for name, trace in traces.items():
+        threads = [str(nodes.agents[name].pid)] + ([r"\d+(?=<tracer>)"] if name == SOURCE else [])
+        touched = "\n".join(files_touched(trace, threads))
+        assert not touched, f"at {name}:\n{touched}"
