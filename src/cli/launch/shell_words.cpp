@@ -26,12 +26,6 @@ Result<std::vector<std::string>> split_shell_words(std::string_view text, std::s
   return words;
 }
 
-std::string quoted_for_shell(std::string_view word) {
-  std::string text = "'";
-  for (const char letter : word) text += letter == '\'' ? "'\\''" : std::string(1, letter);
-  return text + "'";
-}
-
 std::vector<std::string> meaningful_lines(std::string_view text) {
   std::vector<std::string> lines;
   bool continues = false;

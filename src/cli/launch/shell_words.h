@@ -4,12 +4,12 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/shell_quoting.h"
 
 namespace ferry::cli {
 
 Result<std::vector<std::string>> split_shell_words(std::string_view text,
                                                    std::string_view quotes = "'\"");
-std::string quoted_for_shell(std::string_view word);
 
 // Those that are neither blank nor comments. A backslash at the end of one joins it to the next.
 std::vector<std::string> meaningful_lines(std::string_view text);

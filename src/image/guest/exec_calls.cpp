@@ -6,15 +6,20 @@
 
 #include <algorithm>
 #include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
 #include <cstring>
+#include <string>
 #include <string_view>
 
 #include "base/fork_gate.h"
+#include "base/shell_quoting.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 
 namespace {
 
+using ferry::quoted_for_shell;
 using Words = char* const*;
 
 constexpr std::string_view preload = "LD_PRELOAD=";
@@ -48,6 +53,21 @@ int preloaded(const char* path, Words environment, Start start) {
   end[0] = setting;
   end[1] = nullptr;
   return start(mended);
+}
+
+// system() and popen() take no environment, and other threads may be using the process's own. So
+// if that lacks this library, the shell replaces itself by one that has it.
+template <class Start>
+auto in_preloaded_shell(const char* command, Start start) {
+  ferry::fork_gate::pass();
+  const char* const libraries = std::getenv("LD_PRELOAD");
+  const std::string others = libraries != nullptr ? libraries : "";
+  if (command == nullptr || own_path == nullptr || others.find(own_path) != others.npos)
+    return start(command);
+  const std::string all = own_path + (others.empty() ? "" : ":" + others);
+  return start(("export LD_PRELOAD=" + quoted_for_shell(all) + "; exec /bin/sh -c -- " +
+                quoted_for_shell(command) + " sh")
+                   .c_str());
 }
 
 // Leaves `rest` just after the null pointer that ends them.
@@ -110,5 +130,14 @@ FERRY_EXEC_LIST(execlp, execvpe, environ)
 FERRY_EXEC_LIST(execle, execve, va_arg(rest, Words))
 FERRY_SPAWN(posix_spawn)
 FERRY_SPAWN(posix_spawnp)
+
+int system(const char* command) {
+  return in_preloaded_shell(command, [](const char* line) { return FERRY_NEXT(system)(line); });
+}
+
+FILE* popen(const char* command, const char* mode) {
+  return in_preloaded_shell(command,
+                            [&](const char* line) { return FERRY_NEXT(popen)(line, mode); });
+}
 
 #pragma GCC visibility pop

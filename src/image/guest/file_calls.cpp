@@ -17,6 +17,7 @@
 
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/new_names.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/state.h"
@@ -101,9 +102,16 @@ int removing(int directory, const char* name, Remove remove) {
   return result;
 }
 
+// A rank that tries to make a directory relies on it, even if it is there already. Any other name
+// that is taken is not the rank's.
 template <class Make>
-int making(int directory, const char* name, Make make) {
+int making(int directory, const char* name, Make make, mode_t shared_type = 0) {
   const FreshPath fresh(directory, name);
+  if (const mode_t type = type_at(directory, name); type != 0 && type != shared_type) {
+    const int result = make();
+    if (result == 0) note_name(directory, name);  // somebody has just removed it
+    return result;
+  }
   make_expected_directories(directory, name);
   note_name(directory, name);
   const int result = make();
@@ -121,14 +129,28 @@ void note_new_name(int old_directory, const char* old_name, int directory, const
   if (exists) S_ISDIR(status.st_mode) ? note_tree(directory, name) : note_name(directory, name);
 }
 
+// A call that fails must leave no note, since another's file may have the new name.
+template <class Rename>
+int rename_noted(int old_directory, const char* old_name, int directory, const char* name,
+                 unsigned flags, Rename rename) {
+  const bool must_fail = rename_must_fail(old_directory, old_name, directory, name, flags);
+  const bool is_taken = type_at(directory, name) != 0;
+  const bool is_new_note = !must_fail && !(is_taken && has_note(directory, name));
+  if (!must_fail) note_new_name(old_directory, old_name, directory, name);
+  const int result = rename();
+  if (result == 0 && must_fail) note_new_name(directory, name, directory, name);
+  if (result != 0 && is_new_note)
+    is_taken ? drop_note(directory, name) : forget_name(directory, name);
+  return result;
+}
+
 template <class Rename>
 int renaming(int old_directory, const char* old_name, int directory, const char* name,
-             Rename rename) {
+             Rename rename, unsigned flags = 0) {
   const FreshPath fresh(directory, name);
   make_expected_directories(directory, name);
   return removing(old_directory, old_name, [&] {
-    note_new_name(old_directory, old_name, directory, name);
-    return rename();
+    return rename_noted(old_directory, old_name, directory, name, flags, rename);
   });
 }
 
@@ -199,19 +221,25 @@ int fclose(FILE* stream) {
 }
 
 int mkdir(const char* name, mode_t mode) noexcept {
-  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); });
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, S_IFDIR);
 }
 
 int mkdirat(int directory, const char* name, mode_t mode) noexcept {
-  return making(directory, name, [&] { return FERRY_NEXT(mkdirat)(directory, name, mode); });
+  return making(
+      directory, name, [&] { return FERRY_NEXT(mkdirat)(directory, name, mode); }, S_IFDIR);
 }
 
+// The C library's would choose the name too late for a note ahead of the call.
 char* mkdtemp(char* pattern) noexcept {
-  const FreshPath fresh(pattern);
-  make_expected_directories(AT_FDCWD, pattern);
-  char* const name = FERRY_NEXT(mkdtemp)(pattern);
-  note_name(AT_FDCWD, name);
-  return name;
+  const int error = errno;
+  for (int attempt = 0; attempt < TMP_MAX; ++attempt) {
+    if (!choose_temporary_name(pattern, attempt == 0)) return nullptr;
+    errno = error;
+    const auto make = [&] { return FERRY_NEXT(mkdir)(pattern, S_IRWXU); };
+    if (making(AT_FDCWD, pattern, make) == 0) return pattern;
+    if (errno != EEXIST) break;
+  }
+  return nullptr;
 }
 
 int mkfifo(const char* name, mode_t mode) noexcept {
@@ -259,12 +287,12 @@ int renameat2(int old_directory, const char* old_name, int directory, const char
     return FERRY_NEXT(renameat2)(old_directory, old_name, directory, name, flags);
   };
   if ((flags & RENAME_EXCHANGE) == 0)
-    return renaming(old_directory, old_name, directory, name, rename);
+    return renaming(old_directory, old_name, directory, name, rename, flags);
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
-  note_new_name(old_directory, old_name, directory, name);
-  note_new_name(directory, name, old_directory, old_name);
-  return rename();
+  return rename_noted(old_directory, old_name, directory, name, flags, [&] {
+    return rename_noted(directory, name, old_directory, old_name, flags, rename);
+  });
 }
 
 int unlink(const char* name) noexcept {

@@ -1,10 +1,7 @@
-// The C library's ways to start a child process, each of which waits at the fork gate. posix_spawn
-// is in exec_calls.cpp.
+// The C library's ways to start a child process, each of which waits at the fork gate. Those that
+// start a program too are in exec_calls.cpp.
 #include <pthread.h>
 #include <unistd.h>
-
-#include <cstdio>
-#include <cstdlib>
 
 #include "base/fork_gate.h"
 #include "image/guest/next.h"
@@ -31,16 +28,6 @@ extern "C" [[gnu::used]] void* ferry_before_vfork() {
       "call ferry_before_vfork\n"
       "add $8, %rsp\n"
       "jmp *%rax");
-}
-
-int system(const char* command) {
-  ferry::fork_gate::pass();
-  return FERRY_NEXT(system)(command);
-}
-
-FILE* popen(const char* command, const char* mode) {
-  ferry::fork_gate::pass();
-  return FERRY_NEXT(popen)(command, mode);
 }
 
 #pragma GCC visibility pop

@@ -281,6 +281,27 @@ void note_name(int directory, const char* name) {
   if (Path path; locate(directory, name, path)) note_path(path);
 }
 
+bool has_note(int directory, const char* name) {
+  const KeptErrno kept;
+  Path path;
+  return !locate(directory, name, path) || exists(note_for(path));
+}
+
+void drop_note(int directory, const char* name) {
+  const KeptErrno kept;
+  if (Path path; locate(directory, name, path)) syscall(SYS_unlink, note_for(path).c_str());
+}
+
+// The parent's note of an open for update still tells whether the file has changed.
+void note_inherited(int descriptor) {
+  const KeptErrno kept;
+  const long flags = syscall(SYS_fcntl, descriptor, F_GETFL);
+  Path path;
+  if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || !locate(descriptor, path)) return;
+  if (!exists(note_for(path, conditional_note_suffix)) && !is_noted_as_written(path))
+    note_path(path);
+}
+
 void note_tree(int directory, const char* name) {
   const KeptErrno kept;
   if (Path path; locate(directory, name, path)) write_tree_note(path);

@@ -26,6 +26,13 @@ Duration file_time();
 void note_name(int directory, const char* name);
 void note_tree(int directory, const char* name);  // and all that is below it
 
+// To take such a note back after the call has failed, if there was none before.
+bool has_note(int directory, const char* name);
+void drop_note(int directory, const char* name);
+
+// For a descriptor that the program was started with.
+void note_inherited(int descriptor);
+
 // After a call has found that name. A program that makes a directory only if it is missing relies
 // on it as much as one that calls mkdir in vain, so a directory that is younger than the rank is
 // noted. A file counts as read.

@@ -1,0 +1,12 @@
+# A freeze between a call and its note lost the call's effect
+
+**Symptom.** After a move, a directory from `mkdtemp` was gone, or a staged file that had just been removed was back.
+
+**Cause.** Both were noted only after the system call, and a freeze takes effect just as one returns.
+
+**Fix.** The library chooses the temporary name itself, and notes it before `mkdir`. An original that is absent counts as removed,
+whether or not its note has been renamed yet.
+
+**Cost.** None.
+
+**Test.** `process/freeze-in-mkdtemp`, `process/freeze-in-unlink`.
