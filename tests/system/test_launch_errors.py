@@ -71,10 +71,11 @@ SCRUBBERS = [
     ["bash", "-c", 'exec -c "$@"', "bash"],
     ["sh", "-c", 'env -i sh -c \'"$@"\' sh "$@"; true', "sh"],
     ["python3", "-c", "import os, sys; os.execve(sys.argv[1], sys.argv[1:], {})"],
-    ["python3", "-c", "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); os.wait()"]]
+    ["python3", "-c", "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); os.wait()"],
+    ["python3", "-c", "import os, sys; os.environ.clear(); os.system(' '.join(sys.argv[1:]))"]]
 
 
-@pytest.mark.parametrize("wrapper", SCRUBBERS, ids=["env", "bash", "nested", "execve", "spawn"])
+@pytest.mark.parametrize("wrapper", SCRUBBERS, ids=["env", "bash", "nested", "execve", "spawn", "system"])
 def test_a_wrapper_that_empties_the_environment(ferry, wrapper):
     check_error(ferry.run("--local", 2, "-n", 4, *wrapper, ENDS, "return"), 125,
                 "cannot find ferry", "env -i")
@@ -86,7 +87,8 @@ STATIC_WRAPPER = program("strangers/static_wrapper")
 UNSEEN_SCRUBBERS = [
     [STATIC_WRAPPER],
     ["--native", "sh", "-c", 'sleep 1; "$@"; true', "sh", STATIC_WRAPPER],
-    ["python3", "-c", "import os, sys; os.environ.clear(); os.system(' '.join(sys.argv[1:]))"]]
+    ["python3", "-c", "import ctypes, os, sys; os.environ.clear();"
+                      "ctypes.CDLL('libc.so.6').system(' '.join(sys.argv[1:]).encode())"]]
 
 
 @pytest.mark.parametrize("wrapper", UNSEEN_SCRUBBERS, ids=["static", "nested", "system"])
