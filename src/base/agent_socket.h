@@ -3,7 +3,7 @@
 
 namespace ferry {
 
-// Above the numbers that shell scripts choose for themselves, and below any descriptor limit.
-constexpr int agent_socket_number = 100;
+// Not a round number, which scripts choose for their locks, and below any descriptor limit.
+constexpr int agent_socket_number = 113;
 
 }  // namespace ferry

@@ -28,8 +28,10 @@ set_target_properties(ferry_rank ferry_link PROPERTIES
 
 file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp)
 # The C library's headers say that a path is never null, but programs pass null all the same.
+# A cancelled thread, or the program's exception, is unwound through these functions by the system's
+# unwinder, with which this library's private one cannot work. So they have no clean-ups for that.
 set_source_files_properties(${guest_sources} PROPERTIES
-  COMPILE_OPTIONS -fno-delete-null-pointer-checks)
+  COMPILE_OPTIONS "-fno-delete-null-pointer-checks;-fno-exceptions")
 ferry_module(ferry export.h ${guest_sources} ${channel_sources})
 # At link time GCC 12 sees overflows in fmt and string_view that are not there.
 target_link_options(libferry PRIVATE

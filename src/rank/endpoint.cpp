@@ -23,6 +23,12 @@ namespace {
 pid_t own_pid = 0;  // a forked child has another pid, and is not part of the job
 std::atomic<bool> finalized = false;
 
+bool is_packet_socket(int descriptor) {
+  int type = 0;
+  socklen_t size = sizeof type;
+  return getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == SOCK_SEQPACKET;
+}
+
 // Reports through the agent if possible, so that the job prints the error once and no wrapper can
 // hide it.
 [[noreturn]] void stop_for_lack_of(const char* variable) {
@@ -30,11 +36,9 @@ std::atomic<bool> finalized = false;
       "the program's MPI cannot find ferry as its launcher: {} is not set; a wrapper such as "
       "`env -i` must pass the environment on (see docs/mpi.md)",
       variable);
-  int type = 0;
-  socklen_t size = sizeof type;
-  getsockopt(agent_socket_number, SOL_SOCKET, SO_TYPE, &type, &size);
   const protocol::FromRank abort = protocol::Abort{protocol::exit_stopped_by_ferry, reason};
-  if (type == SOCK_SEQPACKET && send_packet(agent_socket_number, encode(abort)) == true)
+  if (is_packet_socket(agent_socket_number) &&
+      send_packet(agent_socket_number, encode(abort)) == true)
     _exit(protocol::exit_stopped_by_ferry);
   stop_process(reason);
 }
@@ -52,6 +56,12 @@ Fd agent_socket() {
     stop_process(fmt::format(
         "descriptor {} should lead to ferry's agent but is closed; a rank can start MPI only once, "
         "and a wrapper must pass its descriptors on",
+        number));
+  }
+  if (!is_packet_socket(number)) {
+    stop_process(fmt::format(
+        "descriptor {} should lead to ferry's agent, but a wrapper has opened a file there; let it "
+        "use another number",
         number));
   }
   return Fd(number);

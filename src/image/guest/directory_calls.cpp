@@ -34,7 +34,8 @@ Entry* translated(int directory, const char* name, Entry* entry) {
 // A listing that has a position prevents a move away from the directory. So the directory is
 // recorded only when the listing ends.
 void end_listing(DIR* listing) {
-  if (listing != nullptr) record_listed({dirfd(listing)});
+  DIR* const volatile unknown = listing;  // or the compiler trusts the header's `nonnull`
+  if (unknown != nullptr) record_listed({dirfd(listing)});
 }
 
 class TreeWalk {

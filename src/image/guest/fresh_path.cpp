@@ -1,10 +1,12 @@
 // After a move, and until the host's cached entries have expired, each path is revalidated before
 // its first use.
 #include <ctime>
+#include <new>
 
 #include "base/kernel_time.h"
 #include "image/files/revalidate.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/path_buffer.h"
 #include "image/guest/state.h"
 
 namespace ferry::image {
@@ -31,14 +33,16 @@ bool cache_may_be_outdated() {
   return read_clock(CLOCK_MONOTONIC) < guest_state()->ids.header.revalidate_until;
 }
 
-// Its stack frame is large.
-[[gnu::noinline]] void revalidate(int directory, const char* name) {
+void revalidate(int directory, const char* name) {
   const KeptErrno kept;
   // A bad address must give the caller EFAULT, and no signal.
   if (syscall(SYS_faccessat, -1, name, F_OK) != 0 && errno == EFAULT) return;
   if (*name == '\0') return;
   Revalidated done;
-  PathRevalidation(directory, name, done).run();
+  using Revalidation = PathRevalidation<Revalidated>;
+  static_assert(sizeof(Revalidation) <= PathBuffer::bytes);
+  const PathBuffer room;
+  (new (room.data()) Revalidation(directory, name, done))->run();
 }
 
 }  // namespace

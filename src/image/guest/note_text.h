@@ -1,4 +1,4 @@
-// The names and targets of notes, in buffers on the stack.
+// The names and targets of notes. Only short ones are on the stack.
 #pragma once
 
 #include <fmt/format.h>
@@ -8,8 +8,10 @@
 #include <cerrno>
 #include <climits>
 #include <string_view>
+#include <type_traits>
 
 #include "image/files/notes.h"
+#include "image/guest/path_buffer.h"
 
 namespace ferry::image {
 
@@ -36,7 +38,8 @@ class Text {
   std::string_view view() const { return {text_.data(), size_}; }
 
  private:
-  std::array<char, capacity + 1> text_{};
+  static_assert(capacity < PathBuffer::bytes);
+  std::conditional_t<(capacity > 256), PathBuffer, std::array<char, capacity + 1>> text_{};
   std::size_t size_ = 0;
 };
 using Path = Text<PATH_MAX>;

@@ -22,15 +22,6 @@ namespace {
 
 std::atomic<int> library_end = -1;  // of the socket
 
-auto next_write() {
-  return FERRY_NEXT(write);
-}
-
-// Signal handlers call write(), and the lookup is not safe in one.
-[[gnu::constructor]] void look_up_write() {
-  next_write();
-}
-
 std::string answer_get(const std::string& key) {
   const std::optional<std::string> value = Store::instance().get(key);
   if (!value) return "get_result rc=-1 msg=not_found value=unknown";
@@ -108,7 +99,7 @@ FERRY_EXPORT ssize_t write(int descriptor, const void* data, std::size_t bytes) 
     const std::string_view line(static_cast<const char*>(data), bytes);
     if (line.starts_with("cmd=abort ")) handle_abort(line);
   }
-  return next_write()(descriptor, data, bytes);
+  return FERRY_NEXT(write)(descriptor, data, bytes);
 }
 
 }  // namespace ferry::rank::pmi

@@ -1,0 +1,13 @@
+# With no move, cancelling a thread in `open` aborted the rank
+
+**Symptom.** `pthread_cancel` of a thread in `open`, `fopen` or `wait4` ended the rank with SIGABRT, and so did an exception from
+a callback of `nftw`.
+
+**Cause.** The system's unwinder called the personality routine of libferry.so, whose private unwinder was not initialised.
+
+**Fix.** The wrappers are compiled without exceptions, so their frames have no such routine.
+
+**Cost.** Their destructors do not run in such an unwinding. A process that has left `nftw` or `scandir` that way still counts as
+walking a tree, and cannot move.
+
+**Test.** `process/cancel-in-open`.
