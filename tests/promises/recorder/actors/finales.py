@@ -121,7 +121,7 @@ def aftershock(job, rng, threads):
     job.settle(threads)
     words = ["drain", rng.choice(job.occupied()), *order_options(job, rng)]
     if rng.random() < 0.5:
-        job.aside(job.command, *words)
+        threads.append(job.aside(job.command, *words))
         job.calm.clear()
         await_log_line(job, rng.choice(["the state is sent", "commit begins", "committed"]), 10)
         time.sleep(rng.random() ** 3 * 0.2)
