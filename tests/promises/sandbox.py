@@ -11,7 +11,8 @@ from pathlib import Path
 from checker import Checker
 from checker.forgeries import forge
 from checker.record import Record
-from recorder.job import RECORDS, Job
+from recorder.driver import RECORDS
+from recorder.job import Job
 from recorder.lab import ROOT, shell
 
 
@@ -20,9 +21,15 @@ def judge(directory, forged=None):
     record = Record(directory)
     checker = Checker(record)
     sound = checker.status is not None and not checker.broken
-    return {"made": checker.made, "broken": checker.broken, "totals": checker.totals, "reasons": checker.reasons,
-            "status": checker.status, "errors": [event["text"] for event in record.of("driver-error")],
-            "forgeries": forge(record, forged) if sound and forged is not None else {}}
+    return {
+        "made": checker.made,
+        "broken": checker.broken,
+        "totals": checker.totals,
+        "reasons": checker.reasons,
+        "status": checker.status,
+        "errors": [event["text"] for event in record.of("driver-error")],
+        "forgeries": forge(record, forged) if sound and forged is not None else {},
+    }
 
 
 def main():

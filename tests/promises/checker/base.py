@@ -14,7 +14,7 @@ def option(command, name):
 
 def named_nodes(command):
     words = command["words"][1:]
-    return command.get("nodes") or words[:next(at for at, word in enumerate(words + ["--"]) if word.startswith("--"))]
+    return command.get("nodes") or words[: next(at for at, word in enumerate(words + ["--"]) if word.startswith("--"))]
 
 
 def attempts(command):
@@ -32,13 +32,17 @@ def is_spread(move):
 
 def first_difference(got, wanted, whole):
     """A text, or None if the lists are equal; without `whole`, if one begins with the other."""
-    if got[:len(wanted)] == wanted[:len(got)] and (not whole or len(got) == len(wanted)):
+    if got[: len(wanted)] == wanted[: len(got)] and (not whole or len(got) == len(wanted)):
         return None
     at = next((at for at, pair in enumerate(zip(got, wanted)) if pair[0] != pair[1]), min(len(got), len(wanted)))
-    if isinstance(wanted[0] if wanted else 0, str) and at < min(len(got), len(wanted)) and wanted[at].startswith("listing"):
+    if (
+        isinstance(wanted[0] if wanted else 0, str)
+        and at < min(len(got), len(wanted))
+        and wanted[at].startswith("listing")
+    ):
         seen, due = set(got[at].split()), set(wanted[at].split())
         return f"the listing of step {got[at].split()[1]} has {sorted(seen - due)}, and lacks {sorted(due - seen)}"
-    return f"item {at} is {str(got[at:at + 1])[:90]} and not {str(wanted[at:at + 1])[:90]}"
+    return f"item {at} is {str(got[at : at + 1])[:90]} and not {str(wanted[at : at + 1])[:90]}"
 
 
 class Checks:
@@ -46,12 +50,18 @@ class Checks:
         self.record, self.plan = record, record.plan
         self.made, self.broken, self.totals, self.reasons = Counter(), defaultdict(list), Counter(), Counter()
         self.launcher = record.of("launcher")[-1]
-        self.status = self.launcher.get("status") if self.launcher.get("end", NEVER) < record.time_of("teardown") else None
+        self.status = (
+            self.launcher.get("status") if self.launcher.get("end", NEVER) < record.time_of("teardown") else None
+        )
         self.complete = self.status == 0
         self.crashes = [event for event in record.of("power-off") if event["why"] == "crash"]
         # From here on, commands may meet a job that is ending.
-        self.end = min(record.time_of("stop"), self.launcher.get("end", NEVER) - 3, record.time_of("failure"),
-                       *(e["time"] for e in self.crashes))
+        self.end = min(
+            record.time_of("stop"),
+            self.launcher.get("end", NEVER) - 3,
+            record.time_of("failure"),
+            *(e["time"] for e in self.crashes),
+        )
         self.orders = record.commands("drain", "move")
         self.history = self._merged_history()
         self.commits = defaultdict(dict)  # by rank and epoch
@@ -79,7 +89,9 @@ class Checks:
         events = list(self.record.event_log)
         for command in self.record.commands("history"):
             events += (command["answer"] or {}).get("moves", []) + (command["answer"] or {}).get("events", [])
-        return sorted({event["id"]: event for event in events if "id" in event}.values(), key=lambda event: event["time"])
+        return sorted(
+            {event["id"]: event for event in events if "id" in event}.values(), key=lambda event: event["time"]
+        )
 
     @staticmethod
     def _stays(beats):
@@ -93,12 +105,20 @@ class Checks:
 
     def disturbances(self, start, end, but=None):
         """Faults, absent nodes and other orders in that time, or just before."""
-        found = [event for event in self.record.of("fault")
-                 if event["time"] < end and event.get("end", NEVER) + 12 > start]
+        found = [
+            event for event in self.record.of("fault") if event["time"] < end and event.get("end", NEVER) + 12 > start
+        ]
         found += [event for event in self.record.of("second network stays down", "narrows stay") if event["time"] < end]
-        found += [event for event in self.record.of("power-off", "power-on", "sigterm") if start - 1 < event["time"] < end]
-        found += [event for event in self.record.commands("drain", "move", "cancel", "undrain") if event is not but
-                  and event["time"] < end and event["end"] + 20 * (event.get("killed") or "--no-wait" in event["words"]) > start]
+        found += [
+            event for event in self.record.of("power-off", "power-on", "sigterm") if start - 1 < event["time"] < end
+        ]
+        found += [
+            event
+            for event in self.record.commands("drain", "move", "cancel", "undrain")
+            if event is not but
+            and event["time"] < end
+            and event["end"] + 20 * (event.get("killed") or "--no-wait" in event["words"]) > start
+        ]
         return found + [event for event in self.history if is_spread(event) and start < event["time"] < end + 10]
 
     def longest_silence(self, rank, start, end):
@@ -117,21 +137,34 @@ class Checks:
         return max((stays[0][1] for stays in self.stays if stays), default=NEVER) + 1
 
     def faults_near(self, command):
-        return [event for event in self.record.of("fault")
-                if event["time"] < command["end"] and event.get("end", NEVER) + 20 > command["time"]]
+        return [
+            event
+            for event in self.record.of("fault")
+            if event["time"] < command["end"] and event.get("end", NEVER) + 20 > command["time"]
+        ]
 
     def count(self):
         record, totals = self.record, self.totals
         moves = [move for epochs in self.commits.values() for move, *_ in epochs.values()]
-        totals.update({"jobs": 1, f"jobs under {self.plan['mpi']}": 1, "commands": len(record.of("command")), "moves": len(moves),
-                       "drains": sum("--dry-run" not in c["words"] for c in record.commands("drain")) + len(record.of("sigterm")),
-                       "drains that succeeded": sum(c["status"] == 0 and "owned" in c for c in record.commands("drain")),
-                       "messages": sum(len(facts["R"]) for facts in record.facts),
-                       "faults": len(record.of("fault", "power-off")) + sum("killed" in c for c in record.of("command")),
-                       "faults: losses of power": len(record.of("power-off")),
-                       "nodes that came back": sum(bool(event.get("back")) for event in record.of("return")),
-                       "moves that spread out": sum(is_spread(move) for move in moves),
-                       "moves whose twin predicted half the state": sum(m["predicted_bytes"] > self.plan["load"]["mb"] << 19 for m in moves)})
+        totals.update(
+            {
+                "jobs": 1,
+                f"jobs under {self.plan['mpi']}": 1,
+                "commands": len(record.of("command")),
+                "moves": len(moves),
+                "drains": sum("--dry-run" not in c["words"] for c in record.commands("drain"))
+                + len(record.of("sigterm")),
+                "drains that succeeded": sum(c["status"] == 0 and "owned" in c for c in record.commands("drain")),
+                "messages": sum(len(facts["R"]) for facts in record.facts),
+                "faults": len(record.of("fault", "power-off")) + sum("killed" in c for c in record.of("command")),
+                "faults: losses of power": len(record.of("power-off")),
+                "nodes that came back": sum(bool(event.get("back")) for event in record.of("return")),
+                "moves that spread out": sum(is_spread(move) for move in moves),
+                "moves whose twin predicted half the state": sum(
+                    m["predicted_bytes"] > self.plan["load"]["mb"] << 19 for m in moves
+                ),
+            }
+        )
         totals.update(f"moves by {move['method']}" for move in moves)
         totals.update(f"faults: {event['what']}" for event in record.of("fault", "outage"))
         for move in self.history:

@@ -10,22 +10,29 @@ class Outcome(Checks):
         record = self.record
         words = " / ".join(line for line in record.printed[-1]["stderr"] if not line.startswith("@"))[-600:]
         for event in record.of("stuck"):
-            self.hold(44 if "command" in event["what"] else 6, False, f"stuck: {event['what']} {self.at(event['time'])}")
+            self.hold(
+                44 if "command" in event["what"] else 6, False, f"stuck: {event['what']} {self.at(event['time'])}"
+            )
         self.hold(6, True)
         if self.crashes and self.status is not None:
             return self.hold_crash(words)
         if record.of("failure") and self.status is not None:
             return self.hold_failure(record.of("failure")[0], words)
         if any(event["what"] == "rift" for event in record.of("fault")) and self.status is not None:
-            return self.hold(41, self.status == 0 or self.status == 125 and "ferry: " in words, f"exit {self.status}: {words}")
+            return self.hold(
+                41, self.status == 0 or self.status == 125 and "ferry: " in words, f"exit {self.status}: {words}"
+            )
         if self.plan["finale"] == "unattended":
             self.hold(92, self.status == 0, f"attach exited with {self.status}: {words}")
         end = self.launcher.get("end", NEVER)
-        causes = [(12, len(self.orders)), (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang")])),
-                  (49, len([e for e in record.of("fault") if e["what"] == "second network"])),
-                  (86, len(record.of("launcher")) - 1),
-                  (40, len([e for e in record.of("power-off") if e["why"] == "drained"])),
-                  (4, len([e for e in record.of("power-off") if e["why"] == "destination"]))]
+        causes = [
+            (12, len(self.orders)),
+            (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang")])),
+            (49, len([e for e in record.of("fault") if e["what"] == "second network"])),
+            (86, len(record.of("launcher")) - 1),
+            (40, len([e for e in record.of("power-off") if e["why"] == "drained"])),
+            (4, len([e for e in record.of("power-off") if e["why"] == "destination"])),
+        ]
         for promise, count in causes:
             self.made[promise] += count
         if self.status:
@@ -41,45 +48,101 @@ class Outcome(Checks):
 
     def last_step_towards(self, loss):
         """How far a move to that node was when it was struck: committed, in the commit, or neither."""
-        recent = [line for lines in self.record.logs.values() for line in lines
-                  if "] info: rank " in line and loss["time"] - 1.5 < logged_at(line) < loss["time"]]
-        if any(re.search(rf" {loss['node']}\[.* from \w+: committed| to {loss['node']}: committed", line) for line in recent):
+        recent = [
+            line
+            for lines in self.record.logs.values()
+            for line in lines
+            if "] info: rank " in line and loss["time"] - 1.5 < logged_at(line) < loss["time"]
+        ]
+        if any(
+            re.search(rf" {loss['node']}\[.* from \w+: committed| to {loss['node']}: committed", line)
+            for line in recent
+        ):
             return "committed"
         return "in the commit" * any(f" to {loss['node']}: " in line and "commit begins" in line for line in recent)
 
     def hold_failure(self, event, words):
-        wanted = {"exit": 42, "abort": 43, "kill": 137, "stop": 143, "SIGINT": 130, "SIGTERM": 143, "scancel": 143, "spawn": 125}[event["how"]]
+        wanted = {
+            "exit": 42,
+            "abort": 43,
+            "kill": 137,
+            "stop": 143,
+            "SIGINT": 130,
+            "SIGTERM": 143,
+            "scancel": 143,
+            "spawn": 125,
+        }[event["how"]]
         promise = {"scancel": 47, "spawn": 63}.get(event["how"], 91 if wanted in (130, 143) else 90)
         self.hold(promise, self.status == wanted, f"exit {self.status} after {event['how']}: {words}")
         for count in self.record.facts[event["rank"]]["Q"] if self.plan["wrapper"] != "tee" else []:
             printed = sum(line.startswith(f"@{event['rank']} ") for line in self.record.printed[-1]["stdout"])
-            self.hold(85, printed == int(count), f"rank {event['rank']} wrote {count} lines before it failed, and {printed} came")
+            self.hold(
+                85,
+                printed == int(count),
+                f"rank {event['rank']} wrote {count} lines before it failed, and {printed} came",
+            )
 
     def hold_crash(self, words):
         nodes, time = {event["node"] for event in self.crashes}, self.crashes[0]["time"]
         lost = [rank for rank, stays in enumerate(self.stays) if stays and stays[-1][0] in nodes]
         if self.status == 0:
-            return self.hold(39, not lost or self.crashes[0].get("how") in ("exile", "coma"), f"exit 0 although ranks {lost} were lost")
+            return self.hold(
+                39,
+                not lost or self.crashes[0].get("how") in ("exile", "coma"),
+                f"exit 0 although ranks {lost} were lost",
+            )
         self.hold(39, self.status == 125, f"exit {self.status} after the loss of {nodes}: {words}")
         self.hold(4, True)
         self.hold(39, self.launcher["end"] < time + 2 * self.plan["node_timeout"] + 20, "the error came late")
         if len(nodes) == 1 and self.status == 125:
-            named = {rank for first, last in re.findall(r"(?<![\w.])(\d+)(?:-(\d+))?\b(?! s)", words)
-                     for rank in range(int(first), int(last or first) + 1)}
-            self.hold(39, min(nodes) in words and named >= set(lost), f"{nodes} and ranks {lost} were lost, but: {words}")
+            named = {
+                rank
+                for first, last in re.findall(r"(?<![\w.])(\d+)(?:-(\d+))?\b(?! s)", words)
+                for rank in range(int(first), int(last or first) + 1)
+            }
+            self.hold(
+                39, min(nodes) in words and named >= set(lost), f"{nodes} and ranks {lost} were lost, but: {words}"
+            )
 
     def check_crashes(self):
         teardown = self.record.time_of("teardown")
         for event in self.record.of("service-exit"):
-            meant = [e for e in self.record.of("power-off", "sigterm") if e["node"] == event["node"] and e["time"] < event["time"]
-                     and (e["kind"] == "power-off" and event["status"] == -9 or e["kind"] == "sigterm" and event["status"] in (0, 143))]
-            self.hold(44, meant or event["time"] > teardown, f"the agent of {event['node']} ended with {event['status']} {self.at(event['time'])}")
+            meant = [
+                e
+                for e in self.record.of("power-off", "sigterm")
+                if e["node"] == event["node"]
+                and e["time"] < event["time"]
+                and (
+                    e["kind"] == "power-off"
+                    and event["status"] == -9
+                    or e["kind"] == "sigterm"
+                    and event["status"] in (0, 143)
+                )
+            ]
+            self.hold(
+                44,
+                meant or event["time"] > teardown,
+                f"the agent of {event['node']} ended with {event['status']} {self.at(event['time'])}",
+            )
         for command in self.record.of("command"):
-            away = any(e["node"] == command["on"] and command["time"] - 1 < e["time"] < command["end"] + 1 for e in self.record.of("power-off"))
-            self.hold(44, command.get("killed") or away or command["status"] in (0, 1, 2), f"{self.describe(command)} ended with {command['status']}")
+            away = any(
+                e["node"] == command["on"] and command["time"] - 1 < e["time"] < command["end"] + 1
+                for e in self.record.of("power-off")
+            )
+            self.hold(
+                44,
+                command.get("killed") or away or command["status"] in (0, 1, 2),
+                f"{self.describe(command)} ended with {command['status']}",
+            )
         for name, lines in self.record.logs.items():
-            errors = [line for line in lines if "] critical: " in line
-                      or "] error: " in line and self.complete and logged_at(line) < self.launcher["end"]]
+            errors = [
+                line
+                for line in lines
+                if "] critical: " in line
+                or "] error: " in line
+                and self.complete
+                and logged_at(line) < self.launcher["end"]
+            ]
             self.hold(44, not errors, f"{name}: {errors[:1]}")
 
     def check_leftovers(self):

@@ -4,12 +4,23 @@ import re
 from collections import Counter, defaultdict
 
 from recorder.actors.common import hash_of
-from recorder.job import input_bytes
+from recorder.driver import input_bytes
 
 from .base import NEVER, Checks, first_difference, logged_at
 
-PROMISE_OF_VALUE = {"group": 2, "own-work": 2, "staged": 2, "mesh": 2, "window": 61, "held": 83, "mpi-io": 64, "neighbour": 80, "flag": 75, "listing": 75,
-                    **dict.fromkeys(["system", "popen", "pclose", "worker", "worker-status", "sink", "sink-status"], 65)}
+PROMISE_OF_VALUE = {
+    "group": 2,
+    "own-work": 2,
+    "staged": 2,
+    "mesh": 2,
+    "window": 61,
+    "held": 83,
+    "mpi-io": 64,
+    "neighbour": 80,
+    "flag": 75,
+    "listing": 75,
+    **dict.fromkeys(["system", "popen", "pclose", "worker", "worker-status", "sink", "sink-status"], 65),
+}
 PROMISE_OF_CONSTANT = {"name": 79, "traits": 78}
 
 
@@ -36,7 +47,9 @@ class Ranks(Checks):
             for name in got.keys() | wanted.keys():
                 difference = first_difference(got[name], wanted[name], self.complete)
                 if self.complete or not name.endswith(("status", "sink")):
-                    self.hold(PROMISE_OF_VALUE.get(name, 74), not difference, f"rank {rank}: {difference}", len(got[name]))
+                    self.hold(
+                        PROMISE_OF_VALUE.get(name, 74), not difference, f"rank {rank}: {difference}", len(got[name])
+                    )
             for line in facts["F"]:
                 kind, bits = line.split()
                 sums[rank, kind].add(bits)
@@ -53,8 +66,12 @@ class Ranks(Checks):
         for counter, drawn in tickets.items():
             doubles = [ticket for ticket, count in Counter(drawn).items() if count > 1]
             gapless = max(drawn) + 1 == len(drawn) == ends.get(counter, len(drawn))
-            self.hold(84 if counter.startswith("lock") else 62, not doubles and (gapless or not self.complete),
-                      f"{counter}: {len(drawn)} tickets up to {max(drawn)}, twice: {doubles[:3]}", len(drawn))
+            self.hold(
+                84 if counter.startswith("lock") else 62,
+                not doubles and (gapless or not self.complete),
+                f"{counter}: {len(drawn)} tickets up to {max(drawn)}, twice: {doubles[:3]}",
+                len(drawn),
+            )
 
     def check_heartbeats(self):
         for rank, beats in enumerate(self.record.beats):
@@ -62,8 +79,14 @@ class Ranks(Checks):
             self.hold(3, not difference, f"rank {rank}'s heartbeats: {difference}", len(beats))
             clock = [int(beat[3]) for beat in beats]
             drift = [int(beat[3]) - int(beat[1]) for beat in beats]
-            self.hold(66, len({tuple(beat[4:6]) for beat in beats}) <= 1 and clock == sorted(clock)
-                      and (not beats or max(drift) - min(drift) < 200e9), f"rank {rank}'s pid, host or clock changed", len(beats))
+            self.hold(
+                66,
+                len({tuple(beat[4:6]) for beat in beats}) <= 1
+                and clock == sorted(clock)
+                and (not beats or max(drift) - min(drift) < 200e9),
+                f"rank {rank}'s pid, host or clock changed",
+                len(beats),
+            )
             twins = sum(moves[0]["method"] == "replay" for moves in self.commits[rank].values())
             self.hold(32, not (twins and difference), f"rank {rank} had twins, and its heartbeats: {difference}", twins)
 
@@ -72,14 +95,21 @@ class Ranks(Checks):
             chain = [self.plan["nodes"][rank // self.plan["per_node"]]]
             for epoch in range(1, max(self.commits[rank], default=0) + 1):
                 ways = {(move["from"], move["to"]) for move in self.commits[rank].get(epoch, [])}
-                self.hold(3, len(ways) <= 1 and all(chain[-1] in (None, way[0]) for way in ways),
-                          f"rank {rank} was on {chain[-1]}, and epoch {epoch} began with {ways}")
+                self.hold(
+                    3,
+                    len(ways) <= 1 and all(chain[-1] in (None, way[0]) for way in ways),
+                    f"rank {rank} was on {chain[-1]}, and epoch {epoch} began with {ways}",
+                )
                 chain.append(min(ways)[1] if ways else None)
             if self.record.commands("history") and not self.crashes and self.complete and None not in chain:
                 asked = self.record.commands("history")[-1]["time"] - 2
                 seen, rest = [stay[0] for stay in stays if stay[1] < asked], iter(chain)
                 lossy = any(e["why"] != "drained" for e in self.record.of("power-off"))
-                self.hold(23, all(node in rest for node in seen) or lossy, f"rank {rank} ran on {seen}, but was reported on {chain}")
+                self.hold(
+                    23,
+                    all(node in rest for node in seen) or lossy,
+                    f"rank {rank} ran on {seen}, but was reported on {chain}",
+                )
 
     def check_output(self):
         launchers = self.record.of("launcher")
@@ -90,44 +120,78 @@ class Ranks(Checks):
                     if match := re.match(r"@(\d+) ", line):
                         lines[number][int(match[1])].append(line)
                     else:
-                        self.hold(85, stream == "stderr" and (line.startswith("ferry") or not self.complete), f"{stream} has {line[:100]!r}")
+                        self.hold(
+                            85,
+                            stream == "stderr" and (line.startswith("ferry") or not self.complete),
+                            f"{stream} has {line[:100]!r}",
+                        )
             for rank in self.record.ranks:
                 wanted, reached = self.record.reference_printed[rank][stream], 0
                 places = {line: at for at, line in enumerate(wanted)}
                 for number, got in enumerate(found[rank] for found in lines):
                     start = places.get(got[0], reached) if got else reached
-                    difference = first_difference(got, wanted[start:start + len(got)], True)
+                    difference = first_difference(got, wanted[start : start + len(got)], True)
                     wrong = next((line for line in got if line not in places and " end " not in line), None)
                     self.hold(2, not wrong, f"rank {rank}'s {stream}: {difference}", len(got))
-                    self.hold(85, wrong or not difference or not self.complete and " end " in got[-1],
-                              f"rank {rank}'s {stream}, launcher {number}: {difference}", len(got))
-                    self.hold(86, start <= reached, f"rank {rank}'s {stream}: launcher {number} skips lines {reached} to {start}", number > 0)
+                    self.hold(
+                        85,
+                        wrong or not difference or not self.complete and " end " in got[-1],
+                        f"rank {rank}'s {stream}, launcher {number}: {difference}",
+                        len(got),
+                    )
+                    self.hold(
+                        86,
+                        start <= reached,
+                        f"rank {rank}'s {stream}: launcher {number} skips lines {reached} to {start}",
+                        number > 0,
+                    )
                     reached = max(reached, start + len(got))
-                self.hold(85, not self.complete or reached == len(wanted), f"exit 0, but rank {rank}'s {stream} has {reached} of {len(wanted)} lines")
+                self.hold(
+                    85,
+                    not self.complete or reached == len(wanted),
+                    f"exit 0, but rank {rank}'s {stream} has {reached} of {len(wanted)} lines",
+                )
         for launcher in launchers[:-1]:
-            self.hold(86, launcher.get("killed") or launcher.get("status") in (125, 0), f"a replaced launcher ended with {launcher.get('status')}")
+            self.hold(
+                86,
+                launcher.get("killed") or launcher.get("status") in (125, 0),
+                f"a replaced launcher ended with {launcher.get('status')}",
+            )
 
     def check_input(self):
         data = input_bytes(self.plan["seed"]) if self.plan["input"] else b""
         for line in self.record.facts[0]["I"]:
             offset, length, digest = line.split()
-            piece = data[int(offset):int(offset) + int(length)]
-            self.hold(87, (piece or int(offset) == len(data)) and hash_of(piece) == int(digest, 16), f"{length} bytes of input at {offset} are wrong")
+            piece = data[int(offset) : int(offset) + int(length)]
+            self.hold(
+                87,
+                (piece or int(offset) == len(data)) and hash_of(piece) == int(digest, 16),
+                f"{length} bytes of input at {offset} are wrong",
+            )
 
     def check_signals(self):
         sent = self.record.of("signal")
         due = sum(bool(event.get("seen")) or event["time"] < self.end - 90 for event in sent)
         for rank, facts in enumerate(self.record.facts):
             if sent and self.complete:
-                self.hold(88, due <= int(facts["G"][-1]) <= len(sent), f"rank {rank} got {facts['G'][-1]} of {len(sent)} signals", len(sent))
+                self.hold(
+                    88,
+                    due <= int(facts["G"][-1]) <= len(sent),
+                    f"rank {rank} got {facts['G'][-1]} of {len(sent)} signals",
+                    len(sent),
+                )
 
     def check_numbered_signals(self):
         for event in self.record.of("numbered signals") if self.complete else []:
             arrived = Counter(map(int, self.record.facts[event["rank"]]["J"]))
             until = min(self.left_at(event), self.end)
             for number, time in event["sent"]:
-                self.hold(70, arrived[number] == 1 or not arrived[number] and time > until,
-                          f"signal {number}, sent to rank {event['rank']} on {event['node']} {self.at(time)}, came {arrived[number]} times")
+                self.hold(
+                    70,
+                    arrived[number] == 1 or not arrived[number] and time > until,
+                    f"signal {number}, sent to rank {event['rank']} on {event['node']} {self.at(time)}, "
+                    f"came {arrived[number]} times",
+                )
 
     def left_at(self, event):
         """When the commit began that took the rank from that pid. A later signal is not due."""
@@ -142,7 +206,11 @@ class Ranks(Checks):
     def check_usage(self):
         for rank, facts in enumerate(self.record.facts):
             columns = zip(*(map(int, line.split()) for line in facts["U"]))
-            falls = [name for name, column in zip(("CPU clock", "user time", "count of faults"), columns) if list(column) != sorted(column)]
+            falls = [
+                name
+                for name, column in zip(("CPU clock", "user time", "count of faults"), columns)
+                if list(column) != sorted(column)
+            ]
             self.hold(71, not falls, f"rank {rank}'s {falls} went back", len(facts["U"]))
         pids = [pid for facts in self.record.facts for pid in facts["C"]]
         self.hold(73, len(set(pids)) == len(pids), f"the ranks' children had the pids {pids}", len(pids))
@@ -150,23 +218,48 @@ class Ranks(Checks):
     def check_suspensions(self):
         faults = self.record.of("fault")
         for event in faults:
-            alone = not any(other["what"] != "suspend" and other["time"] < event["end"] and other["end"] + 20 > event["time"] for other in faults)
+            alone = not any(
+                other["what"] != "suspend" and other["time"] < event["end"] and other["end"] + 20 > event["time"]
+                for other in faults
+            )
             if event["what"] == "suspend" and event["end"] - event["time"] > 3 and event["end"] < self.end and alone:
-                awake = [rank for rank, beats in enumerate(self.record.beats)
-                         if sum(event["time"] + 2.5 < int(beat[1]) / 1e9 < event["end"] - 0.1 for beat in beats) > 30]
+                awake = [
+                    rank
+                    for rank, beats in enumerate(self.record.beats)
+                    if sum(event["time"] + 2.5 < int(beat[1]) / 1e9 < event["end"] - 0.1 for beat in beats) > 30
+                ]
                 self.hold(89, not awake, f"ranks {awake} ran while the job was suspended {self.at(event['time'])}")
 
     def check_disks(self):
         for event in self.record.of("disk"):
             named = [name for name in event["files"] if name.endswith(("/journal", "/restart", "/stream"))]
-            self.hold(76, not named or event["time"] > self.end, f"{event['node']} was drained {self.at(event['time'])} and has {named}")
+            self.hold(
+                76,
+                not named or event["time"] > self.end,
+                f"{event['node']} was drained {self.at(event['time'])} and has {named}",
+            )
         for event in self.record.of("salvage"):
             confirmed = self.record.facts[event["rank"]]["D"]
             restart, grid = event["files"].get("restart", {}), event["files"].get("grid", {})
-            self.hold(77, not confirmed or (restart.get("step") or 0) >= int(confirmed[-1]) and grid.get("size") == 100000 and not grid["zeros"],
-                      f"rank {event['rank']} had synced its grid and step {confirmed[-1:]}, but {event['node']} has {event['files']}")
+            self.hold(
+                77,
+                not confirmed
+                or (restart.get("step") or 0) >= int(confirmed[-1])
+                and grid.get("size") == 100000
+                and not grid["zeros"],
+                f"rank {event['rank']} had synced its grid and step {confirmed[-1:]}, "
+                f"but {event['node']} has {event['files']}",
+            )
         for event in self.record.of("all disks"):
             for rank, facts in enumerate(self.record.facts):
                 for name, oldest in [("grid", 0), ("restart.new", int(facts["D"][-1]))] if facts["D"] else []:
-                    good = {digest for file, step, digest in map(str.split, facts["B"]) if file == name and int(step) >= oldest}
-                    self.hold(77, good & set(event["hashes"]), f"no disk has rank {rank}'s synced {name} of step {oldest}, under any name")
+                    good = {
+                        digest
+                        for file, step, digest in map(str.split, facts["B"])
+                        if file == name and int(step) >= oldest
+                    }
+                    self.hold(
+                        77,
+                        good & set(event["hashes"]),
+                        f"no disk has rank {rank}'s synced {name} of step {oldest}, under any name",
+                    )

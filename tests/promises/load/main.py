@@ -23,7 +23,7 @@ diary, past = Path(f"diary.{world.rank}"), {}
 with ThreadPoolExecutor(1) as pool:
     while load.run_step():
         rolled = pool.submit(numpy.roll, field, 7)
-        letter = {"from": world.rank, "edge": field[:1 + field[0] % 9000], "past": len(past)}
+        letter = {"from": world.rank, "edge": field[: 1 + field[0] % 9000], "past": len(past)}
         letter = world.sendrecv(letter, (world.rank + 1) % world.size, source=(world.rank - 1) % world.size)
         total = numpy.empty(100, field.dtype)
         world.Allreduce(field[:100], total, MPI.BXOR)

@@ -16,6 +16,7 @@ def build(mpi, directory):
     compiler, libraries = ["mpicc.openmpi"], []
     if mpi != "openmpi4":
         from harness.other_mpis import OtherMpi
+
         prefix = OtherMpi(None, mpi).prefix
         compiler = ["cc", f"-I{prefix}/include"]
         libraries = [f"-L{prefix}/lib", f"-Wl,-rpath,{ROOT}/mpis/{mpi}/lib", "-lmpi"]
@@ -24,12 +25,26 @@ def build(mpi, directory):
     if mpi == "openmpi4":  # the one that Debian's mpi4py and mpi_f08 are built for
         library = directory / mpi / "libload.so"
         subprocess.run([*compiler, "-shared", "-fPIC", "-Wl,-Bsymbolic", "-o", library], check=True)
-        subprocess.run(["mpif90.openmpi", "-O2", HERE / "load/main.f90", f"-L{library.parent}", "-lload",
-                        "-Wl,-rpath,$ORIGIN", "-o", library.with_name(NAME + "-fortran")], check=True)
+        subprocess.run(
+            [
+                "mpif90.openmpi",
+                "-O2",
+                HERE / "load/main.f90",
+                f"-L{library.parent}",
+                "-lload",
+                "-Wl,-rpath,$ORIGIN",
+                "-o",
+                library.with_name(NAME + "-fortran"),
+            ],
+            check=True,
+        )
         shutil.copy(HERE / "load/main.py", library.parent)
 
 
 def command(mpi, language):
     directory = ROOT / "programs" / mpi
-    return {"c": [directory / NAME], "fortran": [directory / f"{NAME}-fortran"],
-            "python": ["/usr/bin/python3", directory / "main.py"]}[language]
+    return {
+        "c": [directory / NAME],
+        "fortran": [directory / f"{NAME}-fortran"],
+        "python": ["/usr/bin/python3", directory / "main.py"],
+    }[language]

@@ -79,7 +79,7 @@ class Site:
         while True:
             query, client = server.recvfrom(512)
             end = query.index(0, 12) + 5
-            address = addresses.get(query[13:end - 5])
+            address = addresses.get(query[13 : end - 5])
             answer = b"\xc0\x0c\0\1\0\1\0\0\0\0\0\4" + address if address and query[end - 3] == 1 else b""
             header = query[:2] + bytes([0x85, 0x80 if address else 0x83, 0, 1, 0, bool(answer), 0, 0, 0, 0])
             if own_address not in self.dead_name_servers:
@@ -92,7 +92,9 @@ class Site:
             mount = ROOT / "clients" / name
             mount.mkdir(parents=True)
             self.project_clients[name] = subprocess.Popen(
-                ["bindfs", "-f", "--multithreaded", "-o", "hard_remove", ROOT / "project", mount], stdout=subprocess.DEVNULL).pid
+                ["bindfs", "-f", "--multithreaded", "-o", "hard_remove", ROOT / "project", mount],
+                stdout=subprocess.DEVNULL,
+            ).pid
             while not os.path.ismount(mount):
                 time.sleep(0.01)
 
@@ -106,6 +108,9 @@ class Site:
             (cgroup / "cgroup.procs").write_text(str(pid))
 
     def out_of_memory_kills(self):
-        return sum(int(count) for file in ("memory.oom_control", "memory.events")
-                   for path in own_cgroup()[0].glob(f"{self.cgroup_prefix}-*/{file}")
-                   for count in re.findall(r"^oom_kill (\d+)", path.read_text(), re.M))
+        return sum(
+            int(count)
+            for file in ("memory.oom_control", "memory.events")
+            for path in own_cgroup()[0].glob(f"{self.cgroup_prefix}-*/{file}")
+            for count in re.findall(r"^oom_kill (\d+)", path.read_text(), re.M)
+        )

@@ -17,8 +17,13 @@ def forge(record, done):
         if forgery.__name__ in done or forgery.needs_exit_0 and record.of("launcher")[-1].get("status"):
             continue
         forged = copy.copy(record)
-        forged.events, forged.beats = copy.deepcopy(record.events), [[list(beat) for beat in beats] for beats in record.beats]
-        forged.facts = [type(facts)(list, {kind: list(lines) for kind, lines in facts.items()}) for facts in record.facts]
+        forged.events, forged.beats = (
+            copy.deepcopy(record.events),
+            [[list(beat) for beat in beats] for beats in record.beats],
+        )
+        forged.facts = [
+            type(facts)(list, {kind: list(lines) for kind, lines in facts.items()}) for facts in record.facts
+        ]
         forged.printed = [{stream: list(lines) for stream, lines in printed.items()} for printed in record.printed]
         forged.packed = list(record.packed)
         try:

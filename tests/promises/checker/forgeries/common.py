@@ -9,6 +9,7 @@ def breaks(promise, needs_exit_0=True):
     def add(function):
         function.needs_exit_0 = needs_exit_0
         FORGERIES.append((promise, function))
+
     return add
 
 
@@ -29,8 +30,12 @@ def repeat_ticket(record, kind):
 
 
 def first_commit(record):
-    return next((order, move) for order in record.commands("drain", "move") for move in attempts(order)
-                if move["outcome"] == "committed" and not order.get("killed") and order["end"] < record.time_of("stop") - 6)
+    return next(
+        (order, move)
+        for order in record.commands("drain", "move")
+        for move in attempts(order)
+        if move["outcome"] == "committed" and not order.get("killed") and order["end"] < record.time_of("stop") - 6
+    )
 
 
 def own_lines(record, stream="stdout"):

@@ -23,7 +23,11 @@ def message_twice(record):
 @breaks(1)
 def messages_swapped(record):
     lines = record.facts[0]["R"]
-    at = next(at for at in range(len(lines) - 1) if lines[at].split()[:2] == lines[at + 1].split()[:2] and lines[at] != lines[at + 1])
+    at = next(
+        at
+        for at in range(len(lines) - 1)
+        if lines[at].split()[:2] == lines[at + 1].split()[:2] and lines[at] != lines[at + 1]
+    )
     lines[at], lines[at + 1] = lines[at + 1], lines[at]
 
 
@@ -61,9 +65,16 @@ def job_stuck(record):
 
 @breaks(11)
 def rank_on_drained_node(record):
-    order = next(order for order in record.commands("drain") if order["status"] == 0 and order.get("owned")
-                 and Checker(record).reopened(named_nodes(order)[0], order["end"]) > order["end"] + 1.5)
-    next(beat for beat in record.beats[0] if order["end"] < int(beat[1]) / 1e9 < order["end"] + 0.9)[2] = named_nodes(order)[0]
+    order = next(
+        order
+        for order in record.commands("drain")
+        if order["status"] == 0
+        and order.get("owned")
+        and Checker(record).reopened(named_nodes(order)[0], order["end"]) > order["end"] + 1.5
+    )
+    next(beat for beat in record.beats[0] if order["end"] < int(beat[1]) / 1e9 < order["end"] + 0.9)[2] = named_nodes(
+        order
+    )[0]
 
 
 @breaks(12)
@@ -79,8 +90,11 @@ def dry_run_moved(record):
 
 @breaks(17)
 def wrong_destination(record):
-    order = next(order for order in record.commands("move") if order["status"] == 0 and attempts(order)
-                 and order["end"] < record.time_of("stop") - 6)
+    order = next(
+        order
+        for order in record.commands("move")
+        if order["status"] == 0 and attempts(order) and order["end"] < record.time_of("stop") - 6
+    )
     order["words"][order["words"].index(option(order, "--to"))] = "elsewhere"
 
 
@@ -92,7 +106,9 @@ def status_contradicts_answer(record):
 
 @breaks(39)
 def crash_unnoticed(record):
-    record.events.append({"kind": "power-off", "why": "crash", "node": record.beats[0][-1][2], "time": record.time_of("stop")})
+    record.events.append(
+        {"kind": "power-off", "why": "crash", "node": record.beats[0][-1][2], "time": record.time_of("stop")}
+    )
 
 
 @breaks(44)
@@ -107,7 +123,9 @@ def process_left(record):
 
 @breaks(53)
 def node_stayed_away(record):
-    next(event for event in record.of("return") if event["end"] < record.time_of("stop") - 6 and not record.plan["ssh"])["back"] = False
+    next(
+        event for event in record.of("return") if event["end"] < record.time_of("stop") - 6 and not record.plan["ssh"]
+    )["back"] = False
 
 
 @breaks(56)
@@ -152,7 +170,9 @@ def file_came_back(record):
 
 @breaks(76)
 def old_copy_kept(record):
-    next(event for event in record.of("disk") if event["time"] < record.time_of("stop") - 6)["files"].append("out.0/journal")
+    next(event for event in record.of("disk") if event["time"] < record.time_of("stop") - 6)["files"].append(
+        "out.0/journal"
+    )
 
 
 @breaks(79)
@@ -200,8 +220,14 @@ def attach_skipped(record):
     lines, own = own_lines(record)
     gone = lines[own[1:-1][0]].split()[1]
     for printed in record.printed:
-        printed["stdout"][:] = [line for line in printed["stdout"] if not line.startswith("@1 ") or line.split()[1] == "end"
-                                or printed is record.printed[-1] and int(line.split()[1]) > int(gone)]
+        printed["stdout"][:] = [
+            line
+            for line in printed["stdout"]
+            if not line.startswith("@1 ")
+            or line.split()[1] == "end"
+            or printed is record.printed[-1]
+            and int(line.split()[1]) > int(gone)
+        ]
 
 
 @breaks(87)

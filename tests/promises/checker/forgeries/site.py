@@ -11,8 +11,14 @@ def _event(record, kind, **fields):
 
 def _undisturbed_moves(record):
     checker = Checker(record)
-    return ((order, move) for order in checker.orders for move in attempts(order) if move["outcome"] == "committed"
-            and order["end"] < checker.end and not checker.disturbances(order["time"], order["end"], but=order))
+    return (
+        (order, move)
+        for order in checker.orders
+        for move in attempts(order)
+        if move["outcome"] == "committed"
+        and order["end"] < checker.end
+        and not checker.disturbances(order["time"], order["end"], but=order)
+    )
 
 
 @breaks(2)
@@ -99,7 +105,9 @@ def wrong_network(record):
 
 @breaks(49)
 def no_fallback(record):
-    record.events.append({"kind": "stuck", "what": "the job's end", "time": record.of("second network stays down")[0]["time"]})
+    record.events.append(
+        {"kind": "stuck", "what": "the job's end", "time": record.of("second network stays down")[0]["time"]}
+    )
 
 
 @breaks(63, needs_exit_0=False)
@@ -121,7 +129,11 @@ def numbered_signal_twice(record):
 @breaks(70)
 def numbered_signal_lost(record):
     checker = Checker(record)
-    event = next(event for event in record.of("numbered signals") if event["sent"] and event["sent"][0][1] < min(checker.left_at(event), checker.end))
+    event = next(
+        event
+        for event in record.of("numbered signals")
+        if event["sent"] and event["sent"][0][1] < min(checker.left_at(event), checker.end)
+    )
     record.facts[event["rank"]]["J"].remove(str(event["sent"][0][0]))
 
 

@@ -61,8 +61,10 @@ def switch_on(job, rng, name, empty=False):
 def await_return(job, rng, name):
     event = job.note("return", node=name)
     if job.plan["ssh"] and rng.random() < 0.7:
-        job.command(*rng.choice([("undrain", name), ("rejoin", name)][:1 + job.plan["shared_home"]]), on=name
-                    if job.plan["shared_home"] else "head")
+        job.command(
+            *rng.choice([("undrain", name), ("rejoin", name)][: 1 + job.plan["shared_home"]]),
+            on=name if job.plan["shared_home"] else "head",
+        )
     event["back"] = bool(job.wait_until(lambda: node_state(job, name) in ("spare", "active"), RETURN_PATIENCE, 0.5))
     event["end"] = time.time()
 
@@ -82,6 +84,7 @@ def duration(job, rng):
 def between(job, senders, receivers):
     def addresses(names):
         return ",".join(job.hosts[name].address(network) for name in names for network in range(job.lab.networks))
+
     return f"ip saddr {{{addresses(senders)}}} ip daddr {{{addresses(receivers)}}}"
 
 
@@ -107,7 +110,7 @@ def await_log_line(job, pattern, seconds):
 def hash_of(data):
     """As in load/common.c."""
     h = len(data)
-    for word, in struct.iter_unpack("<Q", data + bytes(-len(data) % 8)):
-        h = (h ^ word) * 0x100000001b3 & 2**64 - 1
+    for (word,) in struct.iter_unpack("<Q", data + bytes(-len(data) % 8)):
+        h = (h ^ word) * 0x100000001B3 & 2**64 - 1
         h ^= h >> 29
     return h

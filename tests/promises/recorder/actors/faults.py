@@ -5,8 +5,19 @@ import signal
 import time
 
 from ..lab import proc, send, shell
-from .common import (attach, await_log_line, await_return, between, duration, node_state, order_options,
-                     reset_connections, restart, switch_off, switch_on)
+from .common import (
+    attach,
+    await_log_line,
+    await_return,
+    between,
+    duration,
+    node_state,
+    order_options,
+    reset_connections,
+    restart,
+    switch_off,
+    switch_on,
+)
 
 
 def pauser(job, rng):
@@ -28,20 +39,34 @@ def cutter(job, rng):
     names = rng.sample(list(job.hosts), len(job.hosts))
     shape = rng.choice(["one", "one", "pair", "halves", "loss", "reset"])
     split = len(names) // 2 if shape == "halves" else 1
-    here, there = names[:split], names[split:2 if shape == "pair" else None]
+    here, there = names[:split], names[split : 2 if shape == "pair" else None]
     ways = rng.choice([[(here, there)], [(there, here)], [(here, there), (there, here)]])
     with job.fault("cut", shape=shape, ways=ways):
         if shape == "reset":
             return reset_connections(job, here[0])
-        job.lab.drop("cutter", *(between(job, *way) + " numgen random mod 100 < 10" * (shape == "loss") for way in ways))
+        job.lab.drop(
+            "cutter", *(between(job, *way) + " numgen random mod 100 < 10" * (shape == "loss") for way in ways)
+        )
         job.calm.wait(duration(job, rng))
         job.lab.drop("cutter")
 
 
 def ambusher(job, rng):
     """Strikes at a party of a move just as a phase begins, above all the commit, which chance seldom meets."""
-    cue = rng.choice(["the state is sent", "the state is sent", "the process is rebuilt", "commit begins", "commit begins",
-                      "committed", "flush begins", "freeze begins", "replay begins|its twin runs", "resume begins"])
+    cue = rng.choice(
+        [
+            "the state is sent",
+            "the state is sent",
+            "the process is rebuilt",
+            "commit begins",
+            "commit begins",
+            "committed",
+            "flush begins",
+            "freeze begins",
+            "replay begins|its twin runs",
+            "resume begins",
+        ]
+    )
     agents = {name: job.hosts[name].having("agent") for name in job.nodes}
     logger, match = await_log_line(job, rf"rank \d+ (?:to|from) (\w+): .*(?:{cue})", 5)
     if not match:
@@ -84,12 +109,17 @@ def second_network(job, rng):
     job.calm.wait(rng.random() * 5)
     host = job.hosts[rng.choice(job.nodes)]
     shape = rng.choice(["all", "node", "deaf", "down"])
-    matches = {"all": ["ip saddr 10.91.0.0/24"], "deaf": [f"ip daddr {host.address(1)}"], "down": [],
-               "node": [f"ip {end} {host.address(1)}" for end in ("saddr", "daddr")]}[shape]
+    matches = {
+        "all": ["ip saddr 10.91.0.0/24"],
+        "deaf": [f"ip daddr {host.address(1)}"],
+        "down": [],
+        "node": [f"ip {end} {host.address(1)}" for end in ("saddr", "daddr")],
+    }[shape]
 
     def set_link(state):
         with contextlib.suppress(RuntimeError):  # the host may be off
             shell(f"nsenter -t {host.init} -n ip link set eth1 {state}")
+
     with job.fault("second network", shape=shape, node=host.name):
         job.lab.drop("second", *matches)
         if shape == "down":
@@ -150,9 +180,13 @@ def sniper(job, rng):
             return
         name, host = names[0], job.hosts[names[0]]
         ranks = rng.sample(range(job.plan["ranks"]), rng.randint(1, 2))
-        thread = job.aside(job.command, "move", *ranks, "--to", rng.choice([name, name, *job.nodes]), *order_options(job, rng))
+        thread = job.aside(
+            job.command, "move", *ranks, "--to", rng.choice([name, name, *job.nodes]), *order_options(job, rng)
+        )
         agent = host.having("agent")
-        await_log_line(job, rng.choice(["", "pre-copy begins", "; copy begins", "twin", "flush begins", "state is sent"]), 2)
+        await_log_line(
+            job, rng.choice(["", "pre-copy begins", "; copy begins", "twin", "flush begins", "state is sent"]), 2
+        )
         time.sleep(rng.random() ** 4 * 0.3)
         with job.fault("snipe", node=name) as event:
             job.paused.add(name)

@@ -44,9 +44,9 @@ def crash(job, rng, threads):
 
 def rift(job, rng, threads):
     """Two nodes cannot reach each other any more, while drains go on."""
-    here, there = ([name] for name in rng.sample((job.occupied() + job.nodes)[:max(2, len(job.occupied()))], 2))
+    here, there = ([name] for name in rng.sample((job.occupied() + job.nodes)[: max(2, len(job.occupied()))], 2))
     with job.fault("rift", ways=[here, there]):
-        job.lab.drop("rift", *[between(job, here, there), between(job, there, here)][:rng.choice([1, 2])])
+        job.lab.drop("rift", *[between(job, here, there), between(job, there, here)][: rng.choice([1, 2])])
         job.ended.wait(rng.random() * 20)
         job.settle(threads)
         job.stop()
@@ -85,13 +85,17 @@ def unattended(job, rng, threads):
 
 def spread(job, rng, threads):
     """Waits in peace for crowded ranks to spread out."""
+
     def crowded():
         """Ranks that started on one node move together, and only if that was another node."""
         places, size = job.places(), job.plan["per_node"]
         counts = Counter(places.values())
         groups = Counter((node, job.nodes[rank // size]) for rank, node in places.items())
         room = size - min(counts[name] for name in job.nodes)
-        return sorted({node for (node, home), count in groups.items() if counts[node] > size and node != home and count <= room})
+        return sorted(
+            {node for (node, home), count in groups.items() if counts[node] > size and node != home and count <= room}
+        )
+
     job.settle(threads)
     job.wait_until(lambda: not crowded(), 100, 0.5)
     job.note("spread", crowded=crowded(), places=job.places())
@@ -130,7 +134,9 @@ def aftershock(job, rng, threads):
         return
     order = job.command(*words)
     moves = (order["answer"] or {}).get("moves", [])
-    job.last_places = _cut_all_power(job) | {move["rank"]: move["to"] for move in moves if move["outcome"] == "committed"}
+    job.last_places = _cut_all_power(job) | {
+        move["rank"]: move["to"] for move in moves if move["outcome"] == "committed"
+    }
     job.given_up = words[1:2] * (order["status"] == 0)
 
 
@@ -140,15 +146,21 @@ def salvage(job):
     for name in set(job.nodes) - set(job.given_up):
         host = job.hosts[name]
         host.boot(empty_disk=False)
-        hashes.update(f"{hash_of(path.read_bytes()):x}" for path in host.path(DISK).rglob("*")
-                      if not path.is_symlink() and path.is_file() and path.stat().st_size < 250000)
+        hashes.update(
+            f"{hash_of(path.read_bytes()):x}"
+            for path in host.path(DISK).rglob("*")
+            if not path.is_symlink() and path.is_file() and path.stat().st_size < 250000
+        )
         for rank in (rank for rank, place in job.last_places.items() if place == name):
             found = {}
             for file in "restart", "grid":
                 with contextlib.suppress(OSError):
                     data = host.path(job.lab.directory / f"out.{rank}" / file).read_bytes()
-                    found[file] = {"size": len(data), "zeros": bytes(64) in data,
-                                   "step": struct.unpack("q", data[:8])[0] if len(data) >= 8 else None}
+                    found[file] = {
+                        "size": len(data),
+                        "zeros": bytes(64) in data,
+                        "step": struct.unpack("q", data[:8])[0] if len(data) >= 8 else None,
+                    }
             job.note("salvage", rank=rank, node=name, files=found)
         host.power_off()
     job.note("all disks", hashes=sorted(hashes))

@@ -63,8 +63,9 @@ def plague(job, rng):
         event = job.note("sick", nodes=names, room=len(job.claims) < len(job.nodes))
         for name in names:
             job.hosts[name].path("/run/sick").touch()
-        event["drained"] = job.wait_until(lambda: all(node_state(job, name) == "drained" for name in names),
-                                          100 if event["room"] else 5, 0.3)
+        event["drained"] = job.wait_until(
+            lambda: all(node_state(job, name) == "drained" for name in names), 100 if event["room"] else 5, 0.3
+        )
         event["end"] = time.time()
         for name in names:
             job.hosts[name].path("/run/sick").unlink()
@@ -82,8 +83,14 @@ def mover(job, rng):
     ranks = rng.sample(range(job.plan["ranks"]), min(job.plan["ranks"], rng.choice([1, 1, 2, 3])))
     if rng.random() < 0.3:
         ranks = [rank for rank, node in places.items() if node == places.get(ranks[0])] or ranks
-    job.command("move", *ranks, "--to", rng.choice(job.nodes), *order_options(job, rng),
-                kill_after=0.02 + rng.random() if job.plan["racy"] and rng.random() < 0.1 else None)
+    job.command(
+        "move",
+        *ranks,
+        "--to",
+        rng.choice(job.nodes),
+        *order_options(job, rng),
+        kill_after=0.02 + rng.random() if job.plan["racy"] and rng.random() < 0.1 else None,
+    )
 
 
 def shuttle(job, rng):
@@ -92,8 +99,14 @@ def shuttle(job, rng):
     rank = rng.randrange(job.plan["ranks"])
     ranks = {rank, rng.choice([rank, rank ^ 1])} & places.keys()
     if ranks:
-        job.command("move", *ranks, "--to", rng.choice([name for name in job.nodes if name != places.get(rank)]),
-                    "--method", rng.choice(["stop-and-copy", "pre-copy"] * 3 + ["replay"]))
+        job.command(
+            "move",
+            *ranks,
+            "--to",
+            rng.choice([name for name in job.nodes if name != places.get(rank)]),
+            "--method",
+            rng.choice(["stop-and-copy", "pre-copy"] * 3 + ["replay"]),
+        )
 
 
 def meddler(job, rng):
@@ -137,8 +150,9 @@ def signaller(job, rng):
         for rank in range(job.plan["ranks"]):
             text = (ROOT / f"records/log.{rank}").read_bytes()
             at = text.rfind(b"\nG ")
-            found.append(int(text[at + 3:text.find(b"\n", at + 1)]) if at >= 0 else 0)
+            found.append(int(text[at + 3 : text.find(b"\n", at + 1)]) if at >= 0 else 0)
         return found
+
     if job.step() < 1 or (ROOT / "records/stop").exists():
         return
     before = min(counts())
@@ -158,7 +172,9 @@ def messenger(job, rng):
     for pid in job.hosts[rank["node"]].having("rank"):
         if re.search(rf"NSpid:\t\d+\t{rank['pid']}\t", proc(pid, "status")):
             event = job.note("numbered signals", rank=rank["rank"], node=rank["node"], asked=status["time"], sent=[])
-            while len(event["sent"]) < 100 and queue_signal(pid, signal.SIGRTMIN + 3, number := next(job.signal_numbers)):
+            while len(event["sent"]) < 100 and queue_signal(
+                pid, signal.SIGRTMIN + 3, number := next(job.signal_numbers)
+            ):
                 event["sent"].append([number, time.time()])
                 time.sleep(0.01)
 

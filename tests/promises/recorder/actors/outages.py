@@ -40,14 +40,17 @@ def _reopen(job, source):
 
 
 def hung_server(job, rng):
-    """A file server, which the program no longer needs, hangs for a spare, a source or all, before or during a drain."""
+    """A file server that the program is done with hangs for a spare, a source or all, before or during a drain."""
     source, whom = rng.choice(job.occupied()), rng.choice(["spare", "spare", "source", "all"])
     names = {"spare": _spares(job)[:1], "source": [source], "all": job.nodes}[whom]
     early = rng.random() < 0.5
 
     def hang():
         send([job.site.project_clients[name] for name in names], signal.SIGSTOP)
-    with job.fault("hang", of="file server", whom=whom, source=source, early=early, healthy_spare=len(_spares(job)) > 1) as event:
+
+    with job.fault(
+        "hang", of="file server", whom=whom, source=source, early=early, healthy_spare=len(_spares(job)) > 1
+    ) as event:
         if early:
             hang()
             job.calm.wait(rng.choice([0, 3]))
@@ -63,7 +66,11 @@ def hung_server(job, rng):
 
 def bad_destination(job, rng):
     """The disk that the ranks' files would go to is full, or hangs before or during the drain."""
-    source, spares, how = rng.choice(job.occupied()), _spares(job), rng.choice(["full", "hung", "hung later", "hung later"])
+    source, spares, how = (
+        rng.choice(job.occupied()),
+        _spares(job),
+        rng.choice(["full", "hung", "hung later", "hung later"]),
+    )
     if not spares:
         job.command("drain", source)
         job.command("undrain", source)
@@ -73,7 +80,15 @@ def bad_destination(job, rng):
         switch_off(job, name, "drained")
         switch_on(job, rng, name, empty=True)
         await_return(job, rng, name)
-    with job.fault("hang", of="disk", how=how, whom="spare", source=source, early=how != "hung later", healthy_spare=len(spares) > 1) as event:
+    with job.fault(
+        "hang",
+        of="disk",
+        how=how,
+        whom="spare",
+        source=source,
+        early=how != "hung later",
+        healthy_spare=len(spares) > 1,
+    ) as event:
         if event["early"]:
             job.hosts[name].break_disk(how)
         with _drain_meanwhile(job, rng, source, event):
@@ -90,22 +105,32 @@ def bad_destination(job, rng):
 
 def dead_name_server(job, rng):
     """The first of two dies for good, which is no excuse for anything. Or both do, which may cost moves."""
-    job.site.dead_name_servers = NAME_SERVERS[:rng.choice([1, 1, 2])]
+    job.site.dead_name_servers = NAME_SERVERS[: rng.choice([1, 1, 2])]
     event = job.note("fault" if len(job.site.dead_name_servers) > 1 else "outage", what="name server")
     job.calm.wait()
     event["end"] = time.time()
 
 
 def _received(job, network):
-    return sum(int(line.split()[1]) for name in job.nodes if job.hosts[name].init
-               for line in proc(job.hosts[name].init, "net/dev").splitlines() if f"eth{network}:" in line)
+    return sum(
+        int(line.split()[1])
+        for name in job.nodes
+        if job.hosts[name].init
+        for line in proc(job.hosts[name].init, "net/dev").splitlines()
+        if f"eth{network}:" in line
+    )
 
 
 def half_dead_network(job, rng):
     """The second network still connects, but loses large packets or half of all, for good."""
     job.note("traffic", received=[_received(job, 0), _received(job, 1)])
     job.calm.wait(rng.random() * 8)
-    where = rng.choice(["ip saddr 10.91.0.0/24", *(f"ip {end} {job.hosts[rng.choice(job.nodes)].address(1)}" for end in ("saddr", "daddr"))])
+    where = rng.choice(
+        [
+            "ip saddr 10.91.0.0/24",
+            *(f"ip {end} {job.hosts[rng.choice(job.nodes)].address(1)}" for end in ("saddr", "daddr")),
+        ]
+    )
     which = rng.choice(["ip length gt 300", "ip length gt 300", "ip length gt 1200", "numgen random mod 100 < 50"])
     with job.fault("second network", shape=f"{where} {which}"):
         job.lab.drop("half dead", f"{where} {which}")

@@ -15,8 +15,18 @@ STRANGER = 54321
 
 
 def _as_stranger(host, script):
-    process = host.spawn("timeout", 40, "bash", "-c", f"export HOME=/run/stranger FERRY_HOME=/run/stranger TMPDIR=/run/stranger; {script}",
-                         uid=STRANGER, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, errors="replace")
+    process = host.spawn(
+        "timeout",
+        40,
+        "bash",
+        "-c",
+        f"export HOME=/run/stranger FERRY_HOME=/run/stranger TMPDIR=/run/stranger; {script}",
+        uid=STRANGER,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        text=True,
+        errors="replace",
+    )
     output = process.communicate()[0]
     return process.returncode, output
 
@@ -41,18 +51,36 @@ def stranger(job, rng):
             return
         host, other = job.hosts[names[0]], rng.choice(job.nodes)
         _give_wrong_keys(job, host)
-        order = rng.choice(["status", "history", "stop", f"drain {host.name}", f"move 0 --to {other}", "attach",
-                            f"run --launcher none --key /run/stranger/key --host {other} true"])
+        order = rng.choice(
+            [
+                "status",
+                "history",
+                "stop",
+                f"drain {host.name}",
+                f"move 0 --to {other}",
+                "attach",
+                f"run --launcher none --key /run/stranger/key --host {other} true",
+            ]
+        )
         status, output = _as_stranger(host, f"{FERRY} {order}")
         job.note("intrusion", without="key", what=order, got=output[:200] if status == 0 else None)
         _as_stranger(host, f"for n in 1 5 64 4000 100000; do head -c $n /dev/urandom >/dev/tcp/{other}/{PORT}; done")
 
         _as_stranger(host, f"{FERRY} drain --here --no-wait")
         state = node_state(job, host.name)
-        job.note("intrusion", without="rights", what="drain --here", got=state if state in ("draining", "drained") else None)
-        pids = [found[1] for pid in host.having("agent", "rank") if (found := re.search(r"NSpid:\t\d+\t(\d+)", proc(pid, "status")))]
-        looks = {"processes": f"for p in {' '.join(pids)}; do kill -0 $p && echo $p; head -c1 /proc/$p/environ; ls /proc/$p/root/ /proc/$p/fd/; done",
-                 "files": f"find /tmp /dev/shm /var/local {ROOT}/logs {ROOT}/home -type f ! -empty -readable"}
+        job.note(
+            "intrusion", without="rights", what="drain --here", got=state if state in ("draining", "drained") else None
+        )
+        pids = [
+            found[1]
+            for pid in host.having("agent", "rank")
+            if (found := re.search(r"NSpid:\t\d+\t(\d+)", proc(pid, "status")))
+        ]
+        looks = {
+            "processes": f"for p in {' '.join(pids)}; do kill -0 $p && echo $p; "
+            f"head -c1 /proc/$p/environ; ls /proc/$p/root/ /proc/$p/fd/; done",
+            "files": f"find /tmp /dev/shm /var/local {ROOT}/logs {ROOT}/home -type f ! -empty -readable",
+        }
         for what, script in looks.items():
             job.note("intrusion", without="rights", what=what, got=_as_stranger(host, script)[1][:200] or None)
 
@@ -81,7 +109,12 @@ def spy(job, rng):
     for place, texts in places.items():
         job.note("search", place=place, found=any(form in text for text in texts for form in forms))
     for log in (ROOT / "logs").glob("*.log"):
-        job.note("log", name=log.name, mode=stat.S_IMODE(log.stat().st_mode), found=any(form in log.read_bytes() for form in forms))
+        job.note(
+            "log",
+            name=log.name,
+            mode=stat.S_IMODE(log.stat().st_mode),
+            found=any(form in log.read_bytes() for form in forms),
+        )
     job.calm.wait(3)
 
 

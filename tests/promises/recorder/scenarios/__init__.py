@@ -10,17 +10,17 @@ MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
 
 def make_plan(name, seed, mpis):
     rng = random.Random(f"{name} {seed}")
-    plan = dict(
-        scenario=name, seed=seed, mpi=rng.choice(["openmpi4", *MPIS]), nobody=rng.random() < 0.6, ssh=False,
-        own_directories=rng.random() < 0.5, shared_home=rng.random() < 0.5, cloned_disks=rng.random() < 0.5,
-        own_kernels=rng.random() < 0.5, second_disks=False, detached=False, unbound=rng.random() < 0.8,
-        slots=rng.choice([None, 6]), node_timeout=60, rates=[None], options=[], wrapper="none", input=None,
-        environment={}, methods=[None, None, "replay", "pre-copy", "stop-and-copy"], bandwidths=[None, None, 30, 200],
-        at_once=1, power_off=0.6, racy=True, ragged=rng.random() < 0.3, finale=None, seconds=25, features=[],
-        mb=1, dirty=rng.choice([100, 10]), traffic=4, big=1 << 20, pace=rng.choice([2000, 20000, 40000]),
-        durations=[0.3, 1, 3, 3, 6, 11], rest=0.5, linger=rng.choice([0, 150]),
-        language="c", tmpdir=None, name_servers=False, whole_packets=False, memory_limit=None, peak=0, after_drains=False,
-        failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
+    plan = dict(scenario=name, seed=seed, mpi=rng.choice(["openmpi4", *MPIS]), nobody=rng.random() < 0.6, ssh=False,
+                own_directories=rng.random() < 0.5, shared_home=rng.random() < 0.5, cloned_disks=rng.random() < 0.5,
+                own_kernels=rng.random() < 0.5, second_disks=False, detached=False, unbound=rng.random() < 0.8,
+                slots=rng.choice([None, 6]), node_timeout=60, rates=[None], options=[], wrapper="none", input=None,
+                environment={}, methods=[None, None, "replay", "pre-copy", "stop-and-copy"],
+                bandwidths=[None, None, 30, 200], at_once=1, power_off=0.6, racy=True, ragged=rng.random() < 0.3,
+                finale=None, seconds=25, features=[], mb=1, dirty=rng.choice([100, 10]), traffic=4, big=1 << 20,
+                pace=rng.choice([2000, 20000, 40000]), durations=[0.3, 1, 3, 3, 6, 11], rest=0.5,
+                linger=rng.choice([0, 150]), language="c", tmpdir=None, name_servers=False, whole_packets=False,
+                memory_limit=None, peak=0, after_drains=False,
+                failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
     if plan["mpi"] not in mpis:
         plan["mpi"] = mpis[seed % len(mpis)]

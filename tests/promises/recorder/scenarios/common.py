@@ -15,7 +15,8 @@ def some(rng, *names, chance=0.4):
 
 
 def weather(rng):
-    return some(rng, "pauser", "cutter", "meddler", "mover", chance=0.3) + some(rng, "ambusher", chance=0.6) + some(rng, "staller", chance=0.2)
+    actors = some(rng, "pauser", "cutter", "meddler", "mover", chance=0.3)
+    return actors + some(rng, "ambusher", chance=0.6) + some(rng, "staller", chance=0.2)
 
 
 def wrapper(rng):

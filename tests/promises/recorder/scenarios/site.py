@@ -19,80 +19,88 @@ def decay(rng):
 @scenario
 def bad_disks(rng):
     """The disk that a rank's files would go to is full, or hangs before or during the drain"""
-    return dict(active=2, per_node=2, spares=2, own_directories=True, features=["files"], ragged=False, traffic=1, pace=30000,
-                mb=rng.choice([4, 20]), node_timeout=20, seconds=15, actors=["bad_destination"])
+    return dict(active=2, per_node=2, spares=2, own_directories=True, features=["files"], ragged=False, traffic=1,
+                pace=30000, mb=rng.choice([4, 20]), node_timeout=20, seconds=15, actors=["bad_destination"])
 
 
 @scenario
 def hangs(rng):
     """A file server hangs, for one node or all, before or during a drain"""
-    return dict(active=2, per_node=2, spares=2, features=["project", *some(rng, "loud")], ragged=False, traffic=1, pace=30000,
-                tmpdir=rng.choice([None, None, "server"]), mb=rng.choice([4, 20]), node_timeout=20, seconds=30, actors=["hung_server"])
+    return dict(active=2, per_node=2, spares=2, features=["project", *some(rng, "loud")], ragged=False, traffic=1,
+                pace=30000, tmpdir=rng.choice([None, None, "server"]), mb=rng.choice([4, 20]), node_timeout=20,
+                seconds=30, actors=["hung_server"])
 
 
 @scenario
 def nameless(rng):
     """The nodes' names are only in name servers, which die"""
-    return dict(active=3, per_node=2, spares=2, name_servers=True, ragged=False, racy=False, power_off=0, traffic=1, pace=30000,
-                seconds=40, features=some(rng, "locks", chance=0.3), actors=["dead_name_server", "reclaimer", *some(rng, "cutter", chance=0.25)])
+    return dict(active=3, per_node=2, spares=2, name_servers=True, ragged=False, racy=False, power_off=0, traffic=1,
+                pace=30000, seconds=40, features=some(rng, "locks", chance=0.3),
+                actors=["dead_name_server", "reclaimer", *some(rng, "cutter", chance=0.25)])
 
 
 @scenario
 def half_dead(rng):
     """The second network connects, but carries little or nothing"""
-    return dict(active=3, per_node=2, spares=2, rates=[None, None], whole_packets=True, mb=rng.choice([4, 18]), big=50000, traffic=2,
-                pace=30000, ragged=False, power_off=0, options=["--interface", rng.choice(["eth1", "eth1,eth0"])],
+    return dict(active=3, per_node=2, spares=2, rates=[None, None], whole_packets=True, mb=rng.choice([4, 18]),
+                big=50000, traffic=2, pace=30000, ragged=False, power_off=0,
+                options=["--interface", rng.choice(["eth1", "eth1,eth0"])],
                 actors=["half_dead_network", *some(rng, "reclaimer", chance=0.7)])
 
 
 @scenario
 def narrows(rng):
     """The only path between two nodes loses large packets"""
-    return dict(active=2, per_node=2, spares=1, whole_packets=True, big=50000, traffic=2, pace=30000, ragged=False, power_off=0,
-                seconds=45, actors=["narrows", *some(rng, "mover")])
+    return dict(active=2, per_node=2, spares=1, whole_packets=True, big=50000, traffic=2, pace=30000, ragged=False,
+                power_off=0, seconds=45, actors=["narrows", *some(rng, "mover")])
 
 
 @scenario
 def endings(rng):
     """Output filters and background commands outlast the program, while drains go on"""
-    return dict(active=2, per_node=2, spares=2, ragged=True, seconds=rng.uniform(3, 8), wrapper=rng.choice(list(ENDINGS)),
-                features=some(rng, "loud", "files"), bandwidths=[None], actors=["reclaimer", *some(rng, "mover", "reclaimer")])
+    return dict(active=2, per_node=2, spares=2, ragged=True, seconds=rng.uniform(3, 8),
+                wrapper=rng.choice(list(ENDINGS)), features=some(rng, "loud", "files"), bandwidths=[None],
+                actors=["reclaimer", *some(rng, "mover", "reclaimer")])
 
 
 @scenario
 def tmpdir(rng):
     """The job has set TMPDIR, stages input there and collects results from there"""
-    return dict(active=2, per_node=2, spares=2, tmpdir=rng.choice(["shared", "local"]), features=["staged", *some(rng, "files", "traits")],
-                ragged=False, traffic=1, seconds=15, actors=["reclaimer", *some(rng, "mover", "sniper", "ambusher", chance=0.3)])
+    return dict(active=2, per_node=2, spares=2, tmpdir=rng.choice(["shared", "local"]),
+                features=["staged", *some(rng, "files", "traits")], ragged=False, traffic=1, seconds=15,
+                actors=["reclaimer", *some(rng, "mover", "sniper", "ambusher", chance=0.3)])
 
 
 @scenario
 def floods(rng):
     """Senders run ahead while a rank is frozen for seconds"""
-    return dict(active=3, per_node=1, spares=1, features=[rng.choice(["floods", "floods", "buffered"])], mb=48, dirty=10, traffic=1,
-                methods=["stop-and-copy"], bandwidths=[10], racy=False, ragged=False, power_off=0, pace=30000, seconds=15, actors=["reclaimer"])
+    return dict(active=3, per_node=1, spares=1, features=[rng.choice(["floods", "floods", "buffered"])], mb=48,
+                dirty=10, traffic=1, methods=["stop-and-copy"], bandwidths=[10], racy=False, ragged=False, power_off=0,
+                pace=30000, seconds=15, actors=["reclaimer"])
 
 
 @scenario
 def limits(rng):
     """Each node has a memory limit, which two ranks fit at their peaks, and four only between them"""
-    return dict(active=2, per_node=2, spares=rng.choice([0, 1, 1]), slots=6, mb=120, peak=200, memory_limit=rng.choice([780, 900, 1200]),
-                traffic=2, pace=100000, methods=[None, "replay", "replay", "pre-copy"], bandwidths=[None, 100], racy=False, ragged=False,
+    return dict(active=2, per_node=2, spares=rng.choice([0, 1, 1]), slots=6, mb=120, peak=200,
+                memory_limit=rng.choice([780, 900, 1200]), traffic=2, pace=100000,
+                methods=[None, "replay", "replay", "pre-copy"], bandwidths=[None, 100], racy=False, ragged=False,
                 power_off=0, seconds=20, actors=["reclaimer"])
 
 
 @scenario
 def pids(rng):
     """Numbered signals to the pids of ranks that move"""
-    return dict(active=2, per_node=2, spares=1, mb=rng.choice([4, 18]), bandwidths=[30, 200], traffic=1, power_off=0, ragged=False, seconds=15,
-                features=some(rng, "threads", "children", "traits"), rest=0.1, actors=["messenger", "messenger", "reclaimer", "mover"])
+    return dict(active=2, per_node=2, spares=1, mb=rng.choice([4, 18]), bandwidths=[30, 200], traffic=1, power_off=0,
+                ragged=False, seconds=15, features=some(rng, "threads", "children", "traits"), rest=0.1,
+                actors=["messenger", "messenger", "reclaimer", "mover"])
 
 
 @scenario
 def strangers(rng):
     """Another user tries to read and steer the job, and a spy looks for its secrets"""
-    return dict(active=3, per_node=1, spares=1, features=["secret", "files", "traits"], traffic=1, big=20000, pace=40000, power_off=0,
-                ragged=False, racy=False, actors=["stranger", "spy", "eavesdropper", "mover"])
+    return dict(active=3, per_node=1, spares=1, features=["secret", "files", "traits"], traffic=1, big=20000,
+                pace=40000, power_off=0, ragged=False, racy=False, actors=["stranger", "spy", "eavesdropper", "mover"])
 
 
 @scenario
