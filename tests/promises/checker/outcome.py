@@ -55,7 +55,7 @@ class Outcome(Checks):
             if "] info: rank " in line and loss["time"] - 1.5 < logged_at(line) < loss["time"]
         ]
         if any(
-            re.search(rf" {loss['node']}\[.* from \w+: committed| to {loss['node']}: committed", line)
+            re.search(rf" {loss['node']}\[.* from \w+: runs here| to {loss['node']}: committed", line)
             for line in recent
         ):
             return "committed"
