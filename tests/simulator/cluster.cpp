@@ -184,7 +184,8 @@ void Cluster::run_to_the_end() {
     // Nodes without ranks wait three before they give up on the rest.
     const int timeouts = !may_stop() ? 0 : any_rank_runs() ? 2 : 4;
     const Duration allowance = time_to_finish + timeouts * scenario.spec.node_timeout;
-    require(time < scenario.heal_at + allowance, "the job hangs, {:g} s after the last fault",
+    const Instant last_fault = std::max(Instant(scenario.heal_at), last_hang_ends);
+    require(Instant(time) < last_fault + allowance, "the job hangs, {:g} s after the last fault",
             to_seconds(allowance));
   }
 }

@@ -66,6 +66,7 @@ class Cluster {
     std::shared_ptr<GroupFate> group_fate = std::make_shared<GroupFate>();
   };
   std::map<protocol::move::MoveId, OpenMove> open_moves;
+  Instant last_hang_ends;  // when the latest step that never ends is given up
   std::function<void(const OpenMove&)> on_move_step = [](const OpenMove&) {};
   void note_witness_lost(NodeId node);
   void close_move(protocol::move::MoveId id, bool has_run);

@@ -1,5 +1,6 @@
 // What the actions of a Destination do.
 #include "base/overloaded.h"
+#include "base/timeouts/file_systems.h"
 #include "simulator/agent.h"
 
 namespace ferry::simulator {
@@ -11,6 +12,7 @@ void Moves::perform(Incoming& move, const Destination::Action& action) {
                  [&](const move::Send& message) { send(message); },
                  [&](Destination::Book) { book(move); },
                  [&](Destination::GetReady) {
+                   if (stage_.now() < hung_until_) return give_up_work(move.machine.plan().id);
                    work(move, [this](Incoming& it) { it.machine.on_prepared(stage_.now()); });
                  },
                  [&](Destination::Receive) { move.receiving = true; },
@@ -33,8 +35,9 @@ void Moves::work(Incoming& move, std::function<void(Incoming&)> finish) {
   agent_.later(work_time(), [this, id = move.machine.plan().id, finish = std::move(finish)] {
     const auto found = incoming_.find(id);
     if (found == incoming_.end()) return;
-    fails() ? found->second.machine.abort_move({"a step failed"}, stage_.now())
-            : finish(found->second);
+    if (!fails()) return finish(found->second);
+    if (hangs()) return agent_.later(timeouts::file_system_hang, [this, id] { give_up_work(id); });
+    found->second.machine.abort_move({"a step failed"}, stage_.now());
   });
 }
 

@@ -1,5 +1,6 @@
 // What the actions of a Source do.
 #include "base/overloaded.h"
+#include "base/timeouts/file_systems.h"
 #include "simulator/agent.h"
 
 namespace ferry::simulator {
@@ -11,6 +12,7 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
   std::visit(Overloaded{
                  [&](const move::Send& message) { send(message); },
                  [&](Source::Inspect) {
+                   if (stage_.now() < hung_until_) return give_up_work(id);
                    work(move,
                         [this](Outgoing& it) { it.machine.on_inspected(0, {}, stage_.now()); });
                  },
@@ -49,11 +51,30 @@ void Moves::work(Outgoing& move, std::function<void(Outgoing&)> finish) {
     const auto found = outgoing_.find(id);
     if (found == outgoing_.end()) return;
     if (!fails()) return finish(found->second);
+    if (hangs()) return agent_.later(timeouts::file_system_hang, [this, id] { give_up_work(id); });
     using enum move::RetryPolicy;
     const auto retry_policy =
         stage_.dice.one_of({none, try_elsewhere, try_later, wait, remove_obstacle});
     found->second.machine.abort("a step failed", retry_policy, stage_.now());
   });
+}
+
+// What net::FileWorker does to work that never ends, at either end.
+void Moves::give_up_work(MoveId id) {
+  const std::string reason = "a file system has not answered";
+  if (const auto found = outgoing_.find(id); found != outgoing_.end())
+    found->second.machine.abort(reason, move::RetryPolicy::remove_obstacle, stage_.now());
+  if (const auto found = incoming_.find(id); found != incoming_.end())
+    found->second.machine.abort_move({reason}, stage_.now());
+}
+
+// Whether a step that fails never ends instead. The node then refuses moves for a while.
+bool Moves::hangs() {
+  if (stage_.now() >= Instant(cluster_.scenario.heal_at) || !stage_.dice.percent(20)) return false;
+  ++stage_.tally["steps that never end"];
+  cluster_.last_hang_ends = stage_.now() + timeouts::file_system_hang;
+  hung_until_ = cluster_.last_hang_ends + stage_.dice.span(1s, 60s);
+  return true;
 }
 
 // A twin has no effect on the rank, so only its progress is simulated.

@@ -109,6 +109,8 @@ class Moves {
   // move_source.cpp
   void perform(Outgoing& move, const Source::Action& action);
   void work(Outgoing& move, std::function<void(Outgoing&)> finish);
+  void give_up_work(MoveId id);
+  bool hangs();
   void beat(MoveId id, bool again);
   void connect_probe(MoveId id, NodeId node);
   void run_twin(Outgoing& move);
@@ -133,6 +135,7 @@ class Moves {
   protocol::move::Witness witness_;
   std::uint64_t voter_ids_issued_ = 0;
   Instant probe_cooldown_until_;
+  Instant hung_until_;  // a file system of this node
   std::map<MoveId, Outgoing> outgoing_;
   std::map<MoveId, Incoming> incoming_;
 
