@@ -14,6 +14,7 @@
 
 #include "base/catching.h"
 #include "base/codec.h"
+#include "base/hang_watch.h"
 #include "base/installation.h"
 #include "base/packet.h"
 #include "base/random.h"
@@ -99,6 +100,7 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
   if (!has_own_tmpdir(orders.environment)) set_variable(orders.environment, "TMPDIR", scratch);
   FERRY_TRY(kept->spawn(settings));
   FERRY_TRY(kept->send_orders(orders, host_resources));
+  const WorkingAt working(kept->scratch_directory_);  // which the keeper makes
   FERRY_TRY(kept->await_start());
   return kept;
 }

@@ -96,6 +96,8 @@ def test_a_hung_file_system_costs_a_move_at_most(ferry, namespaces, point, victi
 # What never waits for a disk. The links in /proc lead to files that can, but for a rank's own mounts.
 IN_MEMORY = re.compile(r"/(dev|sys)/|/memfd:|/proc/(?!\w+/(root|cwd|fd)/)"
                        r"|(/proc/\d+/root)?(/proc$|/var/local/ferry-written)")
+# These wait for a rank that waits for a file system while it holds the lock on its address space.
+RANKS_MEMORY = r"(?:process_vm_|/proc/\d+/(?:mem|maps|smaps|pagemap|cmdline|environ))"
 
 
 def files_touched(trace, threads):
@@ -116,7 +118,8 @@ def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluste
     for name, agent in nodes.agents.items():
         tracers[name] = subprocess.Popen(
             ["strace", "-f", "-qq", "--detach-on=execve", "--decode-fds=path", "--decode-pids=comm", "-s0",
-             "--trace=%file,%desc", "-o", ferry.root / f"{name}.trace", "-p", str(agent.pid)])
+             "--trace=%file,%desc,process_vm_readv,process_vm_writev",
+             "-o", ferry.root / f"{name}.trace", "-p", str(agent.pid)])
         wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{agent.pid}/status").read_text(), "strace")
     try:
         nodes.command("drain", SOURCE, "--method", method).ok()
@@ -133,3 +136,4 @@ def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluste
         threads = [str(nodes.agents[name].pid)] + ([r"\d+(?=<tracer>)"] if name == SOURCE else [])
         touched = "\n".join(files_touched(trace, threads))
         assert not touched, f"at {name}:\n{touched}"
+        assert not re.findall(rf"^{threads[0]}<.*{RANKS_MEMORY}.*", trace, re.M), name

@@ -2,6 +2,7 @@
 #include "agent/hold_point.h"
 #include "agent/moves/memory.h"
 #include "agent/moves/outgoing.h"
+#include "agent/unless_blocked.h"
 #include "base/log.h"
 
 namespace ferry::agent {
@@ -27,7 +28,9 @@ RankCounters Outgoing::read_counters() const {
   const auto process = move_context_.hosts(rank()) ? move_context_.ranks.process(rank()) : nullptr;
   const auto addresses = move_context_.counter_addresses.find(rank());
   if (!process || addresses == move_context_.counter_addresses.end()) return {Clock::now()};
-  return read_rank_counters(process->pid(), addresses->second);
+  return unless_blocked(
+             [pid = process->pid(), at = addresses->second] { return read_rank_counters(pid, at); })
+      .value_or(RankCounters{Clock::now()});
 }
 
 move::RankProfile Outgoing::profile() const {

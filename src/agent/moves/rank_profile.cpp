@@ -29,7 +29,7 @@ protocol::move::RankProfile profile_between(const RankCounters& before, const Ra
       .slack = std::clamp(to_seconds(after.waited - before.waited) / seconds, 0.0, 1.0),
       .cpus_used = to_seconds(after.cpu_time - before.cpu_time) / seconds};
   if (!before.calls || !after.calls) {
-    profile.replay_obstacle = "it has not started MPI";
+    profile.replay_obstacle = "it has not started MPI, or its memory cannot be read";
     return profile;
   }
   const auto rate_of = [&](std::uint64_t replay::ControlCopy::* counter) {

@@ -15,6 +15,10 @@ constexpr Duration thaw_of_abandoned_rank = 6s;
 // How long a twin may stay blocked before it is killed, and then again before its move fails. The
 // rank may be frozen meanwhile.
 constexpr Duration twin_hang = 2s;
+// How long the event loop waits for a look into a rank's memory that is blocked, and the steps in
+// which it does. It is far below destination_silence.
+constexpr Duration blocked_look = 500ms;
+constexpr Duration blocked_look_interval = 20ms;
 // Between tests of whether an earlier move's work has returned, which holds up the rank's next.
 constexpr Duration abandoned_work_poll_interval = 50ms;
 // Between looks at the threads of such work. Each look reads a few files in /proc.
