@@ -113,12 +113,13 @@ std::string contact_path(JobId job) {
 
 Result<bool> write_contact(const Contact& contact) {
   const std::string path = contact_path(contact.credentials.job);
-  if (access(path.c_str(), F_OK) == 0) return false;
+  if (read_contact(path)) return false;  // a loss of power may have left it empty
   FERRY_TRY(make_private_directories(jobs_directory()));
   const std::string draft = fmt::format("{}.{:x}", path, random_number());
   const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
   if (write_all(file.get(), as_bytes(to_text(contact))) &&
       rename(draft.c_str(), path.c_str()) == 0) {
+    sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // no launch waits for a busy disk
     return true;
   }
   auto failure = fail_errno("cannot write {}", path);

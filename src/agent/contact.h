@@ -32,7 +32,7 @@ Result<Contact> parse_contact(std::string_view text);
 
 std::string contact_path(JobId job);
 
-Result<bool> write_contact(const Contact& contact);  // false if the file already exists
+Result<bool> write_contact(const Contact& contact);  // false if a whole file is there
 void remove_contact(JobId job);
 
 // This user's contacts, including stale ones.

@@ -36,6 +36,8 @@ constexpr std::array table{
     Row{Loss::mounts, "mounts"},
     Row{Loss::namespaces, "namespaces"},
     Row{Loss::nfs_writers, "nfs-writers"},
+    Row{Loss::write_errors, "write-errors"},
+    Row{Loss::exited_files, "exited-files"},
 };
 
 std::string known_names() {

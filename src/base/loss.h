@@ -30,6 +30,8 @@ enum class Loss : std::uint8_t {
   mounts,
   namespaces,
   nfs_writers,
+  write_errors,
+  exited_files,
 };
 
 std::string_view name_of(Loss loss);

@@ -8,6 +8,7 @@
 #include "image/cpu/needs.h"
 #include "image/files/file.h"
 #include "image/files/lock_gate.h"
+#include "image/files/write_errors.h"
 #include "image/kept.h"
 #include "image/memory/ranges.h"
 #include "image/neighbour_rank.h"
@@ -38,6 +39,7 @@ struct Process::State {
   std::vector<LeftCopy> left_copies;
   std::vector<LeftDirectory> left_directories;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
+  WriteErrors write_errors;
   LockGate lock_gate;
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end
   std::atomic<bool> has_lock_waiter = false;  // until the next freeze

@@ -160,7 +160,7 @@ void Moves::steer(drain::SteerMove order) {
 }
 
 bool Moves::hand_over(const std::shared_ptr<DrainTask>& task) {
-  auto [waiting_for, send, retire] = handover_.advance(sample_duties());
+  auto [waiting_for, send, retire, failure] = handover_.advance(sample_duties());
   if (send) send_exited_rank(*send);
   if (retire) {
     cordon_ = Cordon::drained;

@@ -1,5 +1,7 @@
 #include "agent/daemon/contact_publisher.h"
 
+#include <unistd.h>
+
 #include <utility>
 
 #include "base/log.h"
@@ -20,6 +22,8 @@ void ContactPublisher::write(bool is_restoring) {
   writing_ = true;
   worker_.run(
       [state = state_, is_restoring]() -> Result<> {
+        const std::string path = contact_path(state->contact.credentials.job);
+        if (is_restoring && access(path.c_str(), F_OK) == 0) return {};
         state->restored |= FERRY_TRY(write_contact(state->contact)) && is_restoring;
         return {};
       },

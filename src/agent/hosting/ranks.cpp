@@ -16,6 +16,7 @@
 #include "base/hostlist.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
+#include "image/files/exited_files.h"
 
 namespace ferry::agent {
 namespace {
@@ -203,6 +204,8 @@ void Ranks::reap(Rank rank) {
   const auto job_exit = job_exit_for_exit(describe(rank), report.stage, *wait_status);
   report.exited = !job_exit && !ending_;
   hosted->process->keep_temporary_files();
+  if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
+    notes_of_exited_[rank] = std::make_shared<Fd>(std::move(notes));
   if (job_exit) end_job(*job_exit);
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank);

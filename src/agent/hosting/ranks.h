@@ -57,6 +57,11 @@ class Ranks {
   // Null if the rank is not here, has not started or has exited.
   std::shared_ptr<image::Process> process(Rank rank);
 
+  // Of the ranks that have exited here, also after forget(). See image::hold_notes().
+  const std::map<Rank, std::shared_ptr<const Fd>>& notes_of_exited() const {
+    return notes_of_exited_;
+  }
+
   // For a leaving rank. Signals for a held rank are queued and not sent, until take_held_signals().
   void hold_signals(Rank rank);
   std::vector<int> take_held_signals(Rank rank);
@@ -86,6 +91,7 @@ class Ranks {
   Output& output_;
   Handlers handlers_;
   std::map<Rank, std::unique_ptr<Hosted>> hosted_;
+  std::map<Rank, std::shared_ptr<const Fd>> notes_of_exited_;
   std::deque<Rank> unstarted_;
   CpuTopology topology_;
   net::Timer next_start_;

@@ -136,9 +136,10 @@ void DrainDriver::act(const drain::ReportProgress& report) {
   for (const auto& client : clients_) client->tell(progress);
 }
 
-void DrainDriver::act(drain::AdvanceHandover) {
-  std::string waiting_for = handover_.advance(!listeners_.empty());
-  machine_.on_handover(std::move(waiting_for), sample());
+void DrainDriver::act(const drain::AdvanceHandover& advance) {
+  Result<std::string> waiting_for = handover_.advance(!listeners_.empty(), {advance.accepted});
+  if (!waiting_for) return machine_.on_handover_failed(waiting_for.error().message, sample());
+  machine_.on_handover(std::move(*waiting_for), sample());
 }
 
 void DrainDriver::act(const drain::Log& log) {

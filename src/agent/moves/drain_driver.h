@@ -47,7 +47,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(drain::RenewForkGate gate);
   void act(const drain::RecordOutcome& record) { move_context_.tree.record(record.outcome); }
   void act(const drain::ReportProgress& report);
-  void act(drain::AdvanceHandover);
+  void act(const drain::AdvanceHandover& advance);
   void act(const drain::Log& log);
   void act(const drain::Complete& complete);
 

@@ -1,6 +1,7 @@
 #include "agent/moves/exited_rank.h"
 
 #include "base/timeouts/moves.h"
+#include "image/files/exited_files.h"
 #include "net/bulk_stream.h"
 #include "protocol/drain/handover.h"
 
@@ -16,8 +17,9 @@ void StreamTask::run(std::function<Result<>(Stream&)> work, std::function<void(R
               std::move(done));
 }
 
-ExitedRankSender::ExitedRankSender(MoveContext& move_context, Rank rank, std::uint32_t attempt)
-    : move_context_(move_context), rank_(rank), pause_(move_context.context.loop) {
+ExitedRankSender::ExitedRankSender(MoveContext& move_context, ExitedFiles& files, Rank rank,
+                                   std::uint32_t attempt)
+    : move_context_(move_context), files_(files), rank_(rank), pause_(move_context.context.loop) {
   move_context.tree.request_cluster_view(
       [alive = std::weak_ptr(alive_), attempt](const auto& nodes) {
         if (const auto self = alive.lock()) (*self)->choose_receiver(nodes, attempt);
@@ -44,13 +46,20 @@ void ExitedRankSender::send(std::unique_ptr<Stream> stream) {
   exited_rank.report.epoch += 1;
   packed_ = true;
   stream_task_.emplace(move_context_.context.loop, std::move(stream));
+  const auto seen = std::make_shared<std::vector<std::uint64_t>>();
   stream_task_->run(
-      [exited_rank = std::move(exited_rank)](Stream& receiver) -> Result<> {
+      [exited_rank = std::move(exited_rank), samples = files_.samples(),
+       seen](Stream& receiver) -> Result<> {
+        FERRY_TRY(write_encoded(receiver, samples));
+        *seen = FERRY_TRY(read_encoded<std::vector<std::uint64_t>>(receiver));
         FERRY_TRY(write_encoded(receiver, exited_rank));
         if (FERRY_TRY(read_encoded<bool>(receiver))) return {};
         return fail("the receiving node declined");
       },
-      [this](const Result<>& result) { finish(result.has_value()); });
+      [this, seen](const Result<>& result) {
+        files_.on_seen(*seen);
+        finish(result.has_value());
+      });
 }
 
 void ExitedRankSender::finish(bool accepted) {
@@ -70,6 +79,8 @@ ExitedRankReceiver::ExitedRankReceiver(MoveContext& move_context, std::unique_pt
   const auto exited_rank = std::make_shared<ExitedRank>();
   stream_task_.run(
       [exited_rank](Stream& sender) -> Result<> {
+        const auto samples = FERRY_TRY(read_encoded<image::FileList>(sender));
+        FERRY_TRY(write_encoded(sender, image::devices_seen_here(samples)));
         *exited_rank = FERRY_TRY(read_encoded<ExitedRank>(sender));
         return {};
       },

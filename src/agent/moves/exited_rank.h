@@ -7,6 +7,7 @@
 #pragma once
 
 #include "agent/moves/agent_rank_state.h"
+#include "agent/moves/exited_files.h"
 #include "agent/moves/move_context.h"
 #include "net/worker.h"
 
@@ -32,7 +33,7 @@ class StreamTask {
 // One attempt to send one exited rank to another node.
 class ExitedRankSender {
  public:
-  ExitedRankSender(MoveContext& move_context, Rank rank, std::uint32_t attempt);
+  ExitedRankSender(MoveContext& move_context, ExitedFiles& files, Rank rank, std::uint32_t attempt);
   ~ExitedRankSender();
   bool finished() const { return finished_; }
 
@@ -42,6 +43,7 @@ class ExitedRankSender {
   void finish(bool accepted);
 
   MoveContext& move_context_;
+  ExitedFiles& files_;
   Rank rank_;
   bool packed_ = false;
   bool finished_ = false;

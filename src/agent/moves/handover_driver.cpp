@@ -4,9 +4,16 @@
 
 namespace ferry::agent {
 
-std::string HandoverDriver::advance(bool unasked) {
-  auto [waiting_for, send, must_retire] = handover_.advance(sample());
-  if (send) exited_rank_sender_.emplace(move_context_, send->rank, send->attempt);
+Result<std::string> HandoverDriver::advance(bool unasked, const AcceptedLosses& accepted) {
+  drain::Duties duties = sample();
+  duties.syncing_files = !exited_files_.sync();
+  duties.files_failure = exited_files_.failure(accepted);
+  auto [waiting_for, send, must_retire, failure] = handover_.advance(duties);
+  if (!failure.empty()) {
+    exited_files_.reset();
+    return fail("{}", failure);
+  }
+  if (send) exited_rank_sender_.emplace(move_context_, exited_files_, send->rank, send->attempt);
   if (must_retire) retire(unasked);
   if (handover_.has_duties())
     poll_.after(timeouts::handover_poll_interval, move_context_.on_change);
@@ -43,6 +50,7 @@ void HandoverDriver::retire(bool unasked) {
 
 void HandoverDriver::undo() {
   exited_rank_sender_.reset();
+  exited_files_.reset();
   if (!handover_.undo()) return;
   move_context_.tree.rejoin();
   move_context_.link_broker.rejoin();

@@ -17,9 +17,11 @@ class HandoverDriver {
       : move_context_(move_context),
         witness_(witness),
         incoming_(incoming),
+        exited_files_(move_context),
         poll_(move_context.context.loop) {}
 
-  std::string advance(bool unasked);
+  // What it waits for, or an empty text once the node may lose power.
+  Result<std::string> advance(bool unasked, const AcceptedLosses& accepted);
   void undo();
 
  private:
@@ -30,6 +32,7 @@ class HandoverDriver {
   WitnessPost& witness_;
   const std::map<move::MoveId, Incoming>& incoming_;
   drain::Handover handover_;
+  ExitedFiles exited_files_;
   std::optional<ExitedRankSender> exited_rank_sender_;
   net::Timer poll_;
 };

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
+#include "image/files/sync.h"
 
 namespace ferry::agent {
 
@@ -14,6 +15,18 @@ using move::RetryPolicy;
 // reports its free slot only with the next heartbeat. So a move needs no more messages in a large
 // job than in a small job.
 constexpr std::size_t prompt_report_hops_max = 2;
+
+namespace {
+
+std::set<std::string> paths_of(const image::Checkpointer::LeftBehind& left) {
+  std::set<std::string> paths;
+  for (const auto* copies : {&left.being_written, &left.others}) {
+    for (const image::LeftCopy& copy : *copies) paths.insert(copy.path);
+  }
+  return paths;
+}
+
+}  // namespace
 
 Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses accepted,
                    fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group,
@@ -190,6 +203,7 @@ LeftCopies::Copies Outgoing::take_stale_copies() {
 void Outgoing::act(Source::KillSourceCopy) {
   const Source::Plan& plan = machine().plan();
   const Location location{plan.destination, plan.from.epoch + 1};
+  const auto travelled = paths_of(worker_state_->checkpointer->left_behind());
   const LeftCopies::Copies stale = take_stale_copies();
   move_context_.tree.handed_over(rank(), location);
   move_context_.output.forget(rank());
@@ -225,6 +239,11 @@ void Outgoing::act(Source::KillSourceCopy) {
         lost_late_signals_ = !signals;
         if (signals && !signals->empty()) forward(*signals);
       });
+  // The destination has them on its disk, so a failure here loses only a spare copy.
+  worker_.run([travelled] { return image::sync_files(travelled); },
+              [](const Result<>& synced) {
+                if (!synced) log_warning("{}", synced.error().message);
+              });
   move_context_.rename_stale(worker_, stale, [this] {
     copy_dying_ = false;
     move_context_.on_change();

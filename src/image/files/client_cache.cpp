@@ -23,6 +23,13 @@ Duration option_in(std::string_view options, std::string_view label) {
   return std::chrono::seconds(leading_number(options.substr(start + label.size())));
 }
 
+// An NFS client keeps outdated pages if any process on its host has the file open for writing.
+void drop_pages(const std::string& path) {
+  Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK);
+  if (!file) file = open_file(path, O_WRONLY | O_NONBLOCK);
+  if (file) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 }  // namespace
 
 bool has_client_cache(std::string_view type) {
@@ -48,7 +55,9 @@ void revalidate_paths(const FileList& list) {
   if (client_cache_lifetime(getpid()) == Duration()) return;
   Revalidator revalidator;
   for (const File& file : list.files) {
-    if (file.kind == FileKind::named) revalidator.revalidate(file.path);
+    if (file.kind != FileKind::named) continue;
+    revalidator.revalidate(file.path);
+    if (file.networked && file.held && !file.executed) drop_pages(file.path);
   }
   for (const OwnDirectory& directory : list.own_directories)
     revalidator.revalidate(directory.file.path);

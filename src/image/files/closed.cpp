@@ -25,9 +25,9 @@ fs::path note_of(int pid, std::string_view path, std::string_view suffix = "") {
 }
 
 // Ends early when `visit` returns false.
-Result<> visit_notes(int pid, const std::function<bool(const fs::path&)>& visit) {
+Result<> visit_notes(const std::string& notes, const std::function<bool(const fs::path&)>& visit) {
   std::error_code error;
-  fs::directory_iterator note(seen_by(pid, notes_directory), error);
+  fs::directory_iterator note(notes, error);
   while (!error && note != decltype(note)() && visit(note->path())) note.increment(error);
   if (!error || error == std::errc::no_such_file_or_directory) return {};
   return fail("cannot list the files that it has written: {}", error.message());
@@ -37,8 +37,8 @@ class NotesReader {
  public:
   NotesReader(int pid, NotesExtent extent) : pid_(pid), extent_(extent) {}
 
-  Result<> read() {
-    return visit_notes(pid_, [this](const fs::path& note) {
+  Result<> read(const std::string& notes) {
+    return visit_notes(notes, [this](const fs::path& note) {
       add_note(note);
       return !is_full();
     });
@@ -104,6 +104,7 @@ class NotesReader {
 
   void add_note(const fs::path& note) {
     if (is_original_note(note.native()) || is_network_note(note.native())) return;
+    if (note.native().ends_with(file_system_note_suffix)) return;
     if (const auto conditional = read_conditional_note(note)) {
       struct stat status{};
       if (lstat(seen_by(pid_, conditional->path).c_str(), &status) != 0 && means_removed(errno))
@@ -129,6 +130,20 @@ class NotesReader {
   NotedPaths paths_;
 };
 
+Result<NotedPaths> read_notes_in(const std::string& notes, int pid, NotesExtent extent) {
+  struct stat directory{};
+  stat(notes.c_str(), &directory);
+  if ((directory.st_mode & notes_lost_mode) != 0) {
+    return fail(
+        "ferry's notes of its files have overflowed ({} notes, or {} MiB of long paths), so ferry "
+        "cannot tell which must travel; keep so many files on a shared file system",
+        note_count_max, note_pages_bytes_max / mebibyte);
+  }
+  NotesReader reader(pid, extent);
+  FERRY_TRY(reader.read(notes));
+  return reader.take();
+}
+
 }  // namespace
 
 bool is_cache(std::string_view path) {
@@ -137,7 +152,7 @@ bool is_cache(std::string_view path) {
 
 Result<std::vector<fs::path>> list_notes(int pid, NotesExtent extent) {
   std::vector<fs::path> notes;
-  FERRY_TRY(visit_notes(pid, [&](const fs::path& note) {
+  FERRY_TRY(visit_notes(seen_by(pid, notes_directory), [&](const fs::path& note) {
     notes.push_back(note);
     return extent == NotesExtent::all || notes.size() < sample_names_max;
   }));
@@ -154,22 +169,16 @@ bool has_written_locally(int pid) {
 }
 
 Result<NotedPaths> read_notes(int pid, NotesExtent extent) {
-  struct stat directory{};
-  stat(seen_by(pid, notes_directory).c_str(), &directory);
-  if ((directory.st_mode & notes_lost_mode) != 0) {
-    return fail(
-        "ferry's notes of its files have overflowed ({} notes, or {} MiB of long paths), so ferry "
-        "cannot tell which must travel; keep so many files on a shared file system",
-        note_count_max, note_pages_bytes_max / mebibyte);
-  }
-  NotesReader reader(pid, extent);
-  FERRY_TRY(reader.read());
-  return reader.take();
+  return read_notes_in(seen_by(pid, notes_directory), pid, extent);
+}
+
+Result<NotedPaths> read_held_notes(const std::string& notes) {
+  return read_notes_in(notes, getpid(), NotesExtent::all);
 }
 
 NotedPaths read_notes_of(int pid, const std::set<std::string>& wanted) {
   NotesReader reader(pid, NotesExtent::sample);
-  if (reader.read() && reader.is_full()) {
+  if (reader.read(seen_by(pid, notes_directory)) && reader.is_full()) {
     for (const std::string& path : wanted) reader.look_up(path);
     for (const NoteTable& table : {read_file_notes, deleted_file_notes}) reader.read_table(table);
   }

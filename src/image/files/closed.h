@@ -40,6 +40,9 @@ struct NotedPaths {
 
 Result<NotedPaths> read_notes(int pid, NotesExtent extent);
 
+// Of a process that has ended, from that directory. The host looks the paths up as its own.
+Result<NotedPaths> read_held_notes(const std::string& notes);
+
 // A sample, which includes each of `wanted` that has a note, and all that the process has read or
 // removed. The time does not grow with its other notes.
 NotedPaths read_notes_of(int pid, const std::set<std::string>& wanted);

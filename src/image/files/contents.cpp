@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/fd.h"
+#include "image/files/sync.h"
 #include "image/threads/clocks.h"
 #include "image/wire.h"
 
@@ -57,13 +58,21 @@ Result<> receive_contents(Stream& stream, int descriptor, const File& file) {
     return fail_errno("cannot store {}", file.path);
   Bytes buffer;
   std::uint64_t received_bytes = 0;
+  const bool is_named = file.kind == FileKind::named;
+  const bool networked = is_networked(descriptor);
+  WriteBehind behind(descriptor);
   while (const Offset offset = FERRY_TRY(receive_message<Offset>(stream))) {
     const ByteView bytes = FERRY_TRY(receive_block(stream, buffer));
     if (lseek(descriptor, *offset, SEEK_SET) < 0) return fail_errno("cannot store {}", file.path);
     if (const auto written = write_all(descriptor, bytes); !written)
       return fail("cannot store {}: {}", file.path, std::strerror(written.error().error_number));
     received_bytes += bytes.size();
+    if ((is_named || networked) && !behind.add(bytes.size()))
+      return fail_errno("cannot store {}", file.path);
   }
+  // A file server reports a full disk or quota only now.
+  if (networked ? fsync(descriptor) != 0 : is_named && !behind.start())
+    return fail_errno("cannot store {}", file.path);
   FERRY_TRY(reserve_holes(descriptor, file, received_bytes));
   const std::array times{to_timespec(file.accessed), to_timespec(file.stamp.modified)};
   if (futimens(descriptor, times.data()) == 0) return {};

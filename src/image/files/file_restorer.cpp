@@ -13,6 +13,7 @@
 #include "image/files/notes.h"
 #include "image/files/originals.h"
 #include "image/files/sharers.h"
+#include "image/files/sync.h"
 #include "image/files/uncarried_files.h"
 #include "image/proc.h"
 #include "image/wire.h"
@@ -259,6 +260,7 @@ Result<struct stat> FileRestorer::status_of_directory(const std::string& path) c
 Result<> FileRestorer::restrict_access() {
   for (const Place& place : places_) {
     if (!travels(place.decision) || place.file.link) continue;
+    if (place.staged) FERRY_TRY(place.staged->sync());
     const int copy = place.entry.descriptor.get();
     FERRY_TRY(apply_metadata({path_to(copy), place.file.path, place.file.written},
                              place.file.metadata, policy_));
@@ -276,8 +278,19 @@ Result<> FileRestorer::publish() {
   FERRY_TRY(check_names());
   FERRY_TRY(directories_->remove_outdated());
   FERRY_TRY(directories_->restore(directories_to_restore_, *tree_, policy_));
+  FERRY_TRY(sync_names());
   published_ = true;
   return {};
+}
+
+// Before any old copy goes, here or at the source.
+Result<> FileRestorer::sync_names() const {
+  std::set<std::string> changed;
+  for (const std::string& path : tree_->created_paths()) changed.insert({path, parent_of(path)});
+  for (const Place& place : places_) {
+    if (place.staged) changed.insert(place.directory->path);
+  }
+  return sync_directories(restore_target_.pid(), changed);
 }
 
 // A file that both hosts see is not checked. It may be renamed at any time, just as if the process

@@ -35,12 +35,12 @@ class FileRestorer {
   Result<struct stat> status_of(FileIndex index) const;
   Result<struct stat> status_of_directory(const std::string& path) const;
 
-  // Applies modes and seals. Call this once all files are open and mapped, because the modes and
-  // seals could prevent that.
+  // Syncs the copies, and applies modes and seals. Call this once all files are open and mapped,
+  // because the modes and seals could prevent that.
   Result<> restrict_access();
 
-  // Gives the files that have travelled their names, and checks that all other names still lead
-  // where they did. It is the last step that can fail.
+  // Gives the files that have travelled their names on the disk, and checks that all other names
+  // still lead where they did. It is the last step that can fail.
   Result<> publish();
 
   // After the commit. Returns what the process has now left on other hosts.
@@ -69,6 +69,7 @@ class FileRestorer {
   Result<> use_staged(Place& place, std::shared_ptr<StagedFile> staged) const;
   Result<> find_stale_copies();
   Result<> check_names() const;
+  Result<> sync_names() const;
   void keep_directories_in_use();
 
   const Kept& restore_target_;

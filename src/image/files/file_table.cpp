@@ -334,14 +334,16 @@ Result<> FileTable::check_separable() const {
   return check_unshared(pid_, bound, {});
 }
 
-Result<> FileTable::sync() const {
+Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) const {
   for (FileIndex index = 0; index < files_.size(); ++index) {
     const File& file = files_[index];
-    if (file.kind != FileKind::named || !file.written || !file.networked) continue;
-    const Fd descriptor = FERRY_TRY(open_source(index, O_WRONLY));
-    if (fsync(descriptor.get()) != 0) return fail_errno("cannot write out {}", file.path);
+    if (!file.written || !file.held || travels_as_pages(file)) continue;
+    const Result<Fd> source = open_source(index, file.networked ? O_WRONLY : O_RDONLY);
+    if (source) errors.sync(file, source->get());
+    if (!source && file.networked && file.kind == FileKind::named)
+      return tl::unexpected(source.error());
   }
-  return {};
+  return errors.check(files_, accepted);
 }
 
 Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,

@@ -8,6 +8,7 @@
 #include "base/stream.h"
 #include "image/files/closed.h"
 #include "image/files/file_decision.h"
+#include "image/files/write_errors.h"
 
 namespace ferry::image {
 
@@ -76,8 +77,8 @@ class FileTable {
   // destination. Which files travel is known only in send().
   Result<> check_separable() const;
 
-  // Flushes what the process has written, so that other hosts can see it.
-  Result<> sync() const;
+  // Syncs the files on file servers that the process has open for writing, and finds failed writes.
+  Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
 
   // The contents of the files that the destination has asked for.
   Result<> send(Stream& stream, const std::vector<FileIndex>& wanted,

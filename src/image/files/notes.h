@@ -62,6 +62,10 @@ constexpr NoteTable updated_file_notes{".appended", 256};
 // The others. In one table, a stream of new output files would push a shared log out.
 constexpr NoteTable new_file_notes{".created", 128};
 
+// For written_file_systems.h: the highest directory that the process can read on a network file
+// system where it has opened a file for writing. Its name is the hash of that path.
+constexpr std::string_view file_system_note_suffix = ".file-system";
+
 inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
 }

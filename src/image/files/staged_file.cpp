@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "image/files/shared_registry.h"
+#include "image/files/sync.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -104,6 +105,13 @@ Result<DirectoryEntry> StagedFile::open(const Directory& directory) {
   DirectoryEntry entry = FERRY_TRY(open_entry(directory, present_name()));
   if (inode_of(entry.status) == inode_) return entry;
   return fail_transient("{} was replaced at the destination during the move", source_.path);
+}
+
+Result<> StagedFile::sync() {
+  const std::lock_guard lock(mutex_);
+  if (!synced_ && !source_.link)
+    synced_ = sync_file(path_to(directory_->get()) + "/" + present_name(), source_.path);
+  return synced_.value_or(Result<>());
 }
 
 Result<> StagedFile::publish() {

@@ -38,6 +38,9 @@ class StagedFile {
   // Each arrival opens it through the mounts of its own process.
   Result<DirectoryEntry> open(const Directory& directory);
 
+  // Puts the contents on the disk, once for all arrivals. Its mode must still allow reading.
+  Result<> sync();
+
   // Gives the file its final name, which must be free.
   Result<> publish();
   void keep();
@@ -55,6 +58,7 @@ class StagedFile {
   Inode inode_;  // set before it is shared
 
   std::mutex mutex_;
+  std::optional<Result<>> synced_;
   bool published_ = false;
   bool kept_ = false;  // implies published_
 };

@@ -28,6 +28,7 @@ using ferry::Duration;
 namespace {
 
 void note_opened(int descriptor, int flags, Duration before) {
+  drop_outdated_pages(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
   if ((flags & (O_WRONLY | O_PATH)) == 0) note_open_for_reading(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {

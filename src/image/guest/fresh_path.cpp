@@ -1,5 +1,8 @@
 // After a move, and until the host's cached entries have expired, each path is revalidated before
 // its first use.
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <ctime>
 #include <new>
 
@@ -49,6 +52,24 @@ void revalidate(int directory, const char* name) {
 
 void revalidate_if_needed(int directory, const char* name) {
   if (cache_may_be_outdated()) revalidate(directory, name);
+}
+
+// An NFS client keeps outdated pages if any process on its host has the file open for writing, and
+// they never expire. So this goes on for as long as the process stays.
+void drop_outdated_pages(int descriptor) {
+  if (move_count() == 0) return;
+  const KeptErrno kept;
+  struct statx status{};
+  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+              &status) != 0 ||
+      !S_ISREG(status.stx_mode) || status.stx_dev_major != 0)
+    return;
+  const Revalidated done;
+  const FileId pages{hash_of(id_of(status)), 0};
+  if (done.contains(pages)) return;
+  if (struct statfs kind{}; fstatfs(descriptor, &kind) == 0 && kind.f_type == NFS_SUPER_MAGIC)
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  done.insert(pages);
 }
 
 // If the process moves after the path is listed as pending, the destination revalidates it.

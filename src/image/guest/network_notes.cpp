@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 
+#include <atomic>
+
 #include "base/kernel_time.h"
 #include "image/guest/note_table.h"
+#include "image/guest/state.h"
 
 namespace ferry::image {
 namespace {
@@ -16,7 +19,35 @@ FileAtOpen* entry_for(int descriptor) {
   return index < watched_files.size() ? &watched_files[index] : nullptr;
 }
 
+bool is_readable_on(const Path& directory, dev_t device) {
+  struct stat status{};
+  return syscall(SYS_stat, directory.c_str(), &status) == 0 && status.st_dev == device &&
+         syscall(SYS_access, directory.c_str(), R_OK) == 0;
+}
+
+// Its stack frame is large.
+[[gnu::noinline]] void write_file_system_note(std::string_view path, dev_t device) {
+  Path top;
+  top.append("/");
+  for (std::size_t end = 0;
+       !is_readable_on(top, device) && (end = path.find('/', end + 1)) != path.npos;)
+    top.append("{}", path.substr(top.view().size(), end - top.view().size()));
+  write_note(ShortPath().append("{}/{:x}{}", notes_directory, note_hash(top.view()),
+                                file_system_note_suffix),
+             top);
+}
+
 }  // namespace
+
+// Each host numbers its devices in its own way.
+void note_file_system(const Path& path, dev_t device) {
+  static std::array<std::atomic<std::uint64_t>, 16> noted;
+  const std::uint64_t key = hash_of({device, move_count()});
+  std::atomic<std::uint64_t>& slot = noted[key % noted.size()];
+  if (slot == key) return;
+  write_file_system_note(path.view(), device);
+  slot = key;
+}
 
 void note_network_write(const Path& path, bool was_empty) {
   write_note(was_empty ? new_file_notes : updated_file_notes, path);

@@ -8,6 +8,9 @@
 
 namespace ferry::image {
 
+// When a file on a network file system has been opened for writing.
+void note_file_system(const Path& path, dev_t device);
+
 void note_network_write(const Path& path, bool was_empty);
 
 // Forgets a removed file. A name that processes create and remove in turns, such as SQLite's

@@ -245,6 +245,7 @@ void note_open_for_write(int descriptor, bool appends) {
   struct stat status{};
   const Storage storage = find_path(descriptor, path, status);
   if (storage == Storage::local) note_path(path);
+  if (storage == Storage::network) note_file_system(path, status.st_dev);
   if (storage != Storage::network || in_mpi_file_open) return;
   note_network_write(path, status.st_size == 0 && !appends);
 }
@@ -254,6 +255,7 @@ void note_open_for_update(int descriptor, Duration before) {
   Path path;
   struct stat status{};
   const Storage storage = find_path(descriptor, path, status);
+  if (storage == Storage::network) note_file_system(path, status.st_dev);
   if (storage == Storage::network && !in_mpi_file_open && !watch_for_change(descriptor, status))
     note_network_write(path, status.st_size == 0);
   if (storage != Storage::local) return;

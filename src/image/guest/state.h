@@ -34,8 +34,11 @@ void record_listed(const Location& directory);
 // Drops the outdated names and attributes that this host may have cached for the path.
 void revalidate_if_needed(int directory, const char* name);
 
-// The same, for the whole duration of a call that takes the path. A move may happen before the
-// kernel looks the path up.
+// After an open: drops the outdated pages that this host may have cached of the file.
+void drop_outdated_pages(int descriptor);
+
+// The same as revalidate_if_needed(), for the whole duration of a call that takes the path. A move
+// may happen before the kernel looks the path up.
 class FreshPath {
  public:
   FreshPath(int directory, const char* name);

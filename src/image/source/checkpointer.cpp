@@ -10,6 +10,8 @@
 #include "image/descriptors/locks.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
+#include "image/files/sync.h"
+#include "image/files/written_file_systems.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/pages.h"
 #include "image/memory/sparse_blocks.h"
@@ -61,6 +63,7 @@ struct Checkpointer::State {
   std::optional<FileTable> files;
   std::vector<FileIndex> travelled_files;
   std::vector<LocalSharing> local_sharing;  // as of the last inspection
+  std::set<std::string> file_systems;       // likewise; synced ahead, so that the freeze is short
 
   std::optional<TreeImage> image;
   Freezer freezer{process};
@@ -199,6 +202,16 @@ struct Checkpointer::State {
     return send_pages(source, layout, held.digests, held.settled, streams);
   }
 
+  Result<> sync_file_systems_of(const FileList& list) {
+    file_systems = FERRY_TRY(written_file_systems(process.kept->pid(), list));
+    return sync_file_systems(file_systems);
+  }
+
+  Result<> sync_frozen() {
+    FERRY_TRY(sync_file_systems_of(image->files));
+    return files->sync(process.write_errors, process.accepted);
+  }
+
   // In a trial the process still has its transient links.
   Result<> capture(bool trial) {
     const int pid = live_members(freezer.tree().members()).front().host_pid;
@@ -253,6 +266,7 @@ Result<Manifest> Checkpointer::inspect() {
   const Inspection found = FERRY_TRY(std::move(outcome));
   Requirements requirements = FERRY_TRY(requirements_of(process, found));
   process.cpu = requirements.cpu;
+  FERRY_TRY(state_->sync_file_systems_of(found.files));
   state_->local_sharing = found.files.local_sharing;
   state_->early = early_part_of(found.processes.front().resources.layout);
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
@@ -299,6 +313,7 @@ Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_prog
     FERRY_TRY(state_->precopy->send_round(streams, precopy_progress));
     FERRY_TRY(receive_message<bool>(stream));
   }
+  FERRY_TRY(sync_file_systems(state_->file_systems));
   state_->observe();
   return {};
 }
@@ -375,7 +390,7 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   HeldMemory held = state_->replay
                         ? FERRY_TRY(state_->compare_with_twin(stream))
                         : state_->take_precopied_memory(processes.front().resources.layout);
-  FERRY_TRY(state_->files->sync());
+  FERRY_TRY(state_->sync_frozen());
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
   FERRY_TRY(send_scratch(stream, pid, state_->process.identity->scratch_path));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));

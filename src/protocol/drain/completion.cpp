@@ -15,12 +15,17 @@ void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   obstacle_ = find_obstacle(node, now);
   if (!obstacle_.empty()) return;
   if (!is_drain() || !find_failure(node).empty()) return complete(node);
-  actions_.emplace_back(AdvanceHandover{});
+  actions_.emplace_back(AdvanceHandover{options_.accepted});
 }
 
 void DrainTask::on_handover(std::string waiting_for, const NodeState& node) {
   obstacle_ = std::move(waiting_for);
   if (obstacle_.empty()) complete(node);
+}
+
+void DrainTask::on_handover_failed(std::string failure, const NodeState& node) {
+  handover_failure_ = std::move(failure);
+  complete(node);
 }
 
 // What the task still waits for, apart from the handover. It has no move under way.
@@ -55,7 +60,7 @@ std::string DrainTask::find_failure(const NodeState& node) const {
   for (const auto& [rank, attempts] : attempts_) {
     if (!attempts.last_reason.empty() && node.running.contains(rank)) stuck.push_back(rank);
   }
-  if (stuck.empty()) return "";
+  if (stuck.empty()) return handover_failure_;
   const bool one = std::ranges::count(stuck, stuck.front()) == std::ssize(stuck);
   return fmt::format("{} {} still {} on {}", one ? "rank" : "ranks", compress_ranges(stuck),
                      one ? "runs" : "run", spec_.nodes[self_].name);

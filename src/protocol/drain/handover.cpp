@@ -17,6 +17,7 @@ std::string find_duty_to_others(const Duties& duties) {
       return fmt::format("{} to end its move of rank {}", source, rank);
   }
   if (duties.discards_an_arrival) return "the files of an aborted move to be removed";
+  if (duties.syncing_files) return "the files of exited ranks to be written out";
   if (duties.witnesses_a_vote) return "the votes that it witnesses to end";
   return duties.close_to_job_exit ? "ranks that have long been out of touch" : "";
 }
@@ -28,6 +29,7 @@ Handover::Decision Handover::advance(const Duties& duties) {
   if (step_ != Step::serving) return {step_ == Step::done ? "" : successors};
   if (std::string duty = find_duty_to_others(duties); !duty.empty()) return {std::move(duty)};
   if (duties.exited.empty()) {
+    if (!duties.files_failure.empty()) return {.failure = duties.files_failure};
     step_ = Step::leaving_tree;
     return {.waiting_for = successors, .retire = true};
   }

@@ -23,6 +23,9 @@ struct Duties {
   bool close_to_job_exit = false;  // see tree::Member::is_close_to_job_exit()
   std::vector<RankReport> exited;  // the ranks that are left here, which have all exited
   bool sending_exited_rank = false;
+  bool syncing_files = false;  // those of the ranks that have exited
+  // Why those files need the node. It holds only once the exited ranks have been handed over.
+  std::string files_failure;
 };
 
 class Handover {
@@ -32,9 +35,10 @@ class Handover {
     std::uint32_t attempt = 0;
   };
   struct Decision {
-    std::string waiting_for;  // empty once the node may lose power
+    std::string waiting_for;  // empty once the node may lose power, or with a failure
     std::optional<SendExitedRank> send;
     bool retire = false;  // mark the node drained, leave the directory and the tree; on_left_tree()
+    std::string failure;  // the node must stay on, and waiting does not help
   };
 
   Decision advance(const Duties& duties);

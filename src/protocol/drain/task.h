@@ -79,7 +79,9 @@ struct RecordOutcome {  // in the job's history
 struct ReportProgress {
   std::string waiting_for;
 };
-struct AdvanceHandover {};  // on_handover(), before any other event
+struct AdvanceHandover {  // on_handover() or on_handover_failed(), before any other event
+  std::vector<std::string> accepted;
+};
 struct Log {
   LogLevel level = LogLevel::info;
   std::string line;
@@ -118,6 +120,7 @@ class DrainTask {
   }
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
+  void on_handover_failed(std::string failure, const NodeState& node);
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return cancelled() ? next_tick_ : std::min(next_tick_, due_); }
@@ -209,8 +212,9 @@ class DrainTask {
   // What the last advance() waited for, or empty if it waited for moves. A cancelled task keeps the
   // value for its report.
   std::string obstacle_;
-  std::string logged_obstacle_;  // obstacle_ as of the last tick
-  std::string cancel_reason_;    // set once; no move starts or is told to freeze afterwards
+  std::string logged_obstacle_;   // obstacle_ as of the last tick
+  std::string handover_failure_;  // set just before the end
+  std::string cancel_reason_;     // set once; no move starts or is told to freeze afterwards
   bool done_ = false;  // Complete has been issued; moving_ is empty, and no event may follow
   std::vector<Action> actions_;
 };

@@ -3,6 +3,7 @@
 import secrets
 import signal
 
+from .disks import Disk
 from .network import Network
 from .processes import is_alive, send_signal, wait_until
 
@@ -12,15 +13,16 @@ PORT = 7600
 class Cluster:
     """Nodes host0, host1, ... and hosts without agents for the launcher and the commands.
 
-    `slots` is one number for all nodes, or a list with one for each.
+    `slots` is one number for all nodes, or a list with one for each. At `disk_directory` each node has
+    a Disk of its own, which loses power with the node.
     """
 
     def __init__(self, ferry, node_count, slots=16, agent_env=None, logins=("head",),
-                 private_directory=None, **network_options):
+                 private_directory=None, disk_directory=None, **network_options):
         self.ferry = ferry
         self.names = [f"host{index}" for index in range(node_count)]
         self.network = Network([*self.names, *logins], **network_options)
-        self.agents = {}
+        self.agents, self.disks = {}, {}
         self._agent_env = agent_env
         self._key = ferry.root / "key"
         self._key.write_text(secrets.token_hex(32))
@@ -33,6 +35,9 @@ class Cluster:
         for name in self.names:
             if private_directory:
                 self.network.make_private(name, private_directory)
+            if disk_directory:
+                store = ferry.make_directory(ferry.root / f"disk-of-{name}")
+                self.disks[name] = Disk(self.network.hosts[name], disk_directory, store)
             self.start_agent(name)
 
     def start_agent(self, name):
@@ -71,9 +76,14 @@ class Cluster:
         self.agents[name].wait()
 
     def power_off(self, name):
-        """Unlike kill(), this tells no peer."""
+        """Unlike kill(), this tells no peer. The node's disk then shows what a boot would find."""
         self.network.isolate(name)
+        if disk := self.disks.get(name):
+            self.pause(name)
+            disk.die()
         self.kill(name)
+        if disk:
+            disk.remount()
 
     def restart(self, name):
         self.kill(name)
@@ -89,6 +99,8 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
+        for disk in self.disks.values():
+            disk.close()
         for name in self.agents:
             self.kill(name)
         self.network.close()

@@ -26,6 +26,16 @@ TEST(Handover, RetiresOnceAndEndsWhenItHasLeftTheTree) {
   EXPECT_EQ(handover.advance({}).waiting_for, "");
 }
 
+TEST(Handover, HandsOverAnExitedRankBeforeItFailsForItsFiles) {
+  Handover handover;
+  EXPECT_FALSE(handover.advance({.syncing_files = true}).retire);
+  const auto first = handover.advance({.exited = {RankReport{}}, .files_failure = "only copy"});
+  EXPECT_TRUE(first.send && first.failure.empty());
+  const auto second = handover.advance({.files_failure = "only copy"});
+  EXPECT_TRUE(!second.retire && second.failure == "only copy");
+  EXPECT_TRUE(handover.advance({}).retire);
+}
+
 TEST(Handover, StartsAnewAfterItIsUndone) {
   Handover handover;
   EXPECT_FALSE(handover.undo());

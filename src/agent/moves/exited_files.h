@@ -1,0 +1,46 @@
+// The files of the ranks that have exited on this node. The node may lose power only once they are
+// synced, and if none is on a disk that only this node sees.
+#pragma once
+
+#include "agent/moves/move_context.h"
+#include "image/files/file_decision.h"
+#include "net/file_worker.h"
+
+namespace ferry::agent {
+
+class ExitedFiles {
+ public:
+  explicit ExitedFiles(MoveContext& move_context)
+      : move_context_(move_context), worker_(move_context.context.loop) {}
+
+  // Starts the sync unless it has been started. True once that has ended, well or not.
+  bool sync();
+
+  // After the sync: a file from each local file system, for the node that takes over a rank to look
+  // for. That node answers with the devices that it sees.
+  const image::FileList& samples() const { return synced_.local; }
+  void on_seen(const std::vector<std::uint64_t>& devices) {
+    seen_devices_.insert(devices.begin(), devices.end());
+  }
+
+  // After that: why the node must stay on, or an empty text.
+  std::string failure(const AcceptedLosses& accepted) const;
+
+  void reset();  // the next drain looks again
+
+ private:
+  struct Synced {
+    image::FileList local;
+    std::string failure;
+  };
+  enum class Step : std::uint8_t { idle, syncing, synced };
+
+  MoveContext& move_context_;
+  Step step_ = Step::idle;
+  std::uint32_t syncs_ = 0;  // only the latest counts
+  Synced synced_;
+  std::set<std::uint64_t> seen_devices_;
+  net::FileWorker worker_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,20 @@
+// What a process that has ended has written. No move will take that along. All these calls block.
+#pragma once
+
+#include "base/fd.h"
+#include "image/files/file_decision.h"
+
+namespace ferry::image {
+
+// Keeps the notes of a process readable after its keeper has gone. Empty if it has none. This one
+// does not block.
+Fd hold_notes(int keeper_pid);
+
+// Syncs its network file systems and its files on this host's own disks. Adds one of those files to
+// `local` for each file system that has any.
+Result<> sync_exited_files(const Fd& notes, const std::string& working_directory, FileList& local);
+
+// On another host: the devices of those files that it sees too.
+std::vector<std::uint64_t> devices_seen_here(const FileList& local);
+
+}  // namespace ferry::image

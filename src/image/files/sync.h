@@ -1,0 +1,40 @@
+// Writes out of the page cache what must survive a loss of power. All these calls block.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/result.h"
+
+namespace ferry::image {
+
+// Starts to write out a file that is being filled, and waits until only the last few blocks are
+// left. So the final sync is short, and a stream that fills the file shows the disk's progress.
+class WriteBehind {
+ public:
+  explicit WriteBehind(int descriptor) : descriptor_(descriptor) {}
+
+  // Both are false after an error, and set errno.
+  bool add(std::uint64_t bytes);
+  bool start() const;
+
+ private:
+  int descriptor_;
+  std::uint64_t unstarted_bytes_ = 0;
+};
+
+// The host reaches the file at `source`. An error calls it `name`.
+Result<> sync_file(const std::string& source, const std::string& name);
+
+// The names in these directories, as the process `pid` sees them. Some may be gone.
+Result<> sync_directories(int pid, const std::set<std::string>& paths);
+
+// These files and their names, by the host's paths. Some may be gone.
+Result<> sync_files(const std::set<std::string>& paths);
+
+// The network file systems that the host's paths are on. That reaches files which are closed, and
+// leaves each file's write errors for its writer to find. It gives up when the kernel stops making
+// progress, and leaves a thread behind in that call.
+Result<> sync_file_systems(const std::set<std::string>& paths);
+
+}  // namespace ferry::image

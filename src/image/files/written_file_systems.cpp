@@ -1,0 +1,38 @@
+#include "image/files/written_file_systems.h"
+
+#include <filesystem>
+
+#include "image/files/notes.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+
+Result<std::set<std::string>> written_file_systems(int pid, const FileList& list) {
+  std::map<std::uint64_t, std::string> by_device;
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named && file.networked && file.written)
+      by_device[file.device] = parent_of(file.path);
+  }
+  for (const auto& [directory, working, listing] : list.held_directories) {
+    if (working && directory.networked) by_device[directory.device] = directory.path;
+  }
+  std::set<std::string> paths;
+  for (const auto& [device, path] : by_device) paths.insert(seen_by(pid, path));
+  for (const std::string& path : FERRY_TRY(noted_file_systems(seen_by(pid, notes_directory))))
+    paths.insert(seen_by(pid, path));
+  return paths;
+}
+
+Result<std::set<std::string>> noted_file_systems(const std::string& notes) {
+  std::set<std::string> paths;
+  std::error_code error;
+  std::filesystem::directory_iterator note(notes, error);
+  for (; !error && note != decltype(note)(); note.increment(error)) {
+    if (note->path().native().ends_with(file_system_note_suffix))
+      paths.insert(FERRY_TRY(read_link(note->path())));
+  }
+  if (error) return fail("cannot list the file systems that it has written: {}", error.message());
+  return paths;
+}
+
+}  // namespace ferry::image
