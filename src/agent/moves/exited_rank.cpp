@@ -34,6 +34,8 @@ void ExitedRankSender::choose_receiver(const std::vector<protocol::NodeView>& no
                                        std::uint32_t attempt) {
   const Context& context = move_context_.context;
   const auto host = protocol::drain::choose_exited_rank_host(nodes, context.self, attempt);
+  std::uint32_t& views = move_context_.views_with_closed_hosts;
+  views = protocol::drain::are_all_hosts_closed(nodes) ? views + 1 : 0;
   if (!host) return finish(false);
   dial_ =
       net::open_stream(context.loop, context.spec.nodes.at(*host).address, context.credentials,

@@ -40,6 +40,7 @@ struct MoveContext {
   protocol::Cordon cordon = protocol::Cordon::open;
   std::uint64_t voter_ids_issued = 0;
   Instant probe_cooldown_until;
+  std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 
   Fences fences{context, ranks, tree};
   std::map<Rank, Outgoing*> leaving;

@@ -59,4 +59,15 @@ std::optional<NodeId> choose_exited_rank_host(std::span<const NodeView> nodes, N
   return hosts[(self + attempt) % hosts.size()];
 }
 
+bool are_all_hosts_closed(std::span<const NodeView> nodes) {
+  bool has_host = false;
+  for (const auto& [report, in_touch] : nodes) {
+    if (!report.moves.empty()) return false;
+    if (std::ranges::all_of(report.ranks, &RankReport::exited)) continue;
+    if (!in_touch || report.cordon == Cordon::open || report.drain_under_way) return false;
+    has_host = true;
+  }
+  return has_host;
+}
+
 }  // namespace ferry::protocol::drain

@@ -59,4 +59,8 @@ class Handover {
 std::optional<NodeId> choose_exited_rank_host(std::span<const NodeView> nodes, NodeId self,
                                               std::uint32_t attempt);
 
+// Whether there is no such node, and only a person can change that: all that run ranks are closed,
+// and none of them is moving its ranks away.
+bool are_all_hosts_closed(std::span<const NodeView> nodes);
+
 }  // namespace ferry::protocol::drain

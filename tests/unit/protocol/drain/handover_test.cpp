@@ -59,5 +59,18 @@ TEST(Handover, OffersAnExitedRankToOneBusyOpenNodeAfterAnother) {
   }
 }
 
+TEST(Handover, KnowsWhenOnlyAPersonCanOpenAHostForAnExitedRank) {
+  const NodeView closed{{.cordon = Cordon::draining, .ranks = {RankReport{}}}, true};
+  const NodeView spare{{}, true};
+  EXPECT_TRUE(are_all_hosts_closed(std::vector{closed, spare}));
+  EXPECT_FALSE(are_all_hosts_closed(std::vector{spare}));
+  std::vector others(3, closed);
+  others[0].report.cordon = Cordon::open;
+  others[1].report.drain_under_way = true;
+  others[2].in_touch = false;
+  for (const NodeView& other : others)
+    EXPECT_FALSE(are_all_hosts_closed(std::vector{closed, other}));
+}
+
 }  // namespace
 }  // namespace ferry::protocol::drain
