@@ -96,6 +96,8 @@ def test_a_hung_file_system_costs_a_move_at_most(ferry, namespaces, point, victi
 # What never waits for a disk. The links in /proc lead to files that can, but for a rank's own mounts.
 IN_MEMORY = re.compile(r"/(dev|sys)/|/memfd:|/proc/(?!\w+/(root|cwd|fd)/)"
                        r"|(/proc/\d+/root)?(/proc$|/var/local/ferry-written)")
+# Reading such a link, and closing the notes of an exited rank, whose tmpfs is no longer mounted.
+HARMLESS = re.compile(r' readlink\("/proc/| close\(\d+</>')
 # These wait for a rank that waits for a file system while it holds the lock on its address space.
 RANKS_MEMORY = r"(?:process_vm_|/proc/\d+/(?:mem|maps|smaps|pagemap|cmdline|environ))"
 
@@ -104,7 +106,7 @@ def files_touched(trace, threads):
     """The calls of those threads that name a file which may be on a disk."""
     for line in re.findall(rf"^(?:{'|'.join(threads)})<.*", trace, re.M):
         paths = re.findall(r'(?:"|\d<)(/[^>"]*)', line) + re.findall(r'AT_FDCWD<([^>]*)>, "[^/"]', line)
-        if " readlink(\"/proc/" not in line and not all(map(IN_MEMORY.match, paths)):
+        if not HARMLESS.search(line) and not all(map(IN_MEMORY.match, paths)):
             yield line
 
 
