@@ -4,8 +4,8 @@
 
 **Cause.** Both were noted only after the system call, and a freeze takes effect just as one returns.
 
-**Fix.** The library chooses the temporary name itself, and notes it before `mkdir`. An original that is absent counts as removed,
-whether or not its note has been renamed yet.
+**Fix.** The library chooses the temporary name itself, and notes it before `mkdir`. An original
+is marked as removed before the call, and the mark counts only while the file is absent.
 
 **Cost.** None.
 

@@ -65,7 +65,7 @@ Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& f
     std::optional<Original> original = read_original(note);
     if (!original) continue;
     const std::string source = seen_by(pid, original->path);
-    const bool removed = is_absent(source);  // the freeze may come before its note is renamed
+    const bool removed = note.native().ends_with(removed_note_suffix) && is_absent(source);
     if (!removed && !written.contains(original->path)) continue;
     if (struct stat directory{}; stat(parent_of(source).c_str(), &directory) == 0)
       std::tie(original->directory_device, original->directory_inode) = inode_of(directory);

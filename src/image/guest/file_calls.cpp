@@ -99,7 +99,7 @@ int removing(int directory, const char* name, Remove remove) {
   const FreshPath fresh(directory, name);
   const NotedRemoval removal(directory, name);
   const int result = remove();
-  if (result == 0) removal.succeeded();
+  result == 0 ? removal.succeeded() : removal.failed();
   return result;
 }
 

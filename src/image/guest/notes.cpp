@@ -42,6 +42,10 @@ ShortPath note_for(const Path& path, std::string_view suffix) {
   return note_for(path).append("{}", suffix);
 }
 
+bool rename_note(const Path& path, std::string_view from, std::string_view to) {
+  return syscall(SYS_rename, note_for(path, from).c_str(), note_for(path, to).c_str()) == 0;
+}
+
 // Whether any write from `time` on must change the file's time.
 bool is_older_than(const struct stat& status, Duration time) {
   // Not a timeout: some file systems keep only seconds.
@@ -160,8 +164,6 @@ void forget(Storage storage, const Path& path) {
   if (storage == Storage::network) return forget_new_network_file(path);
   // If the call has failed, the note must stay, because it may stand for a whole tree.
   if (storage == Storage::none || exists(path)) return;
-  syscall(SYS_rename, note_for(path, original_note_suffix).c_str(),
-          note_for(path, removed_note_suffix).c_str());
   syscall(SYS_unlink, note_for(path, expected_note_suffix).c_str());
   const ShortPath note = note_for(path);
   const bool was_conditional =
@@ -336,7 +338,15 @@ NotedRemoval::NotedRemoval(int directory, const char* name) {
   const KeptErrno kept;
   if (is_new_file_in_crowded_directory(directory, name)) return;
   storage_ = find_path(directory, name, path_);
-  if (storage_ == Storage::local) note_original(path_, false);
+  if (storage_ != Storage::local) return;
+  note_original(path_, false);
+  // A freeze may come as the call returns. The mark counts only while the file is absent.
+  has_marked_original_ = rename_note(path_, original_note_suffix, removed_note_suffix);
+}
+
+void NotedRemoval::failed() const {
+  const KeptErrno kept;
+  if (has_marked_original_) rename_note(path_, removed_note_suffix, original_note_suffix);
 }
 
 void NotedRemoval::succeeded() const {

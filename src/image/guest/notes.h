@@ -57,10 +57,12 @@ class NotedRemoval {
  public:
   NotedRemoval(int directory, const char* name);
   void succeeded() const;
+  void failed() const;
 
  private:
   Path path_;
   Storage storage_ = Storage::none;
+  bool has_marked_original_ = false;
 };
 
 }  // namespace ferry::image
