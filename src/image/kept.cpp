@@ -22,6 +22,7 @@
 #include "base/scratch_variable.h"
 #include "base/spawn.h"
 #include "base/timeouts/image.h"
+#include "image/files/leftovers.h"
 #include "image/namespace_advice.h"
 
 namespace ferry::image {
@@ -39,13 +40,10 @@ void reap(int pid) {
 }
 
 // The keeper removes the directory itself, unless it was killed.
-void clean_up(int keeper_pid, const std::filesystem::path& scratch_directory) {
+void clean_up(int keeper_pid, const std::string& scratch_directory, bool keep) {
   if (keeper_pid != 0) reap(keeper_pid);
-  if (scratch_directory.empty()) return;
-  std::error_code ignored;
-  if (std::filesystem::remove_all(scratch_directory, ignored) > 0) {
-    rmdir(scratch_directory.parent_path().c_str());
-  }
+  if (access(scratch_directory.c_str(), F_OK) == 0)
+    clear_scratch_directory(scratch_directory, keep);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,
@@ -108,13 +106,14 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
 Kept::~Kept() {
   socket_.reset();
   const Result<> begun = catching([this] {
-    std::packaged_task<void(int, std::string)> cleanup(clean_up);
+    std::packaged_task<void(int, std::string, bool)> cleanup(clean_up);
     const std::future<void> cleaned_up = cleanup.get_future();
-    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_).detach();
+    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_, keeps_temporary_files_)
+        .detach();
     cleaned_up.wait_for(timeouts::dropped_process_exit);
     return Result<>();
   });
-  if (!begun) clean_up(keeper_pid_, scratch_directory_);
+  if (!begun) clean_up(keeper_pid_, scratch_directory_, keeps_temporary_files_);
 }
 
 Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
@@ -186,7 +185,7 @@ void Kept::ask(const keeper::Request& request) const {
 
 void Kept::keep_temporary_files() {
   ask(keeper::KeepTemporaryFiles{});
-  scratch_directory_.clear();
+  keeps_temporary_files_ = true;
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {

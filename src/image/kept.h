@@ -52,6 +52,7 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   std::string scratch_directory_;  // to remove if the keeper is killed
+  bool keeps_temporary_files_ = false;
 };
 
 // The error number of a start that failed only because namespaces are not available. No system call

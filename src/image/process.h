@@ -54,7 +54,7 @@ class Process {
   std::optional<int> wait_status();
   bool is_ending() const;  // or has ended. The kernel shows that before wait_status() does
   void send_signal(int number);
-  void keep_temporary_files();              // once it has ended here; see keeper/leftovers.h
+  void keep_temporary_files();              // once it has ended here; see files/leftovers.h
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees

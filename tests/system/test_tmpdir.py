@@ -1,9 +1,12 @@
 """A TMPDIR that the job has set is a directory like any other. Without one, each rank gets its own."""
 
+import signal
+
 import pytest
 
-from harness import SOURCE, program
+from harness import SOURCE, program, wait_until
 from harness.other_mpis import PACKAGES, OtherMpi
+from harness.processes import keepers_in, send_signal
 
 ENDS = program("launch/ends")
 NO_TMPDIR = "-x", "TMPDIR="
@@ -78,3 +81,10 @@ def test_a_rank_that_has_moved_leaves_its_temporary_files_only_where_it_ends(fer
     job.wait().ok()
     ferry.wait_all_gone()
     assert [path.name for path in ferry.temporary.iterdir()] == ["out"]
+
+
+def test_what_a_rank_leaves_is_kept_although_its_keeper_was_killed(ferry, cluster):
+    job = cluster(1).start("-n", 1, "sh", "-c", f"echo >$TMPDIR/out; exec {ENDS} never").wait_running()
+    send_signal(keepers_in(ferry.temporary), signal.SIGKILL)
+    assert job.wait().status != 0
+    wait_until(lambda: [path.name for path in ferry.temporary.iterdir()] == ["out"], "the file to be kept")

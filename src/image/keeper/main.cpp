@@ -22,8 +22,8 @@
 #include "base/directories.h"
 #include "base/overloaded.h"
 #include "base/packet.h"
+#include "image/files/leftovers.h"
 #include "image/keeper/child.h"
-#include "image/keeper/leftovers.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
@@ -84,13 +84,7 @@ class Keeper {
     for (const auto& [path, is_directory] : std::views::reverse(remove_at_exit_))
       unlinkat(AT_FDCWD, path.c_str(), is_directory ? AT_REMOVEDIR : 0);
     if (!scratch_lock_) return;
-    const std::filesystem::path directory = orders_.scratch_directory;
-    if (std::error_code ignored; keeps_temporary_files_) {
-      keep_leftovers(directory, directory.parent_path().parent_path());
-    } else {
-      std::filesystem::remove_all(directory, ignored);
-    }
-    rmdir(directory.parent_path().c_str());
+    clear_scratch_directory(orders_.scratch_directory, keeps_temporary_files_);
   }
 
  private:

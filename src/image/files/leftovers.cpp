@@ -1,4 +1,4 @@
-#include "image/keeper/leftovers.h"
+#include "image/files/leftovers.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 
 #include "base/scratch_variable.h"
 
-namespace ferry::image::keeper {
+namespace ferry::image {
 namespace {
 
 namespace fs = std::filesystem;
@@ -17,8 +17,6 @@ namespace fs = std::filesystem;
 void move_to_free_name(const fs::path& from, const fs::path& to) {
   renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE);
 }
-
-}  // namespace
 
 void keep_leftovers(const fs::path& scratch, const fs::path& temporary) {
   std::error_code error;
@@ -32,4 +30,16 @@ void keep_leftovers(const fs::path& scratch, const fs::path& temporary) {
   if (rmdir(scratch.c_str()) != 0) fs::rename(scratch, rest, error);
 }
 
-}  // namespace ferry::image::keeper
+}  // namespace
+
+void clear_scratch_directory(const fs::path& scratch, bool keep) {
+  std::error_code ignored;
+  if (keep) {
+    keep_leftovers(scratch, scratch.parent_path().parent_path());
+  } else {
+    fs::remove_all(scratch, ignored);
+  }
+  rmdir(scratch.parent_path().c_str());
+}
+
+}  // namespace ferry::image
