@@ -1,6 +1,7 @@
 #include "image/kept.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -177,6 +178,13 @@ std::optional<int> Kept::wait_status() const {
       [&] { return recv(socket(), &status, sizeof status, MSG_PEEK | MSG_DONTWAIT); });
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   return size == sizeof status ? status : SIGKILL;  // the death of the keeper kills the process
+}
+
+Result<> Kept::await_end() const {
+  pollfd notice{socket(), POLLIN};
+  const auto wait_ms = static_cast<int>(timeouts::keeper_notice / 1ms);
+  if (retry_system_call([&] { return poll(&notice, 1, wait_ms); }) == 1) return {};
+  return fail("ferry-keeper has not noticed the end of the first process");
 }
 
 void Kept::ask(const keeper::Request& request) const {

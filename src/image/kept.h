@@ -29,11 +29,13 @@ class Kept {
                                              std::optional<keeper::ExecSettings> settings = {});
   ~Kept();
 
-  int pid() const { return pid_; }
+  // Of the first process. Once that has ended, of the keeper, which sees the same files.
+  int pid() const { return wait_status() ? keeper_pid_ : pid_; }
   int keeper_pid() const { return keeper_pid_; }
   int pidfd() const { return pidfd_.get(); }  // only in namespaces
   int socket() const { return socket_.get(); }
   std::optional<int> wait_status() const;
+  Result<> await_end() const;  // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
   void keep_temporary_files();
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/kernel_time.h"
@@ -44,6 +45,22 @@ bool is_thread_ending(int thread) {
   if (!fields) return kill(thread, 0) != 0 && errno == ESRCH;
   return (fields->at(flags_field) & exiting_or_signaled) != 0 ||
          (fields->at(pending_signals_field) & 1U << (SIGKILL - 1)) != 0;
+}
+
+std::vector<int> descendants_of(int pid) {
+  std::vector<int> pids = with_descendants(pid);
+  pids.erase(pids.begin());
+  return pids;
+}
+
+// `own_pid` is the id that the process itself sees. Zero if there is none.
+int find_host_pid(int keeper_pid, int own_pid) {
+  for (const int pid : descendants_of(keeper_pid)) {
+    const std::string status = read_proc(pid, "status").value_or("");
+    const auto ids = words_of(value_after(status, "NSpid"));
+    if (!ids.empty() && std::cmp_equal(leading_number(ids.back()), own_pid)) return pid;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -99,9 +116,28 @@ std::optional<int> Process::wait_status() {
 }
 
 bool Process::is_ending() const {
-  const int first = state_->kept->pid();
-  return std::ranges::all_of(list_proc(first, "task").value_or(std::vector{first}),
-                             is_thread_ending);
+  // One that ends during the listing hides its children, which are listed the second time.
+  const auto all_are_ending = [this] {
+    return std::ranges::all_of(descendants_of(keeper_pid()), [](int pid) {
+      return std::ranges::all_of(list_proc(pid, "task").value_or(std::vector{pid}),
+                                 is_thread_ending);
+    });
+  };
+  if (!all_are_ending()) return false;
+  return all_are_ending();
+}
+
+bool Process::has_processes() const {
+  return !children_of(keeper_pid()).empty();
+}
+
+std::vector<std::string> Process::process_names() const {
+  std::vector<std::string> names;
+  for (const int pid : descendants_of(keeper_pid())) {
+    if (const auto name = read_proc(pid, "comm"))
+      names.push_back(name->substr(0, name->find('\n')));
+  }
+  return names;
 }
 
 void Process::send_signal(int number) {
@@ -130,11 +166,18 @@ std::set<std::string> Process::written_paths() const {
 }
 
 void Process::set_main_pid(int own_pid) {
-  if (!state_->identity) return;
   state_->main_pid = own_pid;
-  if (own_pid == state_->identity->pid) return;
-  if (const auto members = state_->list_tree())
-    state_->main_host_pid = live_members(*members).front().host_pid;
+  state_->main_host_pid = find_host_pid(keeper_pid(), own_pid);
+}
+
+void Process::forget_main_pid() {
+  state_->main_pid = state_->main_host_pid = 0;
+}
+
+Result<Fd> Process::main_exit_notice() const {
+  const int pid = state_->main_host_pid;
+  Result<Fd> pidfd = pid != 0 ? open_pidfd(pid) : Fd();
+  return pidfd || pidfd.error().error_number != ESRCH ? std::move(pidfd) : Fd();
 }
 
 Result<> Process::check_start() const {

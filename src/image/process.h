@@ -50,15 +50,19 @@ class Process {
 
   int pid() const;          // of the main process, as the host's shell sees it
   int keeper_pid() const;   // the ancestor of all its processes
-  int exit_notice() const;  // a descriptor that turns readable when the process has ended
-  std::optional<int> wait_status();
-  bool is_ending() const;  // or has ended. The kernel shows that before wait_status() does
+  int exit_notice() const;  // a descriptor that turns readable when the first process has ended
+  std::optional<int> wait_status();  // of the first process; the others may run on
+  bool has_processes() const;
+  std::vector<std::string> process_names() const;
+  bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);
   void keep_temporary_files();              // once it has ended here; see files/leftovers.h
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees
-  Result<> check_start() const;    // an error says why it can never move
+  void forget_main_pid();
+  Result<Fd> main_exit_notice() const;  // empty if it has ended already
+  Result<> check_start() const;         // an error says why it can never move
 
   // These three may be called while another thread moves the process.
 

@@ -53,7 +53,8 @@ const TreeNode* find_node(const TreeMembers& members, std::int32_t pid) {
 
 void mark_main(TreeMembers& members, std::int32_t main_pid) {
   const TreeNode* node = find_node(members, main_pid);
-  if (node == nullptr || node->wait_status) node = &members.front().node;
+  if (node == nullptr || node->wait_status)
+    node = &members.at(members.front().node.is_reaped() ? 1 : 0).node;
   std::int32_t ancestor = node->parent;
   for (TreeMember& member : std::views::reverse(members)) {
     member.is_main = &member.node == node;
@@ -111,7 +112,8 @@ Error TreeMember::explain(Error error) const {
   return is_wrapper ? error : Error{error.message, ECHILD, true};
 }
 
-Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid) {
+Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid,
+                              bool first_has_succeeded) {
   TreeMembers members;
   std::map<int, std::int32_t> own_pids{{keeper_pid, TreeNode::keeper}};
   for (const int pid : with_descendants(keeper_pid)) {
@@ -120,6 +122,9 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
     own_pids[pid] = node->pid;
     members.insert(node->pid == first_pid ? members.begin() : members.end(), {pid, *node});
   }
+  if (first_has_succeeded && !members.empty())
+    members.insert(members.begin(),
+                   {.node = {.pid = first_pid, .group = first_pid, .wait_status = 0}});
   if (members.empty() || members.front().node.pid != first_pid)
     return fail("the process has ended");
   mark_main(members, main_pid);
@@ -153,8 +158,9 @@ Result<> check_shape(const TreeMembers& members) {
 }
 
 Result<> check_separate(const TreeMembers& members) {
-  const std::size_t depth = pid_namespace_depth(members.front().host_pid);
+  const std::size_t depth = pid_namespace_depth(live_members(members).front().host_pid);
   for (const TreeMember& member : members) {
+    if (member.node.is_reaped()) continue;
     FERRY_TRY(member.explain(check_birth(member, depth)));
     for (const TreeMember& other : std::span(members.data(), &member)) {
       if (member.node.wait_status || other.node.wait_status) continue;

@@ -1,7 +1,10 @@
 // A rank is all the processes in its keeper's pid namespace. They move together or not at all.
 //
-// The first process is the one that the keeper started, and its end is the rank's. The main process
-// is the one that uses MPI. Without a wrapper they are the same.
+// The first process is the one that the keeper started, and its exit status is the rank's. The main
+// process is the one that uses MPI. Without a wrapper they are the same.
+//
+// A first process that has ended with status 0 stays in the tree while others run, like a zombie,
+// because a destination needs it to start them and to found their process group.
 #pragma once
 
 #include <functional>
@@ -28,6 +31,8 @@ struct TreeNode {
   std::optional<std::int32_t> wait_status;  // of a zombie
   std::string name;
   MmapBase mmap_base;  // once read_mmap_bases() has filled it in
+
+  bool is_reaped() const { return wait_status && parent == keeper; }  // only the first can be
 };
 
 // The first process comes first, and each parent before its children.
@@ -53,8 +58,9 @@ struct TreeMember {
 using TreeMembers = std::vector<TreeMember>;
 
 // `first_pid` and `main_pid` are the rank's ids. If there is no such main process, the first one
-// stands in. The list is exact only if no process runs.
-Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid);
+// that lives stands in. The list is exact only if no process runs.
+Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid,
+                              bool first_has_succeeded);
 
 // Whether the list has all that is in the keeper's pid namespace.
 Result<bool> is_complete(int keeper_pid, const TreeMembers& members);

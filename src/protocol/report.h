@@ -13,9 +13,14 @@ namespace ferry::protocol {
 
 enum class RankStage : std::uint8_t {
   started,      // has not reached MPI_Init
-  initialized,  // can be moved
-  finalized,    // has been through MPI_Finalize, and can still be moved
+  initialized,  // has been through MPI_Init
+  finalized,    // has been through MPI_Finalize
+  mpi_ended,    // its MPI process has then ended, and others of its processes may run on
 };
+
+constexpr bool has_mpi_process(RankStage stage) {
+  return stage == RankStage::initialized || stage == RankStage::finalized;
+}
 
 struct RankReport {
   Rank rank = 0;

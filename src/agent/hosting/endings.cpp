@@ -1,6 +1,11 @@
 #include "agent/hosting/endings.h"
 
+#include <fmt/format.h>
 #include <sys/wait.h>
+
+#include <set>
+
+#include "base/timeouts/job.h"
 
 namespace ferry::agent {
 
@@ -44,6 +49,21 @@ JobExit job_exit_for_failed_start(std::string_view who, const Error& error) {
                                   ? exit_not_executable
                                   : protocol::exit_stopped_by_ferry;
   return {status, fmt::format("{} did not start: {}", who, error.message)};
+}
+
+JobExit job_exit_for_second_start(std::string_view who) {
+  return {protocol::exit_stopped_by_ferry,
+          fmt::format("{} has started MPI a second time; run each MPI program as a job of its own",
+                      who)};
+}
+
+std::string warning_of_killed(std::string_view who, const std::vector<std::string>& names) {
+  if (names.empty()) return "";
+  return fmt::format(
+      "ferry: {}: killed {}, still running {:g} s after the rank had ended; to let a command "
+      "finish, wait for it or leave its standard error open\n",
+      who, fmt::join(std::set(names.begin(), names.end()), ", "),
+      to_seconds(timeouts::last_processes));
 }
 
 }  // namespace ferry::agent

@@ -13,5 +13,9 @@ std::optional<protocol::JobExit> job_exit_for_exit(std::string_view who, protoco
 protocol::JobExit job_exit_for_abort(std::string_view who, const protocol::Abort& abort);
 protocol::JobExit job_exit_for_stray(std::string_view who, std::string_view program);
 protocol::JobExit job_exit_for_failed_start(std::string_view who, const Error& error);
+protocol::JobExit job_exit_for_second_start(std::string_view who);
+
+// A line for the rank's standard error. Empty if there are no `names`.
+std::string warning_of_killed(std::string_view who, const std::vector<std::string>& names);
 
 }  // namespace ferry::agent

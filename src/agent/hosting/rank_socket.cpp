@@ -1,13 +1,16 @@
 #include "agent/hosting/rank_socket.h"
 
+#include <sys/socket.h>
+
 #include "base/codec.h"
 #include "base/timeouts/job.h"
 
 namespace ferry::agent {
 
-RankSocket::RankSocket(net::Loop& loop, Fd socket,
+RankSocket::RankSocket(net::Loop& loop, Fd socket, Fd other_end,
                        std::function<void(protocol::FromRank)> on_message)
     : socket_(std::move(socket)),
+      other_end_(std::move(other_end)),
       watch_(loop, socket_.get()),
       retry_(loop),
       on_message_(std::move(on_message)) {
@@ -25,14 +28,17 @@ void RankSocket::await_message() {
 }
 
 std::optional<protocol::FromRank> RankSocket::take_message() {
-  auto packet = receive_packet(socket_.get());
-  // If a rank ends with unread packets, this error comes once, before the packets that the rank had
-  // sent.
-  if (!packet && packet.error().error_number == ECONNRESET) packet = receive_packet(socket_.get());
+  const auto packet = receive_packet(socket_.get());
   closed_ = !packet;
   if (!packet || !*packet) return std::nullopt;
   return decode<protocol::FromRank>((*packet)->bytes)
       .value_or(protocol::Abort{1, "it wrote to the descriptor that belongs to ferry"});
+}
+
+void RankSocket::take_back_unread() {
+  queue_.clear();
+  char first = 0;
+  while (recv(other_end_.get(), &first, 1, MSG_DONTWAIT) > 0) continue;
 }
 
 void RankSocket::send(const protocol::ToRank& message, std::vector<Fd> descriptors) {

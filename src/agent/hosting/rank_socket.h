@@ -12,7 +12,8 @@ namespace ferry::agent {
 class RankSocket {
  public:
   // `on_message` may destroy this.
-  RankSocket(net::Loop& loop, Fd socket, std::function<void(protocol::FromRank)> on_message);
+  RankSocket(net::Loop& loop, Fd socket, Fd other_end,
+             std::function<void(protocol::FromRank)> on_message);
 
   void send(const protocol::ToRank& message, std::vector<Fd> descriptors);
   std::size_t backlog() const { return queue_.size(); }  // messages that the socket had no room for
@@ -20,11 +21,16 @@ class RankSocket {
   // Reads a message without waiting, such as one that a rank sent just before it ended.
   std::optional<protocol::FromRank> take_message();
 
+  // Closes the links in them. Otherwise their callers would wait as long as a wrapper has the
+  // socket.
+  void take_back_unread();
+
  private:
   void await_message();
   void write_queue();
 
   Fd socket_;
+  Fd other_end_;  // a copy of the rank's
   net::Watch watch_;
   net::Timer retry_;
   std::function<void(protocol::FromRank)> on_message_;

@@ -1,22 +1,21 @@
+// rank_end.cpp has the end of a rank.
 #include "agent/hosting/ranks.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "agent/hosting/endings.h"
-#include "agent/hosting/rank_socket.h"
+#include "agent/hosting/hosted.h"
 #include "agent/hosting/rank_variables.h"
 #include "agent/hosting/scratch_directories.h"
 #include "base/agent_socket.h"
 #include "base/hostlist.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
-#include "image/files/exited_files.h"
 
 namespace ferry::agent {
 namespace {
@@ -59,18 +58,6 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
 }
 
 }  // namespace
-
-// A rank that has not started or has ended has only its report.
-struct Ranks::Hosted {
-  explicit Hosted(const protocol::RankReport& first_report) : report(first_report) {}
-
-  protocol::RankReport report;
-  std::shared_ptr<void> cpus;
-  std::shared_ptr<image::Process> process;
-  std::optional<RankSocket> socket;
-  std::optional<net::Watch> exit_watch;
-  std::optional<std::vector<int>> held_signals;
-};
 
 Ranks::Ranks(Context& context, Output& output, Handlers handlers)
     : context_(context),
@@ -115,7 +102,6 @@ Result<> Ranks::start(Rank rank) {
       FERRY_TRY(image::Process::start(launch_for(context_.spec, rank), std::move(host_resources)));
   log_info("rank {}: started as pid {}", rank, process->pid());
   adopt({.rank = rank}, std::move(process), std::move(host_ends));
-  preload_check_.on_rank_started();
   return {};
 }
 
@@ -123,7 +109,10 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
                                                                              ClaimFor purpose) {
   auto [agent_end, rank_end] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   CpuClaim claim = claim_cpus(context_.spec, topology_, rank, purpose);
-  HostEnds host_ends{.socket = std::move(agent_end), .cpus = std::move(claim.token)};
+  HostEnds host_ends{.socket = std::move(agent_end),
+                     .socket_of_rank = Fd(fcntl(rank_end.get(), F_DUPFD_CLOEXEC, 0)),
+                     .cpus = std::move(claim.token)};
+  if (!host_ends.socket_of_rank) return fail_errno("cannot duplicate a socket");
   image::HostResources host_resources{
       .cpus = claim.cpus, .scratch_directory = name_scratch_directory(context_.spec.id, rank)};
   if (!claim.warning.empty())
@@ -143,16 +132,20 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
 void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> process,
                   HostEnds host_ends) {
   const Rank rank = report.rank;
+  if (!has_mpi_process(report.stage)) process->forget_main_pid();
   report.pid = process->pid();
   Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>(report));
   hosted.cpus = std::move(host_ends.cpus);
   hosted.process = std::move(process);
   hosted.socket.emplace(context_.loop, std::move(host_ends.socket),
+                        std::move(host_ends.socket_of_rank),
                         [this, rank](const protocol::FromRank& message) { hear(rank, message); });
   hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
-  hosted.exit_watch->when_readable([this, rank] { reap(rank); });
+  hosted.exit_watch->when_readable([this, rank] { on_first_exit(rank); });
+  if (has_mpi_process(report.stage)) watch_mpi_process(rank);
+  if (report.stage == protocol::RankStage::started) preload_check_.on_rank_started();
   output_.attach(rank, std::move(host_ends.pipes));
-  if (ending_) hosted.process->send_signal(SIGKILL);
+  if (ending_) kill(hosted);
   handlers_.on_change(rank);
 }
 
@@ -165,7 +158,10 @@ void Ranks::inherit(const protocol::RankReport& exited) {
 void Ranks::hear(Rank rank, const protocol::FromRank& message) {
   const auto* initialized = std::get_if<protocol::Initialized>(&message);
   if (Hosted* hosted = alive(rank); hosted != nullptr && initialized != nullptr) {
+    if (hosted->report.stage != protocol::RankStage::started && context_.spec.rank_count() > 1)
+      return end_job(job_exit_for_second_start(describe(rank)));
     hosted->process->set_main_pid(initialized->pid);
+    watch_mpi_process(rank);
     hosted->report.pid = hosted->process->pid();
     if (const Result<> movable = hosted->process->check_start(); !movable)
       hosted->report.obstacle = movable.error().message;
@@ -174,6 +170,7 @@ void Ranks::hear(Rank rank, const protocol::FromRank& message) {
     using Stage = protocol::RankStage;
     hosted_.at(rank)->report.stage = initialized ? Stage::initialized : Stage::finalized;
     handlers_.on_change(rank);
+    if (!initialized) note_end_of_mpi(rank);
   } else if (const auto* abort = std::get_if<protocol::Abort>(&message)) {
     end_job(job_exit_for_abort(describe(rank), *abort));
   } else if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) {
@@ -184,32 +181,13 @@ void Ranks::hear(Rank rank, const protocol::FromRank& message) {
   }
 }
 
-void Ranks::reap(Rank rank) {
-  // The rank's last messages decide what its exit means. A handler of those messages may forget the
-  // rank.
+// A handler of a message may forget the rank.
+void Ranks::hear_all(Rank rank) {
   while (Hosted* sender = alive(rank)) {
     const auto message = sender->socket->take_message();
     if (!message) break;
     hear(rank, *message);
   }
-  Hosted* hosted = alive(rank);
-  if (hosted == nullptr) return;
-  const std::optional<int> wait_status = hosted->process->wait_status();
-  if (!wait_status) return hosted->exit_watch->when_readable([this, rank] { reap(rank); });
-
-  const bool killed = WIFSIGNALED(*wait_status);
-  log_info("rank {}: ended with {} {}", rank, killed ? "signal" : "status",
-           killed ? WTERMSIG(*wait_status) : WEXITSTATUS(*wait_status));
-  protocol::RankReport report = hosted->report;
-  const auto job_exit = job_exit_for_exit(describe(rank), report.stage, *wait_status);
-  report.exited = !job_exit && !ending_;
-  hosted->process->keep_temporary_files();
-  if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
-    notes_of_exited_[rank] = std::make_shared<Fd>(std::move(notes));
-  if (job_exit) end_job(*job_exit);
-  hosted_[rank] = std::make_unique<Hosted>(report);
-  output_.finish(rank);
-  handlers_.on_change(rank);
 }
 
 PreloadCheck::Pids Ranks::unheard() const {
@@ -232,8 +210,16 @@ void Ranks::end_all() {
   next_signal_.after(timeouts::rank_sigterm, [this] {
     signal_now(SIGTERM);
     signal_now(SIGCONT);
-    next_signal_.after(timeouts::rank_sigkill, [this] { signal_now(SIGKILL); });
+    next_signal_.after(timeouts::rank_sigkill, [this] {
+      for (const auto& [rank, hosted] : hosted_) kill(*hosted);
+    });
   });
+}
+
+// The end of the first process then ends the rank, and so all its other processes.
+void Ranks::kill(Hosted& hosted) {
+  hosted.killed = true;
+  if (hosted.process) hosted.process->send_signal(SIGKILL);
 }
 
 void Ranks::signal_now(int number) {
@@ -276,7 +262,9 @@ void Ranks::forget(Rank rank) {
 }
 
 void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors) {
-  if (Hosted* hosted = alive(rank)) hosted->socket->send(message, std::move(descriptors));
+  Hosted* hosted = alive(rank);
+  if (hosted != nullptr && hosted->report.stage != protocol::RankStage::mpi_ended)
+    hosted->socket->send(message, std::move(descriptors));
 }
 
 std::size_t Ranks::backlog(Rank rank) const {

@@ -18,6 +18,7 @@ namespace ferry::agent {
 // The agent's ends of the descriptors in a rank's image::HostResources.
 struct HostEnds {
   Fd socket;
+  Fd socket_of_rank;  // a copy of the other end
   StandardPipes pipes;
   std::shared_ptr<void> cpus;  // the rank's CPUs are claimed while this lives
 };
@@ -43,6 +44,7 @@ class Ranks {
   // Messages arrive in order. They are queued while the rank's socket is full.
   void tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors = {});
   std::size_t backlog(Rank rank) const;
+  void hear_all(Rank rank);  // handles at once whatever the rank has sent
 
   void set_obstacle(Rank rank, std::string obstacle);  // for its report
 
@@ -82,7 +84,12 @@ class Ranks {
   void start_some();
   Result<> start(Rank rank);
   void hear(Rank rank, const protocol::FromRank& message);
-  void reap(Rank rank);
+  void watch_mpi_process(Rank rank);
+  void note_end_of_mpi(Rank rank);
+  void on_first_exit(Rank rank);
+  bool must_wait(Rank rank, Hosted& hosted) const;
+  void end_if_over(Rank rank);
+  static void kill(Hosted& hosted);
   PreloadCheck::Pids unheard() const;
   void signal_now(int number);
   void end_job(protocol::JobExit job_exit);

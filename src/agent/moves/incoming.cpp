@@ -212,11 +212,12 @@ void Incoming::adopt() {
   const auto missed_signals = move_context_.tree.catch_up(agent_state.signals_seen);
   move_context_.ranks.adopt(report, std::move(worker_state_->process), std::move(host_ends_));
   move_context_.fences.adopt(rank(), agent_state.fences);
-  move_context_.resume(rank());
+  const bool has_mpi = has_mpi_process(report.stage);
+  if (has_mpi) move_context_.resume(rank());
   control_messages_ += move_context_.link_broker.arrived(rank(), agent_state.peers);
   move_context_.signal(rank(), missed_signals);
   control_messages_ += move_context_.messages_to_root();  // the report of its arrival
-  timer_.after(timeouts::rank_resume, [this] { confirm(); });
+  timer_.after(has_mpi ? timeouts::rank_resume : 0s, [this] { confirm(); });
 }
 
 void Incoming::on_resumed(const protocol::Resumed& resumed) {

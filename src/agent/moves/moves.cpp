@@ -163,13 +163,11 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 
 void Moves::on_rank_change(Rank rank) {
   move_context_.on_change();
+  if (move_context_.leaving.contains(rank)) move_context_.leaving.at(rank)->on_rank_change();
   if (move_context_.hosts(rank)) return;
   if (move_context_.running_ranks() == 0)
     move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), [] {});
   move_context_.unanswered_resumes.erase(rank);
-  if (move_context_.leaving.contains(rank)) {
-    move_context_.leaving.at(rank)->abort_for_exit();
-  }
 }
 
 void Moves::describe(protocol::NodeReport& report) const {

@@ -69,6 +69,19 @@ void Outgoing::abort_for_exit() {
   abort("the rank exited", RetryPolicy::rank_exited);
 }
 
+bool Outgoing::rank_has_mpi() const {
+  const auto report = move_context_.ranks.find(rank());
+  return report && has_mpi_process(report->stage);
+}
+
+// The main process, and whether a flush is needed, were settled when the move began.
+void Outgoing::on_rank_change() {
+  if (!move_context_.hosts(rank())) return abort_for_exit();
+  if (rank_has_mpi() == began_with_mpi_) return;
+  refuse({.message = began_with_mpi_ ? "its MPI program has ended" : "its MPI program has started",
+          .transient = true});
+}
+
 // Any step fails when the process ends, often before its keeper has reported that.
 bool Outgoing::has_rank_exited() const {
   const auto process = move_context_.ranks.process(rank());
@@ -144,7 +157,9 @@ void Outgoing::check_files(const net::Task& on_cleared) {
 void Outgoing::refuse(const Error& obstacle) {
   if (has_rank_exited()) return abort_for_exit();
   found_child_ = obstacle.error_number == ECHILD;
-  abort(obstacle.message, obstacle.transient ? RetryPolicy::wait : RetryPolicy::remove_obstacle);
+  // The commands before and after an MPI program come and go.
+  const bool may_pass = obstacle.transient || !began_with_mpi_;
+  abort(obstacle.message, may_pass ? RetryPolicy::wait : RetryPolicy::remove_obstacle);
 }
 
 void Outgoing::act(Source::ResumeAtSource) {

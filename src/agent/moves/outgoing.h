@@ -34,6 +34,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void end_replay(const move::ReplayLimits& limits);
   void abort(std::string reason, move::RetryPolicy retry_policy);
   void abort_for_exit();
+  void on_rank_change();
 
   // Tells the group how far this move is, and takes the next step if the group allows it now. Must
   // follow every MoveContext::on_change.
@@ -118,6 +119,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void watch_copy();
   bool abort_on_blackhole(MtuDetector::CopySample sample);
   bool has_rank_exited() const;
+  bool rank_has_mpi() const;
   void fail_copy(const Error& error);
   void await_explanation(const Error& error);
   void thaw_beside_hang(const Error& hang);
@@ -159,6 +161,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   MtuDetector::Copy mtu_state_;
   // Set only if the copy failed here, while its streams were whole.
   std::optional<std::pair<std::string, move::RetryPolicy>> own_copy_failure_;
+  const bool began_with_mpi_ = rank_has_mpi();
   bool flush_sent_ = false;
   bool resumed_here_ = false;
   bool output_packed_ = false;

@@ -40,6 +40,9 @@ void Outgoing::act(Source::Flush) {
   move_context_.ranks.hold_signals(rank());
   signals_seen_ = move_context_.tree.signals();
   move_context_.ranks.tell(rank(), protocol::Flush{});
+  // Without an MPI process there is no link. One that starts now reads the Flush, and ends the
+  // move.
+  if (!began_with_mpi_) feed([](Source& source, Instant now) { source.on_flushed(0, 0, now); });
 }
 
 void Outgoing::act(Source::Freeze) {
@@ -80,7 +83,8 @@ void Outgoing::check_frozen_files() {
 }
 
 void Outgoing::act(Source::Copy) {
-  if (!move_context_.hosts(rank())) return abort_for_exit();
+  if (!began_with_mpi_) move_context_.ranks.hear_all(rank());
+  if (!move_context_.hosts(rank()) || rank_has_mpi() != began_with_mpi_) return on_rank_change();
   output_packed_ = true;
   agent_state_ = {move_context_.ranks.find(rank())->stage, move_context_.output.pack(rank()),
                   move_context_.link_broker.known_peers(rank()), signals_seen_};

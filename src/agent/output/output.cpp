@@ -57,12 +57,19 @@ void Output::attach(Rank rank, StandardPipes pipes) {
   pump(rank);
 }
 
-void Output::finish(Rank rank) {
+bool Output::has_writer(Rank rank) const {
+  const auto streams = ranks_.find(rank);
+  return streams != ranks_.end() &&
+         std::ranges::any_of(streams->second.outputs, &OutputPipe::has_writer);
+}
+
+void Output::finish(Rank rank, std::string_view warning) {
   const auto streams = ranks_.find(rank);
   if (streams == ranks_.end()) return;
   if (rank == 0) input_.reset();
   streams->second.finished = true;
   for (const auto& pipe : streams->second.outputs) pipe->close();
+  streams->second.outputs[1]->append(as_bytes(warning));
   pump(rank);
 }
 

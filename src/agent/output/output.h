@@ -24,8 +24,11 @@ class Output {
   // For an arriving rank, after unpack(). One that has exited has no pipes.
   void attach(Rank rank, StandardPipes pipes);
 
+  bool has_writer(Rank rank) const;  // whether any process has its output or its errors open
+
   // The rank has ended: reads what is left in its pipes and sends even an unfinished last line.
-  void finish(Rank rank);
+  // `warning` follows the rank's standard error.
+  void finish(Rank rank, std::string_view warning);
 
   // Whether the launcher has everything. `on_settled` is called whenever that becomes true.
   bool settled() const;

@@ -1,5 +1,6 @@
 #include "agent/output/output_pipe.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -72,6 +73,11 @@ OutputPipe::Packed OutputPipe::freeze() {
   Packed packed{outlet_.acknowledged(), spool_.peek(spool_.size())};
   packed.bytes.insert(packed.bytes.begin(), outlet_.kept().begin(), outlet_.kept().end());
   return packed;
+}
+
+bool OutputPipe::has_writer() const {
+  pollfd hang_up{.fd = pipe_.get()};
+  return pipe_ && poll(&hang_up, 1, 0) != 1;
 }
 
 void OutputPipe::close() {

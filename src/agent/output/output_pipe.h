@@ -28,6 +28,8 @@ class OutputPipe {
   Packed freeze();
   void thaw() { frozen_ = false; }
   void close();
+  void append(ByteView bytes) { spool_.append(bytes); }  // after close()
+  bool has_writer() const;
 
   protocol::output::Outlet& outlet() { return outlet_; }
   bool empty() const { return outlet_.kept().empty() && spool_.size() == 0; }

@@ -31,6 +31,8 @@ constexpr Duration inspection_retry = 10ms;
 // How long destroying a process may block the caller. A large or stuck process ends in the
 // background.
 constexpr Duration dropped_process_exit = 50ms;
+// How long a keeper may take to report a process that has ended. It needs only a turn on a CPU.
+constexpr Duration keeper_notice = 10s;
 
 // ---- Memory.
 

@@ -34,6 +34,11 @@ constexpr Duration rejoin_offer = 5s;
 constexpr Duration rank_sigterm = 500ms;
 // The delay from SIGTERM to SIGKILL, in which a rank's handler can run.
 constexpr Duration rank_sigkill = 2s;
+// The interval between looks at a rank whose first process has ended while others run on.
+constexpr Duration rank_end_poll_interval = 50ms;
+// How long such processes may run once none of them has the rank's output open. A filter with an
+// output of its own needs a moment, and a daemon would never end.
+constexpr Duration last_processes = 5s;
 // How long an agent that must quit waits for a launcher to take its output. Without this it would
 // wait a day.
 constexpr Duration agent_quit = 10s;

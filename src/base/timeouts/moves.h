@@ -127,6 +127,8 @@ constexpr Duration source_isolated = 2s;
 // How long to wait for a rank that has freed its memory to be seen exiting, which is no failure of
 // the drain.
 constexpr Duration rank_exiting = 5s;
+// How long an order waits for a rank to reach MPI_Init, before it moves the rank as it is.
+constexpr Duration mpi_init = 5s;
 // How long one lease holds back a rank's forks. Each drain_tick renews it, so it ends if the agent
 // dies.
 constexpr Duration fork_gate_lease = 1s;

@@ -88,7 +88,7 @@ Result<> TargetTree::start(const TreeNodes& lineage, Fd lending_socket) {
 // An orphan is started by the first process, as its sibling.
 Result<> TargetTree::add(const TreeNode& node, const TreeNodes& all) {
   const TreeNode* creator =
-      node.parent == TreeNode::keeper ? &all.front() : find_node(all, node.parent);
+      node.parent == TreeNode::keeper ? &lineage_.front() : find_node(all, node.parent);
   if (creator == nullptr || !processes_.contains(creator->pid)) return malformed();
   RestoreTarget restore_target = FERRY_TRY(processes_.at(creator->pid).fork(node));
   if (node.session == node.pid)
@@ -112,7 +112,8 @@ Result<> TargetTree::check_outline(const TreeImage& image) const {
   const auto is_unchanged = [&](const TreeNode& early) {
     const TreeNode* node = find_node(image.nodes, early.pid);
     return node != nullptr && node->parent == early.parent && node->session == early.session &&
-           node->mmap_base == early.mmap_base;
+           node->wait_status == early.wait_status &&
+           (node->wait_status || node->mmap_base == early.mmap_base);
   };
   if (image.processes.front().pid == lineage_.back().pid &&
       std::ranges::all_of(lineage_, is_unchanged))
@@ -150,6 +151,10 @@ Result<> TargetTree::make_zombies(const TreeNodes& nodes) {
     if (!node.wait_status) continue;
     FERRY_TRY(end_as_zombie(processes_.at(node.pid).tracee(), node));
     processes_.erase(node.pid);
+    if (node.is_reaped()) {
+      FERRY_TRY(rank_.kept->await_end());
+      continue;
+    }
     if (!processes_.contains(node.parent)) return malformed();
     Calls calls(processes_.at(node.parent).tracee());
     set_default_action(calls, SIGCHLD);

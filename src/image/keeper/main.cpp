@@ -70,7 +70,7 @@ class Keeper {
       return {};
     }
     const Child child = FERRY_TRY(std::move(started));
-    child_ = child.pid;
+    child_ = group_ = child.pid;
     const int pidfd = child.pidfd.get();
     FERRY_TRY(send_packet(host_socket, encode(Report{Started{child.pid}}),
                           std::span(&pidfd, child.pidfd ? 1 : 0)));
@@ -164,9 +164,14 @@ class Keeper {
   }
 
   // Signals the whole process group, as a terminal would, so that the signal reaches a program
-  // under a wrapper script.
+  // under a wrapper script. The group may outlive the child, but only in a namespace is its number
+  // sure to stay the rank's.
   void signal_child(int number) const {
-    if (child_ != 0) kill(getpgid(child_) == child_ ? -child_ : child_, number);
+    if (child_ != 0) {
+      kill(getpgid(child_) == child_ ? -child_ : child_, number);
+    } else if (group_ != 0 && getpid() == 1) {
+      kill(-group_, number);
+    }
   }
 
   void reap() {
@@ -193,7 +198,8 @@ class Keeper {
   Orders orders_;
   Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
   bool keeps_temporary_files_ = false;
-  int child_ = 0;
+  int child_ = 0;  // until it has ended
+  int group_ = 0;
   std::vector<RemoveAtExit> remove_at_exit_;
 };
 

@@ -215,7 +215,8 @@ struct Checkpointer::State {
   // In a trial the process still has its transient links.
   Result<> capture(bool trial) {
     const int pid = live_members(freezer.tree().members()).front().host_pid;
-    if (main_pid != 0 && pid != main_pid) return fail_transient("its MPI program has ended");
+    if (main_pid != 0 && pid != main_pid)
+      return fail_transient("its MPI program has started or ended");
     main_pid = pid;
     FERRY_TRY(freezer.trace([&] {
       Tracee& main = freezer.tree().main().tracee();

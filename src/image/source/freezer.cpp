@@ -4,10 +4,19 @@
 
 #include "base/check.h"
 #include "base/timeouts/image.h"
+#include "image/proc.h"
 #include "image/replay/remote_control.h"
 #include "image/trace/calls.h"
 
 namespace ferry::image {
+namespace {
+
+// The pid of a process that has ended may be another's.
+bool is_in_tree(const Process::State& rank, int pid) {
+  return std::ranges::count(with_descendants(rank.kept->keeper_pid()), pid) > 0;
+}
+
+}  // namespace
 namespace {
 
 Result<> unmap(Range& range, Tracee& tracee) {
@@ -42,7 +51,7 @@ void Freezer::observe(std::span<const int> pids) {
 Result<> Freezer::begin_stop() {
   if (is_abandoned_) return fail("the move has been given up");
   FERRY_CHECK(!tracer_);
-  if (rank_.kept->wait_status()) return fail("the process has ended");  // its pid may be another's
+  if (rank_.kept->wait_status().value_or(0) != 0) return fail("the process has ended");
   tracer_.emplace();
   tree_.emplace(rank_);
   return {};
@@ -58,6 +67,7 @@ Result<> Freezer::stop() {
 
 Result<Frozen*> Freezer::stop_one(int pid) {
   const std::scoped_lock lock(mutex_);
+  if (!is_in_tree(rank_, pid)) return fail_transient("its MPI program has ended");
   FERRY_TRY(begin_stop());
   Result<Frozen*> stopped = trace([&] { return tree_->stop_one(pid, sleepers_); });
   if (!stopped) thaw();
@@ -76,7 +86,7 @@ void Freezer::remove_replay_buffers() {
   constexpr int attempts_max = 5;
   const std::scoped_lock lock(mutex_);
   ReplayBuffers& buffers = rank_.replay_buffers;
-  if (buffers.control == 0 || rank_.kept->wait_status()) return;
+  if (buffers.control == 0 || !is_in_tree(rank_, buffers.pid)) return;
   if (const Result<RemoteMemory> memory = RemoteMemory::open(buffers.pid)) {
     const RemoteControl control(*memory, buffers.control);
     if (control.read()) std::ignore = control.write(&replay::ControlCopy::requests, 0);

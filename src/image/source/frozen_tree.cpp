@@ -64,7 +64,8 @@ Result<bool> FrozenTree::stop_member(const TreeMember& member, const SleepWatch&
   const int pid = member.host_pid;
   const Result<Frozen*> stopped = stop_one(pid, sleepers);
   const bool passing = stopped ? is_loading_guest((*stopped)->memory()) : !has_own_program(pid);
-  if (member.is_main || !may_wait || !passing) return stopped.map([](Frozen*) { return true; });
+  if ((member.is_main && !stopped) || !may_wait || !passing)
+    return stopped.map([](Frozen*) { return true; });
   if (auto entry = processes_.extract(pid)) entry.mapped().thaw();
   return false;
 }
@@ -112,6 +113,7 @@ Result<> FrozenTree::capture_usage_of_children(TreeImage& image) {
     return processes_.at(host_pids_.at(pid));
   };
   for (const TreeNode& node : std::views::reverse(image.nodes)) {
+    if (node.is_reaped()) continue;
     ResourceUsage& used = children_of[node.parent][node.pid];
     used = node.wait_status ? FERRY_TRY(frozen(node.parent).read_usage_of_zombie(node.pid))
                             : frozen(node.pid).used_here();

@@ -45,7 +45,12 @@ Result<TreeNodes> lineage_of(const Inspection& found, std::int32_t first_pid) {
       lineage.push_back(member);
   }
   lineage.push_back(found.processes.front().member);
-  return read_mmap_bases(lineage);
+  TreeNodes nodes = FERRY_TRY(read_mmap_bases(lineage));
+  if (nodes.front().pid != first_pid) {
+    nodes.insert(nodes.begin(),
+                 {.pid = first_pid, .wait_status = 0, .mmap_base = nodes.front().mmap_base});
+  }
+  return nodes;
 }
 
 }  // namespace

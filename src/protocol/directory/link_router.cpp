@@ -6,10 +6,14 @@
 namespace ferry::protocol::directory {
 namespace {
 
+Presence presence_in(RankStage stage) {
+  if (stage == RankStage::mpi_ended) return Presence::exited;
+  return stage == RankStage::started ? Presence::starting : Presence::listening;
+}
+
 Presence presence_of(const std::optional<RankReport>& report) {
   if (!report) return Presence::absent;
-  if (report->exited) return Presence::exited;
-  return report->stage == RankStage::started ? Presence::starting : Presence::listening;
+  return report->exited ? Presence::exited : presence_in(report->stage);
 }
 
 }  // namespace
@@ -55,10 +59,10 @@ void LinkRouter::departed(const RankLocation& rank_location, Instant now) {
 }
 
 std::uint32_t LinkRouter::arrived(Rank rank, Epoch epoch, std::span<const RankLocation> peers,
-                                  Instant now) {
+                                  Instant now, RankStage stage) {
   for (const RankLocation& peer : peers) learn(peer, now);
   learn({rank, {self_, epoch}}, now);
-  acceptor_.set_presence(rank, Presence::listening, epoch);
+  acceptor_.set_presence(rank, presence_in(stage), epoch);
   release(rank);
   directory_.withdraw(rank);
   return directory_.publish(rank, now);

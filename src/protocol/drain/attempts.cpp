@@ -118,6 +118,9 @@ void DrainTask::start_move(Rank rank, NodeId destination, std::span<const NodeVi
   // it.
   std::ranges::partition(witnesses,
                          [&](NodeId each) { return !attempts_[rank].excluded.contains(each); });
+  // Only an MPI process is sure not to execute another program during its pre-copy.
+  const bool precopies = options_.method != move::Method::stop_and_copy &&
+                         has_mpi_process(node.running.at(rank).stage);
   moving_.push_back(rank);
   log(LogLevel::info, "rank {}: placed on {}", rank, spec_.nodes[destination].name);
   actions_.emplace_back(StartMove{{{},
@@ -127,7 +130,7 @@ void DrainTask::start_move(Rank rank, NodeId destination, std::span<const NodeVi
                                    std::move(witnesses),
                                    options_.dry_run,
                                    {},
-                                   options_.method != move::Method::stop_and_copy},
+                                   precopies},
                                   options_.accepted,
                                   fence::node_list_of(nodes),
                                   remaining(node)});

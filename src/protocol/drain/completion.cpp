@@ -35,7 +35,7 @@ std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
     if (node.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
     if (attempts_.contains(rank) && attempts_.at(rank).postponed)
       return fmt::format("rank {}: {}", rank, attempts_.at(rank).last_reason);
-    const bool starting = node.running.at(rank).stage == RankStage::started;
+    const bool starting = awaits_mpi_init(node.running.at(rank), now);
     if (!starting && !node.sees_every_rank) return "nodes that are out of touch";
     return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
   }
@@ -44,7 +44,7 @@ std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
   // for a moment.
   for (const Rank rank : wanted(node)) {
     const Duration since = now - *attempts_.at(rank).closed_at;
-    if ((since < timeouts::drain_tick && node.running.at(rank).stage == RankStage::finalized) ||
+    if ((since < timeouts::drain_tick && node.running.at(rank).stage >= RankStage::finalized) ||
         (since < timeouts::rank_exiting && node.memory_bytes(rank) == 0))
       return fmt::format("rank {} to exit", rank);
   }

@@ -25,6 +25,7 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
       self_(self),
       ranks_(std::move(ranks)),
       options_{.dry_run = options.dry_run, .cause = options.cause, .accepted = spec.accepted},
+      began_(now),
       next_tick_(now + timeouts::drain_tick),
       common_stalls_(now) {
   if (!is_drain()) common_stalls_.go_on_alone();
@@ -90,10 +91,15 @@ std::vector<Rank> DrainTask::remaining(const NodeState& node) const {
   return ranks;
 }
 
+// Most ranks reach MPI_Init soon, and what they do on the way would make moves fail.
+bool DrainTask::awaits_mpi_init(const RankReport& rank, Instant now) const {
+  return rank.stage == RankStage::started && (rank.pid == 0 || now < began_ + timeouts::mpi_init);
+}
+
 std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
   std::vector<Rank> ranks = remaining(node);
   const auto must_wait = [&](Rank rank) {
-    return node.leaving.contains(rank) || node.running.at(rank).stage == RankStage::started ||
+    return node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now) ||
            (attempts_.contains(rank) && now < attempts_.at(rank).next_at);
   };
   const bool sharers_wait = std::ranges::any_of(

@@ -153,6 +153,7 @@ class DrainTask {
   // task.cpp
   std::vector<Rank> wanted(const NodeState& node) const;     // the order's ranks that run here
   std::vector<Rank> remaining(const NodeState& node) const;  // wanted, and not closed
+  bool awaits_mpi_init(const RankReport& rank, Instant now) const;
   std::vector<Rank> startable(const NodeState& node, Instant now) const;
   void supervise_precopies(const NodeState& node, Instant now);
   void renew_fork_gates(const NodeState& node);
@@ -188,8 +189,9 @@ class DrainTask {
   const NodeId self_;
   const std::optional<std::vector<Rank>> ranks_;
   move::MoveOptions options_;  // dry_run and cause never change; `accepted` includes the spec's
-  Instant due_ = never;        // when options_.timeout ends; never if there is no timeout
-  Instant next_tick_;          // at most timeouts::drain_tick ahead
+  const Instant began_;
+  Instant due_ = never;  // when options_.timeout ends; never if there is no timeout
+  Instant next_tick_;    // at most timeouts::drain_tick ahead
   // Has every rank that the task has tried to place. Entries are never removed.
   std::map<Rank, Attempts> attempts_;
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in

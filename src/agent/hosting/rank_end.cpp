@@ -1,0 +1,95 @@
+// The end of a rank. Its first process gives the exit status. As under mpirun, the rank lasts while
+// any of its processes has its output open: a filter, or a command in the background.
+#include <sys/wait.h>
+
+#include "agent/hosting/endings.h"
+#include "agent/hosting/hosted.h"
+#include "base/log.h"
+#include "base/timeouts/job.h"
+#include "image/files/exited_files.h"
+
+namespace ferry::agent {
+
+using protocol::RankStage;
+
+void Ranks::watch_mpi_process(Rank rank) {
+  Hosted& hosted = *alive(rank);
+  hosted.mpi_exit_watch.reset();
+  hosted.has_mpi_process_ended = false;
+  Result<Fd> notice = hosted.process->main_exit_notice();
+  if (!notice) return log_warning("rank {}: {}", rank, notice.error().message);
+  hosted.mpi_exit_notice = std::move(*notice);
+  hosted.has_mpi_process_ended = !hosted.mpi_exit_notice;
+  if (hosted.has_mpi_process_ended) return note_end_of_mpi(rank);
+  hosted.mpi_exit_watch.emplace(context_.loop, hosted.mpi_exit_notice.get());
+  hosted.mpi_exit_watch->when_readable([this, rank] {
+    alive(rank)->has_mpi_process_ended = true;
+    note_end_of_mpi(rank);
+  });
+}
+
+// A peer may still wait for an acknowledgement that was lost, and must learn that none will come.
+void Ranks::note_end_of_mpi(Rank rank) {
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr || !hosted->has_mpi_process_ended) return;
+  hosted->process->forget_main_pid();
+  hosted->report.pid = hosted->process->pid();
+  if (hosted->report.stage != RankStage::finalized) return;
+  hosted->report.stage = RankStage::mpi_ended;
+  hosted->report.obstacle.clear();
+  hosted->socket->take_back_unread();
+  if (!hosted->process->is_ending()) handlers_.on_change(rank);
+}
+
+void Ranks::on_first_exit(Rank rank) {
+  Hosted* hosted = alive(rank);
+  const std::optional<int> wait_status = hosted->process->wait_status();
+  if (!wait_status) return hosted->exit_watch->when_readable([this, rank] { on_first_exit(rank); });
+  const bool killed = WIFSIGNALED(*wait_status);
+  log_info("rank {}: ended with {} {}", rank, killed ? "signal" : "status",
+           killed ? WTERMSIG(*wait_status) : WEXITSTATUS(*wait_status));
+  hosted->report.pid = hosted->process->pid();
+  hosted->next_look.emplace(context_.loop);
+  end_if_over(rank);
+}
+
+// No time limit ends a rank that is being frozen, which may already belong to its destination.
+bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
+  if (hosted.killed || !hosted.process->has_processes()) return false;
+  if (output_.has_writer(rank)) return true;
+  if (ending_) return false;
+  const bool has_mpi = has_mpi_process(hosted.report.stage) && !hosted.has_mpi_process_ended;
+  if (has_mpi || hosted.held_signals || hosted.waits_until == never)
+    hosted.waits_until = Clock::now() + timeouts::last_processes;
+  return Clock::now() < hosted.waits_until;
+}
+
+void Ranks::end_if_over(Rank rank) {
+  // The rank's last messages decide what its exit means, so they are read after these looks.
+  const bool waits = must_wait(rank, *alive(rank));
+  const bool has_mpi_process_ended = alive(rank)->has_mpi_process_ended;
+  hear_all(rank);
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr) return;
+  const int wait_status = hosted->process->wait_status().value_or(SIGKILL);
+  if (!waits || wait_status != 0 || has_mpi_process_ended) {
+    if (const auto job_exit = job_exit_for_exit(describe(rank), hosted->report.stage, wait_status))
+      end_job(*job_exit);
+  }
+  if (waits) {
+    return hosted->next_look->after(timeouts::rank_end_poll_interval,
+                                    [this, rank] { end_if_over(rank); });
+  }
+  protocol::RankReport report = hosted->report;
+  report.exited = !ending_;
+  const std::string warning =
+      ending_ ? "" : warning_of_killed(describe(rank), hosted->process->process_names());
+  hosted->process->keep_temporary_files();
+  if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
+    notes_of_exited_[rank] = std::make_shared<Fd>(std::move(notes));
+  hosted_[rank] = std::make_unique<Hosted>(report);
+  output_.finish(rank, warning);
+  handlers_.on_change(rank);
+}
+
+}  // namespace ferry::agent
