@@ -17,7 +17,7 @@ WRAPPERS = {
         os.close(int(os.environ["FERRY_AGENT_FD"])); ctypes.CDLL(None).closefrom(3)
         print(subprocess.call(sys.argv[1:]), file=open("status." + os.environ["FERRY_RANK"], "w"))"""],
     "background": ["bash", "-c", """
-        (while sleep 0.01; do date | cat > /dev/null; done &)
+        (while kill -0 $$ 2> /dev/null && sleep 0.01; do date | cat > /dev/null; done &)
         "$@" > >(cat) & wait $!; echo $? > status.$FERRY_RANK; sleep 0.5""", "-"],
 }
 
