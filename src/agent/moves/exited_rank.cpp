@@ -104,6 +104,7 @@ bool ExitedRankReceiver::accept(ExitedRank& exited_rank) {
     return false;
   }
   if (const auto known = move_context_.ranks.find(rank)) return known->exited;
+  if (move_context_.ended) return false;  // this node may have reported that it owes no output
   if (!move_context_.output.unpack(rank, exited_rank.output)) return false;
   move_context_.ranks.inherit(exited_rank.report);
   return true;

@@ -38,6 +38,7 @@ struct MoveContext {
   move::Timing timing{.node_timeout = context.spec.node_timeout};
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
   protocol::Cordon cordon = protocol::Cordon::open;
+  bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
   Instant probe_cooldown_until;
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over

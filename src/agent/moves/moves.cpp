@@ -70,7 +70,7 @@ bool Moves::is_busy() const {
 }
 
 void Moves::end(net::Task done) {
-  ended_ = true;
+  move_context_.ended = true;
   move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), std::move(done));
   for (DrainDriver& task : tasks_) task.cancel("the job is ending");
   for (auto& [id, incoming] : incoming_) incoming.abort_move("the job is ending");
@@ -121,7 +121,8 @@ void Moves::receive_as_destination(NodeId from, move::MoveId id,
     return known->second.receive(from, message);
   }
   const auto* request = std::get_if<move::Prepare>(&message);
-  if (request == nullptr || ended_ || request->rank >= move_context_.context.spec.rank_count())
+  if (request == nullptr || move_context_.ended ||
+      request->rank >= move_context_.context.spec.rank_count())
     return;
   // A new Prepare for a rank shows that its earlier move is over, and that the Close of that move
   // was lost.

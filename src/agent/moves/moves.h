@@ -71,7 +71,6 @@ class Moves {
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<Caller> cancellers_;
   Instant started_at_ = Clock::now();
-  bool ended_ = false;
   std::uint32_t reported_stalls_ = protocol::all_stalls;
   net::FileWorker file_worker_;
   net::Timer advance_;

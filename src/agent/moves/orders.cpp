@@ -29,7 +29,7 @@ void Moves::execute(Caller caller, const move::Order& order) {
 std::string Moves::find_objection(const move::Order& order) const {
   const protocol::JobSpec& spec = move_context_.context.spec;
   if (spec.native) return "the job was started with --native, so its ranks cannot move";
-  if (ended_) return move::job_is_ending;
+  if (move_context_.ended) return move::job_is_ending;
   const move::MoveOptions* move_options = move_options_of(order);
   const auto unknown = [&](NodeId node) { return node >= spec.node_count(); };
   if (move_options && std::ranges::any_of(move_options->only, unknown))

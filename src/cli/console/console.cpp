@@ -21,6 +21,10 @@ Incarnation next_incarnation(Incarnation predecessor) {
   return std::max<Incarnation>(predecessor + 1, unix_time().count());
 }
 
+JobExit job_exit_for_closed_pipe() {
+  return {128 + SIGPIPE, "the reader of the job's output has gone"};
+}
+
 }  // namespace
 
 struct Console::State {
@@ -48,6 +52,7 @@ struct Console::State {
   net::Timer retry;
   agent::Membership membership;
   bool released = false;
+  bool has_dropped_output = false;
   // The mesh's callbacks outlive this object.
   std::shared_ptr<void> alive = std::make_shared<bool>();
 };
@@ -128,8 +133,9 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
                     outcome.error().message));
   }
   if (!outcome) {
+    has_dropped_output = true;
     membership.apply([](tree::Member& member, Instant now) {
-      member.stop_job({128 + SIGPIPE, "the reader of the job's output has gone"}, now);
+      member.stop_job(job_exit_for_closed_pipe(), now);
     });
   }
   for (auto& receipt : printer.written(Clock::now(), outcome.value_or(output::Printer::all))) {
@@ -139,7 +145,10 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
 }
 
 void Console::State::conclude() {
-  const tree::Ending ending = *membership->facts().ending;
+  tree::Ending ending = *membership->facts().ending;
+  // The ranks may all have succeeded before the pipe was closed.
+  if (has_dropped_output && ending.job_exit.exit_status == 0)
+    ending.job_exit = job_exit_for_closed_pipe();
   const DetachOutcome detach_outcome =
       ending.binding ? DetachOutcome::job_over : DetachOutcome::lost_touch;
   if (const auto done = std::exchange(on_end, {})) done(ending.job_exit, detach_outcome);

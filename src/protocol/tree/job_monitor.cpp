@@ -180,7 +180,16 @@ std::optional<JobExit> JobMonitor::job_exit_on_lost_output() const {
                                "of {}",
                                spec_.nodes[identity.node].name, name_ranks(ranks))};
   }
-  return std::nullopt;
+  // A new root may have no report of a rank's node, and then cannot tell what that node owed.
+  std::vector<Rank> unknown;
+  for (Rank rank = 0; rank < spec_.rank_count(); ++rank) {
+    if (!rank_table_.entries()[rank].view.accounted) unknown.push_back(rank);
+  }
+  if (unknown.empty()) return std::nullopt;
+  return JobExit{
+      exit_stopped_by_ferry,
+      fmt::format("every rank succeeded, but the last output of {} may have been lost with a node",
+                  name_ranks(unknown))};
 }
 
 bool JobMonitor::lost_host_between(Instant earliest, Instant latest) const {
