@@ -15,6 +15,7 @@ namespace ferry::net {
 Loop::Loop() : state_(std::make_unique<State>(*this)) {
   // OpenSSL writes without MSG_NOSIGNAL, and the death of a peer must not kill this process.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
 }
 
 Loop::~Loop() = default;

@@ -13,7 +13,7 @@ using Task = std::function<void()>;
 
 class Loop {
  public:
-  Loop();  // from here on the process ignores SIGPIPE
+  Loop();  // from here on the process ignores SIGPIPE and SIGXFSZ
   ~Loop();
 
   void run();  // until stop()

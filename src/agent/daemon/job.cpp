@@ -15,6 +15,7 @@
 #include "agent/health/slow_node.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
+#include "agent/moves/memory.h"
 #include "agent/moves/moves.h"
 #include "agent/moves/spreading.h"
 #include "agent/request.h"
@@ -37,7 +38,7 @@ struct Job::Parts {
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
         context{loop, mesh, spec, credentials, offer.nodes.first, incarnation},
         tree(context, std::move(offer.predecessors), tree_handlers()),
-        output(context, tree),
+        output(context, tree, SpoolLimit([] { return available_memory_bytes(); })),
         ranks(context, output, rank_handlers()),
         link_broker(context, ranks, tree),
         moves(context, ranks, output, tree, link_broker, commands),

@@ -138,8 +138,9 @@ void Outgoing::report_inspection() {
   local_sharers_ = worker_state_->shared_files.local_sharers;
   log_info("{}: inspected; it needs {} MiB", log_.subject(), memory_bytes_ / mebibyte);
   check_files([this] {
-    feed([manifest = worker_state_->manifest](Source& source, Instant now) {
-      source.on_inspected(manifest.memory_bytes, manifest.requirements, now);
+    feed([manifest = worker_state_->manifest, output_bytes = move_context_.output.memory_to_unpack(
+                                                  rank())](Source& source, Instant now) {
+      source.on_inspected(manifest.memory_bytes + output_bytes, manifest.requirements, now);
     });
   });
 }

@@ -24,8 +24,12 @@ output::Inlet first_inlet(const protocol::JobSpec& spec) {
 
 }  // namespace
 
-Output::Output(Context& context, Tree& tree)
-    : context_(context), tree_(tree), tick_(context.loop), notice_(context.loop) {
+Output::Output(Context& context, Tree& tree, SpoolLimit spool_limit)
+    : context_(context),
+      tree_(tree),
+      spool_limit_(std::move(spool_limit)),
+      tick_(context.loop),
+      notice_(context.loop) {
   context.mesh.subscribe<output::Message>(
       net::Topic::output,
       [this](NodeId from, output::Message message) { receive(from, std::move(message)); });
@@ -95,6 +99,12 @@ Bytes Output::pack(Rank rank) {
   return encode(packed);
 }
 
+// It is read, decoded twice and spooled.
+std::uint64_t Output::memory_to_unpack(Rank rank) const {
+  const auto streams = ranks_.find(rank);
+  return streams == ranks_.end() ? 0 : 3 * streams->second.spooled_bytes();
+}
+
 void Output::resume(Rank rank) {
   const auto streams = ranks_.find(rank);
   if (streams == ranks_.end()) return;
@@ -114,6 +124,12 @@ void Output::forget(Rank rank) {
 Result<> Output::unpack(Rank rank, ByteView packed) {
   Packed unpacked = FERRY_TRY(decode<Packed>(packed));
   if (!unpacked.error.empty()) return fail("{}", unpacked.error);
+  std::uint64_t bytes = spooled_bytes() + unpacked.output_bytes();
+  for (const auto& [other, arriving] : unpacked_) bytes += arriving.output_bytes();
+  if (unpacked.output_bytes() > 0 && bytes > SpoolLimit::bytes_max_with_arrivals) {
+    return fail("it would keep {} MiB of output, and may keep {}; take it with `ferry attach`",
+                bytes / mebibyte, SpoolLimit::bytes_max_with_arrivals / mebibyte);
+  }
   unpacked_[rank] = std::move(unpacked);
   return {};
 }
@@ -157,11 +173,18 @@ void Output::take(const output::Receipt& receipt) {
   pump(receipt.stream.rank);
 }
 
+std::uint64_t Output::spooled_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [rank, streams] : ranks_) bytes += streams.spooled_bytes();
+  return bytes;
+}
+
+// While a launcher is attached, spools only shrink. A slow launcher slows the ranks down.
 void Output::pump(Rank rank) {
   Streams& streams = ranks_.at(rank);
   const bool attended = tree_.toward_launcher().has_value();
   for (const auto& pipe : streams.outputs) {
-    pipe->refill(attended);
+    pipe->refill(!attended && spool_limit_.allows_more(spooled_bytes(), Clock::now()));
     if (attended) send_lines(pipe->outlet());
   }
   if (streams.finished && streams.empty()) {
@@ -194,7 +217,10 @@ void Output::ask_for_input() {
 }
 
 void Output::tick() {
-  if (!tree_.toward_launcher()) return;
+  if (!tree_.toward_launcher()) {
+    if (spooled_bytes() > 0) pump_all();  // the limit may have risen
+    return;
+  }
   if (++ticks_ % input_request_ticks == 0) ask_for_input();
   if (settled()) return;
   for (const auto& [rank, streams] : ranks_) {

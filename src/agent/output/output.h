@@ -4,6 +4,7 @@
 #include "agent/context.h"
 #include "agent/output/input_pipe.h"
 #include "agent/output/output_pipe.h"
+#include "agent/output/spool_limit.h"
 #include "agent/tree/tree.h"
 
 namespace ferry::agent {
@@ -18,7 +19,7 @@ struct StandardPipes {
 
 class Output {
  public:
-  Output(Context& context, Tree& tree);
+  Output(Context& context, Tree& tree, SpoolLimit spool_limit);
   ~Output();
 
   // For an arriving rank, after unpack(). One that has exited has no pipes.
@@ -37,6 +38,7 @@ class Output {
   // Call this while the rank is frozen. Returns what its next node needs: the unacknowledged output
   // and the unread input. Either resume() or forget() must follow.
   Bytes pack(Rank rank);
+  std::uint64_t memory_to_unpack(Rank rank) const;  // at the next node
   void resume(Rank rank);
   void forget(Rank rank);
   Result<> unpack(Rank rank, ByteView packed);  // has no effect until attach(); forget() undoes it
@@ -47,12 +49,16 @@ class Output {
     std::array<OutputPipe::Packed, 2> outputs;
     protocol::output::Inlet inlet;
     std::string error;
+    std::uint64_t output_bytes() const { return outputs[0].bytes.size() + outputs[1].bytes.size(); }
   };
   struct Streams {
     std::array<std::unique_ptr<OutputPipe>, 2> outputs;  // standard output, standard error
     bool finished = false;
     bool frozen = false;
     bool empty() const { return outputs[0]->empty() && outputs[1]->empty(); }
+    std::uint64_t spooled_bytes() const {
+      return outputs[0]->spooled_bytes() + outputs[1]->spooled_bytes();
+    }
   };
 
   void receive(NodeId from, protocol::output::Message message);
@@ -60,6 +66,7 @@ class Output {
   void send_up(const protocol::output::Message& message);
   void send_own(protocol::output::Chunk chunk);
   void take(const protocol::output::Receipt& receipt);
+  std::uint64_t spooled_bytes() const;
   void pump(Rank rank);
   void pump_all();
   void send_lines(protocol::output::Outlet& outlet);
@@ -71,6 +78,7 @@ class Output {
 
   Context& context_;
   Tree& tree_;
+  SpoolLimit spool_limit_;
   std::map<Rank, Streams> ranks_;
   std::map<Rank, Packed> unpacked_;
   std::unique_ptr<InputPipe> input_;

@@ -14,26 +14,21 @@ OutputPipe::OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const
       pipe_(std::move(pipe)),
       pause_(loop),
       on_read_(std::move(on_read)) {
-  spool_.append(packed.bytes);
+  append(packed.bytes);
   if (!pipe_) return;
   set_nonblocking(pipe_.get());
   watch_.emplace(loop, pipe_.get());
 }
 
-void OutputPipe::refill(bool attended) {
-  attended_ = attended;
-  const Bytes bytes = spool_.peek(outlet_.room());
-  outlet_.append(bytes);
-  spool_.drop(bytes.size());
-  if (!pipe_ && spool_.size() == 0) outlet_.flush();
+void OutputPipe::refill(bool spool_may_grow) {
+  spool_may_grow_ = spool_may_grow;
+  const auto end =
+      spool_.begin() + static_cast<std::ptrdiff_t>(std::min(outlet_.room(), spool_.size()));
+  outlet_.append(Bytes(spool_.begin(), end));
+  spool_.erase(spool_.begin(), end);
+  if (!pipe_ && spool_.empty()) outlet_.flush();
   if (!pipe_ || frozen_ || !has_room() || std::exchange(watching_, true)) return;
   watch_->when_readable([this] { on_readable(); });
-}
-
-// While a launcher is attached, the spool must drain first. Otherwise a fast writer would keep it
-// full for ever.
-bool OutputPipe::has_room() const {
-  return attended_ ? spool_.size() == 0 : !spool_.full();
 }
 
 void OutputPipe::on_readable() {
@@ -55,7 +50,7 @@ void OutputPipe::pause_for(Duration pause) {
 void OutputPipe::read_at_most(std::size_t bytes_max) {
   Bytes bytes(bytes_max);
   const ssize_t count = read(pipe_.get(), bytes.data(), bytes.size());
-  if (count > 0) return spool_.append(ByteView(bytes).first(count));
+  if (count > 0) return append(ByteView(bytes).first(count));
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
   watch_.reset();
   pipe_.reset();
@@ -70,8 +65,8 @@ void OutputPipe::read_what_is_there() {
 OutputPipe::Packed OutputPipe::freeze() {
   frozen_ = true;
   read_what_is_there();
-  Packed packed{outlet_.acknowledged(), spool_.peek(spool_.size())};
-  packed.bytes.insert(packed.bytes.begin(), outlet_.kept().begin(), outlet_.kept().end());
+  Packed packed{outlet_.acknowledged(), Bytes(outlet_.kept().begin(), outlet_.kept().end())};
+  packed.bytes.insert(packed.bytes.end(), spool_.begin(), spool_.end());
   return packed;
 }
 

@@ -2,8 +2,10 @@
 // necessary.
 #pragma once
 
+#include <deque>
+
 #include "agent/output/read_pacer.h"
-#include "agent/output/spool.h"
+#include "base/fd.h"
 #include "net/loop.h"
 #include "protocol/output/outlet.h"
 
@@ -21,34 +23,34 @@ class OutputPipe {
   OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed, Fd pipe,
              net::Task on_read);
 
-  // Fills the outlet, and reads more if there is room. A slow launcher slows the rank down. Without
-  // a launcher, the rank's output goes into the spool.
-  void refill(bool attended);
+  // Fills the outlet, and reads more if the spool is empty or may grow. Otherwise the rank waits.
+  void refill(bool spool_may_grow);
 
   Packed freeze();
   void thaw() { frozen_ = false; }
   void close();
-  void append(ByteView bytes) { spool_.append(bytes); }  // after close()
+  void append(ByteView bytes) { spool_.insert(spool_.end(), bytes.begin(), bytes.end()); }
   bool has_writer() const;
 
   protocol::output::Outlet& outlet() { return outlet_; }
-  bool empty() const { return outlet_.kept().empty() && spool_.size() == 0; }
+  bool empty() const { return outlet_.kept().empty() && spool_.empty(); }
+  std::size_t spooled_bytes() const { return spool_.size(); }
 
  private:
-  bool has_room() const;
+  bool has_room() const { return spool_.empty() || spool_may_grow_; }
   void on_readable();
   void pause_for(Duration pause);
   void read_at_most(std::size_t bytes_max);
   void read_what_is_there();
 
   protocol::output::Outlet outlet_;
-  Spool spool_;
+  std::deque<std::byte> spool_;  // what waits for room in the outlet
   Fd pipe_;
   std::optional<net::Watch> watch_;
   ReadPacer pacer_;
   net::Timer pause_;
   net::Task on_read_;
-  bool attended_ = false;
+  bool spool_may_grow_ = false;
   bool watching_ = false;  // or pausing
   bool frozen_ = false;
 };
