@@ -14,8 +14,6 @@ from test_launch_errors import STATIC_WRAPPER, check_error
 from test_applications import rounds_in
 from test_mpi_corners import CORNERS
 
-# MPICH and Intel MPI fail this on libfabric's own tcp provider too.
-NOT_ON_LIBFABRIC = ("stale_messages",)
 # Else their own runs add within the node first, and the ocean's energy differs in its last bit.
 SUMS_THAT_IGNORE_NODES = {"MPIR_CVAR_DEVICE_COLLECTIVES": "none",
                           "MPIR_CVAR_ALLREDUCE_INTRA_ALGORITHM": "recursive_doubling",
@@ -35,8 +33,6 @@ def links_in(directory):
 
 def test_the_corners_of_mpi_work(ferry, mpi):
     for name in CORNERS:
-        if name in NOT_ON_LIBFABRIC and mpi.name != "openmpi5":
-            continue
         if (mpi.name, name) == ("mpich", "loose_ends"):
             continue  # it fails under MPICH's own mpiexec too
         run = ferry.run("--local", 2, "-n", 4, mpi.program(f"defects/{name}"))

@@ -41,7 +41,9 @@ struct Action {
   Kind kind = Kind::get;
   Operation operation = Operation::none;  // for `accumulate`
   Element element;                        // likewise
-  std::uint32_t signal_number = 0;        // the sender's rank in the window, or a barrier's round
+  // Of a signal, the sender's rank in the window or a barrier's round. Of an accumulate of reals,
+  // the origin's read_float_mode().
+  std::uint32_t argument = 0;
   std::int64_t displacement = 0;
 
   bool is_signal() const { return kind >= Kind::begin_exposure; }

@@ -151,7 +151,7 @@ void Origin::try_to_draw_level(int target) {
 }
 
 void Origin::signal(int target, Action::Kind kind, std::uint32_t number) {
-  orders_.give(target, {.kind = kind, .signal_number = number});
+  orders_.give(target, {.kind = kind, .argument = number});
 }
 
 // A rank that does not get the lock soon joins the owner's queue, where it can sleep and is not

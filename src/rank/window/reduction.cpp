@@ -6,6 +6,34 @@
 namespace ferry::rank::window {
 namespace {
 
+template <class Value, class Index>
+struct [[gnu::packed]] Located {
+  Value value;
+  Index index;
+
+  bool wins_tie_with(Located other) const { return value == other.value && index < other.index; }
+};
+
+template <class T>
+void store(const T& value, std::byte* place) {
+  std::memcpy(place, &value, sizeof value);
+}
+
+// The other 6 bytes of a long double are padding, which stays as it is.
+void store(long double value, std::byte* place) {
+  std::memcpy(place, &value, 10);
+}
+
+void store(const std::complex<long double>& value, std::byte* place) {
+  store(value.real(), place);
+  store(value.imag(), place + sizeof(long double));
+}
+
+void store(const Located<long double, int>& pair, std::byte* place) {
+  store(pair.value, place);
+  store(int{pair.index}, place + sizeof(long double));
+}
+
 template <class T, class Combine>
 void reduce(ByteView operand, std::byte* target) {
   for (std::size_t at = 0; at + sizeof(T) <= operand.size(); at += sizeof(T)) {
@@ -13,8 +41,7 @@ void reduce(ByteView operand, std::byte* target) {
     T given;
     std::memcpy(&old, target + at, sizeof(T));
     std::memcpy(&given, operand.data() + at, sizeof(T));
-    const T result = Combine()(old, given);
-    std::memcpy(target + at, &result, sizeof(T));
+    store(Combine()(old, given), target + at);
   }
 }
 
@@ -87,14 +114,6 @@ Reduction* for_integer(Operation operation, Element::Kind kind) {
     return for_comparison<Signed>(operation);
   return for_unsigned<Unsigned>(operation);
 }
-
-template <class Value, class Index>
-struct [[gnu::packed]] Located {
-  Value value;
-  Index index;
-
-  bool wins_tie_with(Located other) const { return value == other.value && index < other.index; }
-};
 
 template <class Value, class Index = int>
 Reduction* for_pair(Operation operation) {

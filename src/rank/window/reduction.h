@@ -43,6 +43,7 @@ struct Element {
   Kind kind = Kind::unknown;
   std::uint8_t bytes = 1;
 
+  bool has_reals() const { return kind >= Kind::real; }
   bool operator==(const Element&) const = default;
 };
 

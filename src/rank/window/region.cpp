@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "rank/pmi/start_up.h"
+#include "rank/window/float_mode.h"
 
 namespace ferry::rank::window {
 namespace {
@@ -28,6 +29,8 @@ void reduce_in_place(Reduction* reduction, ByteView operand, std::uintptr_t orig
                               Runs runs) {
   Reduction* const reduction = find_reduction(action.operation, action.element);
   FERRY_CHECK(reduction != nullptr);
+  std::optional<InFloatMode> float_mode;
+  if (action.element.has_reals()) float_mode.emplace(action.argument, action.element.bytes >= 16);
   const auto is_worth_a_call = [&](const Run& run) {
     return run.bytes >= block_bytes_in_place_min && run.bytes % action.element.bytes == 0;
   };
@@ -37,6 +40,11 @@ void reduce_in_place(Reduction* reduction, ByteView operand, std::uintptr_t orig
   pack(origin, runs, {gathered.get(), operand.size()});
   reduction(operand, gathered.get());
   unpack({gathered.get(), operand.size()}, origin, runs);
+}
+
+bool overlap(ByteView one, ByteView other) {
+  return !one.empty() && !other.empty() && std::less()(one.data(), other.data() + other.size()) &&
+         std::less()(other.data(), one.data() + one.size());
 }
 
 [[noreturn, gnu::cold, gnu::noinline]] void refuse_access(const Action& action,
@@ -74,10 +82,13 @@ std::uintptr_t Region::origin_of(const Action& action, Runs runs, std::uint32_t 
 }
 
 void Region::access(const Action& action, const Piece& piece, std::uint32_t origin_rank) const {
-  const auto& [runs, operand, result] = piece;
+  auto [runs, operand, result] = piece;
   const std::uintptr_t origin = origin_of(action, runs, origin_rank);
   if (action.kind == Action::Kind::get) return pack(origin, runs, result);
   if (action.kind == Action::Kind::put) return unpack(operand, origin, runs);
+  Bytes copy;  // an order has the operand as it was before the result was written
+  if (overlap(operand, result)) [[unlikely]]
+    operand = copy = Bytes(operand.begin(), operand.end());
   const std::scoped_lock lock(header->mutex);
   pack(origin, runs, result);
   if (action.kind == Action::Kind::compare_and_swap) {

@@ -127,9 +127,9 @@ void Target::count_signal() {
   if (found == windows_.end()) return;
   Signals& signals = found->second.signals;
   const Action& action = order_.action;
-  if (action.kind == Action::Kind::begin_exposure) ++signals.exposures.at(action.signal_number);
+  if (action.kind == Action::Kind::begin_exposure) ++signals.exposures.at(action.argument);
   if (action.kind == Action::Kind::end_access) ++signals.ended_accesses;
-  if (action.kind == Action::Kind::barrier) ++signals.barriers.at(action.signal_number);
+  if (action.kind == Action::Kind::barrier) ++signals.barriers.at(action.argument);
 }
 
 // Takes in the current order, which locks or unlocks.

@@ -2,6 +2,7 @@
 #include "rank/mpi/one_sided/datatypes.h"
 #include "rank/mpi/one_sided/requests.h"
 #include "rank/mpi/one_sided/windows.h"
+#include "rank/window/float_mode.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {
@@ -44,6 +45,7 @@ int check_reduction(window::Access& access) {
   const Operation operation = access.action.operation;
   if (access.in_window.bytes() == 0) return 0;
   const window::Element element = access.action.element = access.in_window.type->element;
+  if (element.has_reals()) access.action.argument = window::read_float_mode();
   if (operation >= Operation::replace || window::find_reduction(operation, element)) return 0;
   return element.kind == window::Element::Kind::unknown ? library.errors.type
                                                         : library.errors.operation;

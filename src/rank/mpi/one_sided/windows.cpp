@@ -14,6 +14,8 @@ namespace {
 using window::Bounds;
 using window::OwnPart;
 
+constexpr int flavor_allocate = 2;
+
 constinit Mutex mutex;
 constinit std::atomic<std::uint64_t> changes = 0;  // of the table
 
@@ -72,7 +74,12 @@ int adopt(int error, void* base, const Bounds& bounds, Handle communicator, void
 
 // The library's only memory of this kind is a rank's own.
 int adopt_shared(int error, void** base, const Bounds& bounds, Handle communicator, void* place) {
-  if (error != 0 || size_of(communicator) > 1) return error;
+  if (error != 0 || !take_over_windows()) return error;
+  if (size_of(communicator) > 1) {
+    pmi::refuse(
+        "MPI_Win_allocate_shared was called for several ranks, but ranks that can move share no "
+        "memory; call it on a communicator from MPI_Comm_split_type");
+  }
   return adopt(0, *base, bounds, communicator, place);
 }
 
@@ -112,8 +119,8 @@ int free_window(void* place, Next next) {
 }
 
 int get_flavor(int** value, int* is_set) {
-  static int flavor_allocate = 2;
-  *value = &flavor_allocate;
+  static int flavor = flavor_allocate;
+  *value = &flavor;
   *is_set = 1;
   return 0;
 }
@@ -183,6 +190,30 @@ FERRY_WRAP_WINDOW(Win_get_attr, (Handle handle, int key, int** value, int* is_se
                   window.is_allocated&& key == library.flavor_key
                       ? get_flavor(value, is_set)
                       : next(handle, key, value, is_set))
+
+// Fortran's calls do not go through C's. Its handles are ints, and MPICH gives it other keys.
+static void mend_fortran_flavor(int handle, int key, Address* value) {
+  if (changes == 0 || key != library.flavor_key + (library.is_open_mpi ? 0 : 1)) return;
+  const OwnWindow* const window =
+      find_window(library.is_open_mpi ? find_next<Handle(int)>("PMPI_Win_f2c")(handle) : handle);
+  if (window != nullptr && window->is_allocated) *value = flavor_allocate;
+}
+
+#define FERRY_WRAP_FORTRAN(name)                                                           \
+  FERRY_EXPORT void name(int* handle, int* key, Address* value, int* is_set, int* error) { \
+    static auto* const next = find_next<decltype(name)>(#name);                            \
+    next(handle, key, value, is_set, error);                                               \
+    mend_fortran_flavor(*handle, *key, value);                                             \
+  }
+
+FERRY_WRAP_FORTRAN(mpi_win_get_attr_)
+FERRY_WRAP_FORTRAN(mpi_win_get_attr_f08_)
+FERRY_WRAP_FORTRAN(pmpi_win_get_attr_)
+FERRY_WRAP_FORTRAN(pmpi_win_get_attr_f08_)
+FERRY_WRAP_FORTRAN(pmpir_win_get_attr_f08_)
+FERRY_WRAP_FORTRAN(mpi_win_get_attr)
+FERRY_WRAP_FORTRAN(mpi_win_get_attr__)
+FERRY_WRAP_FORTRAN(MPI_WIN_GET_ATTR)
 
 // Intel MPI's notified accesses would go past ferry's epochs.
 FERRY_EXPORT int MPIX_Win_create_notify(Handle handle, int count) {

@@ -33,14 +33,9 @@ int destroy(ompi_win_t* win) {
 }
 
 int create(ompi_win_t* win, void** base, std::size_t bytes, int unit,
-           ompi_communicator_t* communicator, opal_info_t* /*info*/, int flavor, int* model) {
+           ompi_communicator_t* /*communicator*/, opal_info_t* /*info*/, int flavor, int* model) {
   auto window = std::make_unique<Window>();
   if (flavor == MPI_WIN_FLAVOR_SHARED) {
-    if (ompi_comm_size(communicator) > 1) {
-      messenger->refuse(
-          "MPI_Win_allocate_shared was called for several ranks, but ranks that can move "
-          "share no memory; call it on a communicator from MPI_Comm_split_type");
-    }
     constexpr std::size_t alignment = 64;
     window->memory.reset(std::aligned_alloc(alignment, (bytes / alignment + 1) * alignment));
     if (!window->memory) return MPI_ERR_NO_MEM;
