@@ -154,6 +154,10 @@ Reduction* find_reduction(Operation operation, Element element) {
   if (element.kind >= signed_integer && element.kind <= logical)
     return for_any_integer(operation, element);
   switch (key(element.kind, element.bytes)) {
+#ifdef __FLT16_MAX__
+    case key(real, 2):
+      return for_real<_Float16>(operation);
+#endif
     case key(real, 4):
       return for_real<float>(operation);
     case key(real, 8):

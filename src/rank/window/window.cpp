@@ -9,8 +9,7 @@ namespace ferry::rank::window {
 namespace {
 
 // Null if there is none. Untouched pages stay unused.
-std::shared_ptr<void> private_memory(std::size_t bytes) {
-  constexpr std::size_t alignment = alignof(RegionHeader);
+std::shared_ptr<void> private_memory(std::size_t bytes, std::size_t alignment) {
   return {std::aligned_alloc(alignment, (bytes / alignment + 1) * alignment), std::free};
 }
 
@@ -46,14 +45,21 @@ OwnPart::OwnPart(std::shared_ptr<void> memory, std::uint64_t lent_at, std::optio
 OwnPart::OwnPart(void* base, const Bounds& bounds, int ranks)
     : OwnPart(std::make_shared<RegionHeader>(), Address::not_lent, base, bounds, ranks) {}
 
-std::unique_ptr<OwnPart> OwnPart::allocate(const Bounds& bounds, int ranks) {
-  const std::size_t bytes = sizeof(RegionHeader) + bounds.bytes;
+// Lent memory starts on a page, and can promise no more.
+std::unique_ptr<OwnPart> OwnPart::allocate(const Bounds& bounds, int ranks, std::size_t alignment) {
+  constexpr std::size_t page_bytes = 4 * kibibyte;
+  alignment = std::max(alignment, alignof(RegionHeader));
+  const std::size_t lead_bytes = std::max(alignment, sizeof(RegionHeader));
+  const std::size_t gap_bytes = lead_bytes - sizeof(RegionHeader);
   LentMemory::Block block;
-  if (ranks > 1) block = LentMemory::instance().allocate(bytes);
-  if (!block.memory) block = {private_memory(bytes), Address::not_lent};
+  if (ranks > 1 && alignment <= page_bytes)
+    block = LentMemory::instance().allocate(lead_bytes + bounds.bytes);
+  const std::uint64_t lent_at = block.memory ? block.offset + gap_bytes : Address::not_lent;
+  if (!block.memory) block.memory = private_memory(lead_bytes + bounds.bytes, alignment);
   if (!block.memory) return nullptr;
+  void* const header = static_cast<std::byte*>(block.memory.get()) + gap_bytes;
   return std::unique_ptr<OwnPart>(
-      new OwnPart(std::move(block.memory), block.offset, std::nullopt, bounds, ranks));
+      new OwnPart({block.memory, header}, lent_at, std::nullopt, bounds, ranks));
 }
 
 OwnPart::~OwnPart() {

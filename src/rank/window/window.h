@@ -14,7 +14,8 @@ class OwnPart {
   // Of the program's memory.
   OwnPart(void* base, const Bounds& bounds, int ranks);
   // Of new memory, which is lent to the ranks on the node if possible. Null if there is no memory.
-  static std::unique_ptr<OwnPart> allocate(const Bounds& bounds, int ranks);
+  static std::unique_ptr<OwnPart> allocate(const Bounds& bounds, int ranks,
+                                           std::size_t alignment = 1);
   OwnPart(const OwnPart&) = delete;
   ~OwnPart();
 

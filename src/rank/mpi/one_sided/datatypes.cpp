@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "rank/mpi/one_sided/decoding.h"
+#include "rank/mpi/one_sided/windows.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {
@@ -57,7 +58,16 @@ int make_attribute_key() {
   return *type;
 }
 
+void before_renaming(Handle raw) {
+  if (!take_over_windows()) return;
+  const Handle type = library.handle(raw);
+  if (type != 0 && type != library.null_type) note_first_name(type);
+}
+
 }  // namespace
+
+FERRY_WRAP(Type_set_name, (Handle type, const char* name), (type, name), before_renaming(type);
+           return next(type, name))
 
 const Datatype& datatype_of(Handle type) {
   const Predefined* const entry = recent_entry(type).load(std::memory_order_acquire);

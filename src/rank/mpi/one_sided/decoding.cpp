@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <mutex>
+#include <unordered_map>
+
 #include "rank/mpi/one_sided/elements.h"
 #include "rank/pmi/start_up.h"
 
@@ -136,11 +139,15 @@ Datatype decode_predefined(Handle type, Element::Kind kind) {
   return {layout, extent_of(type), {kind, static_cast<std::uint8_t>(std::max(bytes, 1))}};
 }
 
+// By the name that it had when it was first seen, since the program may give it another.
 Element::Kind kind_of_named(Handle type) {
+  static std::mutex mutex;
+  static auto& kinds = *new std::unordered_map<Handle, Element::Kind>;
   std::array<char, 256> name{};  // more than any MPI_MAX_OBJECT_NAME
   int length = 0;
   FERRY_MPI(_Type_get_name, type, name.data(), &length);
-  return kind_of_datatype(name.data());
+  const std::scoped_lock lock(mutex);
+  return kinds.emplace(type, kind_of_datatype(name.data())).first->second;
 }
 
 Element::Kind kind_of_f90(Combiner combiner, Arguments& arguments) {
@@ -278,6 +285,10 @@ LayoutPtr combine(Combiner combiner, const Datatype& old, Arguments& arguments) 
 bool is_predefined(Handle type) {
   const Combiner combiner = envelope_of(type).combiner;
   return combiner == Combiner::named || is_f90(combiner);
+}
+
+void note_first_name(Handle type) {
+  if (envelope_of(type).combiner == Combiner::named) kind_of_named(type);
 }
 
 Datatype decode(Handle type) {

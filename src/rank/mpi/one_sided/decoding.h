@@ -6,7 +6,8 @@
 
 namespace ferry::rank::mpi::one_sided {
 
-bool is_predefined(Handle type);  // or as lasting as one
+bool is_predefined(Handle type);
+void note_first_name(Handle type);  // before the program renames it  // or as lasting as one
 window::Datatype decode(Handle type);
 
 }  // namespace ferry::rank::mpi::one_sided

@@ -8,10 +8,11 @@ namespace {
 using enum window::Element::Kind;
 
 // The first part that a name holds decides.
-constexpr std::array<std::pair<std::string_view, window::Element::Kind>, 29> parts_of_names{{
+constexpr std::array<std::pair<std::string_view, window::Element::Kind>, 30> parts_of_names{{
     {"2COMPLEX", unknown},
     {"2DOUBLE_COMPLEX", unknown},
     {"SHORT_FLOAT", unknown},
+    {"BFLOAT", unknown},
     {"LONG_DOUBLE_COMPLEX", long_double_complex},
     {"COMPLEX", complex},
     {"LONG_DOUBLE_INT", long_double_and_int},

@@ -35,6 +35,7 @@ constexpr Library mpich{
     .default_block = -49767,
     .null_type = 0x0c00'0000,
     .null_group = 0x0800'0000,
+    .null_info = 0x1c00'0000,
     .byte_type = 0x4c00'010d,
 };
 
@@ -87,6 +88,7 @@ void describe_open_mpi() {
   };
   library.null_type = from_fortran("PMPI_Type_f2c", 0);
   library.null_group = from_fortran("PMPI_Group_f2c", 0);
+  library.null_info = from_fortran("PMPI_Info_f2c", 0);
   library.byte_type = from_fortran("PMPI_Type_f2c", 1);
   for (int number = 1; number <= last_operation; ++number)
     operations[number] = from_fortran("PMPI_Op_f2c", number);

@@ -45,6 +45,7 @@ struct Library {
 
   Handle null_type = 0;
   Handle null_group = 0;
+  Handle null_info = 0;
   Handle byte_type = 0;
 
   Handle handle(Handle raw) const { return raw & handle_mask; }

@@ -3,9 +3,12 @@
 
 #include <dlfcn.h>
 
+#include <array>
+#include <bit>
 #include <string>
 #include <unordered_map>
 
+#include "base/text.h"
 #include "rank/pmi/start_up.h"
 
 namespace ferry::rank::mpi::one_sided {
@@ -87,10 +90,22 @@ Bounds bounds_of(Address bytes, Address unit) {
   return {static_cast<std::uint64_t>(bytes), unit};
 }
 
+// A power of two.
+std::size_t alignment_in(Handle info) {
+  if (library.handle(info) == library.null_info || library.handle(info) == 0) return 1;
+  std::array<char, 32> text{};
+  int is_set = 0;
+  FERRY_MPI(_Info_get, info, "mpi_minimum_memory_alignment", int{text.size() - 1}, text.data(),
+            &is_set);
+  const std::uint32_t asked = parse_number<std::uint32_t>(text.data()).value_or(1);
+  return std::has_single_bit(asked) ? asked : 1;
+}
+
 // The library does not use the unit.
 int allocate(Address bytes, Address unit, Handle info, Handle communicator, void** base,
              void* place) {
-  auto own_part = OwnPart::allocate(bounds_of(bytes, unit), size_of(communicator));
+  auto own_part =
+      OwnPart::allocate(bounds_of(bytes, unit), size_of(communicator), alignment_in(info));
   if (!own_part) {
     FERRY_MPI(_Comm_call_errhandler, communicator, library.errors.no_memory);
     return library.errors.no_memory;

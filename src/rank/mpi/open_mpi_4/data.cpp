@@ -3,6 +3,13 @@
 #include "base/check.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
+namespace {
+
+bool has_wide_element(const opal_datatype_t& type) {
+  return (type.bdt_used & opal_datatype_long_double_complex.bdt_used) != 0;
+}
+
+}  // namespace
 
 Convertor::Convertor(const Data& data, Direction direction) {
   OBJ_CONSTRUCT(static_cast<opal_convertor_t*>(this), opal_convertor_t);
@@ -11,6 +18,8 @@ Convertor::Convertor(const Data& data, Direction direction) {
   const int status =
       prepare(ompi_mpi_local_convertor, &data.type->super, data.count, data.address, 0, this);
   FERRY_CHECK(status == OPAL_SUCCESS);
+  if (has_wide_element(data.type->super))
+    unpack_unit_bytes_ = std::max<std::size_t>(1, data.type->super.size);
 }
 
 std::size_t Convertor::convert(decltype(opal_convertor_pack) step, ByteView part) {
@@ -36,7 +45,22 @@ void Convertor::pack(MutableByteView part) {
 }
 
 void Convertor::unpack(ByteView part) {
-  FERRY_CHECK(convert(opal_convertor_unpack, part) == part.size());
+  if (!left_behind_.empty()) {
+    const ByteView rest =
+        part.first(std::min(part.size(), unpack_unit_bytes_ - left_behind_.size()));
+    left_behind_.insert(left_behind_.end(), rest.begin(), rest.end());
+    part = part.subspan(rest.size());
+    if (left_behind_.size() < unpack_unit_bytes_) return;
+    finish_unpacking();
+  }
+  const ByteView whole = part.first(part.size() - part.size() % unpack_unit_bytes_);
+  FERRY_CHECK(convert(opal_convertor_unpack, whole) == whole.size());
+  left_behind_.assign(whole.end(), part.end());
+}
+
+void Convertor::finish_unpacking() {
+  FERRY_CHECK(convert(opal_convertor_unpack, left_behind_) == left_behind_.size());
+  left_behind_.clear();
 }
 
 void Data::pack_into(MutableByteView packed) const {
@@ -57,8 +81,10 @@ MutableByteView Staging::incoming(const Data& data) {
 }
 
 void Staging::deliver(const Data& data, std::size_t bytes) const {
-  if (packed_ && bytes > 0)
-    Convertor(data, Convertor::Direction::unpack).unpack({packed_.get(), bytes});
+  if (!packed_ || bytes == 0) return;
+  Convertor convertor(data, Convertor::Direction::unpack);
+  convertor.unpack({packed_.get(), bytes});
+  convertor.finish_unpacking();
 }
 
 }  // namespace ferry::rank::mpi::open_mpi_4

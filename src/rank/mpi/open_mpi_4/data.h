@@ -41,6 +41,7 @@ class Convertor : opal_convertor_t {
   // A part must not reach past the end of the data.
   void pack(MutableByteView part);
   void unpack(ByteView part);
+  void finish_unpacking();  // after the last part
 
  private:
   std::size_t convert(decltype(opal_convertor_pack) step, ByteView part);
@@ -48,6 +49,11 @@ class Convertor : opal_convertor_t {
   // Open MPI packs only whole elements. These are packed, but belong to the next part.
   std::array<std::byte, 64> ahead_;
   ByteView left_ahead_;
+
+  // Open MPI cannot unpack a part of an element of over 16 bytes. A datatype that has one is cut
+  // only between its instances, and the start of the next instance waits here.
+  std::size_t unpack_unit_bytes_ = 1;
+  Bytes left_behind_;
 };
 
 // A buffer for packing data. Contiguous data needs none, and is sent or received in place.

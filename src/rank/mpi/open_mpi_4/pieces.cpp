@@ -92,6 +92,7 @@ class Pieces {
       post_more();
     }
     if (!under_way_.empty()) return;
+    if (convertor_ && !sends_) convertor_->finish_unpacking();
     lock.unlock();
     if (sends_) {
       const std::scoped_lock tags_lock(tags_mutex);
