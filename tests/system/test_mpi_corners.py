@@ -116,6 +116,9 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         __fxstat __fxstat64 __fxstatat __fxstatat64 __lxstat __lxstat64 __open64_2 __open_2
         __openat64_2 __openat_2 __realpath_chk __xstat __xstat64 access canonicalize_file_name chdir
         ibv_get_device_list
+        mpi_win_get_attr mpi_win_get_attr_ mpi_win_get_attr__ mpi_win_get_attr_f08_ pmpi_win_get_attr_
+        pmpi_win_get_attr_f08_ pmpir_win_get_attr_f08_
+        __asan_default_options bind fsetxattr lsetxattr setxattr
         close close_range closefrom closedir fclose rewinddir msgget sem_open sem_unlink semget shm_open shm_unlink shmget
         chmod chown clock clock_gettime creat creat64 eaccess euidaccess execl execle execlp execv
         execve execvp execvpe faccessat fchmod fchmodat fchownat fcntl fcntl64 fi_prov_ini flock
