@@ -32,6 +32,7 @@ constexpr std::array table{
     Row{Loss::deleted_mappings, "deleted-mappings"},
     Row{Loss::guard_pages, "guard-pages"},
     Row{Loss::mseal, "mseal"},
+    Row{Loss::peak_memory, "peak-memory"},
     Row{Loss::robust_mutexes, "robust-mutexes"},
     Row{Loss::mounts, "mounts"},
     Row{Loss::namespaces, "namespaces"},

@@ -26,6 +26,7 @@ enum class Loss : std::uint8_t {
   deleted_mappings,
   guard_pages,
   mseal,
+  peak_memory,
   robust_mutexes,
   mounts,
   namespaces,

@@ -20,7 +20,7 @@ int perform_actions(Source& source, Instant now) {
   int decisions = 0;
   for (const Source::Action& action : source.take_actions()) {
     std::visit(
-        Overloaded{[&](Source::Inspect) { source.on_inspected(1, {}, now); },
+        Overloaded{[&](Source::Inspect) { source.on_inspected({1}, {}, now); },
                    [&](Source::OpenStreams) { source.on_streams_open(now); },
                    [&](Source::Precopy) { source.on_precopied(now); },
                    [&](Source::Flush) { source.on_flushed(1, 2, now); },

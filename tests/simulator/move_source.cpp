@@ -14,7 +14,7 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                  [&](Source::Inspect) {
                    if (stage_.now() < hung_until_) return give_up_work(id);
                    work(move,
-                        [this](Outgoing& it) { it.machine.on_inspected(0, {}, stage_.now()); });
+                        [this](Outgoing& it) { it.machine.on_inspected({}, {}, stage_.now()); });
                  },
                  [&](const Source::OpenHeartbeat& open) {
                    move.heartbeat = MoveHeartbeat{id, open.destination};

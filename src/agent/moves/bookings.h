@@ -8,16 +8,18 @@ namespace ferry::agent {
 
 class Bookings {
  public:
-  explicit Bookings(const MoveContext& move_context) : move_context_(move_context) {}
+  explicit Bookings(MoveContext& move_context) : move_context_(move_context) {}
 
   // Returns the refusal, if there is one.
-  std::optional<move::DestinationAborted> book(Rank rank, std::uint64_t memory_bytes);
+  std::optional<move::DestinationAborted> book(Rank rank, const move::MemoryNeeds& needs);
   // Adds the memory that the rank's files will take. Only this host knows which of them would be on
   // tmpfs, and it knows that only after book().
   Result<> add_files(Rank rank, std::uint64_t memory_bytes);
   // Adds the memory for a twin's log. Returns why this node should run no twin, if there is a
   // reason.
   std::string add_twin(Rank rank);
+  // Adds the memory for more state streams, and returns how many the move may have.
+  std::uint32_t add_streams(Rank rank);
   // Names the process that will use the memory. What that process already uses is no longer free,
   // so it is subtracted from the booking.
   void assign(Rank rank, int pid) { bookings_.at(rank).pid = pid; }
@@ -28,11 +30,16 @@ class Bookings {
 
  private:
   struct Booking {
+    move::MemoryNeeds needs;
     std::uint64_t memory_bytes = 0;
     int pid = 0;
   };
 
-  const MoveContext& move_context_;
+  std::uint64_t unused_bookings() const;
+  // What is left for this arrival: beside the ranks at their peaks, unless it does not mind those.
+  std::uint64_t room_for(const move::MemoryNeeds& needs) const;
+
+  MoveContext& move_context_;
   std::map<Rank, Booking> bookings_;
 };
 

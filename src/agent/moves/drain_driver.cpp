@@ -44,6 +44,7 @@ bool DrainDriver::advance() {
   for (Outgoing& move : moves_) move.follow_group();
   moves_.remove_if([this](const Outgoing& move) {
     if (!move.finished()) return false;
+    move_context_.memory.end_replay(move.outcome().rank);
     machine_.on_local_sharing(move.local_sharers());
     machine_.on_move_ended(move.outcome(), move.found_child(),
                            move_context_.context.mesh.heard_at(), Clock::now());
@@ -82,7 +83,7 @@ drain::NodeState DrainDriver::sample() const {
     return private_memory_bytes(move_context_.ranks.find(rank)->pid);
   };
   node.profile = [this](Rank rank) { return move_of(rank).profile(); };
-  node.free_memory_bytes = [] { return available_memory_bytes(); };
+  node.free_memory_bytes = [this] { return move_context_.memory.spare_bytes(); };
   node.cpus = usable_cpu_count();
   node.has_spare_cpus = [this] { return has_spare_cpus(move_context_); };
   return node;

@@ -2,7 +2,6 @@
 
 #include <csignal>
 
-#include "agent/moves/memory.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
@@ -65,8 +64,8 @@ void Incoming::act(const move::Send& send) {
 }
 
 void Incoming::act(Destination::Book) {
-  log_info("{}: asks for a slot and {} MiB", log_subject_, request_.memory_bytes / mebibyte);
-  const auto refusal = bookings_.book(rank(), request_.memory_bytes);
+  log_info("{}: asks for a slot and {} MiB", log_subject_, request_.memory.bytes / mebibyte);
+  const auto refusal = bookings_.book(rank(), request_.memory);
   booked_ = !refusal;
   if (booked_) move_context_.link_broker.hold(rank());
   feed([refusal](Destination& destination, Instant now) {
@@ -87,9 +86,9 @@ void Incoming::act(Destination::GetReady) {
   auto place = move_context_.ranks.make_host_resources(rank());
   if (!place) return abort_move(place.error());
   worker_state_->host_resources = std::move(place->first);
-  worker_state_->host_resources.free_memory = [] { return available_memory_bytes(); };
+  worker_state_->host_resources.free_memory = move_context_.memory.gauge();
   host_ends_ = std::move(place->second);
-  const image::Manifest manifest{request_.memory_bytes, request_.requirements};
+  const image::Manifest manifest{request_.memory.bytes, request_.requirements};
   worker_.run(
       [worker_state = worker_state_, manifest]() -> Result<> {
         worker_state->restorer =
@@ -107,7 +106,7 @@ void Incoming::act(Destination::GetReady) {
         if (!added) return abort_move(added.error());
         const move::Prepared news{worker_state_->restorer->warning(),
                                   worker_state_->restorer->needs_neighbours(),
-                                  bookings_.add_twin(rank())};
+                                  bookings_.add_twin(rank()), bookings_.add_streams(rank())};
         feed([news](Destination& destination, Instant now) { destination.on_prepared(now, news); });
       });
 }
@@ -211,6 +210,7 @@ void Incoming::adopt() {
   bookings_.release(rank());
   const auto missed_signals = move_context_.tree.catch_up(agent_state.signals_seen);
   move_context_.ranks.adopt(report, std::move(worker_state_->process), std::move(host_ends_));
+  move_context_.memory.adopt(rank(), request_.memory.peak_bytes);
   move_context_.fences.adopt(rank(), agent_state.fences);
   const bool has_mpi = has_mpi_process(report.stage);
   if (has_mpi) move_context_.resume(rank());

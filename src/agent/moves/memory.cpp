@@ -77,6 +77,17 @@ std::uint64_t available_memory_bytes(const std::string& root) {
   return left;
 }
 
+// Slurm's zero means all that the node has.
+std::optional<std::uint64_t> slurm_memory_limit_bytes() {
+  const auto number = [](const char* name) {
+    const char* value = std::getenv(name);
+    return parse_number<std::uint64_t>(value != nullptr ? value : "").value_or(0);
+  };
+  std::uint64_t mebibytes = number("SLURM_MEM_PER_NODE");
+  if (mebibytes == 0) mebibytes = number("SLURM_MEM_PER_CPU") * number("SLURM_CPUS_ON_NODE");
+  return mebibytes > 0 ? std::optional(mebibytes * mebibyte) : std::nullopt;
+}
+
 std::uint64_t private_memory_bytes(int pid) {
   return read_number(fmt::format("/proc/{}/status", pid), "RssAnon:").value_or(0) * kibibyte;
 }

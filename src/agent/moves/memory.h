@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace ferry::agent {
@@ -9,6 +10,9 @@ namespace ferry::agent {
 // The smallest amount that the machine or any of this process's control groups has left, without
 // swapping.
 std::uint64_t available_memory_bytes(const std::string& root = "");
+
+// What --mem or --mem-per-cpu gives this node, if the agent runs under Slurm with either.
+std::optional<std::uint64_t> slurm_memory_limit_bytes();
 
 // An estimate, used to choose a destination. The booking there uses the manifest's figure.
 std::uint64_t private_memory_bytes(int pid);

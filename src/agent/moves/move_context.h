@@ -7,6 +7,7 @@
 #include "agent/moves/fences.h"
 #include "agent/moves/left_copies.h"
 #include "agent/moves/meter.h"
+#include "agent/moves/node_memory.h"
 #include "base/log.h"
 #include "net/file_worker.h"
 #include "protocol/directory/holders.h"
@@ -44,6 +45,7 @@ struct MoveContext {
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 
   Fences fences{context, ranks, tree};
+  NodeMemory memory{context, ranks};
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LeftCopies left_copies;

@@ -8,8 +8,7 @@
 namespace ferry::agent {
 namespace {
 
-// With two, one stream uses the link while the other reads pages.
-constexpr std::size_t streams_per_path_min = 2;
+constexpr std::size_t streams_per_path_min = protocol::move::streams_min;
 static_assert(streams_per_path_min * net::striped_paths_max <= state_streams_max);
 
 // For less than this, a stream's handshake and buffers cost more time than its thread saves.

@@ -169,6 +169,7 @@ void Moves::on_rank_change(Rank rank) {
   if (move_context_.running_ranks() == 0)
     move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), [] {});
   move_context_.unanswered_resumes.erase(rank);
+  move_context_.memory.forget(rank);
 }
 
 void Moves::describe(protocol::NodeReport& report) const {

@@ -137,10 +137,12 @@ void Outgoing::report_inspection() {
   memory_bytes_ = worker_state_->manifest.memory_bytes;
   local_sharers_ = worker_state_->shared_files.local_sharers;
   log_info("{}: inspected; it needs {} MiB", log_.subject(), memory_bytes_ / mebibyte);
-  check_files([this] {
-    feed([manifest = worker_state_->manifest, output_bytes = move_context_.output.memory_to_unpack(
-                                                  rank())](Source& source, Instant now) {
-      source.on_inspected(manifest.memory_bytes + output_bytes, manifest.requirements, now);
+  Result<move::MemoryNeeds> needs = reserve_memory();
+  if (!needs) return abort(needs.error().message, RetryPolicy::wait_for_turn);
+  needs->bytes += move_context_.output.memory_to_unpack(rank());
+  check_files([this, needs = *needs] {
+    feed([needs, manifest = worker_state_->manifest](Source& source, Instant now) {
+      source.on_inspected(needs, manifest.requirements, now);
     });
   });
 }

@@ -89,7 +89,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void act(Source::ProbeCooldown probe_cooldown) {
     move_context_.probe_cooldown_until = probe_cooldown.until;
   }
-  void act(Source::OpenStreams);
+  void act(Source::OpenStreams open);
   void act(Source::Precopy);
   void act(Source::Replay);
   void act(Source::Flush);
@@ -102,6 +102,8 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   RankCounters read_counters() const;
   void forward_log();
   void report_inspection();
+  Result<move::MemoryNeeds> reserve_memory();
+  std::uint64_t unreserved_memory_bytes() const;
   void check_files(const net::Task& on_cleared);
   void check_frozen_files();
   void stop();
@@ -111,7 +113,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void report_to_group();
   void wait_for_group(GroupStep step);
   void await_companions_if_sent();
-  void open_state_streams(const net::Paths& paths);
+  void open_state_streams(const net::Paths& paths, std::size_t count_max);
   void watch_paths(const net::Paths& paths);
   void open_stream(StreamPlace place, const net::Path& path,
                    std::function<void(std::unique_ptr<Stream>)> use);
@@ -145,6 +147,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   AgentRankState agent_state_;
   std::shared_ptr<Meter> meter_ = std::make_shared<Meter>();
   std::uint64_t memory_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;  // for this agent to copy it
   Instant precopy_began_;
   RankCounters first_counters_ = read_counters();
   std::optional<double> link_bytes_per_second_;

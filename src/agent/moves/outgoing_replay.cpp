@@ -1,6 +1,5 @@
 // A leaving rank's part in planning a replay, and its replay. outgoing.cpp has the rest.
 #include "agent/hold_point.h"
-#include "agent/moves/memory.h"
 #include "agent/moves/outgoing.h"
 #include "agent/unless_blocked.h"
 #include "base/log.h"
@@ -58,6 +57,7 @@ void Outgoing::measure_link(std::uint64_t bytes_max) {
 void Outgoing::start_twin(const move::TwinPlan& plan) {
   twin_plan_ = plan;
   is_twin_starting_ = true;
+  move_context_.memory.begin_replay(rank());
   feed([](Source& source, Instant now) { source.replay(now); });
 }
 
@@ -67,8 +67,9 @@ void Outgoing::act(Source::Replay) {
       .log_bytes = twin_plan_->log_bytes,
       .expected_log_bytes = twin_plan_->expected_log_bytes,
       .has_spare_cpus = twin_plan_->has_spare_cpus,
-      .has_memory = [reserve = twin_plan_->memory_reserve](
-                        std::uint64_t bytes) { return available_memory_bytes() > reserve + bytes; },
+      .has_memory = [reserve = twin_plan_->memory_reserve,
+                     available = move_context_.memory.gauge()](
+                        std::uint64_t bytes) { return available() > reserve + bytes; },
       .rotate_cpu = [throttle =
                          move_context_.throttle] { throttle->cpu_rotation.move_to_next_cpu(); },
       .on_step =

@@ -30,15 +30,43 @@ void Outgoing::act(Source::ConnectProbe) {
                       });
 }
 
-void Outgoing::act(Source::OpenStreams) {
-  path_search_ = move_context_.link_broker.paths().find_checked(
-      report().destination, [this](const net::Paths& paths) { open_state_streams(paths); });
+// The agent shares its ranks' limits, and the kernel would kill the largest process: a rank.
+Result<move::MemoryNeeds> Outgoing::reserve_memory() {
+  const std::uint64_t needed = move::transfer_bytes_min(memory_bytes_);
+  if (worker_state_->accepted.has(Loss::peak_memory)) return move::MemoryNeeds{memory_bytes_};
+  if (const std::uint64_t spare = unreserved_memory_bytes(); spare < needed) {
+    FERRY_TRY(worker_state_->accepted.check(
+        Loss::peak_memory,
+        "too little memory at the source: the copy needs {} MiB, and {} MiB are free with the "
+        "ranks at their peaks, so the kernel might kill one",
+        needed / mebibyte, spare / mebibyte));
+  }
+  reserved_bytes_ = needed;
+  return move::MemoryNeeds{memory_bytes_, move_context_.memory.peak_bytes(rank())};
 }
 
-void Outgoing::open_state_streams(const net::Paths& paths) {
+// What other moves have reserved may already be in use, and then counts twice.
+std::uint64_t Outgoing::unreserved_memory_bytes() const {
+  std::uint64_t spare = move_context_.memory.spare_bytes_for_leaving();
+  for (const auto& [rank, move] : move_context_.leaving)
+    spare -= std::min(spare, move->reserved_bytes_);
+  return spare;
+}
+
+void Outgoing::act(Source::OpenStreams open) {
+  path_search_ = move_context_.link_broker.paths().find_checked(
+      report().destination,
+      [this, open](const net::Paths& paths) { open_state_streams(paths, open.count_max); });
+}
+
+void Outgoing::open_state_streams(const net::Paths& paths, std::size_t count_max) {
   mtu_state_ = move_context_.link_broker.begin_copy(report().destination);
-  const std::size_t count = choose_stream_count(memory_bytes_, move_context_.leaving.size(),
-                                                usable_cpu_count(), paths.size());
+  const std::size_t moves = move_context_.leaving.size();
+  const std::size_t count =
+      std::min({choose_stream_count(memory_bytes_, moves, usable_cpu_count(), paths.size()),
+                move::streams_that_fit(unreserved_memory_bytes() / moves),
+                std::max(count_max, move::streams_min)});
+  reserved_bytes_ += (count - move::streams_min) * move::stream_bytes;
   if (paths.size() > 1 || !paths.front().ip.empty()) watch_paths(paths);
   worker_state_->streams.resize(count);
   for (std::size_t index = 0; index < count; ++index) {

@@ -46,6 +46,7 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
     case mend_at_source:
       return "remove that cause at the source, and give the order again";
     case try_later:
+    case wait_for_turn:
       return "try again when that has passed";
     case wait:
       return "if that ends by itself, give a --timeout that allows for it";

@@ -88,6 +88,7 @@ Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mappi
   }
   if (slurm::in_allocation() && nodes.launcher != Launcher::stand_in && !options.native) {
     slurm::mark_needed_nodes(spec.nodes, options.assume_no_kill);
+    spec.slurm_polls_memory = slurm::may_poll_memory();
   }
   return {};
 }

@@ -1,5 +1,9 @@
 #include "cli/slurm/query.h"
 
+#include <strings.h>
+
+#include <algorithm>
+
 #include "agent/run_program.h"
 #include "base/hostlist.h"
 #include "base/text.h"
@@ -27,6 +31,14 @@ std::string variable(const char* name) {
 
 bool in_allocation() {
   return !variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty();
+}
+
+bool may_poll_memory() {
+  const std::string settings = query({"scontrol", "show", "config"});
+  return settings.empty() ||
+         std::ranges::any_of(split(settings, " ,\n"), [](std::string_view word) {
+           return strcasecmp(std::string(word).c_str(), "OverMemoryKill") == 0;
+         });
 }
 
 std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,

@@ -15,6 +15,10 @@ std::string variable(const char* name);  // empty if unset
 // The output of one of Slurm's commands. Empty if it fails or times out.
 std::string query(std::vector<std::string> command);
 
+// Whether Slurm adds up a job's resident sizes, and kills it if they pass its limit. True if Slurm
+// does not answer.
+bool may_poll_memory();
+
 // The command that prints one field, such as "%T", for each of these nodes.
 std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
                                          std::string_view field);

@@ -197,7 +197,8 @@ bool DrainTask::plan_retry(const move::Outcome& outcome, Instant now) {
     attempts.suspected.insert(outcome.destination);
   }
   if (excludes_destination(outcome.retry_policy)) attempts.excluded.insert(outcome.destination);
-  if (waits) {
+  attempts.awaits_turn = outcome.retry_policy == RetryPolicy::wait_for_turn && !moving_.empty();
+  if (waits || attempts.awaits_turn) {
     attempts.next_at = now + timeouts::transient_retry_interval;
   } else if (postpones(outcome.retry_policy)) {
     if (attempts.backoffs == backoffs_max) return false;

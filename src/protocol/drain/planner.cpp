@@ -184,8 +184,9 @@ std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, I
   for (const auto& [rank, twin] : twins_) needed += plan_for(rank).log_bytes;
   const std::uint64_t free = input.free_memory_bytes();
   if (free >= needed) return "";
-  return fmt::format("a snapshot and the logs need {} MiB, and {} MiB are free", needed / mebibyte,
-                     free / mebibyte);
+  return fmt::format(
+      "a snapshot and the logs need {} MiB, and {} MiB are free with the ranks at their peaks",
+      needed / mebibyte, free / mebibyte);
 }
 
 std::uint64_t Planner::paced_rate() const {

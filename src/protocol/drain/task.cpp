@@ -100,7 +100,8 @@ std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const
   std::vector<Rank> ranks = remaining(node);
   const auto must_wait = [&](Rank rank) {
     return node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now) ||
-           (attempts_.contains(rank) && now < attempts_.at(rank).next_at);
+           (attempts_.contains(rank) && (now < attempts_.at(rank).next_at ||
+                                         (attempts_.at(rank).awaits_turn && !moving_.empty())));
   };
   const bool sharers_wait = std::ranges::any_of(
       ranks, [&](Rank rank) { return sharers_.contains(rank) && must_wait(rank); });

@@ -46,8 +46,8 @@ struct NodeState {
   std::function<std::uint64_t(Rank)> memory_bytes;  // of a running rank; 0 once it is exiting
   std::set<Rank>
       with_local_files;  // have written on the node's own disks; only on_cluster_view() reads it
-  std::function<move::RankProfile(Rank)> profile;  // of a move that awaits its freeze
-  std::function<std::uint64_t()> free_memory_bytes;
+  std::function<move::RankProfile(Rank)> profile;    // of a move that awaits its freeze
+  std::function<std::uint64_t()> free_memory_bytes;  // with every rank at its peak
   std::uint32_t cpus = 1;
   std::function<bool()> has_spare_cpus = [] { return true; };
 };
@@ -145,6 +145,7 @@ class DrainTask {
     // gets there only if the task ends first.
     std::optional<move::Outcome> postponed;
     bool forks = false;                // the last attempt found a child process
+    bool awaits_turn = false;          // no attempt starts while other ranks move
     bool twin_did_harm = false;        // an attempt with a twin has failed, perhaps because of it
     std::set<NodeId> suspected;        // or else because of these, its destinations; chosen last
     std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows

@@ -116,6 +116,7 @@ class Destination {
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows
   bool needs_neighbours_ = false;             // set once, by on_prepared()
+  std::uint32_t streams_max_ = 0;             // likewise
   std::string twin_obstacle_;                 // likewise
   std::vector<Action> actions_;
 };

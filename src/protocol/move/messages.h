@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "protocol/ids.h"
+#include "protocol/move/memory_needs.h"
 #include "protocol/move/outcome.h"
 
 namespace ferry::protocol::move {
@@ -42,7 +43,7 @@ struct Companion {
 struct Prepare {
   Rank rank = 0;
   Epoch epoch = 0;  // the rank's epoch after the move
-  std::uint64_t memory_bytes = 0;
+  MemoryNeeds memory;
   Bytes requirements;
 };
 
@@ -96,6 +97,7 @@ struct Prepared {
   std::string warning;
   bool needs_neighbours = false;  // those that the rank shares files on its node's disk with
   std::string twin_obstacle;      // why the destination should not run a twin; empty if it can
+  std::uint32_t streams_max = streams_min;  // that its memory allows
 };
 
 // The destination has the whole process, rebuilt and frozen.

@@ -23,9 +23,9 @@ Source::Source(Plan plan, Timing timing, Instant now)
   actions_.emplace_back(Inspect{});
 }
 
-void Source::on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now) {
+void Source::on_inspected(MemoryNeeds memory, Bytes requirements, Instant now) {
   if (step_ != Step::inspecting) return;
-  request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory_bytes, std::move(requirements)};
+  request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory, std::move(requirements)};
   silence_ = {now};
   enter(Step::booking, now);
   ask();
@@ -127,7 +127,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                    needs_neighbours_ = prepared.needs_neighbours;
                    twin_obstacle_ = prepared.twin_obstacle;
                    enter(Step::opening, now);
-                   actions_.emplace_back(OpenStreams{});
+                   actions_.emplace_back(OpenStreams{prepared.streams_max});
                  },
                  [&](const Ready& ready) {
                    outcome_.warning = ready.warning;

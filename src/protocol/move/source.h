@@ -39,12 +39,14 @@ class Source {
   struct ProbeCooldown {  // the driver puts `until` into the plans of this node's later moves
     Instant until;
   };
-  struct OpenStreams {};  // on_streams_open()
-  struct Precopy {};      // on_precopied()
-  struct Replay {};       // on_replayed(), once the drain has ended it
-  struct Flush {};        // on_flushed()
-  struct Freeze {};       // on_frozen()
-  struct Copy {};         // on_copied()
+  struct OpenStreams {  // on_streams_open()
+    std::size_t count_max = 0;
+  };
+  struct Precopy {};  // on_precopied()
+  struct Replay {};   // on_replayed(), once the drain has ended it
+  struct Flush {};    // on_flushed()
+  struct Freeze {};   // on_frozen()
+  struct Copy {};     // on_copied()
   struct ResumeAtSource {
   };  // on_resumed_at_source(): stop all of the above, and let the rank run on here
   struct KillSourceCopy {};  // kill the copy here
@@ -55,7 +57,7 @@ class Source {
 
   Source(Plan plan, Timing timing, Instant now);
 
-  void on_inspected(std::uint64_t memory_bytes, Bytes requirements, Instant now);
+  void on_inspected(MemoryNeeds memory, Bytes requirements, Instant now);
   void on_heartbeat(Instant now) { silence_ = {now}; }
   void on_connect_probe_answered() { silence_.answered = silence_.probe_sent; }
   void on_streams_open(Instant now);

@@ -59,7 +59,7 @@ TEST_F(GroupCommit, AbortsIfACompanionIsForgotten) {
 
 Source in_vote(Rank rank, Instant now) {
   Source source({.id = id_of(rank), .rank = rank, .destination = 1, .precopies = false}, {}, now);
-  source.on_inspected(0, {}, now);
+  source.on_inspected({}, {}, now);
   source.receive(1, FromDestination{{}, Prepared{}}, now);
   source.on_streams_open(now);
   source.proceed(now);

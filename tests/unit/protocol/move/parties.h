@@ -149,7 +149,7 @@ class Parties : public testing::Test {
   void act_at_source(const Source::Action& action) {
     std::visit(Overloaded{
                    [&](const Send& send) { post(source_node, send); },
-                   [&](Source::Inspect) { source->on_inspected(1000, {}, now); },
+                   [&](Source::Inspect) { source->on_inspected({1000}, {}, now); },
                    [&](Source::OpenHeartbeat) {},
                    [&](Source::ConnectProbe) {
                      if (kernel_answers) source->on_connect_probe_answered();

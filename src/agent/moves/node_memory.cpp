@@ -1,0 +1,120 @@
+#include "agent/moves/node_memory.h"
+
+#include <unistd.h>
+
+#include "agent/moves/memory.h"
+#include "base/timeouts/memory.h"
+#include "image/proc.h"
+
+namespace ferry::agent {
+namespace {
+
+// The job's script, its launcher and srun count against the same limit.
+constexpr std::uint64_t script_bytes = 64 * mebibyte;
+
+// By this much a false mark can rise without a new peak, as a wrapper's children come and go.
+constexpr std::uint64_t mark_noise_bytes = 16 * mebibyte;
+
+std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
+std::uint64_t bytes_in(std::string_view status, std::string_view label) {
+  return image::leading_number(image::value_after(status, label)) * kibibyte;
+}
+
+std::uint64_t resident_bytes_of_step() {
+  std::uint64_t bytes = 0;
+  for (const int pid : image::with_descendants(getpid()))
+    bytes += bytes_in(image::read_proc(pid, "status").value_or(""), "VmRSS");
+  return bytes;
+}
+
+}  // namespace
+
+NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
+    : ranks_(ranks), sampler_(context.loop) {
+  if (context.spec.slurm_polls_memory) polled_limit_ = slurm_memory_limit_bytes();
+  if (polled_limit_ && context.spec.nodes[context.self].runs_batch_script)
+    polled_limit_ = less(*polled_limit_, script_bytes);
+}
+
+std::function<std::uint64_t()> NodeMemory::gauge() const {
+  return [limit = polled_limit_] {
+    const std::uint64_t left = available_memory_bytes();
+    return limit ? std::min(left, less(*limit, resident_bytes_of_step())) : left;
+  };
+}
+
+// A rank may grow or shrink between the readings, so the worse of two counts.
+std::uint64_t NodeMemory::spare_bytes() {
+  const std::uint64_t growth_before = growth_bytes();
+  const std::uint64_t available = available_bytes();
+  return less(available, std::max(growth_before, growth_bytes()));
+}
+
+std::uint64_t NodeMemory::spare_bytes_for_leaving() {
+  const std::uint64_t spare = spare_bytes();
+  return spare > 0 ? spare : available_bytes();
+}
+
+std::uint64_t NodeMemory::peak_bytes(Rank rank) {
+  update_peak(rank);
+  return peaks_[rank].bytes;
+}
+
+void NodeMemory::begin_replay(Rank rank) {
+  update_peak(rank);
+  peaks_[rank].is_replaying = true;
+}
+
+void NodeMemory::end_replay(Rank rank) {
+  if (peaks_.contains(rank) && peaks_[rank].is_replaying) adopt(rank, peaks_[rank].bytes);
+}
+
+void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
+  const Use use = measure(rank);
+  Peak& peak = peaks_[rank] = {std::max(peak_bytes, use.bytes)};
+  if (use.mark_bytes <= peak.bytes + mark_noise_bytes) return;
+  peak.false_mark_bytes = use.raw_mark_bytes + mark_noise_bytes;
+  sampler_.every(timeouts::peak_memory_sample_interval, [this] {
+    for (const auto& [each, its_peak] : peaks_)
+      if (its_peak.false_mark_bytes > 0) update_peak(each);
+  });
+}
+
+// The kernel can drop the pages of files, but Slurm counts them.
+NodeMemory::Use NodeMemory::measure(Rank rank) const {
+  const auto process = ranks_.process(rank);
+  if (!process) return {};
+  Use use;
+  for (const int pid : image::with_descendants(process->keeper_pid())) {
+    const std::string status = image::read_proc(pid, "status").value_or("");
+    const std::uint64_t resident = bytes_in(status, "VmRSS");
+    const std::uint64_t counted = is_polled() ? resident : bytes_in(status, "RssAnon");
+    use.bytes += counted;
+    use.mark_bytes += counted + less(bytes_in(status, "VmHWM"), resident);
+    use.raw_mark_bytes += bytes_in(status, "VmHWM");
+  }
+  return use;
+}
+
+std::uint64_t NodeMemory::update_peak(Rank rank) {
+  const Use use = measure(rank);
+  Peak& peak = peaks_[rank];
+  if (!peak.is_replaying) {
+    const bool is_mark_true = use.raw_mark_bytes > peak.false_mark_bytes;
+    peak.bytes = std::max(peak.bytes, is_mark_true ? use.mark_bytes : use.bytes);
+  }
+  return less(peak.bytes, use.bytes);
+}
+
+std::uint64_t NodeMemory::growth_bytes() {
+  std::uint64_t bytes = 0;
+  for (const protocol::RankReport& report : ranks_.reports()) {
+    if (!report.exited) bytes += update_peak(report.rank);
+  }
+  return bytes;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,58 @@
+// How much memory a node can spare for moves. Ranks that use less than they once did may do so
+// again at any moment, so their peaks count and not their present sizes.
+#pragma once
+
+#include <map>
+
+#include "agent/hosting/ranks.h"
+
+namespace ferry::agent {
+
+class NodeMemory {
+ public:
+  NodeMemory(const Context& context, Ranks& ranks);
+
+  // What is left now under the machine's, the control groups' and Slurm's limits.
+  std::uint64_t available_bytes() const { return gauge()(); }
+  std::function<std::uint64_t()> gauge() const;  // the same, for any thread
+
+  // Slurm counts a page once for each process that has it.
+  bool is_polled() const { return polled_limit_.has_value(); }
+
+  // What would be left with every rank at its peak.
+  std::uint64_t spare_bytes();
+  // The same for ranks that leave. If their peaks do not fit here anyway, staying is no safer than
+  // moving, so all that is available counts.
+  std::uint64_t spare_bytes_for_leaving();
+
+  std::uint64_t peak_bytes(Rank rank);  // on any node so far
+
+  // A replay's snapshot and log raise the kernel's mark of a rank's peak, but are not the rank's.
+  void begin_replay(Rank rank);
+  void end_replay(Rank rank);
+  void adopt(Rank rank, std::uint64_t peak_bytes);
+  void forget(Rank rank) { peaks_.erase(rank); }
+
+ private:
+  struct Use {
+    std::uint64_t bytes = 0;
+    std::uint64_t mark_bytes = 0;      // the most so far, by the kernel
+    std::uint64_t raw_mark_bytes = 0;  // with the pages of files; it changes only at a new peak
+  };
+  struct Peak {
+    std::uint64_t bytes = 0;
+    bool is_replaying = false;
+    std::uint64_t false_mark_bytes = 0;  // a raw mark up to this is ferry's own
+  };
+
+  Use measure(Rank rank) const;
+  std::uint64_t update_peak(Rank rank);  // returns how far the rank is below it
+  std::uint64_t growth_bytes();
+
+  Ranks& ranks_;
+  std::optional<std::uint64_t> polled_limit_;
+  std::map<Rank, Peak> peaks_;
+  net::Timer sampler_;  // finds the peaks that a false mark hides
+};
+
+}  // namespace ferry::agent

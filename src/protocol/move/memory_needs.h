@@ -1,0 +1,38 @@
+// The memory that a move takes, at either end.
+#pragma once
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace ferry::protocol::move {
+
+// With two, one stream uses the link while the other reads pages.
+constexpr std::size_t streams_min = 2;
+
+// A state stream's thread, buffers and socket.
+constexpr std::uint64_t stream_bytes = 6 * mebibyte;
+
+// What an agent takes to move a rank of this size on the fewest streams. It keeps a digest of 32
+// bytes for each page.
+constexpr std::uint64_t transfer_bytes_min(std::uint64_t rank_bytes) {
+  return streams_min * stream_bytes + rank_bytes / 128;
+}
+
+// How many streams a move can have with this much memory beyond transfer_bytes_min().
+constexpr std::size_t streams_that_fit(std::uint64_t spare_bytes) {
+  return streams_min + spare_bytes / stream_bytes;
+}
+
+struct MemoryNeeds {
+  std::uint64_t bytes = 0;  // now
+  // The most that the rank has used. Zero if the user has accepted the risk of the ranks' peaks.
+  std::uint64_t peak_bytes = 0;
+
+  bool minds_peaks() const { return peak_bytes > 0; }
+  std::uint64_t bytes_to_book() const {
+    return std::max(bytes, peak_bytes) + transfer_bytes_min(bytes);
+  }
+};
+
+}  // namespace ferry::protocol::move
