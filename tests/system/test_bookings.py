@@ -7,6 +7,7 @@ from pathlib import Path
 from harness import FERRY, HoldPoints, Trial, program
 
 STATE_BYTES = 32 << 20
+STREAM_BYTES = 12 << 20  # that each arrival books for its copy
 
 
 def anonymous_bytes(pid):
@@ -14,12 +15,12 @@ def anonymous_bytes(pid):
 
 
 def test_memory_that_is_allocated_ahead_counts_once(ferry, cluster):
-    """The destination's control group is a stand-in, with room for two ranks and a half."""
+    """The destination's control group is a stand-in, with room for two arrivals and a half."""
     holds = HoldPoints(ferry)
     hosts = cluster(4, agent_env=holds.environment)
     trial = Trial(ferry, "-n 3 --spares 1", settings=["--state", STATE_BYTES, "--rewrite", 1],
                   start=hosts.start, holds=holds)
-    limit = anonymous_bytes(trial.job.rank(0)["pid"]) * 5 // 2
+    limit = (anonymous_bytes(trial.job.rank(0)["pid"]) + STREAM_BYTES) * 5 // 2
     destination = hosts.network.hosts["host3"]
     hosts.network.make_private("host3", "/sys/fs/cgroup")
     destination.shell(f"echo {limit} > /sys/fs/cgroup/memory.max")
