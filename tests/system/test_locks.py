@@ -202,7 +202,7 @@ def test_process_outside_the_job_that_takes_the_lock_stops_the_job(ranks):
     ranks.must(0, FLOCK)
     ranks.open_gap()
     with ranks.data.open() as file:
-        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         ranks.resume_destination()
         run = ranks.job.wait()
     assert run.status == 125 and f"outside the job took the lock on {ranks.data}" in run.stderr
