@@ -72,7 +72,7 @@ that the rank has a higher epoch, which a destination reports only once it has t
 
 The source now releases its locks with explicit calls, and then says so. Killing the process, as before, frees the locks only
 after its memory, and an NFS client tells the server later still, so the destination could not tell a slow source from an intruder.
-After that message, a lock that is busy proves one.
+After that message, a lock that is busy proves one. If it [only reads](bugs/outside-reader-takes-lock.md), the rank waits for it.
 
 The contents are still compared, but from the end of the copy and not from the freeze. A change is no evidence if another
 rank has the file open for writing, which the poll reports. Growth is only a warning: a job script's `>> run.log` must not end a job.

@@ -96,6 +96,7 @@ struct FileAnswer {
 struct LockNews {
   std::vector<std::string> written_by_other_ranks;  // a change in these files proves nothing
   std::atomic<bool> source_unlocked = false;        // may be set during Restorer::release()
+  std::atomic<bool> is_called_off = false;          // likewise; it then fails if it must wait
 };
 
 class Checkpointer {

@@ -2,6 +2,7 @@
 
 import fcntl
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -40,11 +41,11 @@ def pause(pid):
 class Locker(ScriptedRanks):
     """Ranks 0, 1 and 2 on local0, local1 and local2, and two spares."""
 
-    def __init__(self, ferry):
+    def __init__(self, ferry, *options):
         self.ferry, self.holds, self.data = ferry, HoldPoints(ferry), ferry.directory / "data"
         super().__init__(
             ferry.make_directory(ferry.root / "orders"),
-            lambda *words: ferry.start("-n", 3, "--local", 5, "--spares", 2, *words,
+            lambda *words: ferry.start("-n", 3, "--local", 5, "--spares", 2, *options, *words,
                                        env=self.holds.environment))
 
     def locks(self):
@@ -206,6 +207,24 @@ def test_process_outside_the_job_that_takes_the_lock_stops_the_job(ranks):
         ranks.resume_destination()
         run = ranks.job.wait()
     assert run.status == 125 and f"outside the job took the lock on {ranks.data}" in run.stderr
+
+
+@pytest.mark.parametrize("held, lock", [(FLOCK, fcntl.flock), (LOCKF.replace("a+", "a"), fcntl.lockf)],
+                         ids=["flock", "lockf"])
+def test_a_reader_outside_the_job_is_waited_for_beyond_the_node_timeout(ferry, held, lock):
+    ranks = Locker(ferry, "--node-timeout", 8)
+    ranks.must(0, held)
+    command = ranks.open_gap()
+    with ranks.data.open() as file:
+        lock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        ranks.resume_destination()
+        order = ranks.try_lock(1, held.replace("'a'", "'a+'").replace("LOCK_EX", "LOCK_SH"))
+        time.sleep(20)
+        assert not ranks.is_done(order)
+    assert ranks.result_of(order) == BUSY
+    command.wait()
+    assert ranks.job.rank(0)["node"] == "local3"
+    ranks.finish()
 
 
 def test_writes_without_the_lock_do_not_stop_the_job(ranks):

@@ -21,12 +21,18 @@ Incoming::Incoming(MoveContext& move_context, Bookings& bookings, NodeId source,
       worker_(move_context.context.loop) {}
 
 Incoming::~Incoming() {
+  worker_state_->lock_news.is_called_off = true;
   cancel_streams();
   worker_.run([worker_state = std::move(worker_state_)] {});
 }
 
 void Incoming::receive(NodeId from, const move::ToDestination& message) {
   feed([=](Destination& destination, Instant now) { destination.receive(from, message, now); });
+}
+
+void Incoming::on_unlocked() {
+  worker_state_->lock_news.source_unlocked = true;
+  feed([](Destination& destination, Instant) { destination.on_source_unlocked(); });
 }
 
 void Incoming::abort_if_killed() {

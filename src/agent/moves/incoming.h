@@ -21,7 +21,7 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   void receive(NodeId from, const move::ToDestination& message);
   void abort_move(std::string reason);
   void abort_if_killed();  // just before the commit; the machine knows the result at once
-  void on_unlocked() { worker_state_->lock_news.source_unlocked = true; }
+  void on_unlocked();
   void on_resumed(const protocol::Resumed& resumed);
 
   // Takes the stream if the ticket is this move's.

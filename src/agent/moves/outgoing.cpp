@@ -234,11 +234,14 @@ void Outgoing::act(Source::KillSourceCopy) {
     tree_messages_ += move_context_.messages_to_root();
   }
   copy_dying_ = true;
+  // The destination waits for these locks for as long as it hears from this move.
+  if (!worker_state_->shared_files.locked.empty()) worker_.set_time_limit(Duration::max());
   worker_.run(
       [worker_state = worker_state_]() -> Result<bool> {
         return worker_state->checkpointer->unlock();
       },
       [this](const Result<bool>& unlocked) {
+        worker_.set_time_limit(timeouts::file_system_hang);
         if (!unlocked.value_or(false)) return;
         ++tree_messages_;
         move_context_.context.mesh.send(machine().plan().destination, net::Topic::fence,

@@ -90,11 +90,11 @@ constexpr Duration contended_lock_release = 5s;
 // needs as long to get a CPU again.
 constexpr Duration lock_stop_pause_min = 1ms;
 constexpr Duration lock_stop_pause_max = 100ms;
-// How long the destination waits for the source's locks. An NFS server keeps the locks of a silent
-// machine for 90 s.
-constexpr Duration lock_handover = 120s;
-// The same for shared locks. The source may be dead, and its shared locks would block only an
-// upgrade.
+// How long the destination waits for a reader that has taken a rank's lock, before it spends a core
+// on catching the lock between two reads.
+constexpr Duration lock_reader_patience = 1s;
+// How long the destination waits for the source to release its shared locks. The source may be
+// dead, and those would block only an upgrade.
 constexpr Duration shared_lock_handover = 1s;
 // The interval between the destination's tries to take a lock. Short at first, as the file is
 // unlocked meanwhile.

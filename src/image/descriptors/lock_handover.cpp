@@ -1,12 +1,14 @@
 #include "image/descriptors/lock_handover.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "base/kernel_time.h"
+#include "base/log.h"
 #include "base/timeouts/image.h"
 #include "image/descriptors/locks.h"
 #include "image/proc.h"
@@ -84,18 +86,48 @@ void pause_briefly(Instant began) {
                                                    timeouts::lock_poll_interval_max));
 }
 
-Result<> await_lock(Tracee& restore_target, int number, const Lock& lock, const LockNews& news,
-                    Instant began) {
-  for (;; pause_briefly(began)) {
+// Also true if that cannot be found out.
+bool is_held_for_writing(int pid, int number, const Lock& lock) {
+  const Result<Fd> file =
+      open_file(proc_path(pid, fmt::format("fd/{}", number)), O_RDONLY | O_NONBLOCK);
+  if (!file) return true;
+  if (lock.kind == Lock::Kind::flock) return flock(file->get(), LOCK_SH | LOCK_NB) != 0;
+  struct flock range{F_RDLCK, SEEK_SET, lock.start, lock.length};
+  return fcntl(file->get(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
+}
+
+// No kernel lets a writer queue ahead of readers, and a reader in a loop leaves the lock free for a
+// microsecond. Only tries without a pause can hit that.
+Result<> try_lock_in_a_burst(Tracee& restore_target, int number, const Lock& lock) {
+  constexpr int tries = 2000;
+  Calls calls(restore_target);
+  add_lock_call(calls, number, lock, F_WRLCK);
+  calls.attempt_last(tries);
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+// Returns whether it had to wait for a reader. The host limits the wait for a silent source.
+Result<bool> await_lock(Tracee& restore_target, int number, const Lock& lock, const LockNews& news,
+                        Instant began) {
+  bool has_met_reader = false;
+  while (!news.is_called_off) {
     const bool should_be_free = news.source_unlocked;
-    if (FERRY_TRY(try_lock(restore_target, number, lock))) return {};
-    if (should_be_free) {
+    if (FERRY_TRY(try_lock(restore_target, number, lock))) return has_met_reader;
+    if (should_be_free && is_held_for_writing(restore_target.pid(), number, lock)) {
       return fail("a process outside the job took the lock on {} while it passed between hosts",
                   lock.path);
     }
-    if (Clock::now() - began > timeouts::lock_handover)
-      return fail("{} was still locked after {} s", lock.path, timeouts::lock_handover / 1s);
+    if (should_be_free && !std::exchange(has_met_reader, true))
+      log_warning("waiting for a process outside the job to give up its read lock on {}",
+                  lock.path);
+    if (has_met_reader && Clock::now() - began > timeouts::lock_reader_patience) {
+      FERRY_TRY(try_lock_in_a_burst(restore_target, number, lock));
+    } else {
+      pause_briefly(began);
+    }
   }
+  return fail("{} is still locked", lock.path);
 }
 
 }  // namespace
@@ -122,9 +154,12 @@ Result<> LockHandover::take_available(Tracee& restore_target,
 Result<std::string> LockHandover::take_remaining(Tracee& restore_target,
                                                  const LockNews& news) const {
   const Instant began = Clock::now();
-  for (const auto& [number, lock, before] : remaining_)
-    FERRY_TRY(await_lock(restore_target, number, lock, news, began));
   std::string warning;
+  for (const auto& [number, lock, before] : remaining_) {
+    if (!FERRY_TRY(await_lock(restore_target, number, lock, news, began))) continue;
+    warning = fmt::format("it waited for a process outside the job, which took a read lock on {}",
+                          lock.path);
+  }
   for (const auto& [number, lock, before] : remaining_) {
     if (std::ranges::count(news.written_by_other_ranks, lock.path) > 0) continue;
     const Result<Contents> after = read_contents(restore_target.pid(), number, lock, before);

@@ -3,8 +3,8 @@
 // Shared locks, and locks on files that the source does not see, are taken before the commit. An
 // exclusive lock on a file that both hosts see can be taken only when the source has released it,
 // and no kernel can transfer a lock. The host keeps the other ranks out of the gap in between with
-// a lock fence. For any other process the gap is kept short, and a process that took the lock in
-// the gap is detected.
+// a lock fence. For any other process the gap is kept short. One that takes the lock for reading
+// in the gap is waited for, and one that takes it for writing is detected.
 #pragma once
 
 #include <set>

@@ -29,6 +29,13 @@ class Calls {
     entries_.back().may_fail = 1;
   }
 
+  // Makes the last call that many times, and ignores its failures.
+  void attempt_last(std::size_t times) {
+    entries_.back().may_fail = 1;
+    entries_.resize(entries_.size() + times - 1, entries_.back());
+    purposes_.resize(entries_.size());
+  }
+
   // Copies an argument, or room for an answer, to where the calls can reach it.
   Address place_bytes(ByteView bytes);
   Address place_text(const std::string& text);

@@ -159,12 +159,17 @@ void Destination::tick(Instant now) {
   report_outcome();
 }
 
+// After the commit the rank has no other place, so Run may wait for a file server or for a reader
+// of a locked file without limit. Only the locks of a silent source are given up on.
+//
 // A source in doubt stops the job after one node timeout. So the result is kept for two node
 // timeouts.
 Instant Destination::timeout_at() const {
   if (is_undecided()) return heard_at_ + timing_.node_timeout;
-  if (step_ <= Step::committed)
-    return step_ == Step::committed ? step_began_ + timing_.node_timeout : never;
+  if (step_ <= Step::committed) {
+    const bool awaits_source = needs_source_locks_ && !source_unlocked_;
+    return awaits_source ? std::max(step_began_, heard_at_) + timing_.node_timeout : never;
+  }
   return done() ? never : step_began_ + 2 * (timing_.node_timeout + timing_.silence);
 }
 

@@ -47,6 +47,7 @@ class Destination {
   // `needs_source_locks`: Run waits until the source has given up its copy.
   void on_published(bool needs_source_locks);
   void commit(Instant now);
+  void on_source_unlocked() { source_unlocked_ = true; }
   void on_released(Instant now);
   void on_release_failed(std::string reason, bool may_have_run, Instant now);
   void on_running(std::uint32_t control_messages, Instant now,
@@ -112,6 +113,7 @@ class Destination {
   std::optional<RegisteredWitness> witness_;  // set by a Consent that names plan_.voter_id
   std::vector<Companion> companions_;         // likewise
   bool needs_source_locks_ = false;           // set once, by on_published()
+  bool source_unlocked_ = false;              // only turns true
   std::string warning_;                       // the latest; it includes the earlier warnings
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows

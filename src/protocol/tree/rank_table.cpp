@@ -78,6 +78,11 @@ void RankTable::enter_moves(const NodeTable::Row& row) {
                          (entry.moving || !entry.view.accounted);
     if (!goes_on || move.phase > entry.move->phase) entry.move = move;
     entry.moving = true;
+    // Between the handover and its first step a rank may wait long, for a file server or a lock.
+    const bool arrives = !entry.host && entry.view.location.node == row.record.report.node &&
+                         move.destination == row.record.report.node &&
+                         move.phase > MovePhase::commit;
+    entry.view.accounted |= arrives;
     entry.claimed |= !from_host && move.phase >= MovePhase::commit;
   }
 }

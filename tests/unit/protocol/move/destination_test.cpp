@@ -36,6 +36,17 @@ TEST_F(MoveDestination, SaysThatItHasCommittedBeforeItWaitsForLocks) {
   EXPECT_TRUE(stopped);
 }
 
+TEST_F(MoveDestination, WaitsForLocksWhileItsSourceLivesOrHasReleasedThem) {
+  releases = false;
+  heartbeat = true;
+  start();
+  pass(3 * timing.node_timeout);
+  heartbeat = false;
+  destination->on_source_unlocked();
+  pass(3 * timing.node_timeout);
+  EXPECT_FALSE(stopped);
+}
+
 TEST_F(MoveDestination, ConcedesIfItsProcessIsKilledBeforeItHasRun) {
   needs_source_locks = false;
   is_killed = true;
