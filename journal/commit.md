@@ -70,7 +70,7 @@ the vote, which a lost message draws out to seconds. The agent now looks at the 
 and concedes. The model and the simulator needed no change: there a destination may concede at any time before it commits.
 
 That left the time from this look until the process was let go. So a destination now says `Committed` only afterwards, and concedes if the
-process is dead just before the tracer detaches. It cannot wait that long in three cases, in which the job stops with 125 if the process
+process is dead just before it is let go. It cannot wait that long in three cases, in which the job stops with 125 if the process
 dies in between: the rank needs the source's locks, a companion may already run, or the release has taken over half a second.
 
 ## Groups

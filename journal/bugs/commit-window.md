@@ -4,7 +4,7 @@
 
 **Cause.** The destination said `Committed` before it let the process go, and could not concede from then on.
 
-**Fix.** In part. The destination now says so only after the release, looks at the process just before the tracer detaches, and concedes if it is dead.
+**Fix.** In part. The destination now says so only after the release, looks at the process just before it keeps the files and lets go, and concedes if it is dead.
 `spec/commit.pml` shows that this is safe.
 
 Two parts are open, and stop the job with 125. If the destination's agent or node dies after a grant, no other node can tell whether the rank has

@@ -203,7 +203,10 @@ class Restorer {
   // for locks that the source's copy still holds, so the source must be told to drop that first.
   Result<std::unique_ptr<Process>> release(const LockNews& news = {});
   bool needs_source_locks() const;  // whether release() has any to wait for
-  bool may_have_run() const;        // after release() has failed
+  bool may_have_run() const;        // after release() has failed; if not, the move can still abort
+
+  // After release() has failed, if the job must stop: the source's copies lose their names.
+  void keep_files();
 
   struct State;
   explicit Restorer(std::unique_ptr<State> state);

@@ -271,6 +271,9 @@ void Incoming::cancel_streams() {
 }
 
 void Incoming::act(const Destination::StopJob& stop) {
+  worker_.run([worker_state = worker_state_] {
+    if (worker_state->restorer) worker_state->restorer->keep_files();
+  });
   move_context_.tree.stop_job(
       {protocol::exit_stopped_by_ferry,
        fmt::format("rank {} failed in the resume phase on node {}, having left node {}: {}", rank(),

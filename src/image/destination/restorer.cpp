@@ -288,20 +288,22 @@ Result<> Restorer::publish() {
   return state_->files->publish();
 }
 
+void Restorer::keep_files() {
+  State& state = *state_;
+  if (!state.files) return;
+  std::tie(state.process->left_copies, state.process->left_directories) = state.files->keep();
+  state.files.reset();
+}
+
 Result<std::unique_ptr<Process>> Restorer::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
-  if (!needs_source_locks() && !is_whole()) return fail("the rank's new process was killed");
   const Result<> locked = state.take_remaining_locks(news);
-  // Also if the job must stop, since the source's copies lose their names.
-  std::tie(state.process->left_copies, state.process->left_directories) = state.files->keep();
+  if (locked && !is_whole()) return fail("the rank's new process was killed");
+  state.may_have_run = true;
+  keep_files();
   FERRY_TRY(locked);
-  state.files.reset();
-  FERRY_TRY(state.tracer.run([&]() -> Result<> {
-    if (!is_whole()) return fail("the rank's new process was killed");
-    state.may_have_run = true;
-    return state.tree.let_go();
-  }));
+  FERRY_TRY(state.tracer.run([&] { return state.tree.let_go(); }));
   state.last_warning = warning();
   return std::make_unique<Process>(std::move(state.process));
 }
