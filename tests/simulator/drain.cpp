@@ -10,7 +10,6 @@ void Moves::drain(const move::MoveOptions& options, Task done) {
   if (cordon_ != Cordon::open) return;
   stage_.trace("node {} is to be drained", agent_.self);
   cordon_ = Cordon::draining;
-  cluster_.note_witness_lost(agent_.self);
   witness_.retire(stage_.now());
   for (auto& [id, move] : incoming_) move.machine.abort_move({"it is being drained"}, stage_.now());
   agent_.tree.report_now(stage_.now());

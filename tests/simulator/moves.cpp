@@ -120,7 +120,10 @@ void Moves::tick() {
   };
   for (auto& [id, move] : outgoing_) tick_if_due(move.machine);
   for (auto& [id, move] : incoming_) tick_if_due(move.machine);
+  const bool had_votes = !witness_.idle();
   tick_if_due(witness_);
+  // A drained witness gives up on votes that take too long.
+  if (had_votes && witness_.idle()) cluster_.note_witness_lost(agent_.self);
   for (const auto& task : tasks_) {
     if (task->deadline() <= stage_.now()) task->tick(sample(), stage_.now());
   }

@@ -53,7 +53,9 @@ void Nemesis::drain(NodeId node) {
   Agent* agent = cluster_.agent(node);
   if (agent == nullptr) return;
   agent->later(0s, [this, agent, node] {
-    agent->moves.drain(draw_options(), [this, node] { switch_off(node); });
+    agent->moves.drain(draw_options(), [this, agent, node] {
+      if (cluster_.agent(node) == agent) switch_off(node);  // and not a replaced agent's successor
+    });
     if (dice_.percent(10)) agent->later(dice_.span(100us, 2s), [agent] { agent->moves.undrain(); });
   });
 }
