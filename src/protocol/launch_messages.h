@@ -10,6 +10,7 @@
 
 #include "protocol/interface.h"
 #include "protocol/job_spec.h"
+#include "protocol/tree/messages.h"
 
 namespace ferry::protocol {
 
@@ -27,6 +28,7 @@ struct Offer {
   std::array<std::byte, 32> permit{};     // derived from the root key
   bool running = false;                   // the job already runs: join it at once, with no ranks
   std::vector<Incarnation> predecessors;  // if it runs: the node's earlier agents
+  std::vector<tree::Identity> replaced;   // and the replaced agents of other nodes
 };
 
 struct Start {};

@@ -105,6 +105,7 @@ void Cluster::restart(NodeId node, bool with_old_state) {
   stage.trace("node {} restarts", node);
   network.power[node] = Power::on;
   agents_[node] = std::make_unique<Agent>(*this, node);
+  agent(node)->tree.note_replaced(replaced_agents_in_offer());
   const auto& old = old_packets_[node];
   const std::size_t count = with_old_state ? stage.dice.below(old.size() + 1) : 0;
   for (const auto& [from, packet] : std::span(old).first(count)) agent(node)->deliver(from, packet);

@@ -92,6 +92,7 @@ class Cluster {
   void deliver(protocol::tree::Identity from, NodeId to,
                const std::shared_ptr<const Packet>& packet);
   Agent* find_receiver(NodeId from, NodeId to, const Packet& packet);
+  std::vector<protocol::tree::Identity> replaced_agents_in_offer() const;
   void note_lost(NodeId node);
   void end_old_agent(NodeId node);
   void take_down(NodeId node, Power how);

@@ -98,6 +98,10 @@ BUGS = [
 
 # Random seeds need millions of runs to meet these, so regressions.cpp has a scenario for each.
 SCRIPTED_BUGS = [
+    ("a new agent ignores the replaced agents that its offer names", "src/protocol/tree/member.cpp",
+     "for (const Identity agent : agents) state_.table.note_replaced(agent, state_.now);", ""),
+    ("a node retires while it is the witness of a vote", "src/protocol/drain/handover.cpp",
+     "if (duties.witnesses_a_vote)", "if (false)"),
     ("a replay is never ended", "src/protocol/drain/planner.cpp",
      "actions_.emplace_back(EndReplay{", "(void)(EndReplay{"),
     ("a source waits long for one silent port after another", "src/protocol/move/source.cpp",

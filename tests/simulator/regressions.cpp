@@ -161,6 +161,50 @@ void an_old_root_returns_to_its_children(Stage& stage) {
   cluster.run_to_the_end();
 }
 
+// Node 0 is drained and restarts, and is a root that knows nothing. The replaced agent of node 1
+// reaches it before its successor does, with a table in which the ranks are still on node 0.
+void a_new_root_hears_a_replaced_agent_first(Stage& stage) {
+  Scenario scenario = draw_job(stage.dice, {0, 0});
+  scenario.spec.nodes.resize(2);
+  Cluster cluster(stage, scenario);
+  cluster.run_until(first_fault_at);
+  const Duration delay = 3s;
+  cluster.replace(1, delay);
+  require(run_until(cluster, 20s, [&] { return cluster.agent(1) != nullptr; }), "no offer came");
+  run_for(cluster, delay - 1s);
+  Agent& source = *cluster.agent(0);
+  for (const Rank rank : {0, 1}) source.later(0s, [&source, rank] { source.moves.start(rank, 1); });
+  run_for(cluster, 500ms);
+  cluster.agent(1)->pause_for(10s);
+  cluster.switch_off_drained(0, Power::killed);
+  cluster.restart(0, false);
+  cluster.run_to_the_end();
+}
+
+// The destination dies at the consent, so only the witness can give the rank back.
+void a_witness_is_drained_in_the_vote(Stage& stage) {
+  constexpr NodeId witness = 3, destination = 5;
+  const Scenario scenario = draw_job(stage.dice, {1, 2});
+  Cluster cluster(stage, scenario);
+  cluster.run_until(first_fault_at);
+  Agent& source = *cluster.agent(1);
+  cluster.on_move_step = [&](const Cluster::OpenMove&) {
+    protocol::NodeReport report;
+    source.moves.describe(report);
+    if (report.moves.empty() || report.moves[0].phase != protocol::MovePhase::commit) return;
+    if (cluster.agent(destination) == nullptr) return;
+    cluster.crash(destination, Power::off);
+    cluster.agent(witness)->later(0s, [&] {
+      cluster.agent(witness)->moves.drain({}, [&] {
+        stage.scheduler.after(0s, [&] { cluster.switch_off_drained(witness, Power::off); });
+      });
+    });
+  };
+  source.later(0s, [&] { source.moves.start(0, destination, witness); });
+  cluster.run_to_the_end();
+  require(cluster.agent(witness) == nullptr, "the witness was not drained");
+}
+
 // A replay that never ends does not hang the job, so random runs cannot notice it.
 void a_drain_with_twins_ends(Stage& stage) {
   const Scenario scenario = draw_job(stage.dice, {1, 2});
@@ -176,6 +220,8 @@ void a_drain_with_twins_ends(Stage& stage) {
 
 constexpr std::pair<const char*, void (*)(Stage&)> regressions[] = {
     {"a drain with twins ends", a_drain_with_twins_ends},
+    {"a new root hears a replaced agent first", a_new_root_hears_a_replaced_agent_first},
+    {"a witness is drained in the vote", a_witness_is_drained_in_the_vote},
     {"one order meets silent ports", one_order_meets_silent_ports},
     {"three orders meet silent ports", three_orders_meet_silent_ports},
     {"an old heartbeat follows a roll call", an_old_heartbeat_follows_a_roll_call},

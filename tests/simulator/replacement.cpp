@@ -21,11 +21,25 @@ void Cluster::offer(const protocol::tree::Absent& absent) {
   stage.trace("node {} has a new agent", node);
   network.power[node] = Power::on;
   agents_[node] = std::make_unique<Agent>(*this, node, absent.predecessors);
+  agent(node)->tree.note_replaced(absent.replaced);
   const Duration delay = replacements_.at(node).delay;
   const bool is_named = std::ranges::count(absent.predecessors, old->incarnation) > 0;
   if (!is_named || stage.now() + delay > Instant(scenario.heal_at)) return end_old_agent(node);
   ++stage.tally["faults: returns of a replaced agent"];
   stage.scheduler.after(delay, [actor = old->actor] { actor->wake(); });
+}
+
+// A restart stands for an offer too, which comes from a tree that has ranks.
+std::vector<protocol::tree::Identity> Cluster::replaced_agents_in_offer() const {
+  std::vector<protocol::tree::Identity> named;
+  for (const auto& [node, replacement] : replacements_) {
+    const protocol::tree::Identity old{node, replacement.old_agent->incarnation};
+    const auto knows = [&](const auto& each) {
+      return each && !each->residents.empty() && each->tree.is_replaced(old);
+    };
+    if (std::ranges::any_of(agents_, knows)) named.push_back(old);
+  }
+  return named;
 }
 
 void Cluster::on_superseded(const Agent& agent) {

@@ -37,7 +37,7 @@ struct Job::Parts {
         on_over(std::move(over)),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
         context{loop, mesh, spec, credentials, offer.nodes.first, incarnation},
-        tree(context, std::move(offer.predecessors), tree_handlers()),
+        tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
         output(context, tree, SpoolLimit([] { return available_memory_bytes(); })),
         ranks(context, output, rank_handlers()),
         link_broker(context, ranks, tree),
@@ -163,8 +163,8 @@ struct Job::Parts {
   void invite(const protocol::tree::Absent& absent) {
     const NodeId node = absent.node;
     if (ending || invitations.contains(node)) return;
-    const protocol::Offer offer{FERRY_VERSION, spec, {node, node + 1},
-                                permit,        true, absent.predecessors};
+    const protocol::Offer offer{FERRY_VERSION,       spec,           {node, node + 1}, permit, true,
+                                absent.predecessors, absent.replaced};
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
                                 offer, timeouts::rejoin_offer,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });

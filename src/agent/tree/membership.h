@@ -19,6 +19,9 @@ class Membership final : public Driver<protocol::tree::Member> {
              std::function<void(const Action&)> handle);
 
   const Member* operator->() const { return &machine_; }
+  void note_replaced(const std::vector<protocol::tree::Identity>& agents) {
+    machine_.note_replaced(agents);
+  }
 
  private:
   void perform(Action& action) override;

@@ -31,14 +31,17 @@ void log_end(const protocol::JobExit& job_exit) {
 
 }  // namespace
 
-Tree::Tree(Context& context, std::vector<Incarnation> predecessors, Handlers handlers)
+Tree::Tree(Context& context, std::vector<Incarnation> predecessors,
+           const std::vector<tree::Identity>& replaced, Handlers handlers)
     : context_(context),
       predecessors_(std::move(predecessors)),
       handlers_(std::move(handlers)),
       report_(context.loop),
       membership_(
           context.loop, context.mesh, context.spec, {context.self, context.incarnation},
-          [this] { return sample(); }, [this](const tree::Action& action) { handle(action); }) {}
+          [this] { return sample(); }, [this](const tree::Action& action) { handle(action); }) {
+  membership_.note_replaced(replaced);
+}
 
 void Tree::adopt(tree::Identity caller, std::shared_ptr<net::Connection> connection) {
   if (!membership_->is_replaced(caller))

@@ -17,7 +17,8 @@ class Tree {
     net::Task on_replaced;  // the node has a newer agent: drop the job at once
   };
 
-  Tree(Context& context, std::vector<Incarnation> predecessors, Handlers handlers);
+  Tree(Context& context, std::vector<Incarnation> predecessors,
+       const std::vector<protocol::tree::Identity>& replaced, Handlers handlers);
 
   // Gives another node's connection to the mesh, unless that agent has been replaced.
   void adopt(protocol::tree::Identity caller, std::shared_ptr<net::Connection> connection);

@@ -23,6 +23,7 @@ struct Superseded {};
 struct Absent {  // offer the job to whichever agent has the node's address now
   NodeId node = 0;
   std::vector<Incarnation> predecessors;  // for that agent's Record
+  std::vector<Identity> replaced;         // for its Member::note_replaced()
 };
 struct Disconnect {  // once for each agent that is found to be replaced
   Identity agent;

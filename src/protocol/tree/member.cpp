@@ -73,6 +73,10 @@ void Member::step_down() {
   if (!std::exchange(released_, true)) state_.actions.emplace_back(Superseded{});
 }
 
+void Member::note_replaced(const std::vector<Identity>& agents) {
+  for (const Identity agent : agents) state_.table.note_replaced(agent, state_.now);
+}
+
 void Member::fence_replaced_agents() {
   for (const Identity agent : state_.table.take_newly_replaced()) {
     if (agent == state_.self) return step_down();

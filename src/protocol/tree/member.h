@@ -57,6 +57,10 @@ class Member {
   void signal(int number, Instant now);
   void agent_died(NodeId node, Instant now);
 
+  // Before any other event, with those that the offer names. A new agent may be the root at once,
+  // and would believe the old table of such an agent.
+  void note_replaced(const std::vector<Identity>& agents);
+
   // The driver must drop every message of such an agent, on any topic, and answer with Replaced.
   bool is_replaced(Identity agent) const { return state_.table.replaced().contains(agent); }
 

@@ -156,8 +156,9 @@ void RootRole::name_absentees() {
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
     if (job_monitor_->silence_of(absentee_cursor_) >= state_.timing.silence) {
-      state_.actions.emplace_back(
-          Absent{absentee_cursor_, state_.table.incarnations_of(absentee_cursor_)});
+      state_.actions.emplace_back(Absent{absentee_cursor_,
+                                         state_.table.incarnations_of(absentee_cursor_),
+                                         state_.table.replaced().latest()});
     }
   }
 }
