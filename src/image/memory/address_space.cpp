@@ -5,7 +5,10 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "image/memory/guards.h"
+#include "image/memory/joinable.h"
 #include "image/memory/vm_flags.h"
 #include "image/proc.h"
 
@@ -15,7 +18,6 @@ namespace {
 // Keeps the distances between the parts.
 std::vector<Range> move_vdso(Calls& calls, std::vector<Range> parts, Address target) {
   const std::uint64_t distance = target - parts.front().start;
-  if (distance == 0) return parts;
   if (distance == 0) return parts;
   for (Range& part : parts) {
     calls.add("move the vDSO", SYS_mremap, part.start, part.size, part.size,
@@ -97,6 +99,57 @@ void map(Calls& calls, const Mapping& mapping, int descriptor) {
   (too_large ? map_in_steps : map_at_once)(calls, mapping, descriptor);
 }
 
+// Only writable memory is counted as committed, and it joins no memory that is not.
+int protection_of_whole(const Mapping& part) {
+  return (part.flags & MAP_NORESERVE) != 0 ? PROT_NONE : PROT_READ | PROT_WRITE;
+}
+
+// A write gives the first page an ancestry, and the rest joins that page.
+void map_whole(Calls& calls, Range whole, const Mapping& part) {
+  const int protection = protection_of_whole(part);
+  const Range rest{whole.start + page_bytes, whole.size - page_bytes};
+  map(calls, {{whole.start, page_bytes}, PROT_READ | PROT_WRITE, part.flags}, -1);
+  calls.attempt(SYS_time, whole.start);
+  calls.add("drop a page", SYS_madvise, whole.start, page_bytes, MADV_DONTNEED);
+  calls.add("protect memory", SYS_mprotect, whole.start, page_bytes, protection);
+  map(calls, {rest, protection, part.flags}, -1);
+}
+
+void map_from_whole(Calls& calls, Range whole, std::span<const Mapping> parts) {
+  map_whole(calls, whole, parts.front());
+  Ranges wanted;
+  for (const Mapping& part : parts) {
+    append(wanted, part.range);
+    for (const int advice : part.advice)
+      calls.attempt(SYS_madvise, part.range.start, part.range.size, advice);
+  }
+  for (const auto [start, size] : difference({whole}, wanted))
+    calls.add("unmap memory", SYS_munmap, start, size);
+}
+
+bool overlaps(Range range, const Ranges& others) {
+  return !intersection({range}, others).empty();
+}
+
+// A part beside kept memory joins that for a moment, and so gets its ancestry.
+void map_joinable(Calls& calls, Range whole, const Layout& layout, const Ranges& kept) {
+  const auto start_of = [](const Mapping& mapping) { return mapping.range.start; };
+  std::vector<Mapping> parts(std::ranges::lower_bound(layout.mappings, whole.start, {}, start_of),
+                             std::ranges::lower_bound(layout.mappings, whole.end(), {}, start_of));
+  std::erase_if(parts, [&](const Mapping& part) { return overlaps(part.range, kept); });
+  if (parts.empty()) return;
+  if (overlaps(whole, kept)) {
+    for (Mapping part : parts) {
+      part.protection = protection_of_whole(part);
+      map(calls, part, -1);
+    }
+  } else {
+    map_from_whole(calls, whole, parts);
+  }
+  for (const Mapping& part : parts)
+    calls.add("protect memory", SYS_mprotect, part.range.start, part.range.size, part.protection);
+}
+
 Result<> end_filling(Calls& calls, const Mapping& mapping, const FileRestorer& files,
                      FdPasser& fd_passer) {
   const auto [start, size] = mapping.range;
@@ -153,24 +206,27 @@ Result<std::vector<Range>> clear_address_space(Tracee& restore_target, const Ran
 Result<> lay_out(Tracee& restore_target, const Layout& layout, const Ranges& kept,
                  const OpenMappedFile& open, FdPasser& fd_passer) {
   Calls calls(restore_target);
-  const auto has_kept_part = [&](const Mapping& mapping) {
-    return !intersection({mapping.range}, kept).empty();
-  };
   // Map these first, so that the new parts merge with the kept parts and not with some other
   // neighbour.
   for (const Mapping& mapping : layout.mappings) {
-    if (!has_kept_part(mapping)) continue;
+    if (!overlaps(mapping.range, kept)) continue;
     Mapping part = mapping;
     for (const Range& range : difference({mapping.range}, kept)) {
       part.range = range;
       map_in_steps(calls, part, -1);
     }
   }
+  Ranges mapped;
+  for (const Range& whole :
+       layout.joinable.empty() ? find_joinable(layout.mappings) : layout.joinable) {
+    map_joinable(calls, whole, layout, kept);
+    append(mapped, whole);
+  }
   // A library's mappings follow one another, and share a descriptor.
   std::pair<FileIndex, int> lent;
   int descriptor = -1;
   for (const Mapping& mapping : layout.mappings) {
-    if (has_kept_part(mapping)) continue;
+    if (overlaps(mapping.range, kept) || overlaps(mapping.range, mapped)) continue;
     const int mode = mapping.file_writable || fills_its_file(mapping) ? O_RDWR : O_RDONLY;
     if (mapping.file && (descriptor < 0 || lent != std::pair(*mapping.file, mode))) {
       if (descriptor >= 0) fd_passer.close(calls, descriptor);

@@ -35,7 +35,8 @@ struct Layout {
   Address vdso = 0;
   bool vdso_sealed = false;
   bool locks_future_mappings = false;  // known only in the freeze
-  std::vector<Range> views;  // the mappings that ferry has added: see shared_memory_views.h
+  std::vector<Range> views;     // the mappings that ferry has added: see shared_memory_views.h
+  std::vector<Range> joinable;  // only in an early layout, which lacks some of their parts
 };
 Ranges ranges_of(const Layout& layout);
 std::vector<Address> starts_of(const Layout& layout);

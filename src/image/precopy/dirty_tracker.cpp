@@ -6,10 +6,10 @@
 
 #include "base/catching.h"
 #include "image/borrow.h"
-#include "image/memory/mappings.h"
 #include "image/memory/page_scan.h"
 #include "image/proc.h"
 #include "image/trace/calls.h"
+#include "image/trace/smaps.h"
 
 namespace ferry::image {
 namespace {
@@ -36,6 +36,21 @@ Result<Fd> make_userfaults(Tracee& tracee, int pidfd) {
   return userfaults;
 }
 
+// The private, anonymous mappings that overlap `ranges`, with all that adjoin them.
+Result<std::vector<Range>> mappings_around(int pid, const Ranges& ranges) {
+  const std::string maps = FERRY_TRY(read_proc(pid, "maps"));
+  std::vector<Range> mappings;
+  Ranges spans;
+  for (const SmapsEntry& entry : parse_smaps(maps)) {
+    if (entry.inode != 0 || entry.shared() || entry.belongs_to_host()) continue;
+    mappings.push_back(entry.range);
+    append(spans, entry.range);
+  }
+  std::erase_if(spans, [&](Range span) { return intersection({span}, ranges).empty(); });
+  std::erase_if(mappings, [&](Range mapping) { return intersection({mapping}, spans).empty(); });
+  return mappings;
+}
+
 // Scanning a small gap takes less time than another call.
 Ranges bridging_gaps(const Ranges& pages) {
   Ranges spans;
@@ -48,14 +63,14 @@ Ranges bridging_gaps(const Ranges& pages) {
 
 }  // namespace
 
-// Registers whole mappings, as they are now. Registering a part would split the mapping, and mremap
-// fails across such a split. A mapping that is replaced or moved later is no longer tracked.
+// Registers whole mappings and their neighbours, as they are now. The kernel does not join a
+// registered part with another, and mremap fails across such a split. A mapping that is replaced or
+// moved later is no longer tracked.
 Result<DirtyTracker> DirtyTracker::start(Tracee& tracee, int pidfd, const Ranges& ranges) {
   DirtyTracker tracker;
   tracker.pagemap_ = FERRY_TRY(open_file(proc_path(tracee.pid(), "pagemap"), O_RDONLY));
   tracker.userfaults_ = FERRY_TRY(make_userfaults(tracee, pidfd));
-  for (const Range& mapping : FERRY_TRY(anonymous_mappings(tracee.pid()))) {
-    if (intersection({mapping}, ranges).empty()) continue;
+  for (const Range& mapping : FERRY_TRY(mappings_around(tracee.pid(), ranges))) {
     uffdio_register request{{mapping.start, mapping.size}, UFFDIO_REGISTER_MODE_WP};
     ioctl(tracker.userfaults_.get(), UFFDIO_REGISTER, &request);
   }

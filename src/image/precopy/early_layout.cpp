@@ -3,6 +3,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <functional>
+
+#include "image/memory/joinable.h"
 
 namespace ferry::image {
 namespace {
@@ -47,8 +50,10 @@ Layout early_part_of(const Layout& layout) {
   for (const Mapping& mapping : layout.mappings) {
     while (!early.mappings.empty() && early.mappings.back().range.end() > mapping.range.start)
       early.mappings.pop_back();
-    if (is_plain(mapping)) early.mappings.push_back(mapping);
+    early.mappings.push_back(mapping);
   }
+  early.joinable = find_joinable(early.mappings);
+  std::erase_if(early.mappings, std::not_fn(is_plain));
   return early;
 }
 

@@ -1,0 +1,35 @@
+#include "image/memory/joinable.h"
+
+#include <sys/mman.h>
+
+#include "image/memory/vm_flags.h"
+
+namespace ferry::image {
+namespace {
+
+// Memory that is neither counted as committed nor exempt from that has never been written.
+bool may_be_a_part(const Mapping& mapping) {
+  return !mapping.file && (mapping.flags & ~MAP_NORESERVE) == MAP_PRIVATE &&
+         (has_flag(mapping.vm_flags, "ac") || has_flag(mapping.vm_flags, "nr"));
+}
+
+// The kernel would have joined neighbours with equal flags if it could.
+bool may_be_joined(const Mapping& lower, const Mapping& upper) {
+  return lower.range.end() == upper.range.start && may_be_a_part(lower) && may_be_a_part(upper) &&
+         lower.flags == upper.flags && lower.vm_flags != upper.vm_flags;
+}
+
+}  // namespace
+
+std::vector<Range> find_joinable(const std::vector<Mapping>& mappings) {
+  std::vector<Range> found;
+  for (std::size_t i = 1; i < mappings.size(); ++i) {
+    const Range lower = mappings[i - 1].range;
+    if (!may_be_joined(mappings[i - 1], mappings[i])) continue;
+    if (found.empty() || found.back().end() != lower.end()) found.push_back(lower);
+    found.back().size += mappings[i].range.size;
+  }
+  return found;
+}
+
+}  // namespace ferry::image
