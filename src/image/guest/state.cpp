@@ -6,6 +6,11 @@
 #include <unistd.h>
 
 #include "image/guest/kept_errno.h"
+#include "image/trace/trampoline_code.h"
+
+extern "C" [[gnu::visibility("hidden")]] void ferry_trampoline();
+asm(".pushsection .text\n.hidden ferry_trampoline\n.globl "
+    "ferry_trampoline\nferry_trampoline:\n" FERRY_TRAMPOLINE_CODE ".popsection");
 
 namespace ferry::image {
 namespace {
@@ -27,7 +32,8 @@ GuestState* map_state() {
   syscall(SYS_madvise, address, sizeof(GuestState), MADV_NOHUGEPAGE);  // little of it is used
   auto* const state = reinterpret_cast<GuestState*>(address);
   inherit_table(state->ids);
-  state->usage = {FileUsage::valid, reinterpret_cast<Address>(_r_debug.r_map)};
+  state->usage = {FileUsage::valid, reinterpret_cast<Address>(_r_debug.r_map),
+                  reinterpret_cast<Address>(&ferry_trampoline)};
   return state;
 }
 

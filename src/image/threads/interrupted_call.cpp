@@ -71,7 +71,8 @@ bool in_call(const Registers& registers) {
 // After SIGSTOP and SIGCONT a sleep goes on as restart_syscall, and its own number is lost. The
 // arguments are still there, and the C library loads the number shortly before the call.
 Result<std::uint64_t> recover_number(const RemoteMemory& memory, const Registers& registers) {
-  if (on_trampoline(registers)) return FERRY_TRY(memory.load<Trampoline>(registers.rsp)).number;
+  if (on_trampoline(memory, registers))
+    return FERRY_TRY(memory.load<Trampoline>(registers.rsp)).number;
   using Code = std::array<char, 7>;  // mov $NUMBER, %eax; syscall
   const Code code = FERRY_TRY(memory.load<Code>(registers.rip - sizeof(Code)));
   for (const int number : {SYS_poll, SYS_nanosleep, SYS_clock_nanosleep, SYS_futex}) {
@@ -137,16 +138,11 @@ Result<Duration> time_left(const RemoteMemory& memory, const Registers& register
 
 }  // namespace
 
+// Some calls fail at any stop of the thread, even if no handler runs, and on FUSE all may. close()
+// has released its descriptor by then.
 void hide_interruption(Registers& registers) {
-  // These fail at any stop of the thread, even if no handler runs.
-  constexpr std::array<std::uint64_t, 16> unrestarted{
-      SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_rt_sigtimedwait,
-      SYS_semop,      SYS_semtimedop,  SYS_read,         SYS_readv,
-      SYS_write,      SYS_writev,      SYS_recvfrom,     SYS_recvmsg,
-      SYS_sendto,     SYS_sendmsg,     SYS_accept,       SYS_accept4};
-  if (result_of(registers) == -EINTR && std::ranges::count(unrestarted, registers.orig_rax) > 0) {
+  if (in_call(registers) && result_of(registers) == -EINTR && registers.orig_rax != SYS_close)
     registers.rax = restart_unless_handled;
-  }
 }
 
 Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registers& registers,
@@ -162,7 +158,8 @@ Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registe
   if (result_of(registers) == restart_from_block) registers.rax = restart_unless_handled;
   const std::optional<Timeout> timeout = relative_timeout_of(registers);
   if (!timeout) return std::nullopt;
-  if (on_trampoline(registers)) return FERRY_TRY(memory.load<Trampoline>(registers.rsp)).deadline;
+  if (on_trampoline(memory, registers))
+    return FERRY_TRY(memory.load<Trampoline>(registers.rsp)).deadline;
   const Duration left = FERRY_TRY(timeout->form == Form::of_socket
                                       ? receive_timeout(stop.pidfd, static_cast<int>(registers.rdi))
                                       : time_left(memory, registers, *timeout, stop.slept));
@@ -173,7 +170,7 @@ Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registe
 
 bool has_hidden_deadline(const Registers& registers) {
   const std::optional<Timeout> timeout = relative_timeout_of(registers);
-  if (!timeout || on_trampoline(registers)) return false;
+  if (!timeout) return false;
   const std::uint64_t argument = registers.*timeout->argument;
   return timeout->form == Form::milliseconds ? static_cast<int>(argument) > 0
                                              : timeout->form == Form::timespec && argument != 0;

@@ -20,7 +20,7 @@ struct Stop {
 Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registers& registers,
                                              const Stop& stop);
 
-// Whether suspend_call() would need Stop::slept to know that.
+// Whether suspend_call() might need Stop::slept to know that.
 bool has_hidden_deadline(const Registers& registers);
 
 // Call this just before the thread runs again. It gives the call the time that it has left.

@@ -1,8 +1,10 @@
 #include "image/threads/short_transfer.h"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include "image/borrow.h"
 #include "image/threads/trampoline.h"
@@ -10,18 +12,31 @@
 namespace ferry::image {
 namespace {
 
+using Register = unsigned long long Registers::*;
+
+// The kernel transfers no more in one call.
+constexpr std::uint64_t call_bytes_max = 0x7fff'f000;
+
 Result<> count_done(const RemoteMemory& memory, Registers& registers) {
   Trampoline trampoline = FERRY_TRY(memory.load<Trampoline>(registers.rsp));
   trampoline.bytes_done += std::exchange(registers.rax, restart_unless_handled);
   return memory.store(registers.rsp, trampoline);
 }
 
-Result<> continue_buffer(const RemoteMemory& memory, Registers& registers) {
-  if (registers.rax >= registers.rdx) return {};
-  if (!on_trampoline(registers)) FERRY_TRY(take_trampoline(memory, registers, Duration::max()));
-  registers.rsi += registers.rax;
-  registers.rdx -= registers.rax;
+// `buffer` is null for a copy between descriptors, whose offsets the kernel has advanced.
+Result<> continue_count(const RemoteMemory& memory, Registers& registers, Register count,
+                        Register buffer) {
+  const std::uint64_t wanted = std::min<std::uint64_t>(registers.*count, call_bytes_max);
+  if (registers.rax >= wanted) return {};
+  if (!on_trampoline(memory, registers))
+    FERRY_TRY(take_trampoline(memory, registers, Duration::max()));
+  if (buffer != nullptr) registers.*buffer += registers.rax;
+  registers.*count = wanted - registers.rax;
   return count_done(memory, registers);
+}
+
+Result<> continue_buffer(const RemoteMemory& memory, Registers& registers) {
+  return continue_count(memory, registers, &Registers::rdx, &Registers::rsi);
 }
 
 // What is left of a list of buffers.
@@ -42,7 +57,7 @@ Result<std::vector<Range>> read_rest(const RemoteMemory& memory, Address list, s
 // that take one, and then the list. Returns the list's address.
 Result<Address> place_rest(const RemoteMemory& memory, Registers& registers,
                            std::span<const Range> rest) {
-  if (!on_trampoline(registers))
+  if (!on_trampoline(memory, registers))
     FERRY_TRY(
         take_trampoline(memory, registers, Duration::max(), sizeof(msghdr) + rest.size_bytes()));
   const Address list = registers.rsp + sizeof(Trampoline) + sizeof(msghdr);
@@ -73,13 +88,36 @@ Result<> continue_message(const RemoteMemory& memory, Registers& registers) {
   return count_done(memory, registers);
 }
 
+// All zeros if the descriptor has been closed.
+struct stat status_of(int pidfd, std::uint64_t number) {
+  struct stat status{};
+  if (const Result<Fd> file = borrow(pidfd, static_cast<int>(number))) fstat(file->get(), &status);
+  return status;
+}
+
 // A freeze does not shorten a write to a regular file. Trying to write the rest would raise SIGXFSZ
 // at a size limit.
 bool has_written_to_file(const Registers& registers, int pidfd) {
-  if (registers.orig_rax != SYS_write && registers.orig_rax != SYS_writev) return false;
-  const Result<Fd> file = borrow(pidfd, static_cast<int>(registers.rdi));
-  struct stat status{};
-  return file && fstat(file->get(), &status) == 0 && S_ISREG(status.st_mode);
+  return (registers.orig_rax == SYS_write || registers.orig_rax == SYS_writev) &&
+         S_ISREG(status_of(pidfd, registers.rdi).st_mode);
+}
+
+// /dev/zero, /dev/urandom and their like fill any buffer, unless a signal comes.
+bool reads_endless_device(const Registers& registers, int pidfd) {
+  constexpr unsigned memory_devices = 1;
+  constexpr unsigned kernel_log = 11;
+  const struct stat status = status_of(pidfd, registers.rdi);
+  return S_ISCHR(status.st_mode) && major(status.st_rdev) == memory_devices &&
+         minor(status.st_rdev) != kernel_log;
+}
+
+// A copy ends early by itself when a pipe is full, or at the limit on a file's size.
+bool takes_all(int pid, int pidfd, std::uint64_t number) {
+  const struct stat status = status_of(pidfd, number);
+  if (!S_ISREG(status.st_mode)) return S_ISSOCK(status.st_mode);
+  rlimit limit{};
+  return prlimit(pid, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
+         static_cast<rlim_t>(status.st_size) < limit.rlim_cur;
 }
 
 bool waits_for_all(std::uint64_t flags) {
@@ -102,6 +140,23 @@ Result<> continue_transfer(const RemoteMemory& memory, Registers& registers, int
       return continue_message(memory, registers);
     case SYS_recvmsg:
       return waits_for_all(registers.rdx) ? continue_message(memory, registers) : Result<>();
+    case SYS_read:
+    case SYS_pread64:
+      return reads_endless_device(registers, pidfd) ? continue_buffer(memory, registers)
+                                                    : Result<>();
+    case SYS_readv:
+    case SYS_preadv:
+    case SYS_preadv2:
+      return reads_endless_device(registers, pidfd) ? continue_vector(memory, registers)
+                                                    : Result<>();
+    case SYS_getrandom:
+      return continue_count(memory, registers, &Registers::rsi, &Registers::rdi);
+    case SYS_sendfile:
+      if (!takes_all(memory.pid(), pidfd, registers.rdi)) return {};
+      return continue_count(memory, registers, &Registers::r10, nullptr);
+    case SYS_copy_file_range:
+      if (!takes_all(memory.pid(), pidfd, registers.rdx)) return {};
+      return continue_count(memory, registers, &Registers::r8, nullptr);
     default:
       return {};
   }

@@ -1,5 +1,6 @@
 // Completes partial transfers. A freeze makes a blocking read or write on a pipe or socket return
-// early, if it has already transferred any bytes.
+// early, if it has already transferred any bytes. The same goes for copies within the kernel, and
+// for reads of zeros and random bytes.
 #pragma once
 
 #include "image/trace/tracee.h"

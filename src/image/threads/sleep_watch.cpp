@@ -41,13 +41,8 @@ bool sleeps_unwatched(int thread) {
   const auto at = [&](std::size_t index) {
     return leading_number(words[index], index == 0 ? 10 : 16);
   };
-  return has_hidden_deadline({.r10 = at(4),
-                              .r8 = at(5),
-                              .rdx = at(3),
-                              .rsi = at(2),
-                              .rdi = at(1),
-                              .orig_rax = at(0),
-                              .rip = at(8)});
+  return has_hidden_deadline(
+      {.r10 = at(4), .r8 = at(5), .rdx = at(3), .rsi = at(2), .rdi = at(1), .orig_rax = at(0)});
 }
 
 // The only way to read a CPU's clock is to run there.

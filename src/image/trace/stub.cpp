@@ -1,5 +1,7 @@
 #include "image/trace/stub.h"
 
+#include "image/trace/trampoline_code.h"
+
 asm(R"(
   .pushsection .rodata
   .hidden ferry_stub_start, ferry_stub_end
@@ -37,25 +39,8 @@ ferry_stub_start:
   syscall
   jmp 3b
 
-  # The trampoline: the rest of an interrupted system call, with changed arguments. The stack holds a
-  # Trampoline (threads/trampoline.h) with the program's own.
   .org ferry_stub_start + 0x80
-  syscall
-  mov 40(%rsp), %rcx
-  test %rcx, %rcx
-  jz 5f
-  test %rax, %rax
-  jns 4f
-  xor %eax, %eax
-4:add %rcx, %rax
-5:mov (%rsp), %rdi
-  mov 8(%rsp), %rsi
-  mov 16(%rsp), %rdx
-  mov 24(%rsp), %r10
-  mov 32(%rsp), %rcx
-  mov 48(%rsp), %rsp
-  jmp *%rcx
-
+)" FERRY_TRAMPOLINE_CODE R"(
   .org ferry_stub_start + 0xc0
 ferry_stub_end:
   .popsection
