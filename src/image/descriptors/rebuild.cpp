@@ -63,7 +63,10 @@ class Opener {
   }
 
   Result<Fd> open_target(const OpenFile& file) const {
-    return at_offset(FERRY_TRY(sources_.files.open(file.file, flags_)), file.offset);
+    const bool is_first_writer =
+        (flags_ & O_ACCMODE) == O_RDWR && tree_.opened_for_update.insert(file.file).second;
+    return at_offset(FERRY_TRY(sources_.files.open_descriptor(file.file, flags_, is_first_writer)),
+                     file.offset);
   }
 
   Result<Fd> open_target(const OpenDirectory& directory) const {

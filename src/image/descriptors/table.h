@@ -35,6 +35,7 @@ struct TreeDescriptors {
   PipeMaker pipes;
   SocketMaker sockets;
   std::map<std::pair<int, int>, Fd> opened_external_fds;  // by their numbers and flags
+  std::set<FileIndex> opened_for_update;
 };
 
 struct DescriptorSources {

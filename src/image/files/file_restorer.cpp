@@ -241,6 +241,15 @@ Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
   return reopen(places_[index].entry.descriptor.get(), flags, places_[index].file.path);
 }
 
+Result<Fd> FileRestorer::open_descriptor(FileIndex index, int flags, bool is_first_writer) const {
+  if (!is_first_writer || index >= places_.size() || places_[index].file.kind != FileKind::memfd ||
+      (flags & O_SYNC) != 0)
+    return open(index, flags);
+  Fd same(fcntl(places_[index].entry.descriptor.get(), F_DUPFD_CLOEXEC, 0));
+  if (!same || lseek(same.get(), 0, SEEK_SET) != 0) return fail_errno("cannot open a memfd");
+  return same;
+}
+
 Result<Fd> FileRestorer::open_directory(const std::string& path, int flags) const {
   FERRY_TRY(status_of_directory(path));
   return reopen(held_directories_.at(path)->get(), flags, path);

@@ -29,6 +29,9 @@ class FileRestorer {
 
   // These open exactly the file that receive() has checked, even if its name has changed.
   Result<Fd> open(FileIndex index, int flags) const;
+  // For a descriptor. A memfd that has been opened anew for writing cannot be executed, so the
+  // first such descriptor is the one from memfd_create.
+  Result<Fd> open_descriptor(FileIndex index, int flags, bool is_first_writer) const;
   Result<Fd> open_directory(const std::string& path, int flags) const;
 
   // The status of this host's file for that index of the list, or for that held directory.

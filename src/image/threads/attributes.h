@@ -11,8 +11,8 @@ struct Attributes {
   std::uint32_t file_mode_mask = 0;
   std::uint32_t personality = 0;
   bool no_new_privileges = false;
-  std::uint64_t huge_page_setting = 0;    // from PR_GET_THP_DISABLE
-  bool uses_barriers = false;             // membarrier(2), as garbage collectors do
+  std::uint64_t huge_page_setting = 0;  // from PR_GET_THP_DISABLE
+  std::uint32_t barriers = 0;  // the commands with which it has registered in membarrier(2)
   std::uint64_t permitted_registers = 0;  // XSAVE components; AMX must be asked for
 };
 
