@@ -13,6 +13,7 @@
 #include "image/memory/ranges.h"
 #include "image/neighbour_rank.h"
 #include "image/process_tree.h"
+#include "image/properties/keyrings.h"
 #include "image/properties/mounts.h"
 
 namespace ferry::image {
@@ -36,6 +37,7 @@ struct Process::State {
   std::vector<int> cpus;
   CpuNeeds cpu;
   Mounts first_mounts;  // the host's mounts when the keeper copied them
+  KeyIds first_keys = inherited_keys();
   std::vector<LeftCopy> left_copies;
   std::vector<LeftDirectory> left_directories;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses

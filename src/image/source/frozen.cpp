@@ -69,6 +69,7 @@ Result<std::vector<Thread>> Frozen::capture_threads(const Properties& inherited)
     if (call_deadlines_.contains(id)) thread.call_deadline = call_deadlines_[id];
     thread.properties = FERRY_TRY(capture_properties(tracee_, id, process_.kept->keeper_pid()));
     FERRY_TRY(check_restorable({thread.properties, inherited}, process_.accepted));
+    FERRY_TRY(check_no_own_keys(tracee_, id, process_.first_keys, process_.accepted));
   }
   return threads;
 }
