@@ -23,8 +23,8 @@ Ranks take the ranges in bit-reversed order. Neighbours, which start on one node
 ranks keep 125 pids between them even in the last case. A limit between the two usual ones follows the number of CPUs, and may differ
 between the hosts of a job, so it counts as 32,768.
 
-A range is a start and not a fence. The kernel has no lower bound for a namespace, and a fence would end a long job's forks.
-Ranks that fork at the same pace keep their distance for ever. One that forks much more than others passes through their ranges.
+The kernel has no lower bound for a namespace. So the preloaded library looks at the counter before it starts a child, and has
+the keeper [set it back](bugs/pid-range-used-up.md) once it has left the range.
 
 ## Moves
 

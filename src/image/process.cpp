@@ -34,7 +34,8 @@ keeper::Identity first_identity(const Launch& launch) {
           .scratch_path = fmt::format("{}/{}", scratch_mount, launch.index),
           .scratch_is_tmpdir = !has_own_tmpdir(launch.environment),
           .clocks = host_clock_offsets(),
-          .started = read_clock(CLOCK_REALTIME_COARSE)};
+          .started = read_clock(CLOCK_REALTIME_COARSE),
+          .job_pids = pids_of_job(launch)};
 }
 
 bool is_thread_ending(int thread) {
@@ -79,7 +80,6 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
                         .descriptor_limit = first_descriptor_limit()};
   if (launch.movable) {
     orders.identity = first_identity(launch);
-    orders.job_pids = pids_of_job(launch);
     state->identity = *orders.identity;
   } else {
     state->identity = fail("it was not started as movable");

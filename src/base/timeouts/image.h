@@ -135,4 +135,8 @@ constexpr Duration waiting_call = 3ms;
 // About what the digests of a large rank take. A twin that is further behind hides them.
 constexpr Duration digest_head_start = 150ms;
 
+// How long a rank that starts a child waits for its keeper to set the pid counter back. The keeper
+// does nothing else, so this passes only if it is stopped or starved.
+constexpr Duration pid_counter_reset = 10s;
+
 }  // namespace ferry::timeouts

@@ -12,8 +12,8 @@
 #include <string>
 #include <string_view>
 
-#include "base/fork_gate.h"
 #include "base/shell_quoting.h"
+#include "image/guest/before_child.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 
@@ -59,7 +59,7 @@ int preloaded(const char* path, Words environment, Start start) {
 // if that lacks this library, the shell replaces itself by one that has it.
 template <class Start>
 auto in_preloaded_shell(const char* command, Start start) {
-  ferry::fork_gate::pass();
+  ferry::image::before_child();
   const char* const libraries = std::getenv("LD_PRELOAD");
   const std::string others = libraries != nullptr ? libraries : "";
   if (command == nullptr || own_path == nullptr || others.find(own_path) != others.npos)
@@ -99,7 +99,7 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name)                                                           \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
-    ferry::fork_gate::pass();                                                       \
+    ferry::image::before_child();                                                   \
     return preloaded(path, environment, [&](Words mended) {                         \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
     });                                                                             \

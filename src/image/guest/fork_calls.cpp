@@ -3,19 +3,19 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include "base/fork_gate.h"
+#include "image/guest/before_child.h"
 #include "image/guest/next.h"
 
 namespace {
 
 [[gnu::constructor]] void gate_fork() {
-  pthread_atfork(ferry::fork_gate::pass, nullptr, nullptr);
+  pthread_atfork(ferry::image::before_child, nullptr, nullptr);
 }
 
 }  // namespace
 
 extern "C" [[gnu::used]] void* ferry_before_vfork() {
-  ferry::fork_gate::pass();
+  ferry::image::before_child();
   // NOLINTNEXTLINE(bugprone-unsafe-functions): it is the program that calls it
   return reinterpret_cast<void*>(FERRY_NEXT(vfork));
 }

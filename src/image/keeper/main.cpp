@@ -130,8 +130,8 @@ class Keeper {
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
     FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.scratch_directory));
-    if (!orders_.job_pids) return {};
-    return start_pid_counter(*orders_.job_pids, orders_.identity->pid);
+    pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
+    return orders_.arguments.empty() ? Result<>() : start_pid_counter(*pid_range_);
   }
 
   void serve(const Fd& deaths) {
@@ -140,7 +140,10 @@ class Keeper {
       if (poll(events.data(), events.size(), -1) < 0) continue;
       if (events[0].revents != 0 && !execute()) return;
       signalfd_siginfo death{};
-      if (read(deaths.get(), &death, sizeof death) > 0) reap();
+      if (read(deaths.get(), &death, sizeof death) <= 0) continue;
+      reap();
+      // The preloaded library asks for this by SIGCHLD.
+      if (pid_range_) std::ignore = keep_pid_counter_in(*pid_range_);
     }
   }
 
@@ -200,6 +203,7 @@ class Keeper {
   bool keeps_temporary_files_ = false;
   int child_ = 0;  // until it has ended
   int group_ = 0;
+  std::optional<PidRange> pid_range_;
   std::vector<RemoveAtExit> remove_at_exit_;
 };
 

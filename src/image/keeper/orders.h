@@ -30,6 +30,7 @@ struct Identity {
   bool scratch_is_tmpdir = true;  // or else it has only MPI's own files, and is in memory
   ClockOffsets clocks;
   Duration started{};  // Unix time
+  JobPids job_pids;
 };
 
 // The settings by which the kernel lays out an address space. A keeper that gets these as its two
@@ -51,7 +52,6 @@ struct Orders {
   std::vector<std::int32_t> external_fd_numbers;
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;  // for a program
-  std::optional<JobPids> job_pids;     // for a program in namespaces
 };
 
 // ---- Later, from the host.

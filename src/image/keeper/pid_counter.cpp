@@ -1,15 +1,15 @@
 #include "image/keeper/pid_counter.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 #include "base/fd.h"
 
 namespace ferry::image::keeper {
 namespace {
-
-constexpr const char* last_pid_path = "/proc/sys/kernel/ns_last_pid";
 
 Result<std::int32_t> read_number(const char* path) {
   return std::atoi(FERRY_TRY(read_file(path)).c_str());
@@ -28,9 +28,25 @@ Result<> write_last_pid(std::int32_t pid) {
 
 }  // namespace
 
-Result<> start_pid_counter(JobPids job, std::int32_t pid) {
-  const std::int32_t pid_max = FERRY_TRY(read_pid_max());
-  return write_last_pid(first_pid_of_range(job, pid - job.first, pid_max) - 1);
+Result<PidRange> publish_pid_range(const Identity& identity) {
+  const JobPids job = identity.job_pids;
+  const PidRange range = pid_range_of(job, identity.pid - job.first, FERRY_TRY(read_pid_max()));
+  std::error_code unknown;
+  const std::string text =
+      fmt::format("{} {} {} {}", range.first, range.count, range.pid_max,
+                  std::filesystem::read_symlink("/proc/self/ns/pid", unknown).native());
+  if (symlink(text.c_str(), pid_range_path) != 0)
+    return fail_errno("cannot make {}", pid_range_path);
+  return range;
+}
+
+Result<> keep_pid_counter_in(const PidRange& range) {
+  return range.contains(FERRY_TRY(read_number(last_pid_path)) + 1) ? Result<>()
+                                                                   : start_pid_counter(range);
+}
+
+Result<> start_pid_counter(const PidRange& range) {
+  return write_last_pid(range.first - 1);
 }
 
 Result<PidCounter> access_pid_counter(const AccessPidCounter& request) {

@@ -5,8 +5,13 @@
 
 namespace ferry::image::keeper {
 
-// Call this before the process with that pid starts.
-Result<> start_pid_counter(JobPids job, std::int32_t pid);
+// Tells the preloaded library the range too.
+Result<PidRange> publish_pid_range(const Identity& identity);
+
+// Sets the counter to the start of the range if it is outside.
+Result<> keep_pid_counter_in(const PidRange& range);
+
+Result<> start_pid_counter(const PidRange& range);
 
 Result<PidCounter> access_pid_counter(const AccessPidCounter& request);
 

@@ -23,20 +23,52 @@ inline std::int32_t wrap_pid(std::int64_t pid, std::int32_t pid_max) {
   return static_cast<std::int32_t>(pid_after_wrap + (pid - pid_max) % (pid_max - pid_after_wrap));
 }
 
+// A limit between the two usual ones comes from the number of CPUs, and differs between hosts.
+inline std::int32_t common_pid_max(std::int32_t pid_max) {
+  constexpr std::int32_t usual_small = 1 << 15;
+  constexpr std::int32_t usual_large = 1 << 22;
+  return pid_max >= usual_large ? usual_large : std::min(pid_max, usual_small);
+}
+
+inline std::int64_t free_pids(JobPids job, std::int32_t pid_max) {
+  return std::max<std::int64_t>(0,
+                                std::int64_t{common_pid_max(pid_max)} - pid_after_wrap - job.count);
+}
+
 // The pids that the job's processes do not use are cut into equal ranges. The index is
 // bit-reversed, so that neighbouring ranks, which share a host, get ranges that are far apart.
 inline std::int32_t first_pid_of_range(JobPids job, std::uint32_t index, std::int32_t pid_max) {
-  // A limit between the two usual ones comes from the number of CPUs, and differs between hosts.
-  constexpr std::int32_t usual_small = 1 << 15;
-  constexpr std::int32_t usual_large = 1 << 22;
-  const std::int32_t limit = pid_max >= usual_large ? usual_large : std::min(pid_max, usual_small);
-  const std::int64_t free =
-      std::max<std::int64_t>(0, std::int64_t{limit} - pid_after_wrap - job.count);
   const std::uint32_t ranges = std::bit_ceil(job.count);
   std::int64_t range = 0;
   for (std::uint32_t bit = 1; bit < ranges; bit *= 2)
     range = 2 * range + ((index & bit) != 0 ? 1 : 0);
-  return wrap_pid(job.first + job.count + free * range / ranges, limit);
+  return wrap_pid(job.first + job.count + free_pids(job, pid_max) * range / ranges,
+                  common_pid_max(pid_max));
 }
+
+// The kernel knows no such range. Before it starts a child, the preloaded library has the keeper
+// set a counter back that has left it.
+struct PidRange {
+  std::int32_t first = 0;
+  std::int32_t count = 0;
+  std::int32_t pid_max = 0;
+
+  bool contains(std::int32_t pid) const {
+    return pid >= first ? pid - first < count : pid + pid_max - pid_after_wrap - first < count;
+  }
+};
+
+// In a smaller range, a rank's own children would soon have each other's pids.
+inline PidRange pid_range_of(JobPids job, std::uint32_t index, std::int32_t pid_max) {
+  constexpr std::int64_t count_min = 1000;
+  const std::int64_t share = free_pids(job, pid_max) / std::bit_ceil(job.count);
+  return {first_pid_of_range(job, index, pid_max),
+          static_cast<std::int32_t>(std::max(share, count_min)), pid_max};
+}
+
+// A symbolic link in `guest_mount`. Its target has the fields of the PidRange, and the name of the
+// pid namespace.
+constexpr const char* pid_range_path = "/var/local/ferry-guest/pids";
+constexpr const char* last_pid_path = "/proc/sys/kernel/ns_last_pid";
 
 }  // namespace ferry::image::keeper

@@ -53,6 +53,14 @@ TEST(PidRange, HostsWhoseLimitsFollowTheirCpusAgree) {
   EXPECT_EQ(first_pid_of_range({1000, 8}, 3, 49'152), first_pid_of_range({1000, 8}, 3, 131'072));
 }
 
+TEST(PidRange, ARangeGoesOnWhereTheKernelsCounterDoes) {
+  const PidRange range{32'000, 1000, 32'768};
+  for (const int inside : {32'000, 32'767, pid_after_wrap, pid_after_wrap + 231})
+    EXPECT_TRUE(range.contains(inside)) << inside;
+  for (const int outside : {31'999, pid_after_wrap + 232})
+    EXPECT_FALSE(range.contains(outside)) << outside;
+}
+
 TEST(PidRange, ACounterFromAHostWithAHigherLimitWraps) {
   EXPECT_EQ(wrap_pid(32'767, 32'768), 32'767);
   EXPECT_EQ(wrap_pid(32'768, 32'768), pid_after_wrap);

@@ -1,0 +1,63 @@
+#include "image/guest/before_child.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <cstring>
+
+#include "base/fork_gate.h"
+#include "base/kernel_time.h"
+#include "base/timeouts/image.h"
+#include "image/guest/kept_errno.h"
+#include "image/keeper/pid_range.h"
+
+namespace ferry::image {
+namespace {
+
+using Line = std::array<char, 80>;
+
+Line target_of(const char* link) {
+  Line text{};
+  syscall(SYS_readlink, link, text.data(), text.size() - 1);
+  return text;
+}
+
+// Zero if it cannot be read.
+std::int32_t last_pid() {
+  Line text{};
+  const long file = syscall(SYS_openat, AT_FDCWD, keeper::last_pid_path, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return 0;
+  syscall(SYS_read, file, text.data(), text.size() - 1);
+  syscall(SYS_close, file);
+  return std::atoi(text.data());
+}
+
+// The range does not hold for a pid namespace that the program has made.
+bool has_left_pid_range() {
+  Line text = target_of(keeper::pid_range_path);
+  char* rest = text.data();
+  const auto next = [&] { return static_cast<std::int32_t>(std::strtol(rest, &rest, 10)); };
+  const keeper::PidRange range{next(), next(), next()};
+  const std::int32_t last = range.count > 0 ? last_pid() : 0;
+  return last > 0 && !range.contains(last + 1) &&
+         std::strcmp(rest + 1, target_of("/proc/self/ns/pid").data()) == 0;
+}
+
+}  // namespace
+
+void before_child() {
+  fork_gate::pass();
+  const KeptErrno kept;
+  constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
+  for (int look = 0; look < looks_max && has_left_pid_range(); ++look) {
+    kill(1, SIGCHLD);
+    // Unlike the C library's sleep, this is no cancellation point.
+    const timespec pause = to_timespec(timeouts::fork_gate_poll_interval);
+    syscall(SYS_nanosleep, &pause, nullptr);
+  }
+}
+
+}  // namespace ferry::image
