@@ -46,7 +46,7 @@ ctypes.CDLL(None).mmap(None, 4096, 1, 2, file.fileno(), None)
 )",
                                            path, lock);
     Hosted still_open = python(script + "ready(); input()");
-    move(still_open);
+    EXPECT_THAT(error_of(Move(still_open).copy(Route())), HasSubstr("both locked and mapped"));
     Hosted closed = python(script + "file.close(); ready(); input()");
     EXPECT_THAT(error_of(Move(closed).copy(Route())), HasSubstr("through a mapping alone"));
   }
