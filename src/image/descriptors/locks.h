@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "base/loss.h"
 #include "image/descriptors/descriptor.h"
 #include "image/trace/calls.h"
 
@@ -20,6 +21,12 @@ Result<std::string> read_proc_locks();
 Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
                                        const std::vector<Descriptor>& descriptors,
                                        const ReadLockList& read_list = read_proc_locks);
+
+// The kernel does not show which descriptor a mapping was made from, and so whether such a lock
+// would outlive its descriptor. The error is transient, as the lock may guard a critical section.
+Result<> check_no_lock_on_mapped_file(const std::set<FileIndex>& mapped,
+                                      const std::vector<Descriptor>& descriptors,
+                                      const AcceptedLosses& accepted);
 
 enum class Locking { none, lasting, passing };
 
