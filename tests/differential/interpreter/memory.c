@@ -12,11 +12,9 @@ typedef struct {
 
 static Span mappings[slots], blocks[slots], break_area, ballast;
 
-// The manual says that after a move mremap may fail to span parts that were once set apart.
 static struct {
   bool has_file;
   bool writes_file;
-  bool was_split;
 } history[slots];
 
 // Any later mapping could take the hole that MADV_DONTFORK leaves.
@@ -96,11 +94,6 @@ static Span part(void) {
                 wanted < whole.bytes - offset ? wanted : whole.bytes - offset};
 }
 
-static Span part_to_change(void) {
-  history[number(0)].was_split |= part().bytes != mappings[number(0)].bytes;
-  return part();
-}
-
 static void keep_mapping(char* start, size_t bytes, int file) {
   Span* slot = &mappings[number(0)];
   if (say_failure(start == MAP_FAILED)) return;
@@ -108,7 +101,6 @@ static void keep_mapping(char* start, size_t bytes, int file) {
   *slot = (Span){start, bytes};
   history[number(0)].has_file = file >= 0;
   history[number(0)].writes_file = file >= 0 && (number(3) & MAP_SHARED);
-  history[number(0)].was_split = false;
 }
 
 OPERATION(mmap) {
@@ -116,10 +108,9 @@ OPERATION(mmap) {
   keep_mapping(mmap(NULL, bytes, (int)number(2), (int)number(3) | MAP_ANONYMOUS, -1, 0), bytes, -1);
 }
 
-// Through a descriptor of its own, since ferry cannot tell which one a mapping was made from.
 OPERATION(mmap_file) {
   const size_t bytes = number(1) * page;
-  const int file = reopen_slot(number(4));
+  const int file = slot_to_map(number(4));
   if (say_failure(file < 0)) return;
   keep_mapping(mmap(NULL, bytes, (int)number(2), (int)number(3), file, number(5) * page), bytes,
                file);
@@ -127,7 +118,7 @@ OPERATION(mmap_file) {
 }
 
 OPERATION(mmap_fixed) {
-  const Span span = part_to_change();
+  const Span span = part();
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
   say_failure(mmap(span.start, span.bytes, (int)number(3), flags, -1, 0) == MAP_FAILED);
 }
@@ -143,29 +134,27 @@ OPERATION(munmap) {
 
 OPERATION(mremap) {
   Span* mapping = &mappings[number(0)];
-  if (!mapping->start ||
-      ((size_t)number(1) * page > mapping->bytes && history[number(0)].was_split))
-    return;
+  if (!mapping->start) return;
   char* moved = mremap(mapping->start, mapping->bytes, number(1) * page, MREMAP_MAYMOVE);
   if (!say_failure(moved == MAP_FAILED)) *mapping = (Span){moved, number(1) * page};
 }
 
 OPERATION(mprotect) {
   const int unwanted = history[number(0)].has_file ? PROT_EXEC : 0;  // dlopen maps code
-  say_result(mprotect(part_to_change().start, part().bytes, (int)number(3) & ~unwanted));
+  say_result(mprotect(part().start, part().bytes, (int)number(3) & ~unwanted));
 }
 OPERATION(msync) {
   say_result(msync(part().start, part().bytes, MS_SYNC));
 }
 OPERATION(mlock) {
-  say_result(mlock(part_to_change().start, part().bytes));
+  say_result(mlock(part().start, part().bytes));
 }
 OPERATION(munlock) {
-  say_result(munlock(part_to_change().start, part().bytes));
+  say_result(munlock(part().start, part().bytes));
 }
 
 OPERATION(madvise) {
-  const Span span = part_to_change();
+  const Span span = part();
   say_result(madvise(span.start, span.bytes, (int)number(3)));
   // What MADV_FREE leaves in a page is unspecified.
   if (number(3) == MADV_FREE) say_result(madvise(span.start, span.bytes, MADV_DONTNEED));
