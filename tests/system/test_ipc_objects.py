@@ -1,5 +1,6 @@
 """Objects of a node that a rank knows only by an id or a name travel with it, or refuse its move."""
 
+import ctypes
 import secrets
 
 import pytest
@@ -33,6 +34,18 @@ def test_a_system_v_object_refuses_a_move_until_it_is_removed(ferry, kind, make,
     finally:
         assert ranks.run(0, f"result = {remove}") == "0"
     assert reason_to_stay(ranks, "local0") == ""
+    ranks.finish()
+
+
+def test_a_semaphore_of_a_process_outside_the_job_refuses_a_move_once_the_rank_has_used_it(ferry):
+    ranks = start(ferry, ferry.start, "--local", 2, "-n", 1, "--spares", 1)
+    c = ctypes.CDLL(None)
+    number = c.semget(0, 1, 0o666)
+    try:
+        ranks.must(0, f"assert c.semop({number}, bytes([0, 0, 1, 0, 0, 0]), 1) == 0")
+        assert f"semaphore set with the id {number}," in reason_to_stay(ranks, "local1")
+    finally:
+        c.semctl(number, 0, 0)
     ranks.finish()
 
 

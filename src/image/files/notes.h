@@ -84,6 +84,8 @@ constexpr std::string_view expected_note_format = "{} {}";
 // the object's kind, and the id.
 constexpr const char* ipc_notes_directory = "/var/local/ferry-written/system-v";
 enum class SystemVKind : char { semaphores = 's', queue = 'q', memory = 'm' };
+// Likewise for a POSIX message queue, with its name in place of an id.
+constexpr char posix_queue_letter = 'p';
 
 // Of the child that reads an original for its process. See guest/file_digest.cpp.
 constexpr const char* digest_child_name = "ferry-digest";

@@ -14,6 +14,7 @@
 #include "image/files/own_directories.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
+#include "image/source/ipc_objects.h"
 #include "image/source/process_checks.h"
 
 namespace ferry::image {
@@ -85,6 +86,8 @@ class TreeInspector {
     main_smaps_ = std::move(main_smaps);
     inherited_ = FERRY_TRY(read_inherited_properties(rank_.kept->keeper_pid()));
     FERRY_TRY(for_each_process(&TreeInspector::list_its_descriptors));
+    for (const NeighbourRank& neighbour : rank_.neighbours)
+      FERRY_TRY(check_no_ipc_objects(neighbour, rank_.accepted));
     FERRY_TRY(for_each_process(&TreeInspector::add_descriptors));
     FERRY_TRY(for_each_process(&TreeInspector::add_mappings));
     FERRY_TRY(found_.table.check_stand_ins(rank_.accepted));

@@ -1,8 +1,11 @@
 #include "image/source/ipc_objects.h"
 
+#include <fcntl.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -28,22 +31,44 @@ std::string_view describe(SystemVKind kind, int id) {
   return "";
 }
 
-}  // namespace
+// Nothing if the object is gone.
+std::string describe(const std::string& note) {
+  const std::string key = note.substr(1);
+  if (note.front() == posix_queue_letter) {
+    const Fd queue(
+        static_cast<int>(syscall(SYS_mq_open, key.c_str() + 1, O_RDONLY | O_CLOEXEC, 0, nullptr)));
+    return queue || errno != ENOENT ? fmt::format("POSIX message queue {}", key) : "";
+  }
+  const auto id = static_cast<int>(leading_number(key));
+  const std::string_view kind = describe(static_cast<SystemVKind>(note.front()), id);
+  return kind.empty() ? "" : fmt::format("System V {} with the id {}", kind, id);
+}
 
-Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted) {
+std::string find_object(int pid) {
   std::error_code error;
   std::filesystem::directory_iterator note(seen_by(pid, ipc_notes_directory), error);
   for (; !error && note != decltype(note)(); note.increment(error)) {
-    const Result<std::string> target = read_link(note->path());
-    if (!target) continue;
-    const auto id = static_cast<int>(leading_number(target->substr(1)));
-    const std::string_view kind = describe(static_cast<SystemVKind>(target->front()), id);
-    if (kind.empty()) continue;
-    return accepted.check(Loss::ipc_objects,
-                          "it uses the System V {} with the id {}, which stays on its node", kind,
-                          id);
+    const std::string target = read_link(note->path()).value_or("");
+    if (std::string object = target.size() < 2 ? "" : describe(target); !object.empty())
+      return object;
   }
-  return {};
+  return "";
+}
+
+}  // namespace
+
+Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted) {
+  const std::string object = find_object(pid);
+  if (object.empty()) return {};
+  return accepted.check(Loss::ipc_objects, "it uses the {}, which stays on its node", object);
+}
+
+Result<> check_no_ipc_objects(const NeighbourRank& neighbour, const AcceptedLosses& accepted) {
+  const std::string object = find_object(neighbour.pid);
+  if (object.empty()) return {};
+  return accepted.check(Loss::ipc_objects,
+                        "rank {} may share the {} with it, which stays on its node", neighbour.rank,
+                        object);
 }
 
 }  // namespace ferry::image

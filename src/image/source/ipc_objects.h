@@ -2,10 +2,14 @@
 #pragma once
 
 #include "base/loss.h"
+#include "image/neighbour_rank.h"
 
 namespace ferry::image {
 
 // Fails if an object still exists that the process or its children have made or looked up.
 Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted);
+
+// A rank may have an id or a name from a neighbour, and not have used it yet.
+Result<> check_no_ipc_objects(const NeighbourRank& neighbour, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image
