@@ -91,7 +91,7 @@ def strangers(ferry, cluster):
 @pytest.mark.parametrize("name", [
     "clocks", "identity", "posix_timers", "timed_waits", "timerfd",
     "closed_files", "file_ids", "file_locks", "growing_file", "mapped_files", "open_files", "scratch_directory",
-    "nameless_file", "own_directories", "unlinked_files"])
+    "file_times", "nameless_file", "own_directories", "unlinked_files"])
 def test_state_survives_between_hosts_that_share_nothing(ferry, strangers, name):
     MovedProgram(ferry, name, strangers).finish()
 

@@ -219,6 +219,10 @@ Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
 
 // The first to run may end any other, which is its right.
 Result<> TargetTree::let_go() {
+  std::vector<const RemoteMemory*> memories;
+  memories.reserve(processes_.size());
+  for (auto& [pid, restore_target] : processes_) memories.push_back(&restore_target.memory());
+  note_arrival(rank_, memories);
   for (auto& [pid, restore_target] : processes_)
     FERRY_TRY(restore_target.tracee().restore_contexts());
   for (auto& [pid, restore_target] : processes_) FERRY_TRY(restore_target.tracee().let_go());

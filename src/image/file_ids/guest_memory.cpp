@@ -81,7 +81,8 @@ Result<IdMap> GuestMemory::read_map() const {
   return IdMap{header.moves,
                {devices.begin(), devices.end()},
                FERRY_TRY(read_prefix<decltype(IdTable::files)>(
-                   *memory_, table_address + offsetof(IdTable, files), header.file_count))};
+                   *memory_, table_address + offsetof(IdTable, files), header.file_count)),
+               header.arrived};
 }
 
 Result<> GuestMemory::write_table(ByteView table) const {

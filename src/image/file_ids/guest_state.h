@@ -27,6 +27,7 @@ struct IdTable {
     std::uint32_t device_count = 0;
     std::uint32_t file_count = 0;
     Duration revalidate_until{};  // on CLOCK_MONOTONIC; see files/revalidate.h
+    Duration arrived{};           // Unix time, once the copies of its files were complete
     std::array<DeviceRule, device_rules_max> devices{};
   };
 

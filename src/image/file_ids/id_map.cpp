@@ -41,13 +41,14 @@ class MapBuilder {
     devices_[device] = {device, pair.virtual_id.device, random_inode_mask()};
   }
 
-  void add_file(FileId real, FileId virtual_id) {
-    if (!files_.contains(real) && taken_.insert(virtual_id).second) files_[real] = virtual_id;
+  void add_file(FileId real, FileId virtual_id, FileTimes times = {}) {
+    if (!files_.contains(real) && taken_.insert(virtual_id).second)
+      files_[real] = {real, virtual_id, times};
   }
 
   void inherit_rules() {
     const std::size_t size_max = files_.size() + inherited_rules_max;
-    for (const auto& [real, virtual_id] : source_.files) {
+    for (const auto& [real, virtual_id, times] : source_.files) {
       const auto shared = shared_.find(real.device);
       if (shared != shared_.end() && files_.size() < size_max)
         add_file({shared->second, real.inode}, virtual_id);
@@ -71,9 +72,10 @@ class MapBuilder {
   IdMap finish() const {
     IdMap map{.moves = source_.moves + 1};
     for (const auto& [device, rule] : devices_) map.devices.push_back(rule);
-    for (const auto& [real, virtual_id] : files_) {
-      if (to_virtual(real, map.devices, {}, map.moves) != virtual_id)
-        map.files.push_back({real, virtual_id});
+    for (const auto& [real, rule] : files_) {
+      if (rule.times.changed != 0s ||
+          to_virtual(real, map.devices, {}, map.moves) != rule.virtual_id)
+        map.files.push_back(rule);
     }
     return map;
   }
@@ -89,8 +91,8 @@ class MapBuilder {
   std::map<std::uint64_t, DeviceRule> devices_;
   // Real devices: from the source's number to this host's.
   std::map<std::uint64_t, std::uint64_t> shared_;
-  std::map<FileId, FileId> files_;  // real to virtual
-  std::set<FileId> taken_;          // the virtual ids that add_file() has given
+  std::map<FileId, FileRule> files_;  // by real id
+  std::set<FileId> taken_;            // the virtual ids that add_file() has given
 };
 
 }  // namespace
@@ -100,7 +102,7 @@ IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs) {
   for (const IdPair& pair : pairs) builder.add_shared_device(pair);
   for (const IdPair& pair : pairs) {
     builder.add_device(pair);
-    builder.add_file(pair.at_destination, pair.virtual_id);
+    builder.add_file(pair.at_destination, pair.virtual_id, pair.times);
   }
   builder.inherit_rules();
   builder.resolve_collisions();

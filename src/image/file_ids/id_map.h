@@ -13,6 +13,7 @@ struct IdMap {
   std::uint64_t moves = 0;
   std::vector<DeviceRule> devices;  // sorted by real number
   std::vector<FileRule> files;      // sorted by real id
+  Duration arrived{};
 
   FileId to_virtual(FileId real) const { return image::to_virtual(real, devices, files, moves); }
 };
@@ -23,6 +24,7 @@ struct IdPair {
   std::optional<FileId> at_source;  // real; none if it was last seen on an earlier host
   FileId at_destination;            // real
   bool same_file_system = false;    // so every file on it has the same inode number on both hosts
+  FileTimes times;                  // for its FileRule; zeros if it shows its own
 };
 
 // Keeps the virtual id of each pair's file, and of every file on a file system that both hosts

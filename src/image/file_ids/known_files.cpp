@@ -29,12 +29,14 @@ class Collector {
  public:
   Collector(PlaceReader reader, IdMap map) : reader_(std::move(reader)), known_{std::move(map)} {}
 
-  void add_listed(FileIndex index, FileId real, bool networked) {
+  void add_listed(FileIndex index, FileId real, bool networked, const std::string& path = "") {
     if (!ids_.insert(real).second) return;
     known_.files.push_back({.place = index,
                             .networked = networked,
                             .virtual_id = known_.map.to_virtual(real),
                             .real = real});
+    if (networked || path.empty()) return;
+    if (const auto status = reader_.status_of(place_of(path), false)) add_times(*status);
   }
 
   void add(const std::string& place, bool follows_link = true) {
@@ -88,6 +90,14 @@ class Collector {
   }
 
  private:
+  // To the last file.
+  void add_times(const struct statx& status) {
+    KnownFile& file = known_.files.back();
+    file.times = to_virtual(times_of(status), id_of(status), S_ISDIR(status.stx_mode),
+                            known_.map.files, known_.map.arrived);
+    file.has_virtual_times = file.times != times_of(status);
+  }
+
   void add_with_size(const std::string& place, bool follows_link, const struct statx& status) {
     if (add(place, follows_link, status) && S_ISREG(status.stx_mode))
       known_.files.back().size = status.stx_size;
@@ -102,6 +112,7 @@ class Collector {
                             .virtual_id = known_.map.to_virtual(real),
                             .real = real,
                             .type = status.stx_mode & std::uint32_t{S_IFMT}});
+    add_times(status);
     return true;
   }
 
@@ -117,7 +128,7 @@ void add_file_list(const FileList& list, Collector& collector) {
   for (FileIndex index = 0; index < list.files.size(); ++index) {
     const File& file = list.files[index];
     if (file.kind == FileKind::named)
-      collector.add_listed(index, {file.device, file.stamp.inode}, file.networked);
+      collector.add_listed(index, {file.device, file.stamp.inode}, file.networked, file.path);
   }
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) collector.add_parents(file.path);
@@ -178,8 +189,9 @@ std::optional<struct statx> PlaceReader::status_of(const std::string& place,
                                                    bool follows_link) const {
   struct statx status{};
   const int flags = AT_STATX_DONT_SYNC | (follows_link ? 0 : AT_SYMLINK_NOFOLLOW);
-  if (statx(process_.get(), place.c_str(), flags, STATX_TYPE | STATX_INO | STATX_SIZE, &status) !=
-      0)
+  if (statx(process_.get(), place.c_str(), flags,
+            STATX_TYPE | STATX_INO | STATX_SIZE | STATX_CTIME | STATX_MTIME | STATX_BTIME,
+            &status) != 0)
     return std::nullopt;
   return status;
 }

@@ -19,6 +19,8 @@ struct KnownFile {
   std::uint32_t type = 0;      // S_IFMT of its mode
   // The size that a file on another host must have to count as this file.
   std::optional<std::uint64_t> size;
+  FileTimes times;  // as the process sees them
+  bool has_virtual_times = false;
 };
 
 struct KnownFiles {

@@ -1,6 +1,7 @@
 #include "image/file_ids/restore.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <climits>
 
@@ -32,7 +33,7 @@ class Matcher {
  private:
   Result<IdPair> match(const KnownFile& file, FileIndex index) const {
     const struct stat status = FERRY_TRY(files_.status_of(index));
-    return pair_of(file, id_of(status), file.networked);
+    return pair_of(file, id_of(status), to_duration(status.st_mtim), file.networked);
   }
 
   std::optional<IdPair> match(const KnownFile& file, const std::string& place) {
@@ -40,15 +41,20 @@ class Matcher {
     if (!status || (status->stx_mode & S_IFMT) != file.type) return std::nullopt;
     if (file.size && *file.size != status->stx_size) return std::nullopt;
     const FileId real = id_of(*status);
-    return pair_of(file, real, file.networked || reader_.is_networked(place, real.device));
+    return pair_of(file, real, times_of(*status).modified,
+                   file.networked || reader_.is_networked(place, real.device));
   }
 
   // A file server's disk is networked for its clients, but local for the server itself.
-  IdPair pair_of(const KnownFile& file, FileId real, bool networked_on_either) const {
+  IdPair pair_of(const KnownFile& file, FileId real, Duration modified,
+                 bool networked_on_either) const {
     const bool same_file_system =
         file.real && ((on_source_machine_ && real.device == file.real->device) ||
                       (networked_on_either && real.inode == file.real->inode));
-    return {file.virtual_id, file.real, real, same_file_system};
+    const bool is_copy = !same_file_system || real.inode != file.real->inode;
+    const FileTimes times{file.times.changed, file.times.born, modified};
+    return {file.virtual_id, file.real, real, same_file_system,
+            is_copy || file.has_virtual_times ? times : FileTimes()};
   }
 
   const FileRestorer& files_;
@@ -134,8 +140,20 @@ Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemo
     FERRY_TRY(state.write_table(table));
   }
   const Fd file =
-      FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_EXCL, 0444));
+      FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_EXCL, 0644));
   return write_all(file.get(), table);
+}
+
+// A failure only shows the process the times of the copies.
+void note_arrival(const Process::State& rank, std::span<const RemoteMemory* const> memories) {
+  constexpr off_t offset = offsetof(IdTable::Header, arrived);
+  const Duration now = read_clock(CLOCK_REALTIME);
+  for (const RemoteMemory* memory : memories) {
+    if (GuestMemory::find(*memory))
+      std::ignore = memory->store(guest_state_address + offsetof(GuestState, ids) + offset, now);
+  }
+  if (const Result<Fd> table = open_file(seen_by(rank.kept->pid(), id_table_path), O_WRONLY))
+    std::ignore = pwrite(table->get(), &now, sizeof now, offset);
 }
 
 }  // namespace ferry::image

@@ -11,4 +11,7 @@ namespace ferry::image {
 Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
                           const FileRestorer& files, const TreeImage& image);
 
+// Call this just before the processes run. Any later change of a file is their own.
+void note_arrival(const Process::State& rank, std::span<const RemoteMemory* const> memories);
+
 }  // namespace ferry::image

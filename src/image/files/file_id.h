@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/kernel_time.h"
+
 namespace ferry::image {
 
 struct FileId {
@@ -39,11 +41,47 @@ struct DeviceRule {
   std::uint64_t inode_mask = 0;  // the virtual inode number is the real one XOR this
 };
 
+// No call sets the times of change and birth, so a copy has its own. Zero is an unknown time.
+struct FileTimes {
+  Duration changed{};
+  Duration born{};
+  Duration modified{};
+
+  bool operator==(const FileTimes&) const = default;
+};
+
+inline FileTimes times_of(const struct statx& status) {
+  const auto of = [](statx_timestamp time) {
+    return to_duration(timespec{time.tv_sec, time.tv_nsec});
+  };
+  return {of(status.stx_ctime),
+          (status.stx_mask & STATX_BTIME) != 0 ? of(status.stx_btime) : Duration(),
+          of(status.stx_mtime)};
+}
+
+inline FileTimes times_of(const struct stat& status) {
+  return {to_duration(status.st_ctim), {}, to_duration(status.st_mtim)};
+}
+
 // An exception for one file.
 struct FileRule {
   FileId real;
   FileId virtual_id;
+  FileTimes times;  // as the process knew them, but `modified` is the copy's when it came
 };
+
+// A copy shows the times of its original until it changes. The clock of files is coarse, so a write
+// just after the arrival shows only in the time of modification. A directory gets that time last.
+inline FileTimes to_virtual(FileTimes times, FileId real, bool is_directory,
+                            std::span<const FileRule> files, Duration arrived) {
+  const auto rule = std::ranges::lower_bound(files, real, {}, &FileRule::real);
+  if (rule == files.end() || rule->real != real || rule->times.changed == 0s) return times;
+  if (times.born != 0s && times.born <= arrived && rule->times.born != 0s)
+    times.born = rule->times.born;
+  if (times.changed <= arrived && (is_directory || times.modified == rule->times.modified))
+    times.changed = rule->times.changed;
+  return times;
+}
 
 // Both lists are sorted by their real numbers.
 inline FileId to_virtual(FileId real, std::span<const DeviceRule> devices,

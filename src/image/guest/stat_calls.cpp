@@ -9,6 +9,8 @@
 #include "image/guest/state.h"
 
 using namespace ferry::image;
+using ferry::Duration;
+using ferry::to_timespec;
 
 namespace {
 
@@ -21,6 +23,19 @@ void set_id(struct statx& status, FileId id) {
   status.stx_dev_major = major(id.device);
   status.stx_dev_minor = minor(id.device);
   status.stx_ino = id.inode;
+}
+
+void set_times(struct stat& status, FileTimes times) {
+  status.st_ctim = to_timespec(times.changed);
+}
+
+void set_times(struct statx& status, FileTimes times) {
+  const auto stamp = [](Duration time) {
+    return statx_timestamp{to_timespec(time).tv_sec,
+                           static_cast<std::uint32_t>(to_timespec(time).tv_nsec)};
+  };
+  status.stx_ctime = stamp(times.changed);
+  if (times.born != Duration()) status.stx_btime = stamp(times.born);
 }
 
 mode_t mode_of(const struct stat& status) {
@@ -63,6 +78,9 @@ int translated(const Location& location, Status* status, Ask ask) {
     const std::uint64_t moves = move_count();
     const int result = ask();
     if (result == 0) {
+      const FileTimes times =
+          to_virtual(times_of(*status), id_of(*status), S_ISDIR(mode_of(*status)));
+      if (times != times_of(*status)) set_times(*status, times);
       set_id(*status, to_virtual(id_of(*status)));
       record_seen(id_of(*status), mode_of(*status), location);
       if (location.name != nullptr && location.follows_link &&

@@ -67,6 +67,12 @@ FileId to_virtual(FileId real) {
                     {files.data(), header.file_count}, header.moves);
 }
 
+FileTimes to_virtual(FileTimes times, FileId real, bool is_directory) {
+  if (move_count() == 0) return times;
+  const auto& [header, files] = guest_state()->ids;
+  return to_virtual(times, real, is_directory, {files.data(), header.file_count}, header.arrived);
+}
+
 void begin_tree_walk() {
   if (GuestState* const state = guest_state()) ++std::atomic_ref(state->usage.tree_walks);
 }

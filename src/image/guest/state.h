@@ -16,6 +16,7 @@ std::uint64_t move_count();
 
 // The result is valid only if move_count() has not changed since the kernel returned `real`.
 FileId to_virtual(FileId real);
+FileTimes to_virtual(FileTimes times, FileId real, bool is_directory);
 
 // Where a call found a file, as in fstatat. An empty name, or none, stands for the descriptor
 // itself.
