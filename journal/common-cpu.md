@@ -36,7 +36,7 @@ undisturbed run would not have used, and the result differs with exit status 0.
 - `CPUID`'s two bytes also occur inside other instructions and in data: 15 times in libcrypto, where 10 are real. So each hit's
   function is found in `.eh_frame_hdr`, and decoded from its start with Zydis.
 - A jump takes five bytes, so neighbouring instructions are copied out with the `CPUID`, unless a jump leads between them.
-  Jump tables are not followed. One that led into those five bytes would crash the program where it runs, with or without a move.
+  In a function with an indirect jump, each address that it names is read as a jump table.
 - The answers are recorded when the process starts: maker, model and caches too, since libraries choose block sizes by them, and
   so the order of sums. Leaf 7 shows only features that ferry knows, so that those of future CPUs are hidden.
 - The library reports the first file that it could not change, at a fixed address. Without a clean report the rank is judged

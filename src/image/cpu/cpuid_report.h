@@ -15,6 +15,8 @@ struct CpuidReport {
   std::uint64_t mark = valid;
   // The first loaded file that can see the real CPU. Empty if there is none.
   std::array<char, 256> unmasked_file{};
+  // A bit for each of `known_features` that the program's own instructions use.
+  std::uint64_t program_features = 0;
 };
 
 }  // namespace ferry::image

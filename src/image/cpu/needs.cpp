@@ -22,9 +22,22 @@ std::string host_cpu_vendor() {
   return {reinterpret_cast<const char*>(letters.data()), sizeof letters};
 }
 
-std::string find_limit_gap(int pid) {
-  const auto report = RemoteMemory::open(pid).and_then(
-      [](const RemoteMemory& memory) { return memory.load<CpuidReport>(cpuid_report_address); });
+Result<CpuidReport> read_report(int pid) {
+  return FERRY_TRY(RemoteMemory::open(pid)).load<CpuidReport>(cpuid_report_address);
+}
+
+CpuFeatures find_built_in(const Result<CpuidReport>& report, const CpuFeatures& limit) {
+  CpuFeatures features;
+  for (std::size_t i = 0; report && i < known_features.size(); ++i) {
+    const std::string_view name = known_features[i].name;
+    if ((report->program_features >> i & 1) != 0 && std::ranges::count(limit, name) == 0)
+      features.emplace_back(name);
+  }
+  std::ranges::sort(features);
+  return features;
+}
+
+std::string find_limit_gap(const Result<CpuidReport>& report) {
   if (!report || report->mark != CpuidReport::valid)
     return "it was started without LD_AUDIT or another variable that --common-cpu sets";
   const auto& name = report->unmasked_file;
@@ -77,8 +90,12 @@ CpuNeeds needs_after_running_here(CpuNeeds needs) {
 
 CpuNeeds current_cpu_needs(std::span<const int> pids, CpuNeeds needs) {
   needs.limit_gap.clear();
+  needs.built_in.clear();
+  if (!needs.limit) return needs;
   for (const int pid : pids) {
-    if (needs.limit && needs.limit_gap.empty()) needs.limit_gap = find_limit_gap(pid);
+    const Result<CpuidReport> report = read_report(pid);
+    if (needs.limit_gap.empty()) needs.limit_gap = find_limit_gap(report);
+    needs.built_in = combined_features(needs.built_in, find_built_in(report, *needs.limit));
   }
   return needs;
 }
@@ -88,6 +105,12 @@ Result<> check_cpu(const CpuNeeds& needs, const AcceptedLosses& accepted) {
   if (const auto missing = missing_here(needs.limit.value_or(needs.features)); !missing.empty())
     return fail("the destination's CPU lacks {}, which it may use; {}", missing, advice);
   if (!needs.limit || !needs.limit_gap.empty()) FERRY_TRY(check_same_features(needs, accepted));
+  if (const std::string missing = missing_here(needs.built_in); !missing.empty()) {
+    FERRY_TRY(accepted.check(Loss::cpu,
+                             "its program was compiled for {}, which the destination's CPU lacks; "
+                             "compile it for the oldest CPU",
+                             missing));
+  }
   if (needs.vendor == host_cpu_vendor()) return {};
   return accepted.check(Loss::cpu,
                         "its CPU is {} and the destination's is {}, whose approximate reciprocals "

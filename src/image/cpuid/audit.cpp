@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <string>
 
 #include "image/cpu/cpuid_report.h"
 #include "image/cpu/known_features.h"
@@ -16,6 +17,39 @@ namespace ferry::image {
 namespace {
 
 CpuidReport* report = nullptr;
+bool hides_features = false;
+
+bool has_more_than(const char* limit) {
+  const std::string list = std::string(",") + limit + ",";
+  return std::ranges::any_of(known_features, [&](const KnownFeature& feature) {
+    return x86_cpu_present(feature.index) &&
+           list.find("," + std::string(feature.name) + ",") == list.npos;
+  });
+}
+
+// The C library's name for one of Zydis's instruction sets.
+std::string_view feature_of(std::string_view set) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 4> renamed{
+      {{"SSE4", "SSE4_1"}, {"SSE42", "SSE4_2"}, {"AVX2GATHER", "AVX2"}, {"ADOX_ADCX", "ADX"}}};
+  for (const auto& [name, feature] : renamed) {
+    if (set == name) return feature;
+  }
+  for (const std::string_view width : {"_128", "_128N", "_256", "_512", "_KOP", "_SCALAR"}) {
+    if (set.ends_with(width)) return set.substr(0, set.size() - width.size());
+  }
+  return set;
+}
+
+// What -march has built in asks no CPUID. Libraries are left out: most hold code for many CPUs.
+void report_features_of_program(ByteView code, const std::byte* unwind_table) {
+  static_assert(known_features.size() <= 64);
+  for (const std::string_view set : find_instruction_sets(code, unwind_table)) {
+    const auto* const feature =
+        std::ranges::find(known_features, feature_of(set), &KnownFeature::name);
+    if (feature != known_features.end() && x86_cpu_present(feature->index))
+      report->program_features |= std::uint64_t{1} << (feature - known_features.begin());
+  }
+}
 
 bool start() {
   const char* const limit = std::getenv(cpu_limit_variable);
@@ -25,6 +59,7 @@ bool start() {
            MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
   if (memory == MAP_FAILED) return false;
   report = new (memory) CpuidReport{.mark = c_library_keeps_to(limit) ? CpuidReport::valid : 0};
+  hides_features = has_more_than(limit);
   record_cpuid_answers(limit);
   return true;
 }
@@ -39,12 +74,13 @@ std::span<const Elf64_Phdr> segments_of(const Elf64_Ehdr& header) {
   return {reinterpret_cast<const Elf64_Phdr*>(table), header.e_phnum};
 }
 
-bool mask_segment(ByteView code, const std::byte* unwind_table, Elf64_Word flags) {
+bool mask_segment(ByteView code, const std::byte* unwind_table, Elf64_Word flags,
+                  std::span<const ByteView> readable) {
   if ((flags & PF_R) == 0) return false;
   bool complete = true;
   std::vector<Site> sites;
   for (const Function& function : find_candidates(code, unwind_table)) {
-    const auto found = find_sites(function);
+    const auto found = find_sites(function, readable);
     complete = complete && found;
     if (found) sites.insert(sites.end(), found->begin(), found->end());
   }
@@ -63,9 +99,17 @@ bool mask_file(const link_map& file) {
   };
   const auto unwind = std::ranges::find(segments, PT_GNU_EH_FRAME, &Elf64_Phdr::p_type);
   const std::byte* const unwind_table = unwind != segments.end() ? start_of(*unwind) : nullptr;
+  std::vector<ByteView> readable;
+  for (const Elf64_Phdr& segment : segments) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_R) != 0)
+      readable.emplace_back(start_of(segment), segment.p_filesz);
+  }
   return std::ranges::all_of(segments, [&](const Elf64_Phdr& segment) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) return true;
-    return mask_segment({start_of(segment), segment.p_filesz}, unwind_table, segment.p_flags);
+    const ByteView code(start_of(segment), segment.p_filesz);
+    if (hides_features && *file.l_name == '\0' && (segment.p_flags & PF_R) != 0)
+      report_features_of_program(code, unwind_table);
+    return mask_segment(code, unwind_table, segment.p_flags, readable);
   });
 }
 

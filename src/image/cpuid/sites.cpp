@@ -25,7 +25,9 @@ constexpr std::size_t convincing_instructions = 64;
 struct Listing {
   std::vector<Instruction> instructions;
   std::set<const std::byte*> jump_targets;
-  ByteView undecoded;  // from the first bytes that are no instruction
+  bool has_indirect_jump = false;
+  std::set<const std::byte*> addresses;  // that its instructions name
+  ByteView undecoded;                    // from the first bytes that are no instruction
 };
 
 Kind kind_of(const ZydisDecodedInstruction& found) {
@@ -55,10 +57,42 @@ Listing disassemble(ByteView code) {
                                     found.raw.disp.offset,
                                     static_cast<std::uint8_t>(found.opcode & 0xf)});
     if (jumps) listing.jump_targets.insert(target);
+    if (found.raw.disp.size == 32) {
+      const bool is_relative = (found.attributes & ZYDIS_ATTRIB_IS_RELATIVE) != 0;
+      listing.addresses.insert(
+          is_relative ? target : reinterpret_cast<const std::byte*>(found.raw.disp.value));
+    }
+    listing.has_indirect_jump |= found.meta.category == ZYDIS_CATEGORY_UNCOND_BR && !jumps;
     code = code.subspan(found.length);
   }
   listing.undecoded = code;
   return listing;
+}
+
+// A table holds distances from its start, or addresses. Its length is unknown, and a false target
+// only moves a site.
+void add_targets_of_table(ByteView table, Listing& listing) {
+  constexpr std::size_t table_bytes_max = 8 * kibibyte;
+  table = table.first(std::min(table.size(), table_bytes_max));
+  for (std::size_t at = 0; at + sizeof(std::int32_t) <= table.size(); at += sizeof(std::int32_t)) {
+    std::int32_t distance = 0;
+    const std::byte* address = nullptr;
+    std::memcpy(&distance, &table[at], sizeof distance);
+    if (at + sizeof address <= table.size())
+      std::memcpy(static_cast<void*>(&address), &table[at], sizeof address);
+    listing.jump_targets.insert({table.data() + distance, address});
+  }
+}
+
+// Any address that the function names may be a jump table's, or that of a label.
+void add_indirect_targets(std::span<const ByteView> segments, Listing& listing) {
+  for (const std::byte* address : listing.addresses) {
+    listing.jump_targets.insert(address);
+    for (const ByteView segment : segments) {
+      if (address >= segment.data() && address < segment.data() + segment.size())
+        add_targets_of_table(segment.subspan(address - segment.data()), listing);
+    }
+  }
 }
 
 struct Window {
@@ -136,8 +170,12 @@ Function function_around(const std::byte* place, ByteView code, const std::byte*
 
 }  // namespace
 
-std::optional<std::vector<Site>> find_sites(const Function& function) {
-  const Listing listing = disassemble(function.code);
+std::optional<std::vector<Site>> find_sites(const Function& function,
+                                            std::span<const ByteView> segments) {
+  Listing listing = disassemble(function.code);
+  if (listing.has_indirect_jump &&
+      std::ranges::count(listing.instructions, Kind::cpuid, &Instruction::kind) > 0)
+    add_indirect_targets(segments, listing);
   const std::size_t decoded_bytes = function.code.size() - listing.undecoded.size();
   const std::size_t code_bytes = std::min(function.described_bytes, function.code.size());
   if (find_opcode(function.code.first(code_bytes).subspan(std::min(decoded_bytes, code_bytes))))
@@ -153,6 +191,27 @@ std::optional<std::vector<Site>> find_sites(const Function& function) {
     floor = window->end;
   }
   return sites;
+}
+
+// Compilers use TZCNT for any CPU, since older ones take it for BSF.
+std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table) {
+  ZydisDecoder decoder;
+  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  std::array<bool, ZYDIS_ISA_SET_MAX_VALUE + 1> is_used{};
+  for (const UnwindEntry& entry : entries_of(unwind_table)) {
+    const std::byte* next = unwind_table + entry.function;
+    const std::byte* const end = next + function_size(unwind_table + entry.description);
+    if (next < code.data() || end > code.data() + code.size()) continue;
+    for (ZydisDecodedInstruction found;
+         ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, next, end - next, &found));
+         next += found.length)
+      is_used[found.meta.isa_set] |= found.mnemonic != ZYDIS_MNEMONIC_TZCNT;
+  }
+  std::set<std::string_view> names;
+  for (std::size_t set = 0; set < is_used.size(); ++set) {
+    if (is_used[set]) names.insert(ZydisISASetGetString(static_cast<ZydisISASet>(set)));
+  }
+  return names;
 }
 
 std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table) {

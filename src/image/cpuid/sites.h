@@ -2,7 +2,9 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -31,8 +33,13 @@ struct Function {
   std::size_t described_bytes = 0;
 };
 
-// Nothing if the function has a CPUID that no site can cover.
-std::optional<std::vector<Site>> find_sites(const Function& function);
+// Nothing if the function has a CPUID that no site can cover. `segments` are the readable parts of
+// its file, in which jump tables may lie.
+std::optional<std::vector<Site>> find_sites(const Function& function,
+                                            std::span<const ByteView> segments);
+
+// The instruction sets of the functions that the unwind table describes, by Zydis's names.
+std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table);
 
 // Those functions in `code` that contain CPUID's two bytes. `unwind_table` is the loaded
 // .eh_frame_hdr, or null.

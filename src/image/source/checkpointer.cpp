@@ -224,7 +224,8 @@ struct Checkpointer::State {
                     : unmap_replay_buffers(process.replay_buffers, main);
     }));
     const CpuNeeds cpu = current_cpu_needs(freezer.tree().host_pids(), process.cpu);
-    if (!cpu.limit_gap.empty() && process.cpu.limit_gap.empty())
+    if ((!cpu.limit_gap.empty() && process.cpu.limit_gap.empty()) ||
+        (!trial && !std::ranges::includes(process.cpu.built_in, cpu.built_in)))
       return fail_transient("it has loaded new code since the destination checked its CPU");
     Inspection found =
         FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial, read_smaps_at_cursors()));

@@ -1,0 +1,11 @@
+# With `--common-cpu`, a jump table could lead into a redirected `CPUID`
+
+**Symptom.** The program crashed, with no move.
+
+**Cause.** The jump that replaces a `CPUID` covers its neighbours too. Only direct jumps were known to lead between them.
+
+**Fix.** In a function that has a `CPUID` and an indirect jump, each address that it names is read as a table of distances and of addresses. Giving up on such functions would have barred GCC's own test of the CPU, which has a `switch`.
+
+**Cost.** None measured. A table whose entries only a relocation fills in is not seen.
+
+**Test.** `limits/cpuid-behind-jump-table`.

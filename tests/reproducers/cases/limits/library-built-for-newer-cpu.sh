@@ -1,0 +1,7 @@
+# MUST NOT HARM: with --common-cpu, a library has AVX2 built in, and the spare lacks it.
+# Rule: the job ends with 0 and the undisturbed output, and the drain is refused by name.
+source=$CASES/built-for-newer-cpu.c
+mpicc.openmpi -O2 -D_GNU_SOURCE -DLIBRARY -shared -fPIC -o libsum.so "$source" &&
+  mpicc.openmpi -O2 -D_GNU_SOURCE -DPROGRAM -o program "$source" "$PWD/libsum.so" ||
+  fail "the case's program does not build"
+. "$CASES/older_spare.bash"
