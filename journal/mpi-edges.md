@@ -22,7 +22,7 @@ version and state queries, and MPI_T itself on MPICH and Intel MPI.
 Open MPI's `sharedfp/sm` shares memory between ranks, so ferry switches it off. `lockedfile` then names its file after the data file and a pid.
 Two handles got one pointer, which gives wrong offsets, and the second close deleted the file, which blocked every move.
 `individual` cannot read, and a component of ferry's own would need the internal headers of series 5. So ferry wraps the component's open and adds a serial number
-to the name. An Open MPI linked with `-Bsymbolic-functions` may bypass the wrapper; it then behaves as before.
+to the name. An Open MPI linked with `-Bsymbolic-functions` would [bypass the wrapper](bugs/open-mpi-linked-symbolic.md), so ferry puts that into its table of functions.
 
 MPICH and Intel MPI also give one pointer to two handles that are opened at once, under their own `mpiexec` too. That is left alone.
 

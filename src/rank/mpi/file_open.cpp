@@ -5,6 +5,7 @@
 
 #include "image/guest/coordination.h"
 #include "rank/export.h"
+#include "rank/mpi/shared_file_pointer.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
@@ -16,6 +17,7 @@ using FileOpen = int(Handle, const char*, int, Handle, void*);
 
 template <class... Arguments>
 int open_mpi_file(FileOpen* original, Arguments... arguments) {
+  [[maybe_unused]] static const bool wrapped = (wrap_shared_file_pointers(), true);
   const bool nested = std::exchange(image::in_mpi_file_open, true);
   const int result = original(arguments...);
   image::in_mpi_file_open = nested;

@@ -1,10 +1,15 @@
 // Open MPI keeps an MPI file's shared pointer in a lock file, which it names after the file and the
 // pid of the communicator's first rank. Two handles of one file would share that pointer, and
 // closing either would delete it. So each open adds a serial number to the name.
-#include <fmt/core.h>
+#include "rank/mpi/shared_file_pointer.h"
 
+#include <fmt/core.h>
+#include <link.h>
+
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "rank/export.h"
 #include "rank/symbols.h"
@@ -21,6 +26,33 @@ int broadcast(std::uint64_t& number, void* communicator) {
                                                                      0, communicator);
 }
 
+struct Replacement {
+  std::uintptr_t original, wrapper;
+};
+
+// In the variables of the library that has the original, but for those that are read-only by now.
+int replace_pointers(dl_phdr_info* library, std::size_t /*size*/, void* wanted) {
+  const auto [original, wrapper] = *static_cast<Replacement*>(wanted);
+  const std::span segments(library->dlpi_phdr, library->dlpi_phnum);
+  const auto lies_in = [&](ElfW(Word) type, std::uintptr_t address) {
+    return std::ranges::any_of(segments, [&](const ElfW(Phdr) & segment) {
+      return segment.p_type == type &&
+             address - library->dlpi_addr - segment.p_vaddr < segment.p_memsz;
+    });
+  };
+  if (!lies_in(PT_LOAD, original)) return 0;
+  for (const ElfW(Phdr) & segment : segments) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) == 0) continue;
+    auto* const start =
+        reinterpret_cast<std::uintptr_t*>((library->dlpi_addr + segment.p_vaddr) & ~7UL);
+    for (std::uintptr_t& word : std::span(start, segment.p_filesz / sizeof *start)) {
+      if (word == original && !lies_in(PT_GNU_RELRO, reinterpret_cast<std::uintptr_t>(&word)))
+        word = wrapper;
+    }
+  }
+  return 1;
+}
+
 }  // namespace
 
 // Collective. The original uses `name` only for the lock file.
@@ -31,6 +63,18 @@ FERRY_EXPORT int mca_sharedfp_lockedfile_file_open(void* communicator, const cha
   if (const int error = broadcast(serial, communicator); error != 0) return error;
   return find_next<int(void*, const char*, int, void*, void*)>(__func__)(
       communicator, fmt::format("{}-{}", name, serial).c_str(), mode, info, file);
+}
+
+// Opening the framework loads its components, as the first MPI_File_open would.
+void wrap_shared_file_pointers() {
+  void* const framework = find_next_symbol("ompi_sharedfp_base_framework");
+  const auto open_framework = find_next<int(void*, int)>("mca_base_framework_open");
+  if (framework == nullptr || open_framework == nullptr || open_framework(framework, 0) != 0)
+    return;
+  Replacement replacement{
+      reinterpret_cast<std::uintptr_t>(find_next_symbol("mca_sharedfp_lockedfile_file_open")),
+      reinterpret_cast<std::uintptr_t>(&mca_sharedfp_lockedfile_file_open)};
+  if (replacement.original != 0) dl_iterate_phdr(replace_pointers, &replacement);
 }
 
 }  // namespace ferry::rank::mpi
