@@ -122,4 +122,19 @@ const std::string& boot_id() {
   return id;
 }
 
+std::string mapping_limit_hint(int pid, int error_number) {
+  constexpr std::uint64_t margin = 8;  // a call may need a few mappings at once
+  std::string hint;
+  if (error_number == ENOMEM) {
+    const std::uint64_t count = lines_of(read_proc(pid, "maps").value_or("")).size();
+    const std::uint64_t limit =
+        leading_number(read_file("/proc/sys/vm/max_map_count").value_or(""));
+    if (limit > 0 && count + margin >= limit)
+      hint =
+          fmt::format(" beside its {} mappings; raise vm.max_map_count, which is {}", count, limit);
+  }
+  errno = error_number;
+  return hint;
+}
+
 }  // namespace ferry::image

@@ -41,4 +41,8 @@ Result<std::uint64_t> read_auxiliary_value(int pid, std::uint64_t type);
 // Different on every machine, and after every boot.
 const std::string& boot_id();
 
+// For a call of the process that has failed with `error_number`. Names the limit on its mappings if
+// that may be the cause, and is empty otherwise. It leaves errno at `error_number`.
+std::string mapping_limit_hint(int pid, int error_number);
+
 }  // namespace ferry::image

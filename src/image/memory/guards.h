@@ -11,8 +11,10 @@ namespace ferry::image {
 constexpr int guard_install = 102;
 constexpr long mseal_call = 462;
 
-// Searches only the mappings that may have guards. Before Linux 6.15 the kernel does not show them.
-Result<> find_guards(int pid, Layout& layout);
+// Searches the mappings that may have guards. If the program is known to have installed some and
+// the kernel names no such mapping, it searches all. Before Linux 6.15 no search finds them.
+Result<> find_guards(int pid, Layout& layout, bool has_installed_guards,
+                     const AcceptedLosses& accepted);
 
 // Call this before the mapping is locked or sealed. If the loss of guards is accepted, a failure
 // leaves plain memory.

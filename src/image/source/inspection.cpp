@@ -7,6 +7,7 @@
 #include "image/descriptors/events.h"
 #include "image/descriptors/locks.h"
 #include "image/descriptors/table.h"
+#include "image/file_ids/guest_memory.h"
 #include "image/files/expected_directories.h"
 #include "image/files/local_sharing.h"
 #include "image/files/names.h"
@@ -54,6 +55,12 @@ void inspect_neighbours(const Process::State& process, const NotedPaths& own, Fi
   // Its own travel. After a return, those of its earlier stay are among what ranks have left here.
   std::erase_if(list.expected_directories,
                 [&](const auto& each) { return own.directories.contains(each.path); });
+}
+
+bool has_installed_guards(int pid) {
+  const Result<RemoteMemory> memory = RemoteMemory::open(pid);
+  const std::optional<GuestMemory> guest = memory ? GuestMemory::find(*memory) : std::nullopt;
+  return guest && guest->usage().has_installed_guards != 0;
 }
 
 // Memory that several processes share is sent for the first one that maps it.
@@ -136,7 +143,7 @@ class TreeInspector {
         is_main && main_smaps_ ? std::move(*main_smaps_) : FERRY_TRY(read_proc(pid, "smaps"));
     process.resources.layout =
         FERRY_TRY(inspect_mappings(pid, smaps, found_.table, rank_.accepted, frozen_ && is_main));
-    return find_guards(pid, process.resources.layout);
+    return find_guards(pid, process.resources.layout, has_installed_guards(pid), rank_.accepted);
   }
 
   Result<> add_working_directory(InspectedProcess& process) {

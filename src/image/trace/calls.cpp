@@ -1,5 +1,7 @@
 #include "image/trace/calls.h"
 
+#include "image/proc.h"
+
 namespace ferry::image {
 
 Address Calls::place_bytes(ByteView bytes) {
@@ -39,8 +41,9 @@ Result<> Calls::run_some(std::span<Entry> entries, std::span<const std::string> 
   FERRY_TRY(memory.store(end, Entry{}));
   const Address reached = FERRY_TRY(tracee_.run_calls(thread_));
   if (reached == end) return memory.read(stub::call_table, std::as_writable_bytes(entries));
-  errno = static_cast<int>(-FERRY_TRY(memory.load<Entry>(reached)).result);
-  return fail_errno("cannot {}", purposes[(reached - stub::call_table) / sizeof(Entry)]);
+  const auto error_number = static_cast<int>(-FERRY_TRY(memory.load<Entry>(reached)).result);
+  const std::string hint = mapping_limit_hint(tracee_.pid(), error_number);
+  return fail_errno("cannot {}{}", purposes[(reached - stub::call_table) / sizeof(Entry)], hint);
 }
 
 }  // namespace ferry::image

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/hang_watch.h"
+#include "image/proc.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
 
@@ -91,8 +92,8 @@ Result<> Tracee::map_directly(Address instruction, Range range, int protection) 
       instruction, SYS_mmap,
       {range.start, range.size, static_cast<std::uint64_t>(protection), flags, ~0ULL, 0}));
   if (result == range.start) return {};
-  errno = -static_cast<int>(result);
-  return fail_errno("cannot map ferry's stub at {:#x}", range.start);
+  const std::string hint = mapping_limit_hint(pid_, -static_cast<int>(result));
+  return fail_errno("cannot map ferry's stub at {:#x}{}", range.start, hint);
 }
 
 Result<> Tracee::plant_stub() {

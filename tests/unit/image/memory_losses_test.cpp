@@ -1,6 +1,7 @@
 // What a move cannot keep of a process's memory refuses it by name, or is warned of.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -52,6 +53,29 @@ TEST(MemoryLosses, GuardsNeedAKernelThatHasThem) {
   EXPECT_THAT(prepare_without(SYS_madvise, attempt), HasSubstr("--accept guard-pages"));
   accept(hosted, "guard-pages");
   EXPECT_THAT(prepare_without(SYS_madvise, attempt), testing::Not(HasSubstr("guard")));
+}
+
+// The layout is as Linux 6.15 to 6.18 show it: no flag says that the mapping has a guard.
+TEST(MemoryLosses, GuardsThatTheProgramHasInstalledAreFoundWithoutTheKernelsHint) {
+  if (!kernel_shows_guards()) GTEST_SKIP() << "the kernel does not show guards";
+  void* const memory =
+      mmap(nullptr, mebibyte, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_EQ(madvise(memory, page_bytes, guard_install), 0);
+  Layout layout{.mappings = {{.range = {reinterpret_cast<Address>(memory), mebibyte}}}};
+  must(find_guards(getpid(), layout, true, {}));
+  EXPECT_EQ(size_of(layout.mappings.front().guards), page_bytes);
+  munmap(memory, mebibyte);
+}
+
+TEST(MemoryLosses, TheLimitOnMappingsIsNamed) {
+  const std::string limit = must(read_file("/proc/sys/vm/max_map_count"));
+  if (leading_number(limit) > 100'000) GTEST_SKIP() << "the limit takes too long to reach";
+  Hosted hosted = python(R"(
+c = ctypes.CDLL(None)
+protection = 0
+while c.mmap(None, 4096, protection := 1 - protection, 0x22, -1, None) != -1: pass
+ready(); input())");
+  EXPECT_THAT(error_of(Move(hosted).copy(Route())), HasSubstr("vm.max_map_count"));
 }
 
 TEST(MemoryLosses, AMappingPastTheEndOfAClosedFileIsRefused) {
