@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,25 @@ def test_a_moved_rank_sees_no_name_that_the_destination_has_cached(ferry, cluste
     ranks.job.move([0], "host1")
     found = "[name for name in ('new', 'flag', 'old', 'run/old', 'kind/.') if os.access(name, os.F_OK)]"
     assert ranks.run(0, f"result = {found}") == "['new', 'kind/.']"
+    ranks.finish()
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_a_moved_rank_finds_programs_and_libraries_that_the_destination_has_cached_as_missing(ferry, cluster):
+    hosts = cluster(2)
+    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"bindfs -o negative_timeout=600 {server} {directory} >/dev/null")
+    ferry.make_directory(server / "bin")
+    ferry.environment["LD_LIBRARY_PATH"] = f"{directory}/bin"
+    ranks = start(ferry, hosts, directory, "-n", 1, "--spares", 1)
+    hosts.network.hosts["host1"].shell(f"cd {directory}/bin; test ! -e tool -a ! -e liba.so -a ! -e libb.so")
+    shutil.copy("/bin/true", server / "bin/tool")
+    for name in "liba.so", "libb.so":
+        shutil.copy("/lib/x86_64-linux-gnu/libresolv.so.2", server / "bin" / name)
+    ranks.job.move([0], "host1")
+    ranks.must(0, f"os.environ['PATH'] = '{directory}/bin'; os.waitpid(os.posix_spawnp('tool', ['tool'], {{}}), 0)")
+    ranks.must(0, "import ctypes; ctypes.CDLL('bin/liba.so'); ctypes.CDLL('libb.so')")
     ranks.finish()
 
 

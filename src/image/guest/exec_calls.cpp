@@ -15,6 +15,7 @@
 #include "base/shell_quoting.h"
 #include "image/guest/before_child.h"
 #include "image/guest/next.h"
+#include "image/guest/search_path.h"
 #include "image/guest/state.h"
 
 namespace {
@@ -96,9 +97,10 @@ int with_arguments(const char* first, va_list rest, Start start) {
     return result;                                                                                 \
   }
 
-#define FERRY_SPAWN(name)                                                           \
+#define FERRY_SPAWN(name, directories)                                              \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
+    ferry::image::revalidate_search(path, directories);                             \
     ferry::image::before_child();                                                   \
     return preloaded(path, environment, [&](Words mended) {                         \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
@@ -113,6 +115,7 @@ int execve(const char* path, Words words, Words environment) noexcept {
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
+  ferry::image::revalidate_search(path, std::getenv("PATH"));
   return preloaded(path, environment,
                    [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
 }
@@ -128,8 +131,8 @@ int execvp(const char* path, Words words) noexcept {
 FERRY_EXEC_LIST(execl, execve, environ)
 FERRY_EXEC_LIST(execlp, execvpe, environ)
 FERRY_EXEC_LIST(execle, execve, va_arg(rest, Words))
-FERRY_SPAWN(posix_spawn)
-FERRY_SPAWN(posix_spawnp)
+FERRY_SPAWN(posix_spawn, nullptr)
+FERRY_SPAWN(posix_spawnp, std::getenv("PATH"))
 
 int system(const char* command) {
   return in_preloaded_shell(command, [](const char* line) { return FERRY_NEXT(system)(line); });

@@ -31,11 +31,6 @@ class Revalidated {
   std::uint64_t moves_ = move_count();
 };
 
-bool cache_may_be_outdated() {
-  if (move_count() == 0) return false;
-  return read_clock(CLOCK_MONOTONIC) < guest_state()->ids.header.revalidate_until;
-}
-
 void revalidate(int directory, const char* name) {
   const KeptErrno kept;
   // A bad address must give the caller EFAULT, and no signal.
@@ -49,6 +44,11 @@ void revalidate(int directory, const char* name) {
 }
 
 }  // namespace
+
+bool cache_may_be_outdated() {
+  if (move_count() == 0) return false;
+  return read_clock(CLOCK_MONOTONIC) < guest_state()->ids.header.revalidate_until;
+}
 
 void revalidate_if_needed(int directory, const char* name) {
   if (cache_may_be_outdated()) revalidate(directory, name);

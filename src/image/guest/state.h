@@ -32,6 +32,9 @@ void record_seen(FileId virtual_id, mode_t mode, const Location& location);
 // Likewise for the ids of the directory's entries.
 void record_listed(const Location& directory);
 
+// Whether this host may still have cached what is older than the process's arrival.
+bool cache_may_be_outdated();
+
 // Drops the outdated names and attributes that this host may have cached for the path.
 void revalidate_if_needed(int directory, const char* name);
 

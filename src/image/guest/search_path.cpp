@@ -1,0 +1,88 @@
+// Preloaded into the program. The C library searches for programs and libraries by calls of its
+// own, which no wrapper sees.
+#include "image/guest/search_path.h"
+
+#include <alloca.h>
+#include <dlfcn.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstdlib>
+#include <cstring>
+#include <string_view>
+#include <vector>
+
+#include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
+#include "image/guest/state.h"
+
+namespace ferry::image {
+namespace {
+
+void revalidate_in(std::string_view directory, const char* name) {
+  const std::size_t bytes = directory.size() + std::strlen(name) + 2;
+  if (bytes > PATH_MAX) return;
+  auto* const path = static_cast<char*>(alloca(bytes));
+  char* end = std::ranges::copy(directory, path).out;
+  if (!directory.empty()) *end++ = '/';
+  stpcpy(end, name);
+  revalidate_if_needed(AT_FDCWD, path);
+}
+
+// The loader tells where it searches for that caller: by its run path and LD_LIBRARY_PATH too.
+void revalidate_library(const char* name, void* caller) {
+  const KeptErrno kept;
+  if (std::strchr(name, '/') != nullptr) return revalidate_if_needed(AT_FDCWD, name);
+  Dl_info place{};
+  void* library = nullptr;
+  Dl_serinfo size{};
+  if (dladdr1(caller, &place, &library, RTLD_DL_LINKMAP) == 0 ||
+      dlinfo(library, RTLD_DI_SERINFOSIZE, &size) != 0)
+    return;
+  std::vector<Dl_serinfo> search(size.dls_size / sizeof size + 1, size);
+  if (dlinfo(library, RTLD_DI_SERINFO, search.data()) != 0) return;
+  const Dl_serpath* const directories = search.front().dls_serpath;
+  for (unsigned i = 0; i < size.dls_cnt; ++i) revalidate_in(directories[i].dls_name, name);
+}
+
+}  // namespace
+
+void revalidate_search(const char* name, const char* directories) {
+  if (!cache_may_be_outdated() || directories == nullptr || std::strchr(name, '/') != nullptr)
+    return;
+  for (const char* next = directories;; ++next) {
+    const std::string_view directory(next, std::strcspn(next, ":"));
+    revalidate_in(directory, name);
+    next += directory.size();
+    if (*next == '\0') return;
+  }
+}
+
+}  // namespace ferry::image
+
+extern "C" [[gnu::used]] void* ferry_before_dlopen(const char* name, void* caller) {
+  if (name != nullptr && ferry::image::cache_may_be_outdated())
+    ferry::image::revalidate_library(name, caller);
+  return reinterpret_cast<void*>(FERRY_NEXT(dlopen));
+}
+
+#pragma GCC visibility push(default)
+
+// The loader chooses the run path by the return address, so no frame of a wrapper may stay.
+[[gnu::naked]] void* dlopen(const char* /*name*/, int /*mode*/) noexcept {
+  asm("push %rdi\n"
+      ".cfi_adjust_cfa_offset 8\n"
+      "push %rsi\n"
+      ".cfi_adjust_cfa_offset 8\n"
+      "push %rsi\n"
+      ".cfi_adjust_cfa_offset 8\n"
+      "mov 24(%rsp), %rsi\n"
+      "call ferry_before_dlopen\n"
+      "mov 8(%rsp), %rsi\n"
+      "mov 16(%rsp), %rdi\n"
+      "add $24, %rsp\n"
+      ".cfi_adjust_cfa_offset -24\n"
+      "jmp *%rax");
+}
+
+#pragma GCC visibility pop
