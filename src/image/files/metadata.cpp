@@ -18,8 +18,9 @@ namespace {
 
 constexpr std::string_view access_acl = "system.posix_acl_access";
 constexpr std::string_view default_acl = "system.posix_acl_default";
+constexpr const char* label_attribute = "security.selinux";
 
-// Other attributes, such as SELinux's labels, are set by each host's own policy.
+// Other attributes are set by each host's own policy.
 bool is_kept(std::string_view name) {
   return name.starts_with("user.") || name == access_acl || name == default_acl;
 }
@@ -85,6 +86,32 @@ Result<> apply_attributes(const MetadataTarget& copy, const Metadata& present, M
   return {};
 }
 
+// chattr's other flags affect only speed and backups.
+std::uint64_t read_restrictions(const std::string& path) {
+  struct statx status{};
+  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return status.stx_attributes & (STATX_ATTR_APPEND | STATX_ATTR_IMMUTABLE);
+}
+
+std::string read_label(const std::string& path) {
+  std::string label(1024, '\0');
+  label.resize(
+      std::max<ssize_t>(0, getxattr(path.c_str(), label_attribute, label.data(), label.size())));
+  return label;
+}
+
+// A host that gives its files no label has no use for one.
+Result<> apply_label(const MetadataTarget& copy, const std::string& present,
+                     const std::string& wanted, const MetadataPolicy& policy) {
+  if (wanted.empty() || wanted == present) return {};
+  if (setxattr(copy.path.c_str(), label_attribute, wanted.data(), wanted.size(), 0) == 0 ||
+      present.empty())
+    return {};
+  return policy.report(copy.written,
+                       fmt::format("the destination cannot give {} its SELinux label {}", copy.name,
+                                   wanted.c_str()));
+}
+
 }  // namespace
 
 bool Metadata::has_access_acl() const {
@@ -97,7 +124,10 @@ Metadata metadata_of(const struct stat& status) {
 
 Result<Metadata> read_metadata(const std::string& path, const struct stat& status) {
   Metadata metadata = metadata_of(status);
-  if (!S_ISLNK(status.st_mode)) metadata.attributes = FERRY_TRY(read_attributes(path));
+  if (S_ISLNK(status.st_mode)) return metadata;
+  metadata.attributes = FERRY_TRY(read_attributes(path));
+  metadata.restrictions = read_restrictions(path);
+  metadata.label = read_label(path);
   return metadata;
 }
 
@@ -113,7 +143,15 @@ Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
   struct stat status{};
   if (stat(copy.path.c_str(), &status) != 0) return fail_errno("cannot reach {}", copy.name);
   const Metadata present = FERRY_TRY(read_metadata(copy.path, status));
+  FERRY_TRY(apply_label(copy, present.label, wanted.label, policy));
   if (present == wanted) return {};
+  // With these, the copy could not get its name, nor the original lose its own.
+  if (present.restrictions != wanted.restrictions) {
+    FERRY_TRY(policy.report(
+        copy.written,
+        fmt::format("{} is append-only or immutable, which its copy cannot be; see chattr",
+                    copy.name)));
+  }
   Metadata possible = wanted;
   FERRY_TRY(apply_ownership(copy, present, possible, policy));
   if (present.attributes != possible.attributes)
@@ -124,7 +162,8 @@ Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
 
 Result<> try_metadata(int directory, const std::string& name, bool written, Metadata wanted,
                       const MetadataPolicy& policy) {
-  if (wanted.attributes.empty() && wanted.owner == geteuid() && wanted.group == getegid())
+  if (wanted.attributes.empty() && wanted.restrictions == 0 && wanted.owner == geteuid() &&
+      wanted.group == getegid())
     return {};
   const Fd trial(openat(directory, ".", O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!trial) return {};

@@ -24,8 +24,14 @@ struct Metadata {
   std::uint32_t owner = 0;
   std::uint32_t group = 0;
   std::vector<ExtendedAttribute> attributes;  // ACLs and the user's own, sorted
+  std::uint64_t restrictions = 0;  // STATX_ATTR_APPEND and STATX_ATTR_IMMUTABLE, from chattr
+  std::string label;               // SELinux's
 
-  bool operator==(const Metadata&) const = default;
+  // Equal copies may have different labels, which each host's policy gives.
+  bool operator==(const Metadata& other) const {
+    return mode == other.mode && owner == other.owner && group == other.group &&
+           attributes == other.attributes && restrictions == other.restrictions;
+  }
   bool has_access_acl() const;
 };
 
