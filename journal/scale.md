@@ -26,7 +26,7 @@ A thread in a signal handler that had itself interrupted the vDSO would return i
 code. So the freeze looks through 32 KB of each stack for a signal frame that leads there, and lets
 such a thread run on; after 5 s the move is aborted. Handlers that have returned leave their frames
 behind, so a frame counts only while more signals are blocked than it saved. That misses a handler
-with `SA_NODEFER`, or one deeper than 32 KB. Between kernels it was not tried; on one machine
+with `SA_NODEFER`, or one deeper than 32 KB, so a destination with another kernel [searches the whole stack](bugs/handler-above-vdso.md). Between kernels it was not tried; on one machine
 `handler_in_vdso.c` checks that no such handler sees a move.
 
 ## A cost that did grow with the job

@@ -14,6 +14,7 @@
 #include "image/proc.h"
 #include "image/properties/compare.h"
 #include "image/threads/interrupted_call.h"
+#include "image/threads/vdso_handlers.h"
 
 namespace ferry::image {
 namespace {
@@ -26,6 +27,21 @@ void set_signal_action(Calls& calls, int signal, sighandler_t handler) {
   const SignalActions::value_type action{reinterpret_cast<std::uint64_t>(handler)};
   calls.add("set a signal's action", SYS_rt_sigaction, signal, calls.place(action), 0,
             sizeof(std::uint64_t));
+}
+
+// A process with a gateway has run a vDSO in the parking area, where each kernel has its own place.
+Result<> check_handlers(const RemoteMemory& memory, const Image& image, Range parked_vdso) {
+  const FirstVdso& first = image.mm_fields.vdso;
+  const Layout& layout = image.resources.layout;
+  const bool has_gateway = layout.vdso != first.address;
+  if (has_gateway ? layout.vdso == parked_vdso.start
+                  : vdso_signature(first.elf) == vdso_signature(host_vdso()))
+    return {};
+  std::vector<Range> mapped(layout.mappings.size());
+  std::ranges::transform(layout.mappings, mapped.begin(), &Mapping::range);
+  const Range lost = has_gateway ? Range{stub::parking, stub::end - stub::parking}
+                                 : Range{first.address, first.elf.size()};
+  return check_no_handler_returns_to({lost}, memory, mapped, image.threads, image.signal_actions);
 }
 
 }  // namespace
@@ -153,6 +169,7 @@ Result<> RestoreTarget::drop_pages(const Ranges& pages) {
 Result<> RestoreTarget::finish(const Image& image, const NodeMap& node_map,
                                DescriptorSources sources) {
   const FileRestorer& files = sources.files;
+  FERRY_TRY(check_handlers(memory(), image, parked_vdso_.front()));
   FERRY_TRY(place_vdso(tracee_, image.resources.layout, image.mm_fields.vdso, parked_vdso_));
   Calls calls(tracee_);
   FERRY_TRY(seal_layout(calls, image.resources.layout, files, fd_passer_, process_.accepted));

@@ -1,13 +1,12 @@
 // Stopping every thread of a running process, and letting them go again.
 #include <sys/wait.h>
-#include <ucontext.h>
 
 #include <algorithm>
-#include <cstring>
 #include <thread>
 
 #include "base/timeouts/image.h"
 #include "image/proc.h"
+#include "image/trace/signal_frames.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
 
@@ -53,27 +52,16 @@ bool is_in_vdso(Address address, Range vdso) {
          Range{stub::parking, stub::end - stub::parking}.contains(address);
 }
 
-// Looks on the stack for what the kernel saves before a signal handler. A handler that has returned
-// leaves the same frame behind, but only a running handler has its signal blocked.
+// Only a running handler has its signal blocked. This is quick, and a destination with another
+// kernel looks further: see threads/vdso_handlers.h.
 bool will_return_to_vdso(const RemoteMemory& memory, const Context& context, Range vdso) {
   constexpr std::size_t handler_stack_bytes_max = 32 * kibibyte;
-  constexpr std::uint64_t user_code_segment = 0x33;
-  constexpr std::size_t frame_bytes = offsetof(ucontext_t, uc_sigmask) + sizeof(std::uint64_t);
-  if (context.blocked_signals == 0) return false;
-  Bytes stack(handler_stack_bytes_max);
-  const Range range{context.registers.rsp & ~Address{15}, stack.size()};
-  // The bytes beyond the end of the stack stay zero.
-  std::ignore = memory.gather({&range, 1}, stack);
-  ucontext_t frame{};
-  for (std::size_t at = 0; at + frame_bytes <= stack.size(); at += 16) {
-    std::memcpy(&frame, &stack[at], frame_bytes);
-    const greg_t* saved = frame.uc_mcontext.gregs;
-    if ((saved[REG_CSGSFS] & 0xffff) == user_code_segment && is_in_vdso(saved[REG_RIP], vdso) &&
-        (context.blocked_signals & ~frame.uc_sigmask.__val[0]) != 0) {
-      return true;
-    }
-  }
-  return false;
+  return context.blocked_signals != 0 &&
+         has_signal_frame(memory, {context.registers.rsp, handler_stack_bytes_max},
+                          [&](SignalFrame frame) {
+                            return is_in_vdso(frame.interrupted_at, vdso) &&
+                                   (context.blocked_signals & ~frame.blocked_signals) != 0;
+                          });
 }
 
 }  // namespace

@@ -3,6 +3,12 @@
 #include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#include <bit>
+
+#include "image/threads/vdso_handlers.h"
 
 namespace ferry::image {
 namespace {
@@ -25,6 +31,36 @@ TEST(Vdso, AGatewayElsewhereTellsTheTime) {
   EXPECT_GE(told, before);
   EXPECT_LE(told, time(nullptr));
   munmap(code, gateway.size());
+}
+
+// A real frame, in which the code that raised the signal stands for the vDSO.
+bool is_found_far_below(const ucontext_t* frame, const SignalActions& actions) {
+  const auto start = reinterpret_cast<Address>(frame);
+  const Range stack{start - 64 * kibibyte, 64 * kibibyte + sizeof *frame};
+  std::array<volatile char, 128 * kibibyte> depth;
+  for (volatile char& byte : depth) byte = 0;
+  const Thread thread{
+      .registers = std::bit_cast<decltype(Thread::registers)>(Registers{.rsp = stack.start})};
+  const Range code{static_cast<Address>(frame->uc_mcontext.gregs[REG_RIP]), 1};
+  return !check_no_handler_returns_to({code}, *RemoteMemory::open(getpid()), {stack}, {thread},
+                                      actions);
+}
+
+TEST(Vdso, ADeepHandlerThatBlocksNothingIsFound) {
+  static bool found = false;
+  static bool found_without_handler = true;
+  struct sigaction action{};
+  struct sigaction old{};
+  action.sa_flags = SA_SIGINFO | SA_NODEFER;
+  action.sa_sigaction = [](int, siginfo_t*, void* frame) {
+    found = is_found_far_below(static_cast<ucontext_t*>(frame), {{{2, SA_NODEFER}}});
+    found_without_handler = is_found_far_below(static_cast<ucontext_t*>(frame), {});
+  };
+  sigaction(SIGUSR2, &action, &old);
+  raise(SIGUSR2);
+  sigaction(SIGUSR2, &old, nullptr);
+  EXPECT_TRUE(found);
+  EXPECT_FALSE(found_without_handler);
 }
 
 TEST(Vdso, AGatewayCanBePointedElsewhere) {
