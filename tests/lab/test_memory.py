@@ -60,16 +60,19 @@ def test_a_rank_is_not_bound_to_a_node_that_is_full(ferry, site):
     assert lines[1].startswith("preferred/2 ") and "too little free memory" in warning
 
 
-def move_hugetlb_pages(ferry, hosts):
-    """Some of them are shared, and ferry cannot find the end of those."""
-    return move_once(ferry, hosts, "hugetlb", options=["--accept", "deleted-mappings"])
+@pytest.fixture(params=["private", "shared"])
+def move_hugetlb_pages(request):
+    """ferry cannot find the end of shared ones."""
+    if request.param == "private":
+        return lambda ferry, hosts: move_once(ferry, hosts, "hugetlb", wrapper=["env", "ONLY_PRIVATE=1"])
+    return lambda ferry, hosts: move_once(ferry, hosts, "hugetlb", options=["--accept", "deleted-mappings"])
 
 
-def test_hugetlb_pages_are_kept(ferry, site):
+def test_hugetlb_pages_are_kept(ferry, site, move_hugetlb_pages):
     assert move_hugetlb_pages(ferry, site(2, huge_pages=4)) == (["2048 2048 2048"], "")
 
 
-def test_an_empty_pool_of_hugetlb_pages_warns(ferry, site):
+def test_an_empty_pool_of_hugetlb_pages_warns(ferry, site, move_hugetlb_pages):
     lines, warning = move_hugetlb_pages(ferry, site(2, huge_pages=[4, 0]))
     assert lines == ["4 4 4"] and "8192 KiB of its memory lost hugetlb pages" in warning
 

@@ -52,6 +52,12 @@ def test_two_handles_of_one_file_have_a_shared_pointer_each_and_move(ferry, buil
     assert sorted(path.name for path in ferry.directory.iterdir()) == ["records", "stop"]
 
 
+def test_waitany_and_testany_end_each_request_once_across_moves(ferry, build):
+    job = ferry.start("--local", 2, "-n", 2, build("lifetime/wait_any"))
+    job.wait_for_output("ready")
+    assert move_both_ranks_and_finish(ferry, job) == "ready\nok\n"
+
+
 def test_the_variables_for_wrappers_do_not_tell_mpi_the_placement(ferry, build):
     runs = [ferry.run("--local", nodes, "-n", 6, build("launch/placement"),
                       env={"SLURM_JOB_ID": "1"}).ok() for nodes in (2, 6)]

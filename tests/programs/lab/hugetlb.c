@@ -1,4 +1,5 @@
 // Says how large the pages of its hugetlb mappings are after a move, and checks their contents.
+// With ONLY_PRIVATE set, none of them is shared.
 #include "../state/state.h"
 
 enum { huge_page = 2 << 20 };
@@ -20,7 +21,8 @@ int main(void) {
   begin();
   char* half_used = map(2 * huge_page, MAP_PRIVATE | MAP_ANONYMOUS | MAP_HUGETLB, -1);
   char* hidden = map(huge_page, MAP_PRIVATE | MAP_ANONYMOUS | MAP_HUGETLB, -1);
-  char* shared = map(huge_page, MAP_SHARED | MAP_ANONYMOUS | MAP_HUGETLB, -1);
+  const int sharing = getenv("ONLY_PRIVATE") ? MAP_PRIVATE : MAP_SHARED;
+  char* shared = map(huge_page, sharing | MAP_ANONYMOUS | MAP_HUGETLB, -1);
   fill(half_used + huge_page, huge_page, 1);
   fill(hidden, huge_page, 2);
   fill(shared, huge_page, 3);
