@@ -18,22 +18,13 @@ static int next_id(void) {
   return (long)id;
 }
 
-// On a busy machine 130,000 threads take minutes, so all but the last are only counted.
-static void use_up(int last, int wanted) {
-  if (wanted - last > 200) {
-    FILE* counter = fopen("/proc/sys/kernel/ns_last_pid", "w");
-    if (fprintf(counter, "%d", last = wanted - 200) < 0 || fclose(counter) != 0) abort();
-  }
-  for (; last < wanted; last++) next_id();
-}
-
 int main(void) {
   begin();
   int id = next_id(), ids[ranks], nearest = 1 << 30;
   MPI_Allgather(&id, 1, MPI_INT, ids, 1, MPI_INT, MPI_COMM_WORLD);
   for (int i = 1; i < ranks; i++)
     if (ids[i] > ids[0] && ids[i] < nearest) nearest = ids[i];
-  if (rank == 0 && nearest - ids[0] < 300000) use_up(ids[0], nearest);
+  for (int left = nearest - ids[0]; rank == 0 && left > 0 && left < 300000; left--) next_id();
   if (rank == 0) close(creat("ready", 0644));
   while (access("ready", F_OK) != 0) usleep(100000);
   int child = fork(), twice = 0;
