@@ -1,0 +1,27 @@
+"""A file server that stands still costs time, and never the job."""
+
+import time
+
+from harness import FERRY, HoldPoints
+from test_nfs_data_safety import scripted
+
+LAYOUT = "-n", 2, "--spares", 1, "--node-timeout", 15
+
+
+def test_a_stall_in_the_commit_of_a_rank_with_a_lock(ferry, site):
+    """HDF5 and NetCDF-4 hold such a lock on every file that they write."""
+    holds = HoldPoints(ferry)
+    hosts = site(3, agent_env=holds.environment)
+    ranks = scripted(ferry, hosts, hosts.nfs(4), *LAYOUT)
+    ranks.must(1, "file = open('out', 'wb', 0); fcntl.flock(file, fcntl.LOCK_EX)")
+    holds.arm("destination.commit")
+    ferry.spawn(FERRY, "drain", "host1")
+    holds.wait("destination.commit")
+    hosts.hosts["head"].change(
+        "nft 'add table ip stall; add chain ip stall in { type filter hook input priority 0; };"
+        " add rule ip stall in tcp dport 2049 drop'", undo="nft flush ruleset")
+    holds.release("destination.commit")
+    time.sleep(40)
+    hosts.hosts["head"].shell("nft flush ruleset")
+    ranks.must(1, "file.close()")
+    ranks.finish()
