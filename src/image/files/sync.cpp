@@ -118,7 +118,8 @@ Result<> sync_file_system(const std::string& path) {
 }  // namespace
 
 bool WriteBehind::add(std::uint64_t bytes) {
-  if ((unstarted_bytes_ += bytes) < write_behind_bytes) return true;
+  unstarted_bytes_ += bytes;
+  if (unstarted_bytes_ < write_behind_bytes) return true;
   unstarted_bytes_ = 0;
   return sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE) == 0 && start();
 }
