@@ -74,6 +74,7 @@ def test_a_file_written_through_a_mapping_is_read_back_after_a_move(ferry, site,
     ranks.finish()
 
 
+@pytest.mark.short
 def test_an_update_through_a_mapping_is_read_back_after_a_move(ferry, site):
     """The source keeps dirty pages for 10 minutes in place of 30 s, because emulated moves are slow."""
     hosts = site(2)
