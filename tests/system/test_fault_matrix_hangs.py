@@ -87,6 +87,7 @@ def test_a_hung_file_system_costs_a_move_at_most(ferry, namespaces, point, victi
         for move in answer.json()["moves"]:
             assert move["outcome"] == "committed" or re.search(rf"{server.directory}\b|twin", move["reason"]), move
         assert answer.status == 0 or str(server.directory) in answer.stderr
+        assert answer.status == 0 or len(answer.json()["moves"]) == 1, "it has waited for its own node twice"
     if answer.status != 0:
         scene.command("drain", SOURCE).ok()
     scene.trial.wait_for_progress()

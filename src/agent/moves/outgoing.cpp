@@ -112,7 +112,10 @@ void Outgoing::act(Source::Inspect) {
   if (!worker_state_->process) return abort_for_exit();
   if (const AbandonedWork& earlier = move_context_.abandoned_departures[rank()];
       !earlier.state.expired()) {
-    if (Clock::now() >= earlier.awaited_until) return refuse(earlier.error);
+    // The file system may just have returned, so the work gets as long to end as a thaw does.
+    const Instant began = first_counters_.read_at;
+    if (Clock::now() >= std::max(earlier.awaited_until, began + timeouts::thaw_of_abandoned_rank))
+      return refuse(earlier.error);
     return hang_timer_.after(timeouts::abandoned_work_poll_interval,
                              [this] { act(Source::Inspect{}); });
   }
@@ -159,6 +162,7 @@ void Outgoing::check_files(const net::Task& on_cleared) {
 
 void Outgoing::refuse(const Error& obstacle) {
   if (has_rank_exited()) return abort_for_exit();
+  if (net::is_hang(obstacle)) return abort(obstacle.message, RetryPolicy::none);
   found_child_ = obstacle.error_number == ECHILD;
   // The commands before and after an MPI program come and go.
   const bool may_pass = obstacle.transient || !began_with_mpi_;

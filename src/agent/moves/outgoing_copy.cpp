@@ -10,6 +10,7 @@ using enum LinkBroker::MtuDetector::CopySample;
 namespace {
 
 RetryPolicy policy_after(const Error& copy_error, RetryPolicy if_lasting) {
+  if (net::is_hang(copy_error)) return RetryPolicy::none;  // another attempt would wait as long
   return copy_error.transient ? RetryPolicy::try_later : if_lasting;
 }
 

@@ -83,8 +83,10 @@ Result<> while_it_progresses(const std::string& path, const std::function<Result
     std::future<Result<>> outcome = start_detached(work);
     while (outcome.wait_for(timeouts::sync_poll_interval) != std::future_status::ready) {
       if (!progress.has_stalled()) continue;
-      return fail("cannot write out {}: its file system has made no progress for {} s",
-                  name_of(path), timeouts::sync_stall / 1s);
+      return tl::unexpected(
+          Error{fmt::format("cannot write out {}: its file system has made no progress for {} s",
+                            name_of(path), timeouts::sync_stall / 1s),
+                ETIME});
     }
     return outcome.get();
   });
