@@ -91,7 +91,10 @@ std::string job_name() {
   return fmt::format("ferry-{}", job != nullptr ? job : "0");
 }
 
-Store::Store() : kept_{{"PMI_process_mapping", process_mapping(apparent_nodes())}} {}
+// Intel MPI asks for the dead processes when it gets SIGUSR1.
+Store::Store()
+    : kept_{{"PMI_dead_processes", ""},
+            {"PMI_process_mapping", process_mapping(apparent_nodes())}} {}
 
 Store& Store::instance() {
   static Store& store = *new Store;  // MPI may be finalised by an exit handler
