@@ -28,6 +28,7 @@ constexpr std::array table{
     Row{Loss::nameless_files, "nameless-files"},
     Row{Loss::removed_files, "removed-files"},
     Row{Loss::limits, "limits"},
+    Row{Loss::local_files, "local-files"},
     Row{Loss::local_sharing, "local-sharing"},
     Row{Loss::deleted_mappings, "deleted-mappings"},
     Row{Loss::guard_pages, "guard-pages"},

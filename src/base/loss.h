@@ -22,6 +22,7 @@ enum class Loss : std::uint8_t {
   nameless_files,
   removed_files,
   limits,
+  local_files,
   local_sharing,
   deleted_mappings,
   guard_pages,

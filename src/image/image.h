@@ -12,7 +12,6 @@
 
 #include "image/descriptors/descriptor.h"
 #include "image/file_ids/known_files.h"
-#include "image/files/uncarried_files.h"
 #include "image/memory/address_space.h"
 #include "image/memory/needs.h"
 #include "image/process_state.h"
@@ -77,7 +76,6 @@ struct Requirements {
   FileList files;
   Usage scratch;
   std::vector<std::string> paths;  // paths that must exist
-  UncarriedFiles uncarried_files;
   std::int32_t highest_thread_id = 0;
   TreeNodes lineage;  // the first process, the wrappers, and last the main process
 };

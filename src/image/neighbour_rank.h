@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 namespace ferry::image {
 
@@ -15,6 +17,10 @@ struct NeighbourRank {
   int pid = 0;
   std::uint32_t rank = 0;
   Plan plan = Plan::stays;
+};
+
+struct LocalNeighbour : NeighbourRank {
+  std::vector<std::string> left_paths;  // from Process::left_paths()
 };
 
 }  // namespace ferry::image

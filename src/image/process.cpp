@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/kernel_time.h"
 #include "image/borrow.h"
+#include "image/files/local_directories.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -163,6 +164,10 @@ std::set<std::string> Process::written_paths() const {
     for (const auto& [path, link] : open_for_writing(each)) paths.insert(path);
   }
   return paths;
+}
+
+std::vector<std::string> Process::left_paths() const {
+  return list_left_paths(state_->left_copies, state_->left_directories);
 }
 
 void Process::set_main_pid(int own_pid) {

@@ -77,6 +77,9 @@ class Process {
   // file server is asked.
   std::set<std::string> written_paths() const;
 
+  // What it has left on earlier hosts, and would replace or remove on a return.
+  std::vector<std::string> left_paths() const;
+
   struct State;
   explicit Process(std::unique_ptr<State> state);
   State& state() { return *state_; }

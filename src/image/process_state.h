@@ -46,8 +46,7 @@ struct Process::State {
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end
   std::atomic<bool> has_lock_waiter = false;  // until the next freeze
   AcceptedLosses accepted;                    // by the move that is under way
-  std::vector<NeighbourRank> neighbours;      // likewise
-  std::set<std::string> left_by_departed;     // likewise
+  std::vector<LocalNeighbour> neighbours;     // likewise
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
 
   // It must have an identity.

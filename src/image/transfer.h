@@ -24,6 +24,10 @@ struct Manifest {
   Bytes requirements;  // CPU, kernel, programs, libraries and files, for Restorer::prepare
 };
 
+// The error number with which Restorer::prepare() refuses files that the running process may have
+// changed since they were listed. No system call returns it.
+constexpr int forecast_error = -2;
+
 // One or more streams between the same two hosts, in the same order at both ends.
 using Streams = std::span<const std::unique_ptr<Stream>>;
 
@@ -104,10 +108,8 @@ class Checkpointer {
   explicit Checkpointer(Process& process, AcceptedLosses accepted = {});
   ~Checkpointer();  // kills the process if it is still frozen
 
-  // Before inspect(), and again before freeze(). `left_by_departed` are the LeftBehind::paths of
-  // the ranks that have left this host.
-  void set_neighbours(std::vector<NeighbourRank> neighbours,
-                      std::set<std::string> left_by_departed);
+  // Before inspect(), and again before freeze().
+  void set_neighbours(std::vector<LocalNeighbour> neighbours);
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
@@ -151,7 +153,6 @@ class Checkpointer {
   struct LeftBehind {
     std::vector<LeftCopy> being_written;  // through a descriptor that only writes
     std::vector<LeftCopy> others;
-    std::set<std::string> paths;  // of those, and of its directories
   };
   LeftBehind left_behind() const;
 

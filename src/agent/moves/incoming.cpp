@@ -51,9 +51,10 @@ void Incoming::abort_move(std::string reason) {
 }
 
 void Incoming::abort_move(const Error& error) {
-  const move::DestinationAborted why{
-      name_here(error.message),
-      error.transient ? move::RetryPolicy::try_later : move::RetryPolicy::try_elsewhere};
+  using enum move::RetryPolicy;
+  const auto lasting = error.error_number == image::forecast_error ? look_again : try_elsewhere;
+  const move::DestinationAborted why{name_here(error.message),
+                                     error.transient ? try_later : lasting};
   feed([=](Destination& destination, Instant now) { destination.abort_move(why, now); });
 }
 

@@ -5,14 +5,6 @@
 
 namespace ferry::agent {
 
-constexpr std::size_t paths_max = 16'384;
-
-void LeftCopies::add(Rank rank, Copies copies, std::set<std::string> paths) {
-  by_rank_[rank] = std::move(copies);
-  if (paths_.size() + paths.size() > paths_max) paths_.clear();
-  paths_.merge(paths);
-}
-
 LeftCopies::Copies LeftCopies::take_all() {
   Copies all;
   for (auto& [rank, copies] : std::exchange(by_rank_, {}))

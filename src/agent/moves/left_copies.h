@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "image/transfer.h"
 #include "protocol/ids.h"
@@ -16,19 +15,15 @@ class LeftCopies {
  public:
   using Copies = std::vector<image::LeftCopy>;
 
-  void add(Rank rank, Copies copies, std::set<std::string> paths);
+  void add(Rank rank, Copies copies) { by_rank_[rank] = std::move(copies); }
   void forget(Rank rank) { by_rank_.erase(rank); }  // it is back, and has replaced them
   Copies take_all();
-
-  // Of the files and directories that ranks have taken along, whatever has become of them here.
-  const std::set<std::string>& paths() const { return paths_; }
 
   // Blocks.
   static void rename(const Copies& copies);
 
  private:
   std::map<Rank, Copies> by_rank_;
-  std::set<std::string> paths_;  // at most paths_max, or those of one rank
 };
 
 }  // namespace ferry::agent

@@ -123,8 +123,8 @@ void Outgoing::act(Source::Inspect) {
       std::make_shared<image::Checkpointer>(*worker_state_->process, worker_state_->accepted);
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
-       left = move_context_.left_copies.paths(), writers = file_check_.neighbours()]() -> Result<> {
-        worker_state->checkpointer->set_neighbours(ranks, left);
+       writers = file_check_.neighbours()]() -> Result<> {
+        worker_state->checkpointer->set_neighbours(ranks);
         worker_state->manifest = FERRY_TRY(worker_state->checkpointer->inspect());
         worker_state->shared_files = worker_state->checkpointer->shared_files(writers);
         return dry_run ? worker_state->checkpointer->try_capture() : Result<>();
@@ -215,8 +215,8 @@ void Outgoing::let_run_here() {
 }
 
 LeftCopies::Copies Outgoing::take_stale_copies() {
-  auto [stale, others, paths] = worker_state_->checkpointer->left_behind();
-  move_context_.left_copies.add(rank(), std::move(others), std::move(paths));
+  auto [stale, others] = worker_state_->checkpointer->left_behind();
+  move_context_.left_copies.add(rank(), std::move(others));
   if (move_context_.running_ranks() == (move_context_.hosts(rank()) ? 1 : 0))
     std::ranges::move(move_context_.left_copies.take_all(), std::back_inserter(stale));
   return std::move(stale);

@@ -109,7 +109,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void stop();
   void capture();
   void send_agent_state();
-  std::vector<image::NeighbourRank> neighbours() const;
+  std::vector<image::LocalNeighbour> neighbours() const;
   void report_to_group();
   void wait_for_group(GroupStep step);
   void await_companions_if_sent();

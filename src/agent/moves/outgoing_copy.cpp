@@ -59,9 +59,9 @@ void Outgoing::stop() {
 
 void Outgoing::capture() {
   worker_.run(
-      [worker_state = worker_state_, ranks = neighbours(), left = move_context_.left_copies.paths(),
+      [worker_state = worker_state_, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {
-        worker_state->checkpointer->set_neighbours(ranks, left);
+        worker_state->checkpointer->set_neighbours(ranks);
         FERRY_TRY(worker_state->checkpointer->freeze());
         worker_state->shared_files = worker_state->checkpointer->shared_files(writers);
         return {};

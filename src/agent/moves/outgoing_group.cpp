@@ -4,20 +4,27 @@
 
 namespace ferry::agent {
 
-std::vector<image::NeighbourRank> Outgoing::neighbours() const {
+std::vector<image::LocalNeighbour> Outgoing::neighbours() const {
   using enum image::NeighbourRank::Plan;
-  std::vector<image::NeighbourRank> found;
+  std::vector<image::LocalNeighbour> found;
   for (const protocol::RankReport& other : move_context_.ranks.reports()) {
-    if (other.rank == rank() || !move_context_.ranks.process(other.rank)) continue;
+    const auto process = move_context_.ranks.process(other.rank);
+    if (other.rank == rank() || !process) continue;
     const bool in_order = std::ranges::count(order_ranks_, other.rank) > 0;
     const auto otherwise = in_order ? leaves_separately : stays;
     found.push_back(
-        {other.pid, other.rank, group_->is_alive(other.rank) ? accompanies : otherwise});
+        {{other.pid, other.rank, group_->is_alive(other.rank) ? accompanies : otherwise},
+         process->left_paths()});
   }
   return found;
 }
 
+// A destination that sees their directories does not need them together. One that has refused may
+// not have said so.
 std::set<Rank> Outgoing::local_sharers() const {
+  if (!machine().needs_neighbours() && !worker_state_->file_answer.needs_neighbours &&
+      machine().outcome().reason.find(name_of(Loss::local_sharing)) == std::string::npos)
+    return {};
   std::set<Rank> ranks = local_sharers_;
   if (!ranks.empty()) ranks.insert(rank());
   return ranks;

@@ -57,6 +57,10 @@ constexpr Duration compression_wait_per_mebibyte = 1ms;
 
 // A file's times lag behind the clock by up to one tick of the kernel's.
 constexpr Duration file_time_lag_max = 20ms;
+
+// A directory on a file server that has changed this lately may change again between the looks of
+// two hosts. It allows for a server's clock that is somewhat behind.
+constexpr Duration busy_directory_age_max = 10s;
 // The wait after which the next write is sure to change a file's time: one tick of the kernel's
 // clock, or of a file system that keeps only seconds, as Lustre does.
 constexpr Duration file_time_tick = 10ms;

@@ -52,6 +52,7 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
       return "if that ends by itself, give a --timeout that allows for it";
     case remove_obstacle:
       return "it cannot move while that is so";
+    case look_again:
     case try_elsewhere:
       break;
   }

@@ -9,6 +9,7 @@
 #include "image/files/own_directories.h"
 #include "image/files/staged_file.h"
 #include "image/properties/compare.h"
+#include "image/transfer.h"
 
 namespace ferry::image {
 namespace {
@@ -22,7 +23,16 @@ class FileFit {
         tree_(restore_target.kept->pid(), list_.owners),
         policy_{restore_target.accepted, restore_target.warnings} {}
 
-  Result<SpaceBooking> run(Usage scratch_usage) {
+  Result<SpaceBooking> run(Usage scratch_usage, LocalArrival& arrival) {
+    Result<> checked = check(scratch_usage, arrival);
+    if (!checked) checked.error().error_number = forecast_error;
+    FERRY_TRY(checked);
+    return needs_.book();
+  }
+
+ private:
+  Result<> check(Usage scratch_usage, LocalArrival& arrival) {
+    FERRY_TRY(arrival.join(list_, policy_.accepted));
     const DirectoryPtr scratch = FERRY_TRY(tree_.open(scratch_mount));
     needs_.add(FERRY_TRY(tree_.open(identity_.scratch_path)), "", scratch_usage);
     add_copies_of_originals(list_, tree_, inode_of(scratch->status));
@@ -30,13 +40,11 @@ class FileFit {
     for (const DirectoryPtr& directory : receiving_) remove_orphaned_staged_files(*directory);
     FERRY_TRY(check_directories_and_links(list_, tree_));
     FERRY_TRY(check_held_directories(list_, tree_));
-    FERRY_TRY(check_outlived(list_, policy_.accepted));
     FERRY_TRY(find_outdated_directories(list_, inode_of(scratch->status), policy_.accepted));
-    FERRY_TRY(add_missing_directories());
-    return needs_.book();
+    FERRY_TRY(arrival.check_forecast(list_));
+    return add_missing_directories();
   }
 
- private:
   Result<> add_file(const File& file) {
     if (file.kind == FileKind::memfd) needs_.add(nullptr, "", file.usage);
     if (file.kind == FileKind::unlinked)
@@ -48,18 +56,22 @@ class FileFit {
       return {};
     const DirectoryPtr directory = FERRY_TRY(tree_.writable_ancestor(file.path));
     receiving_.insert(directory);
+    travelling_.push_back(&file);
     needs_.add(directory, file.path, file.usage);
     if (file.link) return check_link_target(file, list_, policy_.accepted);
     return try_metadata(directory->get(), file.path, file.written, file.metadata, policy_);
   }
 
   Result<> add_missing_directories() {
-    for (const File& each : FERRY_TRY(choose_directories_to_restore(list_, tree_, policy_))) {
+    std::set<std::string> exposed;
+    for (const File& each :
+         FERRY_TRY(choose_directories_to_restore(list_, tree_, policy_, exposed))) {
       if (tree_.open(each.path)) continue;
       const DirectoryPtr above = FERRY_TRY(tree_.writable_ancestor(each.path));
       needs_.add(above, each.path, each.usage);
       FERRY_TRY(try_metadata(above->get(), each.path, each.written, each.metadata, policy_));
     }
+    for (const File* file : travelling_) FERRY_TRY(shielded_metadata(*file, exposed, policy_));
     return {};
   }
 
@@ -69,6 +81,7 @@ class FileFit {
   MetadataPolicy policy_;
   SpaceNeeds needs_;
   std::set<DirectoryPtr> receiving_;
+  std::vector<const File*> travelling_;
 };
 
 }  // namespace
@@ -84,8 +97,9 @@ Result<> check_fit(const Requirements& requirements) {
   return {};
 }
 
-Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& restore_target) {
-  return FileFit(requirements, restore_target).run(requirements.scratch);
+Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& restore_target,
+                                LocalArrival& arrival) {
+  return FileFit(requirements, restore_target).run(requirements.scratch, arrival);
 }
 
 Result<> check_host(const HostNeeds& needs, const Process::State& restore_target) {

@@ -1,6 +1,7 @@
 // Checks whether this host can run a process, while that process still runs at its source.
 #pragma once
 
+#include "image/files/local_sharing.h"
 #include "image/files/space.h"
 #include "image/image.h"
 
@@ -14,6 +15,7 @@ Result<> check_host(const HostNeeds& needs, const Process::State& restore_target
 Result<> check_thread_ids_fit(const Requirements& requirements, const Kept& restore_target);
 
 // Likewise for the process's files and directories. The result reserves the room for them.
-Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& restore_target);
+Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& restore_target,
+                                LocalArrival& arrival);
 
 }  // namespace ferry::image

@@ -9,7 +9,6 @@
 #include "image/destination/twin_host.h"
 #include "image/files/client_cache.h"
 #include "image/files/conditional_notes.h"
-#include "image/files/expected_directories.h"
 #include "image/files/local_sharing.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
@@ -199,8 +198,7 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
   state->needs_neighbours =
       FERRY_TRY(check_local_sharing(requirements.files, requirements.accepted));
   process.accepted = requirements.accepted;
-  process.warnings = {describe_missing(requirements.uncarried_files, requirements.files),
-                      host_resources.cpu_warning};
+  process.warnings = {host_resources.cpu_warning};
   process.warnings.erase("");
   process.external_fds = FERRY_TRY(marks_of(host_resources.external_fds));
   process.cpus = host_resources.cpus;
@@ -211,7 +209,7 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
   }
   FERRY_TRY(check_host(requirements.host, process));
   FERRY_TRY(check_thread_ids_fit(requirements, *process.kept));
-  state->space = FERRY_TRY(book_files(requirements, process));
+  state->space = FERRY_TRY(book_files(requirements, process, state->files->arrival()));
   state->external_fds = std::move(host_resources.external_fds);
   return std::make_unique<Restorer>(std::move(state));
 }
@@ -250,7 +248,6 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   revalidate_paths(image.files);
   FERRY_TRY(state.files->receive(stream, image.files));
   FERRY_TRY(renew_conditional_notes(pid(), image.files, *state.files));
-  FERRY_TRY(note_expected_directories(pid(), image.files.expected_directories));
   state.space.promises.clear();
   FERRY_TRY(state.make_room(image));
   FERRY_TRY(state.receive_memory(image, streams, near));

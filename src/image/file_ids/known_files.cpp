@@ -7,6 +7,7 @@
 #include <set>
 
 #include "image/file_ids/guest_memory.h"
+#include "image/files/local_listing.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 
@@ -69,6 +70,11 @@ class Collector {
     }
   }
 
+  void add_entry(const std::string& path) {
+    const std::string place = place_of(path);
+    if (const auto status = reader_.status_of(place, false)) add_with_size(place, false, *status);
+  }
+
   // Likewise for the entries of a directory, as long as `entries_left` lasts.
   void add_entries(int pid, const std::string& directory, std::size_t& entries_left) {
     const auto own = reader_.status_of(place_of(directory), true);
@@ -78,8 +84,7 @@ class Collector {
     std::error_code error;
     std::filesystem::directory_iterator entry(seen_by(pid, directory), error);
     for (; !error && entry != decltype(entry)() && entries_left > 0; entry.increment(error)) {
-      const std::string place = place_of(directory + "/" + entry->path().filename().native());
-      if (const auto status = reader_.status_of(place, false)) add_with_size(place, false, *status);
+      add_entry(directory + "/" + entry->path().filename().native());
       --entries_left;
     }
   }
@@ -164,6 +169,19 @@ Result<> add_seen_files(const GuestMemory& guest, Collector& collector) {
   return {};
 }
 
+// Once the ring has lost files, any file where the process works may be among them.
+Result<> add_local_files(int pid, const GuestMemory& guest, const FileList& list,
+                         Collector& collector) {
+  if (guest.usage().seen_count <= std::tuple_size_v<decltype(GuestState::seen)>) return {};
+  const LocalListing listing = FERRY_TRY(walk_areas(pid, list.local.areas, file_rules_max / 2));
+  for (const ListedDirectory& directory : listing.directories) {
+    collector.add_with_parents(directory.path);
+    for (const LocalEntry& entry : directory.entries)
+      collector.add_entry(directory.path + "/" + entry.name);
+  }
+  return {};
+}
+
 // readdir gives an entry's inode number too.
 Result<> add_listed_entries(int pid, const GuestMemory& guest, Collector& collector) {
   std::size_t entries_left = listed_entries_max;
@@ -220,6 +238,7 @@ Result<std::optional<KnownFiles>> capture_known_files(const RemoteMemory& memory
   if (list != nullptr) add_scratch_directory(pid, collector);
   FERRY_TRY(add_seen_files(*guest, collector));
   FERRY_TRY(add_listed_entries(pid, *guest, collector));
+  if (list != nullptr) FERRY_TRY(add_local_files(pid, *guest, *list, collector));
   if (list != nullptr) add_deleted_mapped_files(*list, collector);
   return std::move(collector).finish();
 }

@@ -58,11 +58,6 @@ class NotesReader {
     }
   }
 
-  void read_table(const NoteTable& table) {
-    for (std::size_t slot = 0; slot < table.slots; ++slot)
-      add_note(seen_by(pid_, fmt::format("{}/{}{}", notes_directory, slot, table.suffix)));
-  }
-
   NotedPaths take() {
     std::erase_if(paths_.unchanged,
                   [&](const auto& path) { return paths_.written.contains(path); });
@@ -71,13 +66,11 @@ class NotesReader {
 
  private:
   void add_path(const std::string& path, std::set<std::string>& kind) {
-    if (is_cache(path)) return;
+    if (is_bytecode_cache(path)) return;
     if (struct stat status{}; lstat(seen_by(pid_, path).c_str(), &status) == 0) {
       kind.insert(path);
       if (S_ISDIR(status.st_mode)) paths_.directories.insert(path);
-    } else if (means_removed(errno)) {
-      paths_.deleted.insert(path);
-    } else {
+    } else if (!means_removed(errno)) {
       add_unreadable(path, errno);
     }
   }
@@ -103,8 +96,6 @@ class NotesReader {
   }
 
   void add_note(const fs::path& note) {
-    if (is_original_note(note.native()) || is_network_note(note.native())) return;
-    if (note.native().ends_with(file_system_note_suffix)) return;
     if (const auto conditional = read_conditional_note(note)) {
       struct stat status{};
       if (lstat(seen_by(pid_, conditional->path).c_str(), &status) != 0 && means_removed(errno))
@@ -112,13 +103,9 @@ class NotesReader {
       const bool unchanged = stamp_of(status) == conditional->stamp;
       return add_path(conditional->path, unchanged ? paths_.unchanged : paths_.written);
     }
-    const std::string path = read_link(note).value_or("");
-    if (!path.starts_with('/') || is_cache(path)) return;  // as for an expected directory
-    if (note.native().ends_with(read_file_notes.suffix)) {
-      paths_.read.insert(path);
-    } else if (note.native().ends_with(deleted_file_notes.suffix)) {
-      paths_.deleted.insert(path);
-    } else if (path.ends_with('/')) {
+    const std::string path = note.has_extension() ? "" : read_link(note).value_or("");
+    if (!path.starts_with('/')) return;
+    if (path.ends_with('/')) {
       add_tree(path.substr(0, path.size() - 1));
     } else {
       add_path(path, paths_.written);
@@ -146,8 +133,12 @@ Result<NotedPaths> read_notes_in(const std::string& notes, int pid, NotesExtent 
 
 }  // namespace
 
+bool is_bytecode_cache(std::string_view path) {
+  return path.find("/__pycache__") != path.npos;
+}
+
 bool is_cache(std::string_view path) {
-  return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;
+  return is_bytecode_cache(path) || path.find("/.cache/") != path.npos;
 }
 
 Result<std::vector<fs::path>> list_notes(int pid, NotesExtent extent) {
@@ -180,7 +171,6 @@ NotedPaths read_notes_of(int pid, const std::set<std::string>& wanted) {
   NotesReader reader(pid, NotesExtent::sample);
   if (reader.read(seen_by(pid, notes_directory)) && reader.is_full()) {
     for (const std::string& path : wanted) reader.look_up(path);
-    for (const NoteTable& table : {read_file_notes, deleted_file_notes}) reader.read_table(table);
   }
   return reader.take();
 }

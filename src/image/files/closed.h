@@ -13,6 +13,7 @@ namespace ferry::image {
 
 // Programs recreate cache files, and every node has its own under the same names.
 bool is_cache(std::string_view path);
+bool is_bytecode_cache(std::string_view path);  // no result can depend on these
 
 // Whether a look at a path that has failed with this error shows that nothing is there.
 inline bool means_removed(int error_number) {
@@ -33,8 +34,6 @@ struct NotedPaths {
   std::set<std::string> written;      // and still there
   std::set<std::string> directories;  // those of `written` that are
   std::set<std::string> unchanged;    // though opened for writing; none is in `written`
-  std::set<std::string> deleted;      // since they were written
-  std::set<std::string> read;         // after somebody else had written them; some may be gone
   Result<> all_readable;  // or why one of them, which counts as written, cannot be looked at
 };
 
@@ -43,8 +42,8 @@ Result<NotedPaths> read_notes(int pid, NotesExtent extent);
 // Of a process that has ended, from that directory. The host looks the paths up as its own.
 Result<NotedPaths> read_held_notes(const std::string& notes);
 
-// A sample, which includes each of `wanted` that has a note, and all that the process has read or
-// removed. The time does not grow with its other notes.
+// A sample, which includes each of `wanted` that has a note. The time does not grow with its other
+// notes.
 NotedPaths read_notes_of(int pid, const std::set<std::string>& wanted);
 
 // Removes the paths in the fullest directories until few enough are left, and returns those

@@ -185,7 +185,9 @@ Result<DirectoryPtr> DirectoryTree::create(
 
 Result<> DirectoryTree::check_owner(const std::string& path, const struct stat& status) const {
   const uid_t owner = status.st_uid;
-  if (owner == 0 || owner == geteuid() || std::ranges::count(trusted_owners_, owner) > 0) return {};
+  if (owner == 0 || owner == geteuid() ||
+      std::ranges::binary_search(trusted_owners_, PathOwner{path, owner}))
+    return {};
   return fail("{} at the destination belongs to user {}, and at the source it does not", path,
               owner);
 }

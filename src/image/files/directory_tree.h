@@ -52,10 +52,18 @@ Result<> check_descriptors_left(int newest, const std::string& path);
 std::string parent_of(const std::string& path);
 std::string base_name(const std::string& path);
 
+struct PathOwner {
+  std::string path;
+  uid_t owner = 0;
+
+  auto operator<=>(const PathOwner&) const = default;
+};
+
 class DirectoryTree {
  public:
   // Paths are resolved in the mounts of the process `pid`. Root and the user are always trusted.
-  DirectoryTree(int pid, std::vector<uid_t> trusted_owners)
+  // Anybody else is trusted only with the paths in the sorted `trusted_owners`.
+  DirectoryTree(int pid, std::vector<PathOwner> trusted_owners)
       : pid_(pid), trusted_owners_(std::move(trusted_owners)) {}
 
   // A missing directory gives the error number ENOENT.
@@ -84,7 +92,7 @@ class DirectoryTree {
                                   int links_followed);
 
   int pid_;
-  std::vector<uid_t> trusted_owners_;
+  std::vector<PathOwner> trusted_owners_;
   std::map<std::string, DirectoryPtr> opened_;
 };
 

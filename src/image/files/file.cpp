@@ -35,7 +35,7 @@ class DigestCache {
   }
 
  private:
-  static constexpr std::size_t entries_max = 4096;
+  static constexpr std::size_t entries_max = 256 * 1024;
   using Key = std::tuple<dev_t, ino_t, off_t, Duration>;
 
   static Key key_of(const struct stat& status) {

@@ -120,6 +120,7 @@ struct LeftCopy {
   Stamp stamp;
   // So it belongs to the process, and is removed if the process has removed the file.
   bool written = false;
+  std::string tree;  // the outermost around it in which the process works, for stale_copy.h
 
   bool operator==(const LeftCopy& other) const {
     return path == other.path && stamp == other.stamp;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 #include <set>
 
 #include "image/files/closed.h"
@@ -41,10 +42,6 @@ void add_with_directories(std::string_view path, std::set<std::string_view>& pat
   while (path.starts_with('/') && paths.insert(path).second) path = path.substr(0, path.rfind('/'));
 }
 
-bool is_at_or_below(const std::string& path, const std::string& directory) {
-  return path == directory || path.starts_with(directory + "/");
-}
-
 bool will_be_created(const std::string& directory, const FileList& list) {
   const auto inside = [&](const File& file) { return is_at_or_below(file.path, directory); };
   return std::ranges::any_of(list.own_directories, inside, &OwnDirectory::file) ||
@@ -76,6 +73,14 @@ Result<FileDecision> decide_on_other_file(const File& file, const FileList& list
   return different_file(file);
 }
 
+std::set<std::filesystem::path> shared_parents(const FileList& list) {
+  std::set<std::filesystem::path> shared;
+  for (const File& directory : list.parents) {
+    if (is_seen_here(directory, list)) shared.insert(directory.path);
+  }
+  return shared;
+}
+
 }  // namespace
 
 tl::unexpected<Error> different_file(const File& file) {
@@ -100,7 +105,7 @@ bool is_seen_here(const File& directory, const FileList& list) {
          is_same_file(directory, list, found.get(), here);
 }
 
-std::vector<uid_t> owners_of(const FileList& list) {
+std::vector<PathOwner> owners_of(const FileList& list) {
   std::set<std::string_view> paths;
   for (const HeldDirectory& held : list.held_directories)
     add_with_directories(held.file.path, paths);
@@ -109,11 +114,23 @@ std::vector<uid_t> owners_of(const FileList& list) {
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) add_with_directories(file.path, paths);
   }
-  std::set<uid_t> owners;
-  for (struct stat status{}; const std::string_view path : paths) {
-    if (stat(std::string(path).c_str(), &status) == 0) owners.insert(status.st_uid);
+  std::vector<PathOwner> owners;
+  for (struct stat status{}; const std::string_view each : paths) {
+    const std::string path(each);
+    if (stat(path.c_str(), &status) == 0 && status.st_uid != 0 && status.st_uid != geteuid())
+      owners.push_back({path, status.st_uid});
   }
-  return {owners.begin(), owners.end()};
+  return owners;
+}
+
+std::set<std::string> written_paths_in(const FileList& list) {
+  std::set<std::string> paths;
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named && file.written && !file.networked) paths.insert(file.path);
+  }
+  for (const OwnDirectory& directory : list.own_directories) paths.insert(directory.file.path);
+  for (const Link& link : list.links) paths.insert(link.path);
+  return paths;
 }
 
 Result<std::vector<File>> describe_directories(const FileList& list) {
@@ -142,10 +159,7 @@ Result<std::vector<File>> describe_directories(const FileList& list) {
 }
 
 FileList without_shared_directories(FileList list) {
-  std::set<std::filesystem::path> shared;
-  for (const File& directory : list.parents) {
-    if (is_seen_here(directory, list)) shared.insert(directory.path);
-  }
+  const std::set<std::filesystem::path> shared = shared_parents(list);
   const auto is_shared = [&](const auto& item) {
     return shared.contains(std::filesystem::path(item.path).parent_path());
   };
@@ -168,12 +182,12 @@ Result<> check_directories_and_links(const FileList& list, DirectoryTree& tree) 
         "see those in {}; remove some, or use a shared file system",
         written_paths_max, directory.path);
   }
-  for (struct stat here{}; const Link& link : list.links) {
-    if (lstat(link.path.c_str(), &here) == 0 && here.st_ino == link.inode) continue;
+  const auto shared = list.links.empty() ? std::set<std::filesystem::path>() : shared_parents(list);
+  for (const Link& link : std::views::reverse(list.links)) {
+    if (shared.contains(parent_of(link.path))) continue;
     return fail(
         "it has made the hard link or named pipe {}, which the destination cannot see; remove it, "
-        "or "
-        "use a shared file system",
+        "or use a shared file system",
         link.path);
   }
   return {};
@@ -201,8 +215,9 @@ Result<> check_held_directory(const HeldDirectory& held, const FileList& list,
                               const Directory& here) {
   if (held.working && faccessat(here.get(), ".", X_OK, 0) != 0)
     return fail_errno("the destination cannot enter {}", here.path);
-  if (is_same_file(held.file, list, here.get(), here.status)) return {};
-  FERRY_TRY(here.trusted);
+  const bool is_same = is_same_file(held.file, list, here.get(), here.status);
+  if (!is_same || !held.file.networked) FERRY_TRY(here.trusted);
+  if (is_same) return {};
   return check_not_listing(held);
 }
 
@@ -233,10 +248,13 @@ Result<Finding> decide_by_name(const File& file, const FileList& list, Directory
   DirectoryEntry here = FERRY_TRY(std::move(found));
   const struct stat named = here.status;
   if (!file.link) here = follow(std::move(here), **directory, name);
-  if (is_same_file(file, list, here.descriptor.get(), here.status))
-    return Finding{FileDecision::same_file, std::move(here)};
-  FERRY_TRY((*directory)->trusted);
-  FERRY_TRY(tree.check_owner(file.path, named));
+  // Another user's link could lead to a file with the right number, as in /sys.
+  const bool is_same = is_same_file(file, list, here.descriptor.get(), here.status);
+  if (!is_same || !file.networked || !is_networked((*directory)->get())) {
+    FERRY_TRY((*directory)->trusted);
+    FERRY_TRY(tree.check_owner(file.path, named));
+  }
+  if (is_same) return Finding{FileDecision::same_file, std::move(here)};
   const FileDecision decision = FERRY_TRY(decide_on_other_file(file, list, here));
   return Finding{decision, std::move(here)};
 }

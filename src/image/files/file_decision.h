@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "image/files/directory_tree.h"
-#include "image/neighbour_rank.h"
+#include "image/files/local_view.h"
 
 namespace ferry::image {
 
@@ -18,25 +18,12 @@ struct Original {
   std::uint64_t directory_inode = 0;
 };
 
-// See local_sharing.h.
-struct LocalSharing {
-  NeighbourRank neighbour;
-  std::string what;  // for a refusal
-  File directory;    // the sharing goes on at a destination that sees this
-};
-
-// See expected_directories.h.
-struct ExpectedDirectory {
-  std::string path;
-  std::uint32_t mode = 0;
-};
-
 struct FileList {
   std::string boot_id;  // the source's
   std::vector<File> files;
   std::vector<LeftCopy> left_copies;
   // The owners of the process's paths at the source, whom it already trusts.
-  std::vector<uid_t> owners;
+  std::vector<PathOwner> owners;
   std::vector<OwnDirectory> own_directories;
   std::vector<LeftDirectory> left_directories;
   std::vector<Link> links;
@@ -46,8 +33,7 @@ struct FileList {
   std::vector<HeldDirectory> held_directories;
   std::vector<File> directories;  // those that a move may have to create, each after its parents
   std::vector<Original> originals;
-  std::vector<LocalSharing> local_sharing;
-  std::vector<ExpectedDirectory> expected_directories;
+  LocalView local;
 };
 
 // A copy at the destination that has another time, and is too large to have been compared.
@@ -58,16 +44,20 @@ struct UnverifiedCopy {
 
 // The destination's answer to a FileList. The process goes on with a copy of each of these files.
 struct FileRequest {
-  std::vector<FileIndex> wanted;           // the source must send the contents
-  std::vector<FileIndex> matched;          // the destination has them
-  std::vector<FileIndex> brought;          // another arrival has received them
-  std::vector<UnverifiedCopy> unverified;  // among those matched; the source must compare them
+  std::vector<FileIndex> wanted;              // the source must send the contents
+  std::vector<FileIndex> matched;             // the destination has them
+  std::vector<FileIndex> brought;             // another arrival has received them
+  std::vector<UnverifiedCopy> unverified;     // among those matched; the source must compare them
+  std::vector<std::uint32_t> unshared_areas;  // of LocalView::areas; the source must list them
   bool creates_names = false;     // of files or directories, which other ranks may look for
   bool needs_neighbours = false;  // as check_local_sharing() says
 };
 
-// The owners of the listed files and directories, and of all directories above them.
-std::vector<uid_t> owners_of(const FileList& list);
+// The other users who own a listed file or directory, or a directory above one.
+std::vector<PathOwner> owners_of(const FileList& list);
+
+// All that the process has written or made on the source's own disks.
+std::set<std::string> written_paths_in(const FileList& list);
 
 // For FileList::directories.
 Result<std::vector<File>> describe_directories(const FileList& list);

@@ -8,13 +8,11 @@
 
 #include "base/check.h"
 #include "image/files/contents.h"
-#include "image/files/local_sharing.h"
 #include "image/files/nameless.h"
 #include "image/files/notes.h"
 #include "image/files/originals.h"
 #include "image/files/sharers.h"
 #include "image/files/sync.h"
-#include "image/files/uncarried_files.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -48,21 +46,23 @@ Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
   list_ = list;
   tree_.emplace(restore_target_.pid(), list.owners);
   const bool needs_neighbours = FERRY_TRY(check_local_sharing(list_, policy_.accepted));
+  auto unshared_areas = FERRY_TRY(arrival_.join(list_, policy_.accepted));
   FERRY_TRY(receive_scratch_directory(stream));
   add_copies_of_originals(list_, *tree_, scratch_inode_);
   FERRY_TRY(check_directories_and_links(list_, *tree_));
   FERRY_TRY(check_held_directories(list_, *tree_));
-  FERRY_TRY(check_outlived(list_, policy_.accepted));
   directories_.emplace(
       list_, FERRY_TRY(find_outdated_directories(list_, scratch_inode_, policy_.accepted)));
   FileRequest request = FERRY_TRY(place_all());
   FERRY_TRY(open_directories());
   request.needs_neighbours = needs_neighbours;
+  if (!policy_.accepted.has(Loss::local_files)) request.unshared_areas = std::move(unshared_areas);
   request.creates_names =
       !tree_->created_paths().empty() || std::ranges::any_of(places_, [](const Place& each) {
         return each.file.kind == FileKind::named && travels(each.decision);
       });
   FERRY_TRY(send_message(stream, request));
+  if (!request.unshared_areas.empty()) FERRY_TRY(arrival_.check_listing(stream, list_));
   for (const FileIndex index : request.wanted) {
     Place& place = places_[index];
     FERRY_TRY(place.file.kind == FileKind::named
@@ -128,7 +128,8 @@ Result<> FileRestorer::open_directories() {
     FERRY_TRY(check_held_directory(held, list_, *directory));
     held_directories_[path] = directory;
   }
-  directories_to_restore_ = FERRY_TRY(choose_directories_to_restore(list_, *tree_, policy_));
+  directories_to_restore_ =
+      FERRY_TRY(choose_directories_to_restore(list_, *tree_, policy_, exposed_));
   return {};
 }
 
@@ -271,8 +272,9 @@ Result<> FileRestorer::restrict_access() {
     if (!travels(place.decision) || place.file.link) continue;
     if (place.staged) FERRY_TRY(place.staged->sync());
     const int copy = place.entry.descriptor.get();
-    FERRY_TRY(apply_metadata({path_to(copy), place.file.path, place.file.written},
-                             place.file.metadata, policy_));
+    const Metadata metadata = FERRY_TRY(shielded_metadata(place.file, exposed_, policy_));
+    FERRY_TRY(
+        apply_metadata({path_to(copy), place.file.path, place.file.written}, metadata, policy_));
     if (place.file.seals != 0 && fcntl(copy, F_ADD_SEALS, place.file.seals) != 0)
       return fail_errno("cannot seal {}", place.file.path);
   }

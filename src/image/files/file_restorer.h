@@ -4,6 +4,7 @@
 
 #include "base/stream.h"
 #include "image/files/file_decision.h"
+#include "image/files/local_sharing.h"
 #include "image/files/own_directories.h"
 #include "image/files/scratch.h"
 #include "image/files/space.h"
@@ -19,9 +20,12 @@ class FileRestorer {
       : restore_target_(*restore_target.kept),
         identity_(restore_target.identity.value_or(keeper::Identity())),
         policy_{restore_target.accepted, restore_target.warnings},
-        free_memory_(std::move(free_memory)) {}
+        free_memory_(std::move(free_memory)),
+        arrival_(restore_target.kept->pid()) {}
   FileRestorer(const FileRestorer&) = delete;
   ~FileRestorer();
+
+  LocalArrival& arrival() { return arrival_; }
 
   // Receives the scratch directory, creates the missing directories, tells the source which files
   // it must send, and receives them.
@@ -79,12 +83,14 @@ class FileRestorer {
   keeper::Identity identity_;
   MetadataPolicy policy_;
   FreeMemory free_memory_;
+  LocalArrival arrival_;
   Inode scratch_inode_;
   std::vector<ScratchItem> scratch_;
   FileList list_;
   std::optional<DirectoryTree> tree_;
   std::map<std::string, DirectoryPtr> held_directories_;
   std::vector<File> directories_to_restore_;
+  std::set<std::string> exposed_;
   // Destroyed after places_, to get their names back.
   std::vector<std::unique_ptr<StaleCopy>> stale_copies_;
   std::vector<Place> places_;

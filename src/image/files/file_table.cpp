@@ -283,7 +283,11 @@ Result<> FileTable::add_closed(FileList& list, NotedPaths noted, bool frozen) {
   FERRY_TRY(noted.all_readable);
   add_unchanged(noted.unchanged);
   list.crowded_directories = describe_directories(pid_, take_crowded_directories(paths));
-  list.parents = describe_directories(pid_, parents_of(paths));
+  std::set<std::string> with_open = paths;
+  for (const File& file : files_) {
+    if (file.kind == FileKind::named && file.written) with_open.insert(file.path);
+  }
+  list.parents = describe_directories(pid_, parents_of(with_open));
   for (const std::string& path : paths) {
     const std::string source = seen_by(pid_, path);
     struct stat status{};
@@ -300,7 +304,9 @@ Result<> FileTable::add_closed(FileList& list, NotedPaths noted, bool frozen) {
         return fail("it writes to a mapping of {}, which is now {}", file.path, path);
       // A program that a script has staged still counts as a program.
       file.written |= !file.executed;
-      if (file.path != path) list.links.push_back({path, status.st_ino});
+      // A running process may have renamed the file, or its inode may have been used again.
+      if ((frozen && file.path != path) || (file.written && status.st_nlink > 1))
+        list.links.push_back({path, status.st_ino});
     }
   }
   return {};

@@ -1,124 +1,226 @@
 #include "image/files/local_sharing.h"
 
-#include <algorithm>
-#include <map>
+#include <unistd.h>
 
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "base/hang_watch.h"
+#include "image/files/local_listing.h"
+#include "image/files/notes.h"
 #include "image/proc.h"
+#include "image/wire.h"
 
 namespace ferry::image {
 namespace {
 
-// For each neighbour. All but the first matter only where the destination sees some of the source's
-// own directories.
-constexpr std::size_t shared_directories_max = 16;
+struct Arriving {
+  std::uint64_t origin = 0;
+  LocalUse use;
+};
 
-// Each path, and what it is that two ranks share there.
-using Evidence = std::map<std::string, std::string>;
+// By their directories of notes. The mutex is never held during a call to a file system.
+std::map<Inode, Arriving> arriving;
+std::mutex arriving_mutex;
 
-void find_common_files(const NotedPaths& user, const NotedPaths& writer, Evidence& found) {
-  const auto add = [&](const std::string& path) { found.try_emplace(path, "the file " + path); };
-  for (const auto* paths : {&user.read, &user.unchanged, &user.written}) {
-    for (const std::string& path : *paths) {
-      if (writer.written.contains(path) && !writer.directories.contains(path)) add(path);
-    }
-  }
-  // A file that carries one message is soon gone.
-  for (const std::string& path : user.read) {
-    if (writer.deleted.contains(path)) add(path);
-  }
-}
-
-// A directory that exists can travel. One for each step, made by one rank for all, cannot.
-void find_numbered_directories(const NotedPaths& user, const NotedPaths& maker, Evidence& found) {
-  std::map<std::string, std::string> first_by_pattern;
-  for (const std::string& path : user.written) {
-    const std::string parent = parent_of(path);
-    if (!maker.directories.contains(parent) || user.directories.contains(parent)) continue;
-    std::string pattern = parent;
-    std::erase_if(pattern, [](char each) { return each >= '0' && each <= '9'; });
-    if (first_by_pattern.try_emplace(pattern, parent).first->second != parent)
-      found.try_emplace(parent, "directories such as " + parent);
-  }
-}
-
-bool is_below_any(std::string path, const std::set<std::string>& directories) {
-  while (path.size() > 1) {
-    path = parent_of(path);
-    if (directories.contains(path)) return true;
-  }
-  return false;
-}
-
-// The first read of a file comes with no warning, but for this one: a rank has read a restart file,
-// and its neighbour has written one of that name below a directory that the job has made for both.
-void find_newer_inputs(const NotedPaths& reader, const NotedPaths& writer, Evidence& found) {
-  std::map<std::string, std::string> inputs;
-  for (const std::string& path : reader.unchanged) inputs[base_name(path)] = path;
-  for (const std::string& path : reader.written) inputs.erase(base_name(path));
-  for (const std::string& path : writer.written) {
-    const auto input = inputs.find(base_name(path));
-    if (input == inputs.end() || !is_below_any(path, reader.directories)) continue;
-    found.try_emplace(
-        path, fmt::format("the file {}, a newer version of the input {}", path, input->second));
-  }
-}
-
-Evidence find_evidence(const NotedPaths& one, const NotedPaths& other) {
-  Evidence found;
-  for (const auto find : {find_common_files, find_numbered_directories, find_newer_inputs}) {
-    find(one, other, found);
-    find(other, one, found);
-  }
-  return found;
-}
-
-File nearest_directory(int pid, std::string path) {
+// Zero if nothing is there.
+Inode inode_at(const std::string& path) {
   struct stat status{};
-  for (path = parent_of(path); stat(seen_by(pid, path).c_str(), &status) != 0 && path.size() > 1;)
-    path = parent_of(path);
-  return {.path = path, .stamp = stamp_of(status), .device = status.st_dev};
+  return stat(path.c_str(), &status) == 0 ? inode_of(status) : Inode();
+}
+
+bool has_any_below(const std::set<std::string>& paths, const std::string& directory) {
+  const auto next = paths.lower_bound(directory + "/");
+  return next != paths.end() && is_at_or_below(*next, directory);
+}
+
+bool is_in_tree(const LocalUse& use, std::string path) {
+  while (path.size() > 1 && !use.trees.contains(path)) path = parent_of(path);
+  return path.size() > 1;
+}
+
+// What `writer` has changed that `user` may notice. Two that make one directory, and work apart
+// below it, do not meet.
+std::optional<std::string> find_meeting(const LocalUse& writer, const LocalUse& user) {
+  for (const std::string& path : writer.written) {
+    if (is_in_tree(user, path) || (user.names.contains(path) && !writer.directories.contains(path)))
+      return path;
+  }
+  for (const std::string& path : writer.changed) {
+    if (is_in_tree(user, path) || user.names.contains(path) || has_any_below(user.names, path) ||
+        has_any_below(user.trees, path))
+      return path;
+  }
+  return std::nullopt;
+}
+
+Result<> check_apart(const LocalUse& one, const LocalUse& other, const AcceptedLosses& accepted) {
+  std::optional<std::string> path = find_meeting(one, other);
+  if (!path) path = find_meeting(other, one);
+  if (!path) return {};
+  return accepted.check(Loss::local_sharing,
+                        "it would share {} with a rank of the destination, and each has had its "
+                        "own; choose a node without ranks, or use a shared file system",
+                        *path);
+}
+
+LocalUse use_of(const FileList& list, const std::vector<std::uint32_t>& areas) {
+  LocalUse use;
+  for (const std::uint32_t index : areas) {
+    const auto& [directory, names] = list.local.areas[index];
+    if (names.empty()) use.trees.insert(directory.path);
+    for (const std::string& name : names)
+      use.names.insert(std::filesystem::path(directory.path) / name);
+  }
+  const auto is_in_areas = [&](const std::string& path) {
+    return is_in_tree(use, path) || use.names.contains(path);
+  };
+  std::ranges::copy_if(written_paths_in(list), std::inserter(use.written, use.written.end()),
+                       is_in_areas);
+  std::ranges::copy_if(list.local.changed, std::inserter(use.changed, use.changed.end()),
+                       is_in_areas);
+  for (const OwnDirectory& directory : list.own_directories)
+    use.directories.insert(directory.file.path);
+  return use;
+}
+
+// A process with other mounts may have other directories under these paths.
+bool sees_any(int pid, const FileList& list, const std::vector<std::uint32_t>& areas) {
+  return std::ranges::any_of(areas, [&](std::uint32_t index) {
+    std::string path = list.local.areas[index].directory.path;
+    while (inode_at(path) == Inode() && path.size() > 1) path = parent_of(path);
+    return inode_at(seen_by(pid, path)) == inode_at(path);
+  });
+}
+
+bool is_arriving(Inode notes) {
+  const std::lock_guard lock(arriving_mutex);
+  return arriving.contains(notes);
+}
+
+// Those of all jobs, by their directories of notes. A keeper has the notes of its rank, but works
+// elsewhere.
+std::map<Inode, LocalUse> list_residents(const FileList& list,
+                                         const std::vector<std::uint32_t>& areas) {
+  std::map<Inode, LocalUse> residents;
+  for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
+    const Inode notes = inode_at(seen_by(pid, notes_directory));
+    if (notes == Inode() || is_arriving(notes) || read_proc(pid, "comm") == "ferry-keeper\n")
+      continue;
+    if (!residents.contains(notes) && !sees_any(pid, list, areas)) continue;
+    if (!residents.contains(notes)) residents[notes] = read_local_use(pid);
+    residents[notes].add_working_directory(pid, read_link(proc_path(pid, "cwd")).value_or(""));
+  }
+  return residents;
+}
+
+// Nobody can set a time of change. FUSE may give one file different inode numbers on two hosts, and
+// two files the same.
+bool is_served_here(const ServedFile& served, const FileList& list) {
+  const std::string& directory = served.directory.path;
+  if (!served.directory.networked) return true;  // it has been unmounted
+  if (!is_on_fuse(directory) && is_seen_here(served.directory, list)) return true;
+  const Duration changed = time_of_change(directory);
+  return changed == served.directory_changed ||
+         (served.is_busy && changed > served.directory_changed) ||
+         (served.file_changed != Duration() && time_of_change(served.path) == served.file_changed);
+}
+
+// The directory may have changed between the two looks, so the error is transient.
+Result<> check_served(const FileList& list, const AcceptedLosses& accepted) {
+  for (const ServedFile& served : list.local.served) {
+    if (accepted.has(Loss::mounts) || accepted.has(Loss::local_files)) break;
+    if (is_served_here(served, list)) continue;
+    Result<> refusal = accepted.check(
+        Loss::local_files,
+        "it uses {}, which is another directory at the destination, on a kind of file system whose "
+        "files ferry neither compares nor takes along; mount the same one there",
+        served.directory.path);
+    refusal.error().transient = time_of_change(served.directory.path) > served.directory_changed;
+    return refusal;
+  }
+  return {};
 }
 
 }  // namespace
 
-std::set<std::string> paths_to_compare(const NotedPaths& own) {
-  std::set<std::string> paths;
-  for (const auto* kind : {&own.read, &own.unchanged, &own.written})
-    paths.insert(kind->begin(), kind->end());
-  for (const std::string& path : own.written) paths.insert(parent_of(path));
-  return paths;
-}
-
-std::vector<LocalSharing> find_local_sharing(int pid, const NotedPaths& own,
-                                             std::span<const NeighbourRank> neighbours,
-                                             std::span<const NotedPaths> theirs) {
-  std::vector<LocalSharing> found;
-  for (std::size_t index = 0; index < neighbours.size(); ++index) {
-    std::set<std::string> parents;
-    for (const auto& [path, what] : find_evidence(own, theirs[index])) {
-      if (parents.size() < shared_directories_max && parents.insert(parent_of(path)).second)
-        found.push_back({neighbours[index], what, nearest_directory(pid, path)});
-    }
-  }
-  return found;
-}
-
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted) {
   bool needs_neighbours = false;
-  for (const auto& [neighbour, what, directory] : list.local_sharing) {
+  for (const auto& [neighbour, path, directory] : list.local.sharing) {
     if (accepted.has(Loss::local_sharing) || is_seen_here(directory, list)) continue;
     needs_neighbours = true;
     if (neighbour.plan == NeighbourRank::Plan::accompanies) continue;
     Error refusal = accepted
                         .check(Loss::local_sharing,
-                               "it and rank {} share {}, on their node's own disk; move both to "
-                               "one node with one command, or use a shared file system",
-                               neighbour.rank, what)
+                               "it and rank {} share {}, on their node's own disk; move all of the "
+                               "node's ranks to one node with one command, or use a shared file "
+                               "system",
+                               neighbour.rank, path)
                         .error();
     refusal.transient = neighbour.plan == NeighbourRank::Plan::leaves_separately;
     return tl::unexpected(std::move(refusal));
   }
   return needs_neighbours;
+}
+
+LocalArrival::LocalArrival(int restore_target)
+    : notes_(inode_at(seen_by(restore_target, notes_directory))) {
+  const std::lock_guard lock(arriving_mutex);
+  arriving[notes_] = {};
+}
+
+LocalArrival::~LocalArrival() {
+  const std::lock_guard lock(arriving_mutex);
+  arriving.erase(notes_);
+}
+
+// The other arrivals come first, since one of them may become a resident meanwhile.
+Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
+                                                      const AcceptedLosses& accepted) {
+  FERRY_TRY(check_served(list, accepted));
+  std::vector<std::uint32_t> areas;
+  for (std::uint32_t index = 0; index < list.local.areas.size(); ++index) {
+    if (!is_seen_here(list.local.areas[index].directory, list)) areas.push_back(index);
+  }
+  if (areas.empty()) return areas;
+  const LocalUse use = use_of(list, areas);
+  const auto meet = [&](const LocalUse& other) {
+    if (accepted.has(Loss::local_sharing))
+      written_by_others_.insert(other.written.begin(), other.written.end());
+    return check_apart(use, other, accepted);
+  };
+  {
+    const std::lock_guard lock(arriving_mutex);
+    for (const auto& [notes, other] : arriving) {
+      if (other.origin != list.local.origin) FERRY_TRY(meet(other.use));
+    }
+    arriving[notes_] = {list.local.origin, use};
+  }
+  for (auto& [notes, other] : list_residents(list, areas)) {
+    // A directory that both hosts see may have a host's own disk mounted below it.
+    for (const auto& [directory, names] : list.local.areas) {
+      if (!use.trees.contains(directory.path) && names.empty()) other.changed.erase(directory.path);
+    }
+    FERRY_TRY(meet(other));
+  }
+  return areas;
+}
+
+Result<> LocalArrival::check_forecast(const FileList& list) const {
+  FERRY_TRY(compare_listing(list.local.listing, list, written_by_others_));
+  return {};
+}
+
+Result<> LocalArrival::check_listing(Stream& stream, const FileList& list) const {
+  const auto listing = FERRY_TRY(receive_message<LocalListing>(stream));
+  std::vector<UncomparedFile> files;
+  for (const std::string& path : FERRY_TRY(compare_listing(listing, list, written_by_others_))) {
+    FERRY_TRY(check_not_abandoned());
+    files.push_back({path, file_digest(path).value_or(0)});
+  }
+  return send_message(stream, files);
 }
 
 }  // namespace ferry::image

@@ -1,25 +1,34 @@
-// Ranks on one host can pass data through its own disk, and on two hosts they cannot. Their notes
-// show which have done so. Those move together, or not at all.
+// Ranks on one host can pass data through its own disk, and on two hosts they cannot. So a move
+// must neither part nor join ranks if one of them writes there. See local_directories.h.
 #pragma once
 
-#include <span>
-
-#include "image/files/closed.h"
-#include "image/files/file_decision.h"
+#include "base/stream.h"
+#include "image/files/local_directories.h"
 
 namespace ferry::image {
 
-// The paths to look up in a neighbour's notes. They find every file that both ranks have used. For
-// the other signs of sharing, a sample of the neighbour's notes must do.
-std::set<std::string> paths_to_compare(const NotedPaths& own);
-
-// At the source. `own` are the notes of the process `pid`, and `theirs` those of each neighbour.
-std::vector<LocalSharing> find_local_sharing(int pid, const NotedPaths& own,
-                                             std::span<const NeighbourRank> neighbours,
-                                             std::span<const NotedPaths> theirs);
-
-// At the destination. An error if the move would part the process from a neighbour that it shares
-// files with. True if that is so unless those neighbours arrive too.
+// At the destination. An error if the move would part the process from a neighbour. True if that is
+// so unless those neighbours arrive too.
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted);
+
+// A process on its way to this host. From join() on, other arrivals count it among the ranks here.
+class LocalArrival {
+ public:
+  explicit LocalArrival(int restore_target);
+  LocalArrival(const LocalArrival&) = delete;
+  ~LocalArrival();
+
+  // An error if the process would meet a rank in a directory that they did not share before.
+  // Returns the areas that are other directories here.
+  Result<std::vector<std::uint32_t>> join(const FileList& list, const AcceptedLosses& accepted);
+
+  // After join(): compare the listing in the manifest, or that from send_listing().
+  Result<> check_forecast(const FileList& list) const;
+  Result<> check_listing(Stream& stream, const FileList& list) const;
+
+ private:
+  Inode notes_;
+  std::set<std::string> written_by_others_;  // whom the user has let it join
+};
 
 }  // namespace ferry::image

@@ -70,15 +70,37 @@ inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
 }
 
-// For local_sharing.h: the local files that the process has read or found after somebody else has
-// changed them, and the paths that it has written and removed again.
-constexpr NoteTable read_file_notes{".read", 256};
-constexpr NoteTable deleted_file_notes{".deleted", 256};
+// For local_directories.h. Each target is a path.
+constexpr std::string_view tree_note_suffix = ".tree";  // it has used a file there, or listed it
+constexpr std::string_view name_note_suffix = ".name";  // it has looked that up, outside its trees
+constexpr std::string_view served_note_suffix = ".served";  // a file of each other file system
+// A directory from which it has removed something, or a removed name outside its trees.
+constexpr std::string_view changed_note_suffix = ".changed";
+// Exists, and its removal will not count as such a change.
+constexpr std::string_view temporary_note_suffix = ".temporary";
 
-// A directory that another rank had made on an earlier host of the process. The target has its mode
-// and its path. See expected_directories.h.
-constexpr std::string_view expected_note_suffix = ".expected";
-constexpr std::string_view expected_note_format = "{} {}";
+inline bool is_at_or_below(std::string_view path, std::string_view directory) {
+  return path.starts_with(directory) &&
+         (path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+// All of a node's users and jobs have names there.
+inline bool is_common_directory(std::string_view path) {
+  return path == "/" || path == "/tmp" || path == "/var/tmp" || path == "/dev/shm" ||
+         path == "/var/local";
+}
+
+// What describes the node, and its installed software, but for the user's own directories there.
+inline bool is_system_path(std::string_view path, bool is_users) {
+  const auto holds_it = [&](std::string_view top) { return is_at_or_below(path, top); };
+  constexpr std::array<std::string_view, 7> kernels_and_ours{
+      "/proc", "/sys", "/dev", "/run", scratch_mount, notes_directory, "/var/local/ferry-guest"};
+  constexpr std::array<std::string_view, 12> installed{
+      "/usr",  "/etc",  "/bin",     "/sbin",      "/lib",     "/lib64",
+      "/boot", "/snap", "/var/lib", "/var/cache", "/var/log", "/var/spool"};
+  return (std::ranges::any_of(kernels_and_ours, holds_it) && !holds_it("/dev/shm")) ||
+         (!is_users && std::ranges::any_of(installed, holds_it));
+}
 
 // Has a link for each System V object that the process has looked up. Its target is the letter of
 // the object's kind, and the id.

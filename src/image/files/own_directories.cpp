@@ -77,6 +77,13 @@ Result<bool> shields_less(const Directory& here, const Metadata& source) {
   return present.group != source.group || (present.mode & ~source.mode & (S_IXGRP | S_IXOTH)) != 0;
 }
 
+std::string stays_private(const File& file) {
+  return fmt::format(
+      "{} has the mode {:o}, and would stay private at the destination, where more users can enter "
+      "the directories above it",
+      file.path, file.metadata.mode);
+}
+
 }  // namespace
 
 // The process's notes also name directories that it only tried to make, as `mkdir -p` does.
@@ -139,13 +146,13 @@ Result<std::set<std::string>> find_outdated_directories(const FileList& list, In
 }
 
 Result<std::vector<File>> choose_directories_to_restore(const FileList& list, DirectoryTree& tree,
-                                                        const MetadataPolicy& policy) {
+                                                        const MetadataPolicy& policy,
+                                                        std::set<std::string>& exposed) {
   std::set<std::string> ours = tree.created_paths();
   for (const LeftDirectory& directory : list.left_directories) {
     if (directory.made && !directory.removed && is_here(directory)) ours.insert(directory.path);
   }
   std::vector<File> chosen;
-  std::set<std::string> exposed;  // more users can reach their contents than at the source
   for (const File& directory : list.directories) {
     const Result<DirectoryPtr> here = tree.open(directory.path);
     const bool below_exposed = exposed.contains(parent_of(directory.path));
@@ -154,16 +161,23 @@ Result<std::vector<File>> choose_directories_to_restore(const FileList& list, Di
       if (below_exposed || FERRY_TRY(shields_less(**here, directory.metadata)))
         exposed.insert(directory.path);
     } else if (below_exposed && !is_private(directory.metadata)) {
-      FERRY_TRY(policy.report(
-          directory.written,
-          fmt::format("{} has the mode {:o}, and would stay private at the destination, where more "
-                      "users can enter the directories above it",
-                      directory.path, directory.metadata.mode)));
+      FERRY_TRY(policy.report(directory.written, stays_private(directory)));
     } else if (here || is_missing(here)) {
       chosen.push_back(directory);
     }
   }
   return chosen;
+}
+
+Result<Metadata> shielded_metadata(const File& file, const std::set<std::string>& exposed,
+                                   const MetadataPolicy& policy) {
+  Metadata metadata = file.metadata;
+  if (file.kind != FileKind::named || file.link || !exposed.contains(parent_of(file.path)) ||
+      (metadata.mode & (S_IRWXG | S_IRWXO)) == 0)
+    return metadata;
+  FERRY_TRY(policy.report(file.written, stays_private(file)));
+  metadata.mode &= ~(S_IRWXG | S_IRWXO);
+  return metadata;
 }
 
 DirectoryRestorer::DirectoryRestorer(const FileList& list, std::set<std::string> outdated)

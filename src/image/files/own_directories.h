@@ -21,9 +21,15 @@ Result<std::set<std::string>> find_outdated_directories(const FileList& list, In
 
 // Chooses those of list.directories that get their metadata and times from the source: all that the
 // move creates, and those that the process made here during an earlier stay. A directory stays
-// private if its parents protect it less than at the source. That counts as a loss.
+// private if its parents protect it less than at the source. That counts as a loss. Adds to
+// `exposed` the directories whose contents more users can reach than at the source.
 Result<std::vector<File>> choose_directories_to_restore(const FileList& list, DirectoryTree& tree,
-                                                        const MetadataPolicy& policy);
+                                                        const MetadataPolicy& policy,
+                                                        std::set<std::string>& exposed);
+
+// For a file that travels. In an exposed directory it stays private too.
+Result<Metadata> shielded_metadata(const File& file, const std::set<std::string>& exposed,
+                                   const MetadataPolicy& policy);
 
 // Restores the process's directories. If it is destroyed before finish(), it makes them writable
 // again, so that they can be emptied.

@@ -167,7 +167,7 @@ Result<> mark_shared(int pid, FileList& list) {
     return file.kind == FileKind::named && !file.networked && !file.executed &&
            (file.written || file.metadata.owner == geteuid());
   });
-  FileObstacles found = FERRY_TRY(find_shared(pid, candidates, list.local_sharing, Among::hosted));
+  FileObstacles found = FERRY_TRY(find_shared(pid, candidates, list.local.sharing, Among::hosted));
   for (File& file : list.files) {
     if (found.contains(file.path)) file.obstacle = found[file.path];
   }

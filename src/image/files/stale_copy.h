@@ -1,14 +1,15 @@
 // The copy that a file leaves behind when it travels. The copy is renamed, so that nobody takes it
-// for the real file. It is removed only when its process returns: until then it is all that would
-// remain of the file if the new host died.
+// for the real file, and goes out of the process's directories if their file system has room above
+// them. It is removed only when its process returns: until then it is all that would remain of the
+// file if the new host died.
 #pragma once
 
 #include "image/files/directory_tree.h"
 
 namespace ferry::image {
 
-// The name that the copy of `path` with that stamp gets, in the same directory.
-std::string stale_name(const std::string& path, const Stamp& stamp);
+// The path that the copy gets if it stays in its directory. Elsewhere it has the same last name.
+std::string stale_path(const LeftCopy& copy);
 
 bool is_stale_name(std::string_view name);
 
@@ -24,9 +25,10 @@ void remove_even_from_read_only(const std::string& path, int flags);
 // Dropping it undoes hide(), unless remove() was called.
 class StaleCopy {
  public:
-  // Nothing unless the copy is here unchanged, under its own name or its stale name.
+  // Nothing unless the copy is here under its stale name, or unchanged under its own.
   static Result<std::unique_ptr<StaleCopy>> find(DirectoryTree& tree, const LeftCopy& copy);
 
+  // `directory` has the copy now.
   StaleCopy(DirectoryPtr directory, LeftCopy copy)
       : directory_(std::move(directory)), copy_(std::move(copy)) {}
   StaleCopy(const StaleCopy&) = delete;

@@ -17,6 +17,7 @@
 
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/lookups.h"
 #include "image/guest/new_names.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
@@ -30,7 +31,6 @@ namespace {
 void note_opened(int descriptor, int flags, Duration before) {
   drop_outdated_pages(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
-  if ((flags & (O_WRONLY | O_PATH)) == 0) note_open_for_reading(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
     note_open_for_update(descriptor, before);
   } else if ((flags & O_ACCMODE) != O_RDONLY) {
@@ -41,9 +41,13 @@ void note_opened(int descriptor, int flags, Duration before) {
 }
 
 void note_opening(int directory, const char* name, int flags) {
-  if ((flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) make_expected_directories(directory, name);
   if ((flags & O_ACCMODE) != O_RDONLY && (flags & O_EXCL) == 0)
     note_original(directory, name, (flags & O_NOFOLLOW) == 0);
+}
+
+void note_created(int directory, const char* name, int flags) {
+  if ((flags & O_CREAT) != 0) note_lookup(directory, name);
+  if ((flags & O_EXCL) != 0) note_if_temporary(directory, name);
 }
 
 template <class Open>
@@ -53,6 +57,7 @@ int opening(int directory, const char* name, int flags, Open open) {
   const Duration before = file_time();
   const int descriptor = open();
   if (descriptor >= 0) note_opened(descriptor, flags, before);
+  if (descriptor >= 0) note_created(directory, name, flags);
   return descriptor;
 }
 
@@ -70,6 +75,7 @@ FILE* opening_stream(const char* name, const char* mode, Open open) {
   const Duration before = file_time();
   FILE* const stream = open();
   if (stream != nullptr) note_opened(fileno(stream), flags_of(mode), before);
+  if (stream != nullptr && *mode != 'r') note_lookup(AT_FDCWD, name);
   return stream;
 }
 
@@ -113,10 +119,9 @@ int making(int directory, const char* name, Make make, mode_t shared_type = 0) {
     if (result == 0) note_name(directory, name);  // somebody has just removed it
     return result;
   }
-  make_expected_directories(directory, name);
   note_name(directory, name);
   const int result = make();
-  if (result != 0) forget_name(directory, name);
+  result == 0 ? note_if_temporary(directory, name) : forget_name(directory, name);
   return result;
 }
 
@@ -149,7 +154,6 @@ template <class Rename>
 int renaming(int old_directory, const char* old_name, int directory, const char* name,
              Rename rename, unsigned flags = 0) {
   const FreshPath fresh(directory, name);
-  make_expected_directories(directory, name);
   return removing(old_directory, old_name, [&] {
     return rename_noted(old_directory, old_name, directory, name, flags, rename);
   });

@@ -52,18 +52,6 @@ void write_note(const NoteTable& table, const Path& path) {
   }
 }
 
-bool move_note(const ShortPath& note, const NoteTable& table, const Path& path) {
-  if (struct stat status{}; syscall(SYS_lstat, note.c_str(), &status) != 0) return false;
-  const std::optional<ShortPath> older = find_note(table, path);
-  const ShortPath slot = older ? *older : free_slot(table, path);
-  if (syscall(SYS_rename, note.c_str(), slot.c_str()) != 0) {
-    syscall(SYS_unlink, note.c_str());
-    write_note(table, path);
-  }
-  syscall(SYS_utimensat, AT_FDCWD, slot.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
-  return true;
-}
-
 void remove_note(const NoteTable& table, const Path& path) {
   if (const std::optional<ShortPath> note = find_note(table, path))
     syscall(SYS_unlink, note->c_str());

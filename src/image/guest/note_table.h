@@ -7,9 +7,6 @@ namespace ferry::image {
 
 void write_note(const NoteTable& table, const Path& path);
 
-// Makes `note` the table's note of the path. False if there is no such note.
-bool move_note(const ShortPath& note, const NoteTable& table, const Path& path);
-
 void remove_note(const NoteTable& table, const Path& path);
 
 }  // namespace ferry::image

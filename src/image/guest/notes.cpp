@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <charconv>
 #include <ctime>
 #include <string_view>
 
@@ -16,9 +15,8 @@
 #include "image/guest/file_digest.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
+#include "image/guest/lookups.h"
 #include "image/guest/network_notes.h"
-#include "image/guest/note_table.h"
-#include "image/guest/state.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
 namespace ferry::image {
@@ -164,72 +162,18 @@ void forget(Storage storage, const Path& path) {
   if (storage == Storage::network) return forget_new_network_file(path);
   // If the call has failed, the note must stay, because it may stand for a whole tree.
   if (storage == Storage::none || exists(path)) return;
-  syscall(SYS_unlink, note_for(path, expected_note_suffix).c_str());
+  note_removal(path);
   const ShortPath note = note_for(path);
   const bool was_conditional =
       syscall(SYS_unlink, note_for(path, conditional_note_suffix).c_str()) == 0;
-  const bool was_noted = was_conditional ? syscall(SYS_unlink, note.c_str()) == 0
-                                         : move_note(note, deleted_file_notes, path);
+  const bool was_noted = syscall(SYS_unlink, note.c_str()) == 0;
   if (!was_noted && !was_conditional) return;
   if (was_noted) --path_notes;
   // Another thread may have made it anew.
   if (exists(path)) write_note(note, path);
 }
 
-// False for a bad address too, which must give the caller EFAULT and no signal.
-bool is_missing_after_move(int directory, const char* name) {
-  return move_count() > 0 && syscall(SYS_faccessat, directory, name, F_OK) != 0 && errno == ENOENT;
-}
-
-// False if it is still missing.
-[[gnu::noinline]] bool make_if_expected(int directory, std::string_view name) {
-  Path text;
-  if (syscall(SYS_faccessat, directory, text.append("{}", name).c_str(), F_OK) == 0) return true;
-  Path path;
-  if (!locate(directory, text.c_str(), path) ||
-      !text.read_link(note_for(path, expected_note_suffix).c_str()))
-    return false;
-  mode_t mode = 0;
-  std::from_chars(text.view().begin(), text.view().end(), mode);
-  return syscall(SYS_mkdir, path.c_str(), mode) == 0 || errno == EEXIST;
-}
-
-bool is_users_and_new(const struct stat& status) {
-  return to_duration(status.st_ctim) >= rank_start_time && status.st_uid == geteuid();
-}
-
-// Its stack frame is large.
-[[gnu::noinline]] void note_new(int descriptor, mode_t mode) {
-  Path path;
-  if (!locate(descriptor, path)) return;
-  if (S_ISREG(mode) && !is_noted_as_written(path)) write_note(read_file_notes, path);
-  if (S_ISDIR(mode) && is_born_since_rank_start(path)) note_path(path);
-}
-
 }  // namespace
-
-bool is_since_rank_start(std::int64_t unix_seconds) {
-  return std::chrono::seconds(unix_seconds + 1) > rank_start_time;
-}
-
-void note_found(int directory, const char* name) {
-  const KeptErrno kept;
-  struct stat status{};
-  if (syscall(SYS_newfstatat, directory, name, &status, 0) != 0 || !is_users_and_new(status))
-    return;
-  const auto found = static_cast<int>(syscall(SYS_openat, directory, name, O_PATH | O_CLOEXEC));
-  note_new(found, status.st_mode);
-  syscall(SYS_close, found);
-}
-
-// An empty file may be one that this very call has created.
-void note_open_for_reading(int descriptor) {
-  const KeptErrno kept;
-  struct stat status{};
-  if (syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode) &&
-      status.st_size > 0 && is_users_and_new(status))
-    note_new(descriptor, status.st_mode);
-}
 
 void note_original(int directory, const char* name, bool follows_link) {
   const KeptErrno kept;
@@ -309,23 +253,6 @@ void note_inherited(int descriptor) {
 void note_tree(int directory, const char* name) {
   const KeptErrno kept;
   if (Path path; locate(directory, name, path)) write_tree_note(path);
-}
-
-void make_expected_directories(int directory, const char* name) {
-  const KeptErrno kept;
-  if (!is_missing_after_move(directory, name)) return;
-  std::string_view whole = name;
-  while (whole.ends_with('/')) whole.remove_suffix(1);
-  for (std::size_t end = whole.find('/', 1); end != whole.npos; end = whole.find('/', end + 1)) {
-    if (!make_if_expected(directory, whole.substr(0, end))) return;
-  }
-}
-
-void make_expected_path(const char* name) {
-  const KeptErrno kept;
-  if (!is_missing_after_move(AT_FDCWD, name)) return;
-  make_expected_directories(AT_FDCWD, name);
-  make_if_expected(AT_FDCWD, name);
 }
 
 void forget_name(int directory, const char* name) {

@@ -9,7 +9,6 @@ namespace ferry::image {
 
 void note_open(int descriptor);  // only if the file is on a local disk
 void note_open_for_write(int descriptor, bool appends);
-void note_open_for_reading(int descriptor);
 
 // For an open that allows writing but changes nothing itself. `before` is file_time() from before
 // the open.
@@ -33,21 +32,8 @@ void drop_note(int directory, const char* name);
 // For a descriptor that the program was started with.
 void note_inherited(int descriptor);
 
-// After a call has found that name. A program that makes a directory only if it is missing relies
-// on it as much as one that calls mkdir in vain, so a directory that is younger than the rank is
-// noted. A file counts as read.
-void note_found(int directory, const char* name);
-
-// False if what last changed in that second is too old for note_found().
-bool is_since_rank_start(std::int64_t unix_seconds);
-
 // Before a call that may change, replace or remove a file of that name.
 void note_original(int directory, const char* name, bool follows_link);
-
-// Before a call that creates that name: makes the missing directories above it that
-// files/expected_directories.h has noted. The second makes that directory itself too.
-void make_expected_directories(int directory, const char* name);
-void make_expected_path(const char* name);
 
 // After it has been removed or renamed.
 void forget_name(int directory, const char* name);

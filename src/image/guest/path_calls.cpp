@@ -1,5 +1,5 @@
-// Preloaded into the program: the C library's remaining functions that take a path. All but chdir
-// need only a FreshPath.
+// Preloaded into the program: the C library's remaining functions that take a path. They need
+// only a FreshPath.
 #undef _FORTIFY_SOURCE  // whose headers define some of these
 #include <dirent.h>
 #include <glob.h>
@@ -9,7 +9,6 @@
 #include <cstdlib>
 
 #include "image/guest/next.h"
-#include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 using ferry::image::FreshPath;
@@ -43,6 +42,7 @@ extern "C" {
 using Name = const char*;
 
 // clang-format off
+FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_PATH_CALL(int, chown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
 FERRY_PATH_CALL(int, lchown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
@@ -56,12 +56,6 @@ FERRY_PATH_CALL_AT(int, fchownat, (int directory, Name name, uid_t user, gid_t g
 
 FERRY_GLOB()
 FERRY_GLOB(64)
-
-int chdir(Name name) noexcept {
-  const FreshPath fresh(name);
-  ferry::image::make_expected_path(name);
-  return FERRY_NEXT(chdir)(name);
-}
 
 char* realpath(Name name, char* room) noexcept {
   const FreshPath fresh(name);

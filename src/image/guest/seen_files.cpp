@@ -9,6 +9,7 @@
 
 #include "image/files/notes.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/lookups.h"
 #include "image/guest/state.h"
 
 namespace ferry::image {
@@ -83,6 +84,7 @@ void record_listed(const Location& directory) {
   GuestState* const state = guest_state();
   if (state == nullptr) return;
   const KeptErrno kept;
+  note_listing(directory.directory, directory.name);
   SeenFile file;
   write_path(directory, file.path);
   std::atomic_ref count(state->usage.listed_count);

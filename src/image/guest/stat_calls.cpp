@@ -5,7 +5,6 @@
 
 #include "base/hidden_rdma_devices.h"
 #include "image/guest/next.h"
-#include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
@@ -46,14 +45,6 @@ mode_t mode_of(const struct statx& status) {
   return status.stx_mode;
 }
 
-std::int64_t ctime_of(const struct stat& status) {
-  return status.st_ctim.tv_sec;
-}
-
-std::int64_t ctime_of(const struct statx& status) {
-  return status.stx_ctime.tv_sec;
-}
-
 // On x86-64 these are one type under two names.
 struct stat* plain(struct stat64* status) {
   static_assert(sizeof(struct stat) == sizeof(struct stat64));
@@ -83,9 +74,6 @@ int translated(const Location& location, Status* status, Ask ask) {
       if (times != times_of(*status)) set_times(*status, times);
       set_id(*status, to_virtual(id_of(*status)));
       record_seen(id_of(*status), mode_of(*status), location);
-      if (location.name != nullptr && location.follows_link &&
-          is_since_rank_start(ctime_of(*status)))
-        note_found(location.directory, location.name);
     }
     if (move_count() == moves) return result;
   }
@@ -94,12 +82,7 @@ int translated(const Location& location, Status* status, Ask ask) {
 template <class Ask>
 int accessing(int directory, const char* name, Ask ask) {
   const FreshPath fresh(directory, name);
-  for (;;) {
-    const std::uint64_t moves = move_count();
-    const int result = ask();
-    if (result == 0) note_found(directory, name);
-    if (move_count() == moves) return result;
-  }
+  return ask();
 }
 
 }  // namespace

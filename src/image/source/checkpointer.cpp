@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "base/timeouts/image.h"
 #include "image/descriptors/locks.h"
+#include "image/files/local_directories.h"
+#include "image/files/local_listing.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
 #include "image/files/sync.h"
@@ -231,7 +233,7 @@ struct Checkpointer::State {
         FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial, read_smaps_at_cursors()));
     if (FERRY_TRY(freezer.trace([&] { return freezer.tree().map_all_shared_memory(found); })))
       found = FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial));
-    local_sharing = found.files.local_sharing;
+    local_sharing = found.files.local.sharing;
     TreeImage captured = FERRY_TRY(freezer.trace([&] {
       if (replay) replay->hide_own_mappings(found.processes.front().resources.layout);
       return freezer.tree().capture(found);
@@ -250,10 +252,8 @@ Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted)
 
 Checkpointer::~Checkpointer() = default;
 
-void Checkpointer::set_neighbours(std::vector<NeighbourRank> neighbours,
-                                  std::set<std::string> left_by_departed) {
+void Checkpointer::set_neighbours(std::vector<LocalNeighbour> neighbours) {
   state_->process.neighbours = std::move(neighbours);
-  state_->process.left_by_departed = std::move(left_by_departed);
 }
 
 Result<Manifest> Checkpointer::inspect() {
@@ -269,7 +269,7 @@ Result<Manifest> Checkpointer::inspect() {
   Requirements requirements = FERRY_TRY(requirements_of(process, found));
   process.cpu = requirements.cpu;
   FERRY_TRY(state_->sync_file_systems_of(found.files));
-  state_->local_sharing = found.files.local_sharing;
+  state_->local_sharing = found.files.local.sharing;
   state_->early = early_part_of(found.processes.front().resources.layout);
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
   state_->observe();
@@ -398,6 +398,7 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
   answer.needs_neighbours = request.needs_neighbours;
   answer.creates_names = request.creates_names;
+  FERRY_TRY(send_listing(stream, pid, state_->image->files.local, request.unshared_areas));
   FERRY_TRY(state_->files->send(stream, request.wanted, state_->local_sharing));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
@@ -429,16 +430,11 @@ Bytes Checkpointer::late_signals() {
 
 Checkpointer::LeftBehind Checkpointer::left_behind() const {
   LeftBehind left;
-  for (const OwnDirectory& directory : state_->image->files.own_directories)
-    left.paths.insert(directory.file.path);
-  for (const File& file : state_->image->files.files) {
-    if (file.kind == FileKind::named && file.written && !file.networked)
-      left.paths.insert(file.path);
-  }
   for (const FileIndex index : state_->travelled_files) {
     const File& file = state_->image->files.files[index];
-    if (file.kind == FileKind::named && file.written)
-      (file.open_write_only ? left.being_written : left.others).push_back({file.path, file.stamp});
+    if (file.kind != FileKind::named || !file.written) continue;
+    (file.open_write_only ? left.being_written : left.others)
+        .push_back({file.path, file.stamp, true, tree_around(file, state_->image->files.local)});
   }
   return left;
 }

@@ -8,8 +8,7 @@
 #include "image/descriptors/locks.h"
 #include "image/descriptors/table.h"
 #include "image/file_ids/guest_memory.h"
-#include "image/files/expected_directories.h"
-#include "image/files/local_sharing.h"
+#include "image/files/local_directories.h"
 #include "image/files/names.h"
 #include "image/files/originals.h"
 #include "image/files/own_directories.h"
@@ -42,19 +41,6 @@ void forget_removed(int pid, std::vector<HeldDirectory>& directories) {
     struct stat status{};
     return !held.working && stat(seen_by(pid, held.file.path).c_str(), &status) != 0;
   });
-}
-
-void inspect_neighbours(const Process::State& process, const NotedPaths& own, FileList& list) {
-  const std::set<std::string> wanted = paths_to_compare(own);
-  std::vector<NotedPaths> theirs;
-  theirs.reserve(process.neighbours.size());
-  for (const NeighbourRank& neighbour : process.neighbours)
-    theirs.push_back(read_notes_of(neighbour.pid, wanted));
-  list.local_sharing = find_local_sharing(process.kept->pid(), own, process.neighbours, theirs);
-  list.expected_directories = list_expected_directories(process, theirs);
-  // Its own travel. After a return, those of its earlier stay are among what ranks have left here.
-  std::erase_if(list.expected_directories,
-                [&](const auto& each) { return own.directories.contains(each.path); });
 }
 
 bool has_installed_guards(int pid) {
@@ -170,10 +156,11 @@ class TreeInspector {
     FileList& list = found_.files;
     FERRY_TRY(table.check_separable());
     list = {.boot_id = boot_id(), .left_copies = rank_.left_copies};
+    LocalSurvey survey(rank_, table.directories());
+    if (!frozen_) FERRY_TRY(survey.walk());
     // What is seen before the freeze is only a forecast, which is checked again.
     NotedPaths noted =
         FERRY_TRY(read_notes(pid_, frozen_ ? NotesExtent::all : NotesExtent::sample));
-    inspect_neighbours(rank_, noted, list);
     FERRY_TRY(table.add_closed(list, std::move(noted), frozen_));
     mark_made_during_earlier_stays(list.own_directories, rank_.left_directories);
     list.left_directories =
@@ -187,6 +174,7 @@ class TreeInspector {
     if (!frozen_) forget_removed(pid_, list.held_directories);
     list.directories = FERRY_TRY(describe_directories(list));
     list.owners = owners_of(list);
+    list.local = FERRY_TRY(std::move(survey).finish(list));
     return {};
   }
 

@@ -5,7 +5,6 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/files/scratch.h"
 #include "image/files/sharers.h"
-#include "image/files/uncarried_files.h"
 
 namespace ferry::image {
 namespace {
@@ -56,14 +55,9 @@ Result<TreeNodes> lineage_of(const Inspection& found, std::int32_t first_pid) {
 }  // namespace
 
 Result<Requirements> requirements_of(const Process::State& rank, const Inspection& found) {
-  const auto& [main, resources] = found.processes.front();
+  const TreeMember& main = found.processes.front().member;
   const int keeper_pid = rank.kept->keeper_pid();
-  Requirements needs{.identity = *rank.identity,
-                     .accepted = rank.accepted,
-                     .files = found.files,
-                     .uncarried_files = list_uncarried_files(
-                         main.host_pid, resources.working_directory, found.files)};
-  drop_files_of_ranks(needs.uncarried_files, rank);
+  Requirements needs{.identity = *rank.identity, .accepted = rank.accepted, .files = found.files};
   FERRY_TRY(mark_shared(main.host_pid, needs.files));
   needs.cpu = current_cpu_needs(loaded_processes(found), rank.cpu);
   needs.memory.topology = read_topology(rank.cpus);

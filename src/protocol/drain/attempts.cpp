@@ -164,6 +164,10 @@ void DrainTask::on_move_ended(move::Outcome outcome, bool found_child, Instant h
   const bool cut_off = now - heard_at > timeouts::source_isolated;
   if (cut_off && outcome.retry_policy == RetryPolicy::try_elsewhere)
     outcome.retry_policy = RetryPolicy::try_later;
+  if (outcome.retry_policy == RetryPolicy::look_again) {
+    const bool is_first = attempts_[outcome.rank].doubted.insert(outcome.destination).second;
+    if (!is_first) outcome.retry_policy = RetryPolicy::try_elsewhere;
+  }
   end_attempt(std::move(outcome), now);
 }
 
@@ -198,7 +202,9 @@ bool DrainTask::plan_retry(const move::Outcome& outcome, Instant now) {
   }
   if (excludes_destination(outcome.retry_policy)) attempts.excluded.insert(outcome.destination);
   attempts.awaits_turn = outcome.retry_policy == RetryPolicy::wait_for_turn && !moving_.empty();
-  if (waits || attempts.awaits_turn) {
+  if (outcome.retry_policy == RetryPolicy::look_again) {
+    attempts.next_at = now + timeouts::drain_backoff_min;
+  } else if (waits || attempts.awaits_turn) {
     attempts.next_at = now + timeouts::transient_retry_interval;
   } else if (postpones(outcome.retry_policy)) {
     if (attempts.backoffs == backoffs_max) return false;

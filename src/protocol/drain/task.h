@@ -148,6 +148,7 @@ class DrainTask {
     bool awaits_turn = false;          // no attempt starts while other ranks move
     bool twin_did_harm = false;        // an attempt with a twin has failed, perhaps because of it
     std::set<NodeId> suspected;        // or else because of these, its destinations; chosen last
+    std::set<NodeId> doubted;          // have refused its files once; a second refusal is final
     std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows
   };
 

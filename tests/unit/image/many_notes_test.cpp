@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "image/files/closed.h"
-#include "image/files/local_sharing.h"
 #include "image/files/notes.h"
 #include "unit/image/moving.h"
 
@@ -56,21 +55,6 @@ TEST_F(ManyNotes, ASampleShowsTheCrowdedDirectoryAndALookUpMissesNothing) {
   const std::set<std::string> found = read_notes_of(pid, wanted).written;
   EXPECT_TRUE(std::ranges::includes(found, noted));
   EXPECT_FALSE(found.contains(path("unnoted")));
-}
-
-TEST_F(ManyNotes, ASampleOfANeighbourShowsEachFileThatBothHaveUsed) {
-  const int pid = hosted.process->pid();
-  NotedPaths own{.read = noted};
-  for (std::size_t slot = 0; slot < read_file_notes.slots; ++slot) {
-    const std::string message = path(fmt::format("message{}", slot));
-    const std::string link = fmt::format("{}/{}{}", notes_directory, slot, read_file_notes.suffix);
-    fs::create_symlink(message, seen_by(pid, link));
-    own.written.insert(message);
-  }
-  EXPECT_LE(read_notes_of(pid, {}).written.size(), 2 * written_paths_max);
-  const NotedPaths theirs = read_notes_of(pid, paths_to_compare(own));
-  EXPECT_TRUE(theirs.read == own.written);
-  EXPECT_TRUE(std::ranges::includes(theirs.written, own.read));
 }
 
 }  // namespace

@@ -1,0 +1,213 @@
+#include "image/files/local_directories.h"
+
+#include <fcntl.h>
+
+#include <map>
+
+#include "base/random.h"
+#include "base/timeouts/image.h"
+#include "image/files/closed.h"
+#include "image/files/local_listing.h"
+#include "image/files/originals.h"
+#include "image/files/own_directories.h"
+#include "image/files/stale_copy.h"
+#include "image/proc.h"
+#include "image/threads/clocks.h"
+
+namespace ferry::image {
+namespace {
+
+// It goes into the manifest, and is wasted where the destination sees the same directories. The
+// freeze compares the rest.
+constexpr std::size_t forecast_entries_max = 10'000;
+
+LocalUse read_lookups(int pid) {
+  LocalUse use;
+  const std::map<std::string_view, std::set<std::string>*> kinds{
+      {tree_note_suffix, &use.trees},
+      {name_note_suffix, &use.names},
+      {served_note_suffix, &use.served},
+      {changed_note_suffix, &use.changed}};
+  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
+    const auto kind = kinds.find(note.extension().native());
+    const std::string path = kind != kinds.end() ? read_link(note).value_or("") : "";
+    if (path.starts_with('/') && !is_bytecode_cache(path)) kind->second->insert(path);
+  }
+  return use;
+}
+
+// The directory at `path`, or else the nearest above it.
+File nearest_directory(int pid, std::string path) {
+  struct stat status{};
+  while ((lstat(seen_by(pid, path).c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) &&
+         path.size() > 1)
+    path = parent_of(path);
+  return {.path = path, .stamp = stamp_of(status), .device = status.st_dev};
+}
+
+// What is gone counts by the first name on its path that is free.
+std::vector<LocalArea> areas_of(int pid, const LocalUse& use) {
+  std::vector<LocalArea> areas;
+  std::set<std::string> names = use.names;
+  for (const std::string& path : use.trees) {
+    File directory = nearest_directory(pid, path);
+    if (directory.path == path) areas.push_back({std::move(directory)});
+    names.insert(path);
+  }
+  std::map<std::string, LocalArea> by_directory;
+  for (const std::string& path : names) {
+    File directory = nearest_directory(pid, parent_of(path));
+    const std::size_t begin = directory.path == "/" ? 1 : directory.path.size() + 1;
+    LocalArea& area = by_directory[directory.path];
+    area.names.push_back(path.substr(begin, path.find('/', begin) - begin));
+    area.directory = std::move(directory);
+  }
+  for (auto& [path, area] : by_directory) {
+    if (!is_networked(seen_by(pid, path))) areas.push_back(std::move(area));
+  }
+  return areas;
+}
+
+ServedFile describe_served(int pid, const std::string& path) {
+  ServedFile served{path, nearest_directory(pid, path), time_of_change(seen_by(pid, path))};
+  served.directory.networked = is_networked(seen_by(pid, served.directory.path));
+  served.directory_changed = time_of_change(seen_by(pid, served.directory.path));
+  served.is_busy = served.directory_changed + timeouts::busy_directory_age_max > unix_time();
+  return served;
+}
+
+// One for each file system. Of the paths in one directory, the first stands for all.
+void add_sharing(int pid, const NeighbourRank& neighbour, const std::set<std::string>& paths,
+                 std::map<std::uint64_t, LocalSharing>& by_device) {
+  std::set<std::string> parents;
+  for (const std::string& path : paths) {
+    if (!parents.insert(parent_of(path)).second) continue;
+    const File directory = nearest_directory(pid, path);
+    by_device.try_emplace(directory.device, neighbour, path, directory);
+  }
+}
+
+// `mkdir -p` tries to make every directory on its way, and each gets a note.
+bool is_made_by(int pid, const std::string& path) {
+  struct stat status{};
+  return !is_common_directory(path) && !is_system_path(path, true) &&
+         lstat(seen_by(pid, path).c_str(), &status) == 0 &&
+         describe_directory(pid, path, status).made;
+}
+
+}  // namespace
+
+void LocalUse::add_working_directory(int pid, const std::string& path) {
+  if (!path.starts_with('/') || is_common_directory(path) || is_system_path(path, true)) return;
+  if (is_networked(seen_by(pid, path))) {
+    served.insert(path);
+  } else {
+    trees.insert(path);
+    changed.insert(path);
+  }
+}
+
+LocalUse read_local_use(int pid) {
+  LocalUse use = read_lookups(pid);
+  NotedPaths noted = read_notes_of(pid, {});
+  use.written = std::move(noted.written);
+  use.directories = std::move(noted.directories);
+  for (const std::string& path : use.directories) {
+    if (!is_made_by(pid, path)) use.written.erase(path);
+  }
+  return use;
+}
+
+std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
+                                         const std::vector<LeftDirectory>& directories) {
+  std::vector<std::string> paths;
+  for (const LeftDirectory& directory : directories) paths.push_back(directory.path);
+  for (const LeftCopy& copy : copies) {
+    paths.push_back(copy.path);
+    if (copy.written) paths.push_back(stale_path(copy));
+  }
+  return paths;
+}
+
+// Trees are sorted by their paths.
+std::string tree_around(const File& file, const LocalView& view) {
+  for (const auto& [directory, names] : view.areas) {
+    if (names.empty() && directory.device == file.device &&
+        is_at_or_below(file.path, directory.path))
+      return directory.path;
+  }
+  return "";
+}
+
+LocalSurvey::LocalSurvey(const Process::State& process, const std::vector<HeldDirectory>& held)
+    : process_(process), pid_(process.kept->pid()), use_(read_lookups(pid_)) {
+  for (const HeldDirectory& each : held) {
+    if (each.working) use_.add_working_directory(pid_, each.file.path);
+  }
+}
+
+Result<> LocalSurvey::walk() {
+  if (process_.accepted.has(Loss::local_files)) return {};
+  walked_ = FERRY_TRY(walk_areas(pid_, areas_of(pid_, use_), forecast_entries_max));
+  return {};
+}
+
+// The move makes the directories above it too.
+void LocalSurvey::add_exempt(std::string path) {
+  while (path.size() > 1 && exempt_.insert(note_hash(path)).second) path = parent_of(path);
+}
+
+// What the neighbour has written or removed is for its own move to check.
+void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view) {
+  LocalUse theirs = read_local_use(neighbour.pid);
+  theirs.add_working_directory(pid_, read_link(proc_path(neighbour.pid, "cwd")).value_or(""));
+  std::map<std::uint64_t, LocalSharing> by_device;
+  add_sharing(pid_, neighbour, use_.written, by_device);
+  add_sharing(pid_, neighbour, theirs.written, by_device);
+  for (const auto* changed : {&use_.changed, &theirs.changed}) {
+    for (const std::string& path : *changed) add_sharing(pid_, neighbour, {path}, by_device);
+  }
+  if (by_device.empty()) return;
+  for (auto& [device, sharing] : by_device) view.sharing.push_back(std::move(sharing));
+  for (const std::string& path : theirs.written) add_exempt(path);
+  for (const std::string& path : theirs.directories) add_exempt(path);
+  for (const std::string& path : neighbour.left_paths) exempt_.insert(note_hash(path));
+  const auto removed = list_originals(neighbour.pid, {}, NotesExtent::all);
+  for (const Original& original : removed.value_or(std::vector<Original>()))
+    exempt_.insert(note_hash(original.path));
+}
+
+Result<LocalView> LocalSurvey::finish(const FileList& list) && {
+  static const std::uint64_t this_host = random_number();
+  LocalView view{.origin = this_host};
+  use_.written = written_paths_in(list);
+  for (const std::string& path : use_.written) add_exempt(path);
+  for (const auto& [file, birth, made] : list.own_directories) {
+    if (made && !is_common_directory(file.path) && !is_system_path(file.path, true)) {
+      use_.trees.insert(file.path);
+    } else {
+      use_.written.erase(file.path);
+    }
+  }
+  for (const File& directory : list.crowded_directories) use_.changed.insert(directory.path);
+  view.areas = areas_of(pid_, use_);
+  view.changed.assign(use_.changed.begin(), use_.changed.end());
+  for (const std::string& path : use_.served) view.served.push_back(describe_served(pid_, path));
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::named) add_exempt(file.path);
+  }
+  for (const HeldDirectory& held : list.held_directories) add_exempt(held.file.path);
+  for (const LocalNeighbour& neighbour : process_.neighbours) add_neighbour(neighbour, view);
+  for (const LeftCopy& copy : list.left_copies) {
+    if (copy.written) exempt_.insert(note_hash(stale_path(copy)));
+  }
+  for (const LeftDirectory& left : list.left_directories) {
+    if (left.removed) exempt_.insert(note_hash(left.path));
+  }
+  view.listing = std::move(walked_);
+  view.listing.exempt.assign(exempt_.begin(), exempt_.end());
+  FERRY_TRY(settle_listing(pid_, view.listing));
+  return view;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,60 @@
+// A process moves only if the local directories in which it works will look the same afterwards, to
+// it and to the ranks at the destination. Its notes say where it works. local_listing.h compares
+// those places, and local_sharing.h keeps ranks from being parted or joined.
+#pragma once
+
+#include <set>
+
+#include "image/files/file_decision.h"
+#include "image/process_state.h"
+
+namespace ferry::image {
+
+// Where a rank works on this host's own disks.
+struct LocalUse {
+  std::set<std::string> trees;
+  std::set<std::string> names;
+  std::set<std::string> served;
+  std::set<std::string> written;      // and still there
+  std::set<std::string> directories;  // those of `written` that are
+  std::set<std::string> changed;
+
+  // Nothing tells when a program will first write to its working directory, so that counts as
+  // changed from the start.
+  void add_working_directory(int pid, const std::string& path);
+};
+
+// Of another rank, through any of its processes.
+LocalUse read_local_use(int pid);
+
+// For Process::left_paths().
+std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
+                                         const std::vector<LeftDirectory>& directories);
+
+// The outermost of the view's trees that has the file. Empty if there is none.
+std::string tree_around(const File& file, const LocalView& view);
+
+// Makes a process's LocalView, at the source.
+class LocalSurvey {
+ public:
+  LocalSurvey(const Process::State& process, const std::vector<HeldDirectory>& held);
+
+  // For a forecast. Call this before the notes of writes are read, so that those have all that the
+  // running ranks have written of what it lists.
+  Result<> walk();
+
+  // `list` must be complete but for this.
+  Result<LocalView> finish(const FileList& list) &&;
+
+ private:
+  void add_exempt(std::string path);
+  void add_neighbour(const LocalNeighbour& neighbour, LocalView& view);
+
+  const Process::State& process_;
+  int pid_;
+  LocalUse use_;
+  LocalListing walked_;
+  std::set<std::uint64_t> exempt_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,283 @@
+#include "image/files/local_listing.h"
+
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <deque>
+#include <filesystem>
+
+#include "base/hang_watch.h"
+#include "base/kernel_time.h"
+#include "image/files/closed.h"
+#include "image/files/sharers.h"
+#include "image/files/stale_copy.h"
+#include "image/proc.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+namespace {
+
+namespace fs = std::filesystem;
+
+// It bounds the agent's memory.
+constexpr std::size_t listed_entries_max = 1'000'000;
+
+std::string joined(const std::string& directory, const std::string& name) {
+  return directory == "/" ? "/" + name : directory + "/" + name;
+}
+
+tl::unexpected<Error> refuse(const std::string& difference, std::string_view cure) {
+  const Result<> refusal = AcceptedLosses().check(
+      Loss::local_files, "{}, where it works on its node's own disk; {}", difference, cure);
+  return tl::unexpected(refusal.error());
+}
+
+tl::unexpected<Error> refuse_different(const std::string& path) {
+  return refuse("the destination has a different file at " + path, "copy the source's there");
+}
+
+// What each node has for itself: ferry's own files, and the settings in a home directory.
+bool is_nodes_own(const std::string& directory, const std::string& name) {
+  static const char* const home = std::getenv("HOME");
+  return name == "__pycache__" || name == "lost+found" || name == ".ferry" ||
+         name.starts_with(".ferry-arriving-") || name.starts_with("ferry-rank-") ||
+         (name.starts_with('.') && home != nullptr && directory == home);
+}
+
+// `source` is where the host reaches the directory.
+Result<std::vector<std::string>> names_in(const std::string& path, const std::string& source) {
+  FERRY_TRY(check_not_abandoned());
+  struct stat directory{};
+  stat(source.c_str(), &directory);
+  const auto is_strangers = [&](const fs::path& each) {
+    struct stat status{};
+    return (directory.st_mode & S_ISVTX) != 0 && lstat(each.c_str(), &status) == 0 &&
+           status.st_uid != geteuid() && status.st_uid != directory.st_uid;
+  };
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(source, error); !error && entry != decltype(entry)();
+       entry.increment(error)) {
+    std::string name = entry->path().filename();
+    if (!is_nodes_own(path, name) && !is_strangers(*entry)) names.push_back(std::move(name));
+  }
+  if (error && error.value() != EACCES && !means_removed(error.value()))
+    return refuse(fmt::format("ferry cannot list {} ({})", path, error.message()), "mend that");
+  std::ranges::sort(names);
+  return names;
+}
+
+// What the user may not reach is as good as missing.
+Result<LocalEntry> read_entry(const std::string& source, std::string name, struct stat& status) {
+  const std::string path = joined(source, name);
+  if (lstat(path.c_str(), &status) != 0) {
+    if (errno == EACCES || means_removed(errno)) return LocalEntry{std::move(name)};
+    return refuse(fmt::format("ferry cannot read {} ({})", name, std::strerror(errno)),
+                  "mend that");
+  }
+  LocalEntry entry{std::move(name), status.st_mode & S_IFMT};
+  if (S_ISREG(status.st_mode)) entry.stamp = stamp_of(status);
+  if (S_ISLNK(status.st_mode)) entry.link_target = read_link(path).value_or("");
+  return entry;
+}
+
+bool is_mount_point(const std::string& path) {
+  struct statx status{};
+  statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+// Such as the launcher's log. No result can depend on how far it has got.
+std::set<Inode> written_by_outsiders() {
+  std::set<Inode> inodes;
+  for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
+    if (access(seen_by(pid, notes_directory).c_str(), F_OK) == 0) continue;
+    for (const auto& [path, link] : open_for_writing(pid)) {
+      struct statx found{};
+      if (path.starts_with('/') &&
+          statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found) == 0)
+        inodes.insert({makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino});
+    }
+  }
+  return inodes;
+}
+
+class Comparison {
+ public:
+  Comparison(const LocalListing& listing, const FileList& list,
+             const std::set<std::string>& ignored)
+      : listing_(listing), list_(list), ignored_(ignored) {
+    for (const LeftCopy& copy : list.left_copies) left_.emplace(copy.path, &copy);
+  }
+
+  Result<std::vector<std::string>> run() && {
+    for (const ListedDirectory& directory : listing_.directories) {
+      const File id{.path = directory.path, .stamp = {directory.inode}, .device = directory.device};
+      if (is_seen_here(id, list_)) continue;
+      for (const LocalEntry& entry : directory.entries) FERRY_TRY(compare(directory.path, entry));
+      if (directory.is_whole) FERRY_TRY(check_other_names(directory));
+    }
+    return std::move(uncompared_);
+  }
+
+ private:
+  Result<> check_other_names(const ListedDirectory& directory) {
+    for (const std::string& name : FERRY_TRY(names_in(directory.path, directory.path))) {
+      if (!std::ranges::binary_search(directory.entries, name, {}, &LocalEntry::name))
+        FERRY_TRY(compare(directory.path, {name}));
+    }
+    return {};
+  }
+
+  Result<> compare(const std::string& directory, const LocalEntry& theirs) {
+    const std::string path = joined(directory, theirs.name);
+    if (is_exempt(path)) return {};
+    struct stat status{};
+    LocalEntry ours = FERRY_TRY(read_entry(directory, theirs.name, status));
+    // The destination may have a symbolic link where the source has the file itself.
+    if (S_ISLNK(ours.type) && theirs.type != 0 && !S_ISLNK(theirs.type) &&
+        stat(path.c_str(), &status) == 0)
+      ours = {ours.name, status.st_mode & S_IFMT, stamp_of(status)};
+    if (theirs.type == 0) {
+      if (ours.type == 0 || is_removed_by_arrival(path, status) || is_outsiders(status)) return {};
+      return refuse("only the destination has " + path, "remove it there");
+    }
+    if (ours.type == 0) return refuse("the destination lacks " + path, "copy it there");
+    if (ours.type != theirs.type || ours.link_target != theirs.link_target)
+      return refuse_different(path);
+    return S_ISREG(ours.type) ? compare_contents(path, theirs, ours) : Result<>();
+  }
+
+  Result<> compare_contents(const std::string& path, const LocalEntry& theirs,
+                            const LocalEntry& ours) {
+    if (ours.stamp.size != theirs.stamp.size) return refuse_different(path);
+    if (theirs.digest && file_digest(path) != *theirs.digest) return refuse_different(path);
+    if (!theirs.digest && ours.stamp.size > 0 && ours.stamp.modified != theirs.stamp.modified)
+      uncompared_.push_back(path);
+    return {};
+  }
+
+  bool is_exempt(const std::string& path) const {
+    return std::ranges::binary_search(listing_.exempt, note_hash(path)) || ignored_.contains(path);
+  }
+
+  bool is_removed_by_arrival(const std::string& path, const struct stat& status) const {
+    const auto [first, last] = left_.equal_range(path);
+    return std::any_of(first, last, [&](const auto& each) {
+      return each.second->written && each.second->stamp == stamp_of(status);
+    });
+  }
+
+  bool is_outsiders(const struct stat& status) {
+    if (!outsiders_) outsiders_ = written_by_outsiders();
+    return outsiders_->contains(inode_of(status));
+  }
+
+  const LocalListing& listing_;
+  const FileList& list_;
+  const std::set<std::string>& ignored_;
+  std::multimap<std::string_view, const LeftCopy*> left_;
+  std::optional<std::set<Inode>> outsiders_;
+  std::vector<std::string> uncompared_;
+};
+
+}  // namespace
+
+// Breadth first, so that a short listing has what is nearest to the process's work.
+Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
+                                std::size_t entries_max) {
+  std::deque<LocalArea> pending(areas.begin(), areas.end());
+  std::set<std::string> walked;
+  LocalListing listing;
+  std::size_t count = 0;
+  for (; !pending.empty() && count < entries_max; pending.pop_front()) {
+    const auto& [directory, names] = pending.front();
+    if (names.empty() && !walked.insert(directory.path).second) continue;
+    const std::string source = seen_by(pid, directory.path);
+    ListedDirectory found{directory.path, directory.device, directory.stamp.inode, names.empty()};
+    for (struct stat status{};
+         std::string & name :
+         found.is_whole ? FERRY_TRY(names_in(directory.path, source)) : std::vector(names)) {
+      if (is_stale_name(name)) continue;
+      const std::string path = joined(directory.path, name);
+      found.entries.push_back(FERRY_TRY(read_entry(source, std::move(name), status)));
+      if (found.is_whole && S_ISDIR(found.entries.back().type) && status.st_dev == found.device &&
+          !is_mount_point(seen_by(pid, path)))
+        pending.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
+    }
+    count += found.entries.size();
+    if (found.entries.size() <= entries_max) listing.directories.push_back(std::move(found));
+  }
+  listing.is_complete = count < entries_max;
+  return listing;
+}
+
+Result<> settle_listing(int pid, LocalListing& listing) {
+  if (listing.directories.empty()) return {};
+  const std::set<Inode> outsiders = written_by_outsiders();
+  std::set<std::uint64_t> exempt(listing.exempt.begin(), listing.exempt.end());
+  std::uint64_t bytes_left = digested_bytes_max;
+  for (ListedDirectory& directory : listing.directories) {
+    FERRY_TRY(check_not_abandoned());
+    const std::string source = seen_by(pid, directory.path);
+    std::vector<LocalEntry> kept;
+    for (struct stat status{}; LocalEntry & entry : directory.entries) {
+      const std::uint64_t hash = note_hash(joined(directory.path, entry.name));
+      if (exempt.contains(hash)) continue;
+      const LocalEntry now = FERRY_TRY(read_entry(source, entry.name, status));
+      if (now.type != entry.type || now.stamp != entry.stamp ||
+          (S_ISREG(now.type) && outsiders.contains(inode_of(status)))) {
+        exempt.insert(hash);
+        continue;
+      }
+      if (S_ISREG(entry.type) && entry.stamp.size > 0 && entry.stamp.size <= bytes_left) {
+        bytes_left -= entry.stamp.size;
+        if (const auto digest = file_digest(joined(source, entry.name))) entry.digest = *digest;
+      }
+      kept.push_back(std::move(entry));
+    }
+    directory.entries = std::move(kept);
+  }
+  listing.exempt.assign(exempt.begin(), exempt.end());
+  return {};
+}
+
+Result<> send_listing(Stream& stream, int pid, const LocalView& view,
+                      const std::vector<std::uint32_t>& indexes) {
+  if (indexes.empty()) return {};
+  std::vector<LocalArea> areas;
+  for (const std::uint32_t index : indexes) {
+    if (index >= view.areas.size()) return fail("the destination names an area that is not listed");
+    areas.push_back(view.areas[index]);
+  }
+  LocalListing listing = FERRY_TRY(walk_areas(pid, areas, listed_entries_max));
+  listing.exempt = view.listing.exempt;
+  if (!listing.is_complete) {
+    return refuse(fmt::format("{} and its other directories have over {} files, which ferry cannot "
+                              "compare",
+                              areas.front().directory.path, listed_entries_max),
+                  "use a shared file system");
+  }
+  FERRY_TRY(settle_listing(pid, listing));
+  FERRY_TRY(send_message(stream, listing));
+  for (const auto& [path, digest] :
+       FERRY_TRY(receive_message<std::vector<UncomparedFile>>(stream))) {
+    FERRY_TRY(check_not_abandoned());
+    if (file_digest(seen_by(pid, path)).value_or(0) != digest) return refuse_different(path);
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> compare_listing(const LocalListing& listing, const FileList& list,
+                                                 const std::set<std::string>& ignored) {
+  return Comparison(listing, list, ignored).run();
+}
+
+Duration time_of_change(const std::string& path) {
+  struct statx status{};
+  statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_CTIME, &status);
+  return to_duration(timespec{status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec});
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,37 @@
+// Compares what does not travel in a process's local directories with what the destination has.
+#pragma once
+
+#include <set>
+
+#include "base/stream.h"
+#include "image/files/file_decision.h"
+
+namespace ferry::image {
+
+// At the source. It begins no further directory once it has that many entries.
+Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
+                                std::size_t entries_max);
+
+// Takes out what is exempt or has changed since the walk, and digests the first of the other files.
+Result<> settle_listing(int pid, LocalListing& listing);
+
+// In the freeze: lists those of the view's areas, for check_listing(). Does nothing if there is
+// none.
+Result<> send_listing(Stream& stream, int pid, const LocalView& view,
+                      const std::vector<std::uint32_t>& indexes);
+
+// A file whose copies have different times, and its digest at the destination.
+struct UncomparedFile {
+  std::string path;
+  std::uint64_t digest = 0;
+};
+
+// At the destination. An error names the first difference, but for the paths in `ignored`. Returns
+// the paths of the files whose contents are still to be compared.
+Result<std::vector<std::string>> compare_listing(const LocalListing& listing, const FileList& list,
+                                                 const std::set<std::string>& ignored);
+
+// Asks the file server. Zero if nothing is there.
+Duration time_of_change(const std::string& path);
+
+}  // namespace ferry::image

@@ -1,0 +1,193 @@
+#include "image/guest/lookups.h"
+
+#include <fcntl.h>
+
+#include <atomic>
+#include <cstdlib>
+
+#include "image/guest/kept_errno.h"
+#include "image/guest/locate.h"
+#include "image/guest/state.h"
+
+// System calls are made directly wherever this library has taken the C library's name.
+namespace ferry::image {
+namespace {
+
+// The lookups that have their notes. Forgetting one costs only a few system calls.
+std::atomic<std::uint64_t>& slot_of(std::uint64_t key) {
+  static std::array<std::atomic<std::uint64_t>, 4096> slots;
+  return slots[key % slots.size()];
+}
+
+// Asks no file server for fresh attributes.
+bool look(int directory, const char* name, struct statx& status, int flags = 0) {
+  return syscall(SYS_statx, directory, name, flags | AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
+                 STATX_TYPE | STATX_MODE | STATX_UID | STATX_INO, &status) == 0;
+}
+
+ShortPath note_for(std::string_view path, std::string_view suffix) {
+  return ShortPath().append("{}/{:x}{}", notes_directory, note_hash(path), suffix);
+}
+
+bool has_note(std::string_view path, std::string_view suffix) {
+  struct stat status{};
+  return syscall(SYS_lstat, note_for(path, suffix).c_str(), &status) == 0;
+}
+
+bool remove_note(std::string_view path, std::string_view suffix) {
+  return syscall(SYS_unlink, note_for(path, suffix).c_str()) == 0;
+}
+
+[[gnu::noinline]] void add_note(std::string_view path, std::string_view suffix) {
+  write_note(note_for(path, suffix), Path().append("{}", path));
+}
+
+std::string_view parent_of(std::string_view path) {
+  return path.substr(0, std::max<std::size_t>(path.rfind('/'), 1));
+}
+
+std::string_view without_last_slashes(std::string_view name) {
+  return name.substr(0, name.find_last_not_of('/') + 1);
+}
+
+[[gnu::noinline]] bool look(int directory, std::string_view name, struct statx& status,
+                            int flags = 0) {
+  return look(directory, Path().append("{}", name.empty() ? "." : name).c_str(), status, flags);
+}
+
+bool is_working_directory(const struct statx& status) {
+  struct statx working{};
+  return look(AT_FDCWD, ".", working) && id_of(working) == id_of(status);
+}
+
+// Whether a directory has much that is none of the job's business.
+bool is_used_by_others(std::string_view path, const struct statx& status) {
+  const char* const home = std::getenv("HOME");
+  if (is_common_directory(path) || (home != nullptr && path == without_last_slashes(home)))
+    return true;
+  return (status.stx_mode & S_ISVTX) != 0 && status.stx_uid != geteuid();
+}
+
+// A tree ends where anything is mounted.
+bool is_in_noted_tree(std::string_view path, FileId id) {
+  for (struct statx status{}; path.size() > 1; path = parent_of(path)) {
+    if (!look(AT_FDCWD, path, status) || id_of(status).device != id.device) return false;
+    if (has_note(path, tree_note_suffix)) return true;
+    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return false;
+  }
+  return false;
+}
+
+// Returns whether all later lookups in that directory are covered too. A directory that the process
+// has only passed through, or has searched in vain, may be anybody's.
+[[gnu::noinline]] bool note_name_in(int descriptor, const struct statx& parent,
+                                    std::string_view last, bool is_file) {
+  Path path;
+  struct stat status{};
+  const Storage storage = find_path(descriptor, path, status);
+  const std::string_view directory = path.view();
+  const bool is_users = parent.stx_uid == geteuid() && parent.stx_uid != 0;
+  if (storage == Storage::none || is_system_path(directory, is_users)) return true;
+  if (storage == Storage::local) {
+    if (is_in_noted_tree(directory, id_of(parent))) return true;
+    if ((is_file || is_working_directory(parent)) && !is_used_by_others(directory, parent))
+      return add_note(directory, tree_note_suffix), true;
+  }
+  path.append("{}{}", directory == "/" ? "" : "/", last);
+  if (storage == Storage::local) {
+    if (!last.empty() && !is_system_path(path.view(), is_users))
+      add_note(path.view(), name_note_suffix);
+    return false;
+  }
+  if (is_file)
+    write_note(ShortPath().append("{}/{:x}{}", notes_directory, status.st_dev, served_note_suffix),
+               path);
+  return is_file;
+}
+
+// Notes the last name on the path whose directory exists. An empty one stands for a listing.
+// Returns false if that was known.
+bool note_last_name(int directory, std::string_view name) {
+  struct statx parent{};
+  std::string_view above;
+  while (above = name.substr(0, name.rfind('/') + 1), !look(directory, above, parent)) {
+    name = without_last_slashes(above);
+    if (name.empty()) return false;
+  }
+  const std::uint64_t key = hash_of({hash_of(id_of(parent)) + move_count(), note_hash(above)});
+  if (slot_of(key) == key) return false;
+  const std::string_view last = name.substr(above.size());
+  if (last == "." || last == "..") return true;
+  struct statx status{};
+  const bool is_file = last.empty() || (look(directory, name, status) && S_ISREG(status.stx_mode));
+  const std::uint64_t name_key = hash_of({key + (is_file ? 1 : 0), note_hash(last)});
+  if (slot_of(name_key) == name_key) return false;
+  const auto descriptor = static_cast<int>(
+      syscall(SYS_openat, directory, Path().append("{}.", above).c_str(), O_PATH | O_CLOEXEC));
+  if (descriptor < 0) return false;
+  const std::uint64_t known = note_name_in(descriptor, parent, last, is_file) ? key : name_key;
+  syscall(SYS_close, descriptor);
+  slot_of(known) = known;
+  return true;
+}
+
+// Notes have resolved paths, so each symbolic link on the way must be the same on the next host.
+void note_path_and_links(int directory, std::string_view name) {
+  if (!note_last_name(directory, name)) return;
+  for (std::size_t end = name.find('/', 1); end != name.npos; end = name.find('/', end + 1)) {
+    struct statx status{};
+    if (!look(directory, name.substr(0, end), status, AT_SYMLINK_NOFOLLOW)) return;
+    if (S_ISLNK(status.stx_mode)) note_last_name(directory, name.substr(0, end));
+  }
+}
+
+[[gnu::noinline]] void note_link_target(int directory, const char* name) {
+  const auto target = static_cast<int>(syscall(SYS_openat, directory, name, O_PATH | O_CLOEXEC));
+  if (target < 0) return;
+  Path path;
+  struct stat status{};
+  const Storage storage = find_path(target, path, status);
+  syscall(SYS_close, target);
+  if (storage != Storage::none) note_last_name(AT_FDCWD, path.view());
+}
+
+}  // namespace
+
+// The first call keeps a bad address from raising a signal.
+void note_lookup(int directory, const char* name) {
+  const KeptErrno kept;
+  struct statx status{};
+  const bool exists = look(directory, name, status, AT_SYMLINK_NOFOLLOW);
+  if ((!exists && errno != ENOENT && errno != ENOTDIR) || *name == '\0') return;
+  note_path_and_links(directory, without_last_slashes(name));
+  if (exists && S_ISLNK(status.stx_mode)) note_link_target(directory, name);
+}
+
+void note_listing(int directory, const char* name) {
+  const KeptErrno kept;
+  note_last_name(directory, name != nullptr ? Path().append("{}/", name).view() : "");
+}
+
+void note_if_temporary(int directory, const char* name) {
+  const KeptErrno kept;
+  struct statx status{};
+  if (!look(directory, name, status, AT_SYMLINK_NOFOLLOW)) return;
+  if (Path path; (status.stx_mode & (S_IRWXG | S_IRWXO)) == 0 && locate(directory, name, path))
+    write_note(note_for(path.view(), temporary_note_suffix), path);
+}
+
+// The mark of a change passes from a removed directory to its parent, so marks do not pile up.
+void note_removal(const Path& path) {
+  remove_note(path.view(), tree_note_suffix);
+  remove_note(path.view(), changed_note_suffix);
+  if (remove_note(path.view(), temporary_note_suffix)) {
+    remove_note(path.view(), name_note_suffix);
+    return;
+  }
+  const std::string_view parent = parent_of(path.view());
+  struct statx status{};
+  const bool is_own = look(AT_FDCWD, parent, status) && is_in_noted_tree(parent, id_of(status));
+  add_note(is_own ? parent : path.view(), changed_note_suffix);
+}
+
+}  // namespace ferry::image

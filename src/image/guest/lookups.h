@@ -1,0 +1,21 @@
+// Notes where the process works, for files/local_directories.h. Like notes.h, this allocates
+// nothing, takes no lock and leaves errno alone.
+#pragma once
+
+#include "image/guest/note_text.h"
+
+namespace ferry::image {
+
+// Before any call that takes the name, and again after one that has created a file.
+void note_lookup(int directory, const char* name);
+
+// After the process has listed that directory, or the descriptor itself if there is no name.
+void note_listing(int directory, const char* name);
+
+// After mkdir or an exclusive open. What is private too counts as temporary, as from mkstemp.
+void note_if_temporary(int directory, const char* name);
+
+// After the path has been removed or renamed.
+void note_removal(const Path& path);
+
+}  // namespace ferry::image
