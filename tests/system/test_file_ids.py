@@ -13,8 +13,8 @@ def hosts(ferry, cluster):
     return cluster(3, private_directory=ferry.directory)
 
 
-def run_steps(ferry, hosts, first, *moves_and_steps):
-    steps = Steps(ferry, hosts, first, *(step for _, step in moves_and_steps))
+def run_steps(ferry, hosts, first, *moves_and_steps, options=()):
+    steps = Steps(ferry, hosts, first, *(step for _, step in moves_and_steps), options=options)
     for route, _ in moves_and_steps:
         steps.move(*route.split())
         steps.advance()
@@ -51,7 +51,8 @@ def test_a_file_that_was_only_looked_at(ferry, hosts):
         hosts.network.hosts[name].shell(f"cd {ferry.directory}; touch {files}")
     run_steps(ferry, hosts, f"{FILE_ID}; staged, single = file_id('staged'), file_id('single')",
               ("host1", "assert file_id('staged') == staged and file_id('other') not in (staged, single)"),
-              ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"))
+              ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"),
+              options=("--accept", "local-files"))
 
 
 LISTINGS = {

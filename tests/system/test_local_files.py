@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from harness import FERRY, program, wait_until
-from harness.own_disks import OwnDisks
+from harness.own_disks import PARTED, OwnDisks
 from harness.steps import Steps
 
 LOGGER = program("moves/reopened_log")
@@ -38,9 +38,9 @@ def hosts(ferry, namespaces):
     return ferry.own(OwnDisks(ferry, 4, slots=2))
 
 
-def start(ferry, hosts, script=":"):
+def start(ferry, hosts, script=":", accept=PARTED):
     """Two ranks on host0, each after running the script."""
-    job = hosts.start("-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
+    job = hosts.start(*accept, "-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
                       LOGGER, ferry.root / "stop")
     job.wait_for_output("step ")
     return job.wait_running()
@@ -80,11 +80,10 @@ def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry,
 
 
 @pytest.mark.parametrize("script, name, reason", [
-    ("echo $FERRY_RANK >> both", "both", "--accept local-sharing"),
     (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK", "b0", "has made the hard link"),
     ("mkfifo pipe$FERRY_RANK", "pipe0", "named pipe"),
     ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch", "many0", "more than 4096"),
-], ids=["two writers", "hard link", "named pipe", "too many"])
+], ids=["hard link", "named pipe", "too many"])
 def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, script, name, reason):
     job = start(ferry, hosts, script)
     given = refusal(job, "host1")
@@ -112,26 +111,24 @@ def test_nothing_is_refused_in_a_directory_that_both_nodes_see(ferry, hosts):
     common = ferry.make_directory(ferry.root / "common")
     job = start(ferry, hosts, f"(cd {common}; echo >> both; ln -s both soft$FERRY_RANK; "
                               "ln both hard$FERRY_RANK; mkdir $FERRY_RANK; "
-                              "seq -f $FERRY_RANK/%g 4100 | xargs touch)")
+                              "seq -f $FERRY_RANK/%g 4100 | xargs touch)", accept=())
     job.drain("host0", "--to", "host1")
     assert files_on(ferry, hosts, "host1") == ["log.0", "log.1"]
     finish(ferry, job)
 
 
-def test_what_stays_behind_in_the_working_directory_is_named(ferry, hosts):
-    hosts.network.hosts["host0"].shell(f"cd {ferry.directory}; touch everywhere tides.nc")
-    hosts.network.hosts["host1"].shell(f"cd {ferry.directory}; touch everywhere")
-    job = start(ferry, hosts)
-    for options in ["--dry-run"], []:
-        moved = job.ferry("move", 0, "--to", "host1", *options).ok()
-        assert f"rank 0: the destination lacks tides.nc in {ferry.directory}," in moved.stderr
-    assert "tides.nc" in job.ferry("history", "--json").stdout
-    assert job.move([0], "host0")["moves"][0]["warning"] == ""
+def test_what_would_stay_behind_in_the_working_directory_is_named(ferry, hosts):
+    hosts.shell("host0", "touch everywhere tides.nc")
+    hosts.shell("host1", "touch everywhere")
+    job = start(ferry, hosts, accept=("--accept", "local-sharing"))
+    assert f"the destination lacks {ferry.directory}/tides.nc," in refusal(job, "host1")
+    hosts.shell("host1", "touch tides.nc")
+    job.move([0], "host1")
     finish(ferry, job)
 
 
-def start_consumer(ferry, hosts, script, removal):
-    job = hosts.start("-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
+def start_consumer(ferry, hosts, script, removal, accept=PARTED):
+    job = hosts.start(*accept, "-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
                       "/usr/bin/python3", "-c", CONSUMER, ferry.root, removal)
     job.wait_for_output("started", 2)
     return job.wait_running()
@@ -152,13 +149,14 @@ def consume_and_return(ferry, job, node="host0", *options):
 
 def test_an_input_whose_copy_is_gone_stays_on_its_node_and_is_named(ferry, hosts):
     hosts.network.hosts["host0"].shell(f"cd {ferry.directory}; echo data > input; chown --reference={ferry.root} input")
-    job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')")
+    job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')",
+                         accept=("--accept", "local-sharing"))
     job.move([0], "host1")
     assert job.move([0], "host0")["moves"][0]["warning"] == ""
     job.move([0], "host1")
     consume(ferry, job)
-    assert f"still has {ferry.directory}/input," in refusal(job, "host0")
-    consume_and_return(ferry, job, "host0", "--accept", "removed-files")
+    assert f"only the destination has {ferry.directory}/input," in refusal(job, "host0")
+    consume_and_return(ferry, job, "host0", "--accept", "local-files")
     assert files_on(ferry, hosts, "host0") == ["input"]
 
 
@@ -302,7 +300,7 @@ def test_files_that_are_replaced_all_the_time_do_not_bar_a_node_that_sees_them(f
 
 
 @pytest.mark.parametrize("test", ["os.path.isdir('{}')", "os.access('{}/.', os.F_OK)"])
-def test_a_new_directory_that_the_rank_has_found_travels(ferry, hosts, test):
+def test_a_new_directory_that_the_rank_has_found_does_not_go_missing(ferry, hosts, test):
     """As when each rank makes a directory unless it exists, and another was first."""
     def make(name):
         ferry.execute("mkdir", name, inside=hosts.network.inside("host0")).ok()
@@ -311,8 +309,10 @@ def test_a_new_directory_that_the_rank_has_found_travels(ferry, hosts, test):
                   "open('out/result', 'w')")
     make("out")
     steps.advance()
+    for name in "older", "out":
+        assert f"lacks {ferry.directory}/{name}," in refusal(steps.job, "host1")
+        hosts.stage(["host1"], f"mkdir {name}")
     steps.move("host1")
-    assert files_on(ferry, hosts, "host1") == ["out"]
     steps.finish()
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import FERRY, wait_until
-from harness.own_disks import hosts  # noqa: F401
+from harness.own_disks import PARTED, hosts  # noqa: F401
 from harness.steps import Steps
 
 
@@ -40,12 +40,11 @@ def nodes_of(job):
 
 @pytest.mark.parametrize("exchange", EXCHANGES.values(), ids=EXCHANGES)
 def test_a_move_does_not_part_them_and_a_drain_takes_both(ferry, hosts, exchange):
-    steps = Steps(ferry, hosts, *[exchange] * 3, ranks=3)
+    steps = Steps(ferry, hosts, *[exchange] * 3, ranks=2)
     for rank in 0, 1:
         reason = steps.job.refusal(rank, "host1")
-        assert f"rank {1 - rank} share" in reason and f"{ferry.directory}/box" in reason
+        assert f"rank {1 - rank} share" in reason and str(ferry.directory) in reason
         assert "--accept local-sharing" in reason
-    steps.job.move([2], "host1")
     steps.job.ferry("drain", "host0", "--dry-run").ok()
     assert [move["outcome"] for move in steps.job.drain("host0")["moves"]] == ["committed"] * 2
     steps.job.ferry("undrain", "host0").ok()
@@ -75,7 +74,7 @@ def test_a_newer_version_of_a_ranks_input_counts_before_it_is_read(ferry, hosts)
     hosts.stage(["host0"], "echo data >density; touch -d @1000 density")
     steps = Steps(ferry, hosts, in_turn("os.mkdir('out'); " + write("out/density"),
                                         "os.stat('out'); " + read("density", "r+")), "pass", ranks=2)
-    assert f"{ferry.directory}/out/density, a newer version" in steps.job.refusal(1, "host1")
+    assert f"rank 0 share {ferry.directory}/out," in steps.job.refusal(1, "host1")
     steps.finish()
 
 
@@ -86,13 +85,14 @@ def test_the_user_may_part_them(ferry, hosts):
     steps.finish()
 
 
-def test_ranks_that_use_only_their_own_files_and_staged_input_move_one_by_one(ferry, hosts):
+def test_ranks_that_use_only_their_own_files_and_staged_input_move_one_by_one_if_that_is_accepted(ferry, hosts):
     hosts.stage(hosts.names, "echo data >input; touch -d @1000 input")
     own = (f"{read('input')}; {read('input', 'r+')}; print(file=open(f'out/{{rank}}', 'a')); "
            "open(f'out/{rank}').read(); print(file=open('temp' + 'x' * rank, 'w')); os.remove('temp' + 'x' * rank)")
     steps = Steps(ferry, hosts, in_turn("os.mkdir('out')", "pass") + "\n" + own, own, ranks=2)
-    steps.job.move([1], "host1")
-    steps.job.move([0], "host2")
+    assert "--accept local-sharing" in steps.job.refusal(1, "host1")
+    steps.job.move([1], "host1", *PARTED)
+    steps.job.move([0], "host2", *PARTED)
     steps.finish()
 
 
@@ -132,20 +132,31 @@ def test_if_one_cannot_move_the_other_stays_and_later_both_go(ferry, hosts):
 @pytest.mark.parametrize("use", ["open('out/a/part', 'w')", "os.mkdir('out/a/own')", "os.chdir('out/a')",
                                  "open('draft', 'w'); os.rename('draft', 'out/a/part')"],
                          ids=["open", "mkdir", "chdir", "rename"])
-def test_another_ranks_directory_appears_when_the_rank_first_uses_it(ferry, hosts, use):
-    steps = Steps(ferry, hosts, in_turn("os.makedirs('out/a', 0o750); os.mkdir('unused')", "pass"),
-                  in_turn("pass", f"assert os.listdir() == []; {use}"), "pass", ranks=2)
-    if "rename" in use:
-        steps.job.move([0], "host1")  # the maker leaves first
+def test_a_rank_is_not_parted_from_another_ranks_directory(ferry, hosts, use):
+    steps = Steps(ferry, hosts, in_turn("os.makedirs('out/a', 0o750)", "pass"), in_turn("pass", use), "pass", ranks=2)
+    for rank in 0, 1:
+        assert "--accept local-sharing" in steps.job.refusal(rank, "host1")
     for node in "host1", "host2":
-        steps.job.move([1], node)
+        steps.job.move([0, 1], node)
     steps.advance()
-    assert hosts.shell("host2", "ls; stat -c %a out/a").split() == ["out", "750"]
+    assert hosts.shell("host2", "stat -c %a out/a") == "750\n"
     steps.finish()
 
 
-def test_no_warning_names_what_another_rank_takes_along(ferry, hosts):
-    steps = Steps(ferry, hosts, "open(f'log{rank}', 'w'); os.mkdir(f'parts{rank}')", "pass", ranks=3)
-    for rank, node in (0, "host1"), (1, "host2"):
-        assert steps.job.move([rank], node)["moves"][0]["warning"] == ""
+def test_what_another_rank_takes_along_is_no_difference(ferry, hosts):
+    steps = Steps(ferry, hosts, "open(f'log{rank}', 'w'); os.mkdir(f'parts{rank}')",
+                  "os.remove(f'log{rank}'); os.rmdir(f'parts{rank}')", "assert os.listdir() == []", ranks=3)
+    for node in "host1", "host0":
+        assert [move["warning"] for move in steps.job.move([0, 1, 2], node)["moves"]] == [""] * 3
+        steps.advance()
+    steps.finish()
+
+
+def test_ranks_that_only_read_a_local_disk_or_use_temporary_files_are_parted_and_joined(ferry, hosts):
+    hosts.stage(hosts.names, "echo data >input")
+    step = (f"import tempfile; os.chdir('{ferry.root}'); {read(f'{ferry.directory}/input')}; "
+            f"tempfile.NamedTemporaryFile(dir='{ferry.directory}').close()")
+    steps = Steps(ferry, hosts, step, step, ranks=2)
+    for rank in 0, 1:
+        steps.job.move([rank], "host1")
     steps.finish()

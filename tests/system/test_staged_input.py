@@ -3,7 +3,7 @@
 import pytest
 
 from harness import program
-from harness.own_disks import hosts  # noqa: F401
+from harness.own_disks import PARTED, hosts  # noqa: F401
 from harness.steps import Steps
 
 INQUIRE = program("applications/inquire")
@@ -18,7 +18,7 @@ def stage(hosts, names, size="+0", text="3"):
 
 
 def start_fortran(ferry, hosts, mode):
-    job = hosts.start("-n", 2, "--spares", 2, INQUIRE, ferry.directory, ferry.root / "stop", mode)
+    job = hosts.start(*PARTED, "-n", 2, "--spares", 2, INQUIRE, ferry.directory, ferry.root / "stop", mode)
     job.wait_for_output("started", 2)
     return job.wait_running()
 

@@ -60,7 +60,8 @@ def test_a_file_that_somebody_else_has_removed_stays_on_the_other_nodes(ferry, h
     hosts.stage(hosts.names, OLD_RESTART)
     steps = Steps(ferry, hosts, "open('restart', 'r+').close()", "pass")
     hosts.shell("host0", "rm restart")
-    steps.move("host1")
+    assert f"only the destination has {ferry.directory}/restart," in steps.job.refusal(0, "host1")
+    steps.job.move([0], "host1", "--accept", "local-files")
     assert hosts.shell("host1", "cat restart") == "old"
     steps.finish()
 

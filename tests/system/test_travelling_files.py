@@ -135,14 +135,14 @@ def test_a_dry_run_books_room_for_all_the_ranks_of_a_drain_at_once(ferry, hosts)
 
 def test_a_rank_is_not_parted_from_another_that_follows_its_output(ferry, hosts):
     hosts.network.hosts["host0"].shell(f"cd {ferry.directory}; touch feed; chown --reference={ferry.root} feed")
-    job = start(ferry, hosts, "if [ $FERRY_RANK = 0 ]; then exec 7>> feed; else exec 7< feed; fi")
-    assert f"{ferry.directory}/feed, which it is writing" in refusal(job, "host1")
+    job = start(ferry, hosts, "if [ $FERRY_RANK = 0 ]; then exec 7>> feed; else exec 7< feed; fi", accept=())
+    assert f"it and rank 1 share {ferry.directory}/feed," in refusal(job, "host1")
     finish(ferry, job)
 
 
 def test_a_node_drains_whose_ranks_read_what_one_of_them_has_staged(ferry, hosts):
     job = start(ferry, hosts, "[ $FERRY_RANK = 1 ] || { echo data > draft; mv draft input; }; "
-                              "until [ -e input ]; do sleep 0.01; done; exec 7< input")
+                              "until [ -e input ]; do sleep 0.01; done; exec 7< input", accept=())
     job.drain("host0", "--to", "host1")
     assert len({os.stat(f"/proc/{job.rank(rank)['pid']}/fd/7").st_ino for rank in (0, 1)}) == 1
     finish(ferry, job)

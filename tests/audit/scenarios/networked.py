@@ -16,6 +16,8 @@ def _start_on_cluster(session, *options, count=5, shared=None, **how):
     if not session.record.shares_a_file:
         for name in cluster.names:
             cluster.network.make_private(name, session.ferry.directory)
+        # Ranks that have one local working directory are parted and joined at random.
+        options = (*options, "--accept", "local-sharing,local-files")
     session.start("--spares", 1, *options, **how)
 
 

@@ -152,7 +152,9 @@ class Site:
     def start(self, *arguments, on="head", env=None, **options):
         """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
         options["env"] = {"TMPDIR": "", **(env or {})}
-        return self.ferry.start(*self.run_options, *arguments, inside=self.hosts[on].inside, **options)
+        # The default working directory is on each guest's own disk, and tests move ranks one by one.
+        parted = () if "cwd" in options else ("--accept", "local-sharing,local-files")
+        return self.ferry.start(*self.run_options, *parted, *arguments, inside=self.hosts[on].inside, **options)
 
     def command(self, *arguments, on="head", **options):
         return self.ferry.command(*arguments, inside=self.hosts[on].inside, **options)

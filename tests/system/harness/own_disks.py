@@ -4,6 +4,9 @@ import pytest
 
 from . import Cluster, HoldPoints
 
+# For jobs whose ranks work in one local directory, and are moved one by one. Each then finds the others' files come and go.
+PARTED = "--accept", "local-sharing,local-files"
+
 
 class OwnDisks(Cluster):
     def __init__(self, ferry, node_count, slots):

@@ -15,9 +15,9 @@ for number, step in enumerate(sys.argv[2:]):
 class Steps:
     """Starts on the first node of a Cluster, or of two stand-ins if `hosts` is None, and runs the first step."""
 
-    def __init__(self, ferry, hosts, *steps, ranks=1):
+    def __init__(self, ferry, hosts, *steps, ranks=1, options=()):
         self._root, self._ranks, self._count, self._done = ferry.root, ranks, len(steps), 0
-        rank = ["-n", ranks, "/usr/bin/python3", "-c", SCRIPT, ferry.root, *steps]
+        rank = [*options, "-n", ranks, "/usr/bin/python3", "-c", SCRIPT, ferry.root, *steps]
         self.job = (hosts.start("--spares", len(hosts.names) - 1, *rank) if hosts
                     else ferry.start("--local", 2, "--spares", 1, "-x", "TMPDIR=", *rank))
         self.job.wait_for_output("step 0 done", ranks)
