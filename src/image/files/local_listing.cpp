@@ -45,6 +45,20 @@ bool is_nodes_own(const std::string& directory, const std::string& name) {
          (name.starts_with('.') && home != nullptr && directory == home);
 }
 
+// As lstat, for what a listing needs. The name may be a mount point, whose file server may hang.
+int look_at(const char* path, struct stat* status) {
+  struct statx found{};
+  const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
+  if (statx(AT_FDCWD, path, flags, STATX_BASIC_STATS, &found) != 0) return -1;
+  status->st_dev = makedev(found.stx_dev_major, found.stx_dev_minor);
+  status->st_ino = found.stx_ino;
+  status->st_mode = found.stx_mode;
+  status->st_uid = found.stx_uid;
+  status->st_size = static_cast<off_t>(found.stx_size);
+  status->st_mtim = {found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec};
+  return 0;
+}
+
 // `source` is where the host reaches the directory.
 Result<std::vector<std::string>> names_in(const std::string& path, const std::string& source) {
   FERRY_TRY(check_not_abandoned());
@@ -52,7 +66,7 @@ Result<std::vector<std::string>> names_in(const std::string& path, const std::st
   stat(source.c_str(), &directory);
   const auto is_strangers = [&](const fs::path& each) {
     struct stat status{};
-    return (directory.st_mode & S_ISVTX) != 0 && lstat(each.c_str(), &status) == 0 &&
+    return (directory.st_mode & S_ISVTX) != 0 && look_at(each.c_str(), &status) == 0 &&
            status.st_uid != geteuid() && status.st_uid != directory.st_uid;
   };
   std::vector<std::string> names;
@@ -71,7 +85,7 @@ Result<std::vector<std::string>> names_in(const std::string& path, const std::st
 // What the user may not reach is as good as missing.
 Result<LocalEntry> read_entry(const std::string& source, std::string name, struct stat& status) {
   const std::string path = joined(source, name);
-  if (lstat(path.c_str(), &status) != 0) {
+  if (look_at(path.c_str(), &status) != 0) {
     if (errno == EACCES || means_removed(errno)) return LocalEntry{std::move(name)};
     return refuse(fmt::format("ferry cannot read {} ({})", name, std::strerror(errno)),
                   "mend that");
