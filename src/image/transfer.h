@@ -87,6 +87,8 @@ Result<double> measure_link(Streams streams, std::uint64_t bytes_max);
 struct SharedFiles {
   std::map<std::string, std::uint64_t> locked;   // paths and inodes, of locks that need a fence
   std::vector<std::string> unlocked_nfs_writes;  // that a neighbour writes too
+  bool has_forgotten_writes = false;             // see NfsWriters::may_have_forgotten()
+  std::map<std::string, std::string> nameless;   // see nameless_network_files()
   std::set<std::uint32_t> local_sharers;  // the ranks that it shares files on the host's disk with
 };
 

@@ -129,3 +129,41 @@ def test_a_rank_with_more_replaced_files_than_the_agent_remembers_is_refused(fer
     wait_until(lambda: seen_inode() != old_inode, "host0's cache to expire")
     assert "replaced 4096 files" in ranks.job.ferry("move", 0, "--to", "host1", "--dry-run").stderr
     ranks.finish()
+
+
+def test_ranks_whose_notes_overflow_move_only_together(ferry, served):
+    ranks = start(ferry, served.hosts, served.directory, "-n", 2, "--spares", 1)
+    ranks.must(1, "open('log', 'a').close(); [open(f'station{n}', 'a').close() for n in range(4200)]")
+    assert refusal(ranks) == ""
+    ranks.must(0, "open('own', 'a').close()")
+    assert "more files on a file server than ferry can note" in refusal(ranks)
+    ranks.job.drain("host0")
+    ranks.finish()
+
+
+def test_a_nameless_file_is_refused_only_while_another_rank_uses_it(ferry, served):
+    ranks = start(ferry, served.hosts, served.directory, "-n", 2)
+    ranks.must(1, "file = open('scratch', 'w+b', 0); file.write(b'kept')")
+    ranks.must(0, "file = open('scratch', 'rb')")
+    ranks.must(1, "os.remove('scratch'); os.pwrite(file.fileno(), b'kept', 0)")
+    assert "--accept nameless-files" in ranks.job.ferry("move", 1, "--to", "host0", "--dry-run").stderr
+    ranks.must(0, "file.close()")
+    ranks.job.ferry("move", 1, "--to", "host0", "--dry-run").ok()
+    ranks.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows at the time of the move that both will write the file")
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_writers_that_first_open_a_file_after_they_are_parted_lose_no_line(ferry, cluster):
+    hosts = cluster(2)
+    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"bindfs -o attr_timeout=600 {server} {directory} >/dev/null")
+    ranks = start(ferry, hosts, directory, "-n", 2, "--spares", 1)
+    ranks.job.ferry("move", 1, "--to", "host1")
+    for rank in 0, 1:
+        ranks.must(rank, "file = os.open('log', os.O_WRONLY | os.O_CREAT)")
+    for rank in 0, 1, 0, 1:
+        ranks.must(rank, "os.pwrite(file, b'line', os.lseek(file, 0, 2))")
+    ranks.finish()
+    assert (server / "log").read_text() == 4 * "line"

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "image/files/nameless_sharing.h"
 
 namespace ferry::agent {
 
@@ -56,10 +57,14 @@ void Fences::receive(NodeId from, const fence::Message& message) {
 void Fences::answer(NodeId from, const fence::Question& question) {
   const std::vector<protocol::RankReport> hosted = ranks_.reports();
   fence::Answer answer = fenced_.raise(question.fence, hosted, Clock::now());
+  const bool asks_for_inodes = std::ranges::any_of(
+      question.paths, [](const std::string& path) { return !path.starts_with('/'); });
   std::set<std::string> written;
   for (const protocol::RankReport& report : hosted) {
     const auto process = ranks_.process(report.rank);
-    if (process && report.rank != question.fence.rank) written.merge(process->written_paths());
+    if (!process || report.rank == question.fence.rank) continue;
+    written.merge(process->written_paths());
+    if (asks_for_inodes) written.merge(image::network_inodes_in_use(process->keeper_pid()));
   }
   std::ranges::copy_if(question.paths, std::back_inserter(answer.written),
                        [&](const std::string& path) { return written.contains(path); });

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "agent/moves/outgoing.h"
 #include "base/timeouts/moves.h"
 #include "image/files/nfs_writers.h"
 
@@ -28,17 +29,48 @@ void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinati
   lift_fence();  // the fence of the inspection's poll, which has no inodes
   files_ = std::move(files);
   node_list_.destinations.merge(destinations);
-  if (files_.locked.empty() && files_.unlocked_nfs_writes.empty()) return on_end({});
+  if (accepted_.has(Loss::nameless_files)) files_.nameless.clear();
+  if (const Result<> known = check_forgotten_writes(); !known) return on_end(known);
+  if (files_.locked.empty() && files_.unlocked_nfs_writes.empty() && files_.nameless.empty())
+    return on_end({});
   poll_ = move_context_.issue_voter_id();
   fence::Question question{{*poll_, plan_.rank, plan_.from}, files_.unlocked_nfs_writes};
   for (const auto& [path, inode] : files_.locked) {
     question.fence.inodes.push_back(inode);
     question.paths.push_back(path);
   }
+  for (const auto& [inode, path] : files_.nameless) question.paths.push_back(inode);
   move_context_.fences.start_poll(
       std::move(question), node_list_, [this, on_end](const auto& ending) {
         on_end(std::visit([this](const auto& poll) { return this->evaluate(poll); }, ending));
       });
+}
+
+// A drain that takes all the node's ranks to one destination parts none of them.
+Result<> SharedFileCheck::check_forgotten_writes() const {
+  const auto comes_along = [this](const protocol::RankReport& report) {
+    const auto move = move_context_.leaving.find(report.rank);
+    return report.exited || (move != move_context_.leaving.end() &&
+                             move->second->report().destination == plan_.destination);
+  };
+  if (!files_.has_forgotten_writes ||
+      std::ranges::all_of(move_context_.ranks.reports(), comes_along))
+    return {};
+  return accepted_.check(Loss::nfs_writers,
+                         "it or another rank on its node has updated more files on a file server "
+                         "than ferry can note, so both may write one of them; take all the node's "
+                         "ranks to one node");
+}
+
+Result<> SharedFileCheck::check_nameless_files() const {
+  for (const auto& [inode, path] : files_.nameless) {
+    if (!writers_.contains(inode)) continue;
+    FERRY_TRY(
+        accepted_.check(Loss::nameless_files,
+                        "it has {} open, which has no name left, and a rank on {} uses it too",
+                        path, move_context_.name_of(*writers_.at(inode).begin())));
+  }
+  return {};
 }
 
 void SharedFileCheck::lift_fence() {
@@ -58,13 +90,15 @@ Result<> SharedFileCheck::evaluate(const fence::Polls::Complete& poll) {
     if (nodes != writers_.end() && nodes->second != std::set{plan_.from.node}) continue;
     return image::check_separation(path, accepted_);
   }
-  return {};
+  return check_nameless_files();
 }
 
 Result<> SharedFileCheck::evaluate(const fence::Polls::Failed& poll) {
   if (files_.locked.empty()) {
     return fail_transient("cannot tell whether rank {} writes {}, because its node does not answer",
-                          poll.rank, files_.unlocked_nfs_writes.front());
+                          poll.rank,
+                          files_.nameless.empty() ? files_.unlocked_nfs_writes.front()
+                                                  : files_.nameless.begin()->second);
   }
   const std::string held = fmt::format("it holds a lock on {}{}", files_.locked.begin()->first,
                                        files_.locked.size() > 1 ? " and other files" : "");

@@ -1,6 +1,6 @@
 // Asks the job about the files that a leaving rank shares with other ranks. It raises a lock fence
 // for the rank's exclusive locks. It refuses the move if all writers of an NFS file are on this
-// node and the move would separate them.
+// node and the move would separate them, or if another rank uses one of its nameless files.
 #pragma once
 
 #include "agent/moves/move_context.h"
@@ -36,6 +36,8 @@ class SharedFileCheck {
   std::uint32_t messages() const { return messages_; }
 
  private:
+  Result<> check_forgotten_writes() const;
+  Result<> check_nameless_files() const;
   Result<> evaluate(const fence::Polls::Complete& poll);
   Result<> evaluate(const fence::Polls::Failed& poll);
 

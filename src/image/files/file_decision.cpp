@@ -24,6 +24,8 @@ bool has_equal_size(const File& file, const DirectoryEntry& here) {
 Result<bool> has_equal_contents(const File& file, const DirectoryEntry& here) {
   if (file.link) return read_link(here) == file.link->target;
   if (!has_equal_size(file, here)) return false;
+  // The source reads such a file only in the freeze, so the copy is unverified until then.
+  if (file.networked && !file.digest && file.stamp.size <= digested_bytes_max) return false;
   File copy{.stamp = stamp_of(here.status)};
   if (file.digest) copy.digest = FERRY_TRY(file_digest(path_to(here.descriptor.get())));
   return is_equal_copy(file, copy);

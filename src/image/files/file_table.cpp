@@ -328,7 +328,8 @@ Result<std::vector<File>> FileTable::describe() const {
     if (may_travel && !file.networked && !file.link && stat(sources_[index].c_str(), &status) == 0)
       FERRY_TRY(add_details(file, sources_[index], status));
     if (file.kind != FileKind::named || file.written) continue;
-    if (file.executed || file.stamp.size <= digested_bytes_max)
+    // A file server would keep a file that the running process removes while ferry reads it.
+    if (file.executed || (!file.networked && file.stamp.size <= digested_bytes_max))
       file.digest = FERRY_TRY(file_digest(sources_[index]));
   }
   return files;

@@ -118,17 +118,20 @@ std::multimap<Duration, std::string> read_table(int pid, const NoteTable& table)
   return paths;
 }
 
-// Only recent notes count. A file is no obstacle if another node writes it too, but a full table on
-// that node may have lost its older notes. Ranks would then be refused for each file that the whole
-// job has written in turns.
+// Only recent notes of new files count. A file is no obstacle if another node writes it too, but
+// that node's table may have lost its older notes. Ranks would then be refused for each file that
+// the whole job has made in turns.
 std::set<std::string> recent_network_paths(int pid) {
   std::set<std::string> paths;
-  for (const NoteTable& table : {updated_file_notes, new_file_notes}) {
-    const auto notes = read_table(pid, table);
-    const std::size_t old = notes.size() - std::min(notes.size(), table.slots / 4);
-    for (const auto& [time, path] : notes | std::views::drop(old)) paths.insert(path);
-  }
+  for (const auto& [time, path] : read_table(pid, updated_file_notes)) paths.insert(path);
+  const auto notes = read_table(pid, new_file_notes);
+  const std::size_t old = notes.size() - std::min(notes.size(), new_file_notes.slots / 4);
+  for (const auto& [time, path] : notes | std::views::drop(old)) paths.insert(path);
   return paths;
+}
+
+bool has_overflowed(int pid) {
+  return read_link(seen_by(pid, fmt::format("{}/{}", notes_directory, overflow_note))).has_value();
 }
 
 }  // namespace
@@ -181,6 +184,16 @@ std::vector<std::string> NfsWriters::unlocked_shared_files(int pid, Duration sta
     take_conflicts(ours.files, theirs.files, paths);
   }
   return paths;
+}
+
+bool NfsWriters::may_have_forgotten(int pid) const {
+  const auto hides_from = [](int one, int other) {
+    return has_overflowed(one) &&
+           (has_overflowed(other) || !read_table(other, updated_file_notes).empty());
+  };
+  return std::ranges::any_of(neighbours_.pids, [&](int neighbour) {
+    return neighbour != pid && (hides_from(pid, neighbour) || hides_from(neighbour, pid));
+  });
 }
 
 Result<> check_separation(const std::string& path, const AcceptedLosses& accepted) {

@@ -40,6 +40,10 @@ class NfsWriters {
   // stands for its descendants too.
   std::vector<std::string> unlocked_shared_files(int pid, Duration started);
 
+  // Whether the process and a neighbour have both updated files, and the notes of either have
+  // overflowed.
+  bool may_have_forgotten(int pid) const;
+
  private:
   const std::multimap<std::string, int>& pids_by_path();
 

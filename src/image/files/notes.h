@@ -57,7 +57,10 @@ struct NoteTable {
 
 // For nfs_writers.h: the files on a network file system that the process has opened with O_APPEND,
 // or has written when they were not empty.
-constexpr NoteTable updated_file_notes{".appended", 256};
+constexpr NoteTable updated_file_notes{".appended", 4096};
+
+// Exists once that table has lost a note. Its target is no path.
+constexpr std::string_view overflow_note = "appended.overflow";
 
 // The others. In one table, a stream of new output files would push a shared log out.
 constexpr NoteTable new_file_notes{".created", 128};

@@ -49,12 +49,20 @@ void note_file_system(const Path& path, dev_t device) {
   slot = key;
 }
 
+void refresh_status(int descriptor, struct stat& status) {
+  struct statx fresh{};
+  syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME,
+          &fresh);
+  syscall(SYS_fstat, descriptor, &status);
+}
+
 void note_network_write(const Path& path, bool was_empty) {
   write_note(was_empty ? new_file_notes : updated_file_notes, path);
 }
 
-void forget_new_network_file(const Path& path) {
+void forget_network_file(const Path& path) {
   remove_note(new_file_notes, path);
+  remove_note(updated_file_notes, path);
 }
 
 bool watch_for_change(int descriptor, const struct stat& status) {

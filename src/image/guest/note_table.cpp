@@ -9,11 +9,13 @@
 namespace ferry::image {
 namespace {
 
-// The number of slots in which a path's note may be.
-constexpr std::size_t probes = 8;
+// The number of slots in which a path's note may be. A table can then be half full before it loses
+// one.
+constexpr std::size_t probes = 16;
 
 ShortPath slot_for(const NoteTable& table, const Path& path, std::size_t probe) {
-  const std::size_t slot = (std::hash<std::string_view>()(path.view()) + probe) % table.slots;
+  const std::size_t hash = note_hash(path.view());
+  const std::size_t slot = (hash + probe * ((hash >> 32) | 1)) % table.slots;
   return ShortPath().append("{}/{}{}", notes_directory, slot, table.suffix);
 }
 
@@ -38,6 +40,9 @@ ShortPath free_slot(const NoteTable& table, const Path& path) {
     oldest = slot;
     oldest_time = to_duration(status.st_mtim);
   }
+  if (table.suffix == updated_file_notes.suffix)
+    syscall(SYS_symlink, "overflow",
+            ShortPath().append("{}/{}", notes_directory, overflow_note).c_str());
   syscall(SYS_unlink, oldest.c_str());
   return oldest;
 }

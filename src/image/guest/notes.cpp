@@ -159,7 +159,7 @@ void note_original(Path& path, bool follows_link) {
 }
 
 void forget(Storage storage, const Path& path) {
-  if (storage == Storage::network) return forget_new_network_file(path);
+  if (storage == Storage::network) return forget_network_file(path);
   // If the call has failed, the note must stay, because it may stand for a whole tree.
   if (storage == Storage::none || exists(path)) return;
   note_removal(path);
@@ -191,6 +191,7 @@ void note_open_for_write(int descriptor, bool appends) {
   struct stat status{};
   const Storage storage = find_path(descriptor, path, status);
   if (storage == Storage::local) note_path(path);
+  if (storage == Storage::network) refresh_status(descriptor, status);
   if (storage == Storage::network) note_file_system(path, status.st_dev);
   if (storage != Storage::network || in_mpi_file_open) return;
   note_network_write(path, status.st_size == 0 && !appends);
@@ -201,6 +202,7 @@ void note_open_for_update(int descriptor, Duration before) {
   Path path;
   struct stat status{};
   const Storage storage = find_path(descriptor, path, status);
+  if (storage == Storage::network) refresh_status(descriptor, status);
   if (storage == Storage::network) note_file_system(path, status.st_dev);
   if (storage == Storage::network && !in_mpi_file_open && !watch_for_change(descriptor, status))
     note_network_write(path, status.st_size == 0);

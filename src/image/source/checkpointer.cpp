@@ -10,6 +10,7 @@
 #include "image/descriptors/locks.h"
 #include "image/files/local_directories.h"
 #include "image/files/local_listing.h"
+#include "image/files/nameless_sharing.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
 #include "image/files/sync.h"
@@ -66,6 +67,7 @@ struct Checkpointer::State {
   std::vector<FileIndex> travelled_files;
   std::vector<LocalSharing> local_sharing;  // as of the last inspection
   std::set<std::string> file_systems;       // likewise; synced ahead, so that the freeze is short
+  std::map<std::string, std::string> nameless;  // as of inspect()
 
   std::optional<TreeImage> image;
   Freezer freezer{process};
@@ -268,6 +270,7 @@ Result<Manifest> Checkpointer::inspect() {
   const Inspection found = FERRY_TRY(std::move(outcome));
   Requirements requirements = FERRY_TRY(requirements_of(process, found));
   process.cpu = requirements.cpu;
+  state_->nameless = nameless_network_files(found.files.files);
   FERRY_TRY(state_->sync_file_systems_of(found.files));
   state_->local_sharing = found.files.local.sharing;
   state_->early = early_part_of(found.processes.front().resources.layout);
@@ -368,6 +371,9 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   NfsWriters writers(std::move(neighbours), NfsAttributes::current);
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
+  files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
+  files.nameless =
+      state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;
   for (const LocalSharing& each : state_->local_sharing)
     files.local_sharers.insert(each.neighbour.rank);
   if (!state_->image) return files;

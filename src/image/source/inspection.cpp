@@ -9,6 +9,7 @@
 #include "image/descriptors/table.h"
 #include "image/file_ids/guest_memory.h"
 #include "image/files/local_directories.h"
+#include "image/files/nameless_sharing.h"
 #include "image/files/names.h"
 #include "image/files/originals.h"
 #include "image/files/own_directories.h"
@@ -167,6 +168,7 @@ class TreeInspector {
         review_left_directories(pid_, rank_.left_directories, list.own_directories);
     table.add_travelled(rank_.left_copies);
     list.files = FERRY_TRY(table.describe());
+    FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.accepted));
     const bool is_sample = !frozen_ && !list.crowded_directories.empty();
     list.originals = FERRY_TRY(
         list_originals(pid_, list.files, is_sample ? NotesExtent::sample : NotesExtent::all));

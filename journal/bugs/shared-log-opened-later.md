@@ -1,0 +1,16 @@
+# Parted ranks overwrote each other's lines on a file server
+
+**Symptom.** Two ranks of one node appended to a log in turns, and first opened it after a move had parted them. On FUSE 11 of 20
+lines remained.
+
+**Cause.** Each node took the end of the file from its own cache. NFS asks the server at each open, but FUSE does not.
+
+**Fix.** The preloaded library fetches the size at each open for writing on a file server, so writers that take turns are right
+wherever they run. Writers that first have the file open at the same time after the move still overwrite each other. Nothing shows
+that at the time of the move, and an append from two clients cannot be made atomic without the server. Only a refusal to part any
+ranks that have such a mount would cover it.
+
+**Cost.** One more request to the server for each open for writing.
+
+**Test.** `limits/shared-log-opened-later`. What is still open is `tests/system/test_file_servers.py -k first_open`, which is
+expected to fail.

@@ -1,0 +1,106 @@
+#include "image/files/nameless_sharing.h"
+
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+
+#include <filesystem>
+
+#include "image/files/client_cache.h"
+#include "image/files/notes.h"
+#include "image/proc.h"
+#include "image/properties/mounts.h"
+
+namespace ferry::image {
+namespace {
+
+constexpr std::string_view deleted_mark = " (deleted)";
+
+std::string name_of_inode(std::uint64_t inode) {
+  return fmt::format("inode {}", inode);
+}
+
+// "MAJOR:MINOR"
+dev_t parse_device(std::string_view text, int base) {
+  return makedev(leading_number(text, base), leading_number(text.substr(text.find(':') + 1), base));
+}
+
+std::set<dev_t> network_devices(int pid) {
+  std::set<dev_t> devices;
+  for (const Mount& mount : read_mounts(pid).value_or(Mounts())) {
+    if (has_client_cache(mount.type) || !network_mounts({mount}).empty())
+      devices.insert(parse_device(mount.device, 10));
+  }
+  return devices;
+}
+
+void add_inodes_in_use(int pid, std::set<Inode>& inodes) {
+  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
+    struct statx status{};
+    if (statx(AT_FDCWD, proc_path(pid, fmt::format("fd/{}", number)).c_str(), AT_STATX_DONT_SYNC,
+              STATX_INO, &status) == 0)
+      inodes.emplace(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+  }
+  const std::string maps = read_proc(pid, "maps").value_or("");
+  for (const std::string_view line : lines_of(maps)) {
+    if (const auto words = words_of(line); words.size() > 5 && words[1].ends_with('s'))
+      inodes.emplace(parse_device(words[3], 16), leading_number(words[4]));
+  }
+}
+
+// A process that removes a name removes its note too.
+bool was_removed_by_another(int pid, const std::string& path) {
+  const std::string note = fmt::format("{}/{:x}", notes_directory, note_hash(path));
+  struct stat status{};
+  return read_link(seen_by(pid, note)) == path && lstat(seen_by(pid, path).c_str(), &status) != 0;
+}
+
+// The kernel tells that only to root.
+bool is_known_to_have_no_name(int pid, const File& file) {
+  std::error_code error;
+  std::filesystem::directory_iterator link(proc_path(pid, "map_files"), error);
+  for (struct stat status{}; !error && link != decltype(link)(); link.increment(error)) {
+    if (read_link(link->path()) == file.path && stat(link->path().c_str(), &status) == 0 &&
+        status.st_ino == file.stamp.inode)
+      return status.st_nlink == 0;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> nameless_network_files(const std::vector<File>& files) {
+  std::map<std::string, std::string> found;
+  for (const File& file : files) {
+    if (file.kind == FileKind::unlinked && file.networked)
+      found[name_of_inode(file.stamp.inode)] = file.path;
+  }
+  return found;
+}
+
+std::set<std::string> network_inodes_in_use(int pid) {
+  const std::set<dev_t> devices = network_devices(pid);
+  std::set<Inode> inodes;
+  for (const int each : with_descendants(pid)) add_inodes_in_use(each, inodes);
+  std::set<std::string> names;
+  for (const auto& [device, inode] : inodes) {
+    if (devices.contains(device)) names.insert(name_of_inode(inode));
+  }
+  return names;
+}
+
+Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
+                                 const AcceptedLosses& accepted) {
+  for (const File& file : files) {
+    if (file.kind != FileKind::shared_memory || !file.written || !file.path.ends_with(deleted_mark))
+      continue;
+    const std::string name = file.path.substr(0, file.path.size() - deleted_mark.size());
+    if (!was_removed_by_another(pid, name) || is_known_to_have_no_name(pid, file)) continue;
+    FERRY_TRY(accepted.check(Loss::nameless_files,
+                             "it writes to a mapping of {}, which somebody else has removed and "
+                             "may have given another name",
+                             name));
+  }
+  return {};
+}
+
+}  // namespace ferry::image
