@@ -137,6 +137,11 @@ def test_ranks_whose_notes_overflow_move_only_together(ferry, served):
     assert refusal(ranks) == ""
     ranks.must(0, "open('own', 'a').close()")
     assert "more files on a file server than ferry can note" in refusal(ranks)
+    assert int(ranks.run(1, "result = sum(n.endswith('.appended') for n in os.listdir('/var/local/ferry-written'))")) <= 4096
+    for rank in (0, 1):
+        ranks.must(rank, "open('latest', 'a').close()")
+    ranks.job.wait_for(lambda: "/latest " in ranks.job.rank(1)["obstacle"], "a full table to take the latest file")
+    ranks.must(0, "os.remove('latest')")
     ranks.job.drain("host0")
     ranks.finish()
 
