@@ -67,7 +67,9 @@ class Commands(Checks):
                     )
         is_free = not option(order, "--to") and float(option(order, "--timeout") or 60) >= 30
         if alone and order.get("owned") and is_free and self.had_room(order) and not self.plan["memory_limit"]:
-            self.hold(13, order["status"] == 0, f"{what}: {order['errors'][:400]}")
+            would_join = "--accept local-sharing" in order["errors"] and not self.had_room(order, empty=True)
+            self.totals["drains refused for want of an empty node"] += would_join
+            self.hold(13, order["status"] == 0 or would_join, f"{what}: {order['errors'][:400]}")
 
     def hold_options(self, order, alone):
         what, seconds, to = self.describe(order), order["end"] - order["time"], option(order, "--to")
@@ -92,7 +94,9 @@ class Commands(Checks):
             self.hold(35, is_simpler, f"{what} used {move['method']}")
 
     def may_refuse(self, order, move):
-        """For a fault that lasts, or for a memory limit."""
+        """For a fault that lasts, for a memory limit, or to keep ranks and their local files together."""
+        if "--accept local-sharing" in move["reason"]:
+            return self.plan["own_directories"] or self.plan["tmpdir"] == "local"
         return (
             self.plan["memory_limit"]
             and "memory" in move["reason"]
@@ -114,21 +118,18 @@ class Commands(Checks):
             or stays[later][2] < time + 1
         )
 
-    def had_room(self, order):
+    def had_room(self, order, empty=False):
         statuses = [
             status["answer"]
             for status in self.record.commands("status")
             if status["answer"] and order["time"] < status["time"] and status["end"] < order["end"] + 3
         ]
-        return statuses and all(
-            (self.plan["slots"] or 99)
-            * sum(
-                node["state"] in ("active", "spare") and node["name"] not in named_nodes(order)
-                for node in status["nodes"]
-            )
-            >= self.plan["ranks"]
-            for status in statuses
-        )
+        named = named_nodes(order)
+        states = [[node["state"] for node in status["nodes"] if node["name"] not in named] for status in statuses]
+        if empty:
+            return all(found.count("spare") >= len(named) for found in states)
+        slots = [(self.plan["slots"] or 99) * (found.count("active") + found.count("spare")) for found in states]
+        return slots and min(slots) >= self.plan["ranks"]
 
     def check_moves(self):
         for rank, epochs in self.commits.items():
