@@ -8,6 +8,7 @@
 ranks, and otherwise refuses; the drain then tries another node. `--accept peak-memory` is for a peak that does not come again.
 
 **Cost.** Moves are refused that would have worked: if the peak was only at start-up, if the ranks' peaks never coincide, or if
-the peak was a mapped file, which `VmHWM` does not tell apart. `Prepare` and `Prepared` have changed.
+the peak was a mapped file, which `VmHWM` does not tell apart. An empty node as large as the source [is exempt](peaks-bar-equal-spare.md).
+`Prepare` and `Prepared` have changed.
 
 **Test.** `memory/booking-ignores-peak-memory` and `memory/peak-travels-with-rank`.

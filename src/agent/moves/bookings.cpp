@@ -23,13 +23,16 @@ std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::Me
   if (free_slots() == 0) {
     return refuse(fmt::format("has no room: no slot of its {} is free", node.slots), make_room);
   }
-  const std::uint64_t memory_bytes = move::MemoryNeeds{needs.bytes}.bytes_to_book();
+  const std::uint64_t memory_bytes = needs.present_bytes();
   if (const std::uint64_t free = free_memory_bytes(); free < memory_bytes) {
     return refuse(fmt::format("has too little memory: the rank needs {} MiB, and {} MiB are free",
                               memory_bytes / mebibyte, free / mebibyte),
                   make_room);
   }
-  if (const std::uint64_t room = room_for(needs); room < needs.bytes_to_book()) {
+  if (move_context_.running_ranks() == 0 && bookings_.empty())
+    compare_with_source(needs.source_room);
+  if (const std::uint64_t room = room_for(needs);
+      room < needs.bytes_to_book() && !fits_as_at_source(needs, needs.shared_bytes)) {
     return refuse(
         fmt::format("has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
                     "when the ranks there are at theirs; if such peaks do not come again, give "
@@ -37,18 +40,41 @@ std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::Me
                     needs.bytes_to_book() / mebibyte, room / mebibyte, name_of(Loss::peak_memory)),
         make_room);
   }
-  bookings_[rank] = {needs, needs.bytes_to_book()};
+  take_from_surplus(needs, needs.shared_bytes);
+  bookings_[rank] = {needs, memory_bytes};
   return std::nullopt;
+}
+
+// Equal nodes never have quite the same amount free.
+void Bookings::compare_with_source(const move::SourceRoom& source) {
+  constexpr std::uint64_t parts_of_tolerance = 64;
+  const std::uint64_t room = free_memory_bytes() + source.bytes / parts_of_tolerance;
+  replacement_.reset();
+  if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
+}
+
+bool Bookings::fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const {
+  return replacement_ && replacement_->order == needs.source_room.order &&
+         bytes <= replacement_->surplus_bytes;
+}
+
+void Bookings::take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes) {
+  if (!replacement_ || !fits_as_at_source(needs, bytes)) return replacement_.reset();
+  replacement_->surplus_bytes -= bytes;
 }
 
 Result<> Bookings::add_files(Rank rank, std::uint64_t memory_bytes) {
   if (memory_bytes == 0) return {};
-  if (const std::uint64_t free = room_for(bookings_.at(rank).needs); free < memory_bytes) {
+  const move::MemoryNeeds& needs = bookings_.at(rank).needs;
+  const std::uint64_t free =
+      fits_as_at_source(needs, memory_bytes) ? free_memory_bytes() : room_for(needs);
+  if (free < memory_bytes) {
     return fail(
         "too little memory: the rank's files on tmpfs or in memory need {} MiB, and {} MiB "
         "are left beside the rank itself; remove files, or give the agent a TMPDIR on a disk",
         memory_bytes / mebibyte, free / mebibyte);
   }
+  take_from_surplus(needs, memory_bytes);
   bookings_.at(rank).memory_bytes += memory_bytes;
   return {};
 }
@@ -91,16 +117,18 @@ std::uint64_t Bookings::free_memory_bytes() const {
 
 std::uint64_t Bookings::room_for(const move::MemoryNeeds& needs) const {
   NodeMemory& memory = move_context_.memory;
-  const std::uint64_t unused = unused_bookings();
+  const std::uint64_t unused = unused_bookings(needs.minds_peaks());
   const std::uint64_t free = needs.minds_peaks() ? memory.spare_bytes() : memory.available_bytes();
   return free - std::min(free, unused);
 }
 
-std::uint64_t Bookings::unused_bookings() const {
+std::uint64_t Bookings::unused_bookings(bool at_peaks) const {
   std::uint64_t bytes = 0;
-  for (const auto& [rank, booking] : bookings_)
-    bytes +=
-        booking.memory_bytes - std::min(booking.memory_bytes, private_memory_bytes(booking.pid));
+  for (const auto& [rank, booking] : bookings_) {
+    const std::uint64_t booked =
+        booking.memory_bytes + (at_peaks ? booking.needs.growth_bytes() : 0);
+    bytes += booked - std::min(booked, private_memory_bytes(booking.pid));
+  }
   return bytes;
 }
 

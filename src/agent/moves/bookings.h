@@ -31,16 +31,27 @@ class Bookings {
  private:
   struct Booking {
     move::MemoryNeeds needs;
-    std::uint64_t memory_bytes = 0;
+    std::uint64_t memory_bytes = 0;  // without the rank's growth to its peak
     int pid = 0;
   };
 
-  std::uint64_t unused_bookings() const;
+  // While this node has only ranks of one order, and as much room as their source. They are then as
+  // safe here as there, although the sum of their peaks may fit on neither.
+  struct Replacement {
+    std::uint64_t order = 0;
+    std::uint64_t surplus_bytes = 0;  // for their shared memory and their files in memory
+  };
+
+  void compare_with_source(const move::SourceRoom& source);
+  bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
+  void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);
+  std::uint64_t unused_bookings(bool at_peaks) const;
   // What is left for this arrival: beside the ranks at their peaks, unless it does not mind those.
   std::uint64_t room_for(const move::MemoryNeeds& needs) const;
 
   MoveContext& move_context_;
   std::map<Rank, Booking> bookings_;
+  std::optional<Replacement> replacement_;
 };
 
 }  // namespace ferry::agent

@@ -12,7 +12,9 @@ DrainDriver::DrainDriver(MoveContext& move_context, HandoverDriver& handover,
     : Driver(move_context.context.loop, move_context.context.spec, move_context.context.self,
              std::move(ranks), options, Clock::now()),
       move_context_(move_context),
-      handover_(handover) {}
+      handover_(handover) {
+  move_context_.memory.begin_order();
+}
 
 void DrainDriver::add_client(std::shared_ptr<Client> client) {
   std::erase_if(clients_, [](const auto& old) { return old->is_gone() && !old->can_come_back; });

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "agent/moves/memory.h"
+#include "base/random.h"
 #include "base/timeouts/memory.h"
 #include "image/proc.h"
 
@@ -58,9 +59,21 @@ std::uint64_t NodeMemory::spare_bytes_for_leaving() {
   return spare > 0 ? spare : available_bytes();
 }
 
-std::uint64_t NodeMemory::peak_bytes(Rank rank) {
+// As in spare_bytes(), a rank may grow or shrink between the readings. More room is the safe error.
+void NodeMemory::begin_order() {
+  const auto used_bytes = [this] {
+    std::uint64_t bytes = 0;
+    for (const protocol::RankReport& report : ranks_.reports()) bytes += measure(report.rank).bytes;
+    return bytes;
+  };
+  const std::uint64_t used_before = used_bytes();
+  const std::uint64_t available = available_bytes();
+  room_ = {random_number(), available + std::max(used_before, used_bytes())};
+}
+
+protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {
   update_peak(rank);
-  return peaks_[rank].bytes;
+  return {bytes, peaks_[rank].bytes, std::min(bytes, measure(rank).shared_bytes), room_};
 }
 
 void NodeMemory::begin_replay(Rank rank) {
@@ -93,6 +106,7 @@ NodeMemory::Use NodeMemory::measure(Rank rank) const {
     const std::uint64_t resident = bytes_in(status, "VmRSS");
     const std::uint64_t counted = is_polled() ? resident : bytes_in(status, "RssAnon");
     use.bytes += counted;
+    use.shared_bytes += is_polled() ? 0 : bytes_in(status, "RssShmem");
     use.mark_bytes += counted + less(bytes_in(status, "VmHWM"), resident);
     use.raw_mark_bytes += bytes_in(status, "VmHWM");
   }

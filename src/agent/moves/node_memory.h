@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agent/hosting/ranks.h"
+#include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
 
@@ -25,7 +26,10 @@ class NodeMemory {
   // moving, so all that is available counts.
   std::uint64_t spare_bytes_for_leaving();
 
-  std::uint64_t peak_bytes(Rank rank);  // on any node so far
+  // Notes the room that the ranks have here, before any move of the order takes some of it.
+  void begin_order();
+  // For a leaving rank of this present size. Its peak is that on any node so far.
+  protocol::move::MemoryNeeds needs_of(Rank rank, std::uint64_t bytes);
 
   // A replay's snapshot and log raise the kernel's mark of a rank's peak, but are not the rank's.
   void begin_replay(Rank rank);
@@ -36,6 +40,7 @@ class NodeMemory {
  private:
   struct Use {
     std::uint64_t bytes = 0;
+    std::uint64_t shared_bytes = 0;    // in shared memory, unless `bytes` includes that
     std::uint64_t mark_bytes = 0;      // the most so far, by the kernel
     std::uint64_t raw_mark_bytes = 0;  // with the pages of files; it changes only at a new peak
   };
@@ -52,7 +57,8 @@ class NodeMemory {
   Ranks& ranks_;
   std::optional<std::uint64_t> polled_limit_;
   std::map<Rank, Peak> peaks_;
-  net::Timer sampler_;  // finds the peaks that a false mark hides
+  protocol::move::SourceRoom room_;  // at the latest order
+  net::Timer sampler_;               // finds the peaks that a false mark hides
 };
 
 }  // namespace ferry::agent

@@ -42,7 +42,7 @@ Result<move::MemoryNeeds> Outgoing::reserve_memory() {
         needed / mebibyte, spare / mebibyte));
   }
   reserved_bytes_ = needed;
-  return move::MemoryNeeds{memory_bytes_, move_context_.memory.peak_bytes(rank())};
+  return move_context_.memory.needs_of(rank(), memory_bytes_);
 }
 
 // What other moves have reserved may already be in use, and then counts twice.

@@ -24,15 +24,23 @@ constexpr std::size_t streams_that_fit(std::uint64_t spare_bytes) {
   return streams_min + spare_bytes / stream_bytes;
 }
 
+// The ranks that one order takes from their node have run together in this much private memory.
+struct SourceRoom {
+  std::uint64_t order = 0;  // a random number; zero if there is none
+  std::uint64_t bytes = 0;
+};
+
 struct MemoryNeeds {
   std::uint64_t bytes = 0;  // now
   // The most that the rank has used. Zero if the user has accepted the risk of the ranks' peaks.
   std::uint64_t peak_bytes = 0;
+  std::uint64_t shared_bytes = 0;  // the part of `bytes` that the peak does not include
+  SourceRoom source_room;
 
   bool minds_peaks() const { return peak_bytes > 0; }
-  std::uint64_t bytes_to_book() const {
-    return std::max(bytes, peak_bytes) + transfer_bytes_min(bytes);
-  }
+  std::uint64_t present_bytes() const { return bytes + transfer_bytes_min(bytes); }
+  std::uint64_t growth_bytes() const { return std::max(bytes, peak_bytes + shared_bytes) - bytes; }
+  std::uint64_t bytes_to_book() const { return present_bytes() + growth_bytes(); }
 };
 
 }  // namespace ferry::protocol::move
