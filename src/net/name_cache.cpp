@@ -59,6 +59,14 @@ Pending NameCache::find(const Address& address, OnFound done) {
   return question;
 }
 
+Pending NameCache::await_late_answer(const std::string& host, OnFound done) {
+  Name& name = names_[host];
+  if (!name.asked_at) return nullptr;
+  auto question = std::make_shared<Question>(loop_, std::move(done));
+  name.questions.push_back(question);
+  return question;
+}
+
 void NameCache::start_lookups() {
   for (; !queued_.empty() && lookups_.size() < lookups_max; queued_.pop_front()) {
     const std::string& host = queued_.front();

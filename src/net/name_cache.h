@@ -23,6 +23,9 @@ class NameCache {
   // known, from an earlier answer or from the launch.
   [[nodiscard]] Pending find(const Address& address, OnFound done);
 
+  // Gives the answer to the lookup that find() did not wait for. Null if none is under way.
+  [[nodiscard]] Pending await_late_answer(const std::string& host, OnFound done);
+
  private:
   struct Question;
   struct Name {

@@ -72,19 +72,27 @@ class Connecting {
     timer_.after(timeout, [this] { finish(failure(ETIMEDOUT)); });
     if (const auto numeric = make_endpoint(address_.host, address_.port))
       return connect_or_fail(numeric);
-    lookup_ = find_ip(loop_, address_, [this](const Result<std::string>& ip) {
-      connect_or_fail(
-          ip.and_then([&](const auto& to) { return make_endpoint(to, address_.port); }));
-    });
+    lookup_ = find_ip(loop_, address_, [this](const Result<std::string>& ip) { dial(ip); });
   }
 
  private:
+  void dial(const Result<std::string>& ip) {
+    connect_or_fail(ip.and_then([&](const auto& to) { return make_endpoint(to, address_.port); }));
+    lookup_ = loop_.state().names.await_late_answer(
+        address_.host, [this, dialed = ip.value_or("")](const Result<std::string>& late) {
+          lookup_.reset();
+          if (late && *late != dialed) return dial(late);
+          if (!watch_) finish(failure(EHOSTUNREACH));
+        });
+  }
+
   void connect_or_fail(const Result<Endpoint>& endpoint) {
     const auto begun = endpoint.and_then([this](const Endpoint& to) { return begin(to); });
     if (!begun) timer_.after(0s, [this, error = begun.error()] { finish(tl::unexpected(error)); });
   }
 
   Result<> begin(const Endpoint& endpoint) {
+    watch_.reset();
     socket_ = FERRY_TRY(make_socket(endpoint));
     if (packets_ == Packets::small)
       set_option(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, small_segment_bytes);
@@ -100,6 +108,8 @@ class Connecting {
     int error = 0;
     socklen_t size = sizeof error;
     if (getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
+    // The node may have returned with another address, which a slow name server has yet to give.
+    if (error == EHOSTUNREACH && lookup_) return watch_.reset();
     if (error != 0) return finish(failure(error));
     finish(std::move(socket_));
   }

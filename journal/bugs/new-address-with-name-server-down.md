@@ -1,0 +1,12 @@
+# A node that had returned with a new address could not be drained while a name server was down
+
+**Symptom.** With the first of two name servers dead, `ferry drain` of such a node said "gave no answer in 10 s", every time.
+
+**Cause.** Each command starts with only the addresses of the launch. It dialed the old one after 200 ms, and ignored the answer that came at 5 s.
+
+**Fix.** In part. A dial that has not connected when the late answer comes starts again at the new address. With no name server at all the command
+still fails, since the contact file is never told of the new address. The job runs on.
+
+**Cost.** While a lookup is slow, "no route to host" is reported only when the lookup or the dial's own time has ended.
+
+**Test.** `control/new-address-with-first-name-server-down`. `control/new-address-without-name-servers` is expected to fail.
