@@ -14,4 +14,4 @@ first: its source frees the lock only on that word, and a companion may already 
 **Cost.** The source keeps its frozen copy until the rank has been let go. No message is added.
 
 **Test.** `test_a_restore_target_that_is_killed_after_the_grant_costs_only_the_move` and `destination_test.cpp`.
-`test_a_destination_that_dies_within_the_commit_costs_only_the_move` is expected to fail.
+`test_a_destination_that_dies_within_the_commit_costs_only_the_move` and `test_commit_window.py` are expected to fail.

@@ -11,4 +11,4 @@ program, which the lock is there to keep out, and no kernel can hand a lock over
 
 **Cost.** One busy core at the destination from the second second of such a wait, or one client's stream of lock requests at a file server.
 
-**Test.** `security/stranger-takes-lock`.
+**Test.** `security/stranger-takes-lock`. `test_a_process_that_may_only_read_takes_the_lock_exclusively` is expected to fail.

@@ -247,9 +247,10 @@ void Outgoing::act(Source::KillSourceCopy) {
       [this](const Result<bool>& unlocked) {
         worker_.set_time_limit(timeouts::file_system_hang);
         if (!unlocked.value_or(false)) return;
-        ++tree_messages_;
-        move_context_.context.mesh.send(machine().plan().destination, net::Topic::fence,
-                                        fence::Message(fence::Unlocked{machine().plan().id}));
+        announce_unlock();
+        hang_timer_.every(move_context_.timing.silence, [this] {
+          if (!machine().done()) announce_unlock();
+        });
       });
   worker_.run(
       [worker_state = worker_state_] {
@@ -273,6 +274,14 @@ void Outgoing::act(Source::KillSourceCopy) {
     copy_dying_ = false;
     move_context_.on_change();
   });
+}
+
+// It is repeated, because a destination that waits for a reader of the file would otherwise blame
+// the copy here once this move has ended.
+void Outgoing::announce_unlock() {
+  ++tree_messages_;
+  move_context_.context.mesh.send(machine().plan().destination, net::Topic::fence,
+                                  fence::Message(fence::Unlocked{machine().plan().id}));
 }
 
 void Outgoing::forward(Bytes signals) {

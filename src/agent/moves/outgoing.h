@@ -102,6 +102,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   RankCounters read_counters() const;
   void forward_log();
   void report_inspection();
+  void announce_unlock();
   Result<move::MemoryNeeds> reserve_memory();
   std::uint64_t unreserved_memory_bytes() const;
   void check_files(const net::Task& on_cleared);

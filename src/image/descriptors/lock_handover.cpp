@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
+#include <functional>
 #include <thread>
 
 #include "base/kernel_time.h"
@@ -107,9 +109,11 @@ Result<> try_lock_in_a_burst(Tracee& restore_target, int number, const Lock& loc
   return {};
 }
 
-// Returns whether it had to wait for a reader. The host limits the wait for a silent source.
+// Returns whether it had to wait for a reader, and calls `on_long_wait` before each burst. The host
+// limits the wait for a silent source.
 Result<bool> await_lock(Tracee& restore_target, int number, const Lock& lock, const LockNews& news,
-                        Instant began) {
+                        const std::function<Result<>()>& on_long_wait) {
+  const Instant began = Clock::now();
   bool has_met_reader = false;
   while (!news.is_called_off) {
     const bool should_be_free = news.source_unlocked;
@@ -122,6 +126,7 @@ Result<bool> await_lock(Tracee& restore_target, int number, const Lock& lock, co
       log_warning("waiting for a process outside the job to give up its read lock on {}",
                   lock.path);
     if (has_met_reader && Clock::now() - began > timeouts::lock_reader_patience) {
+      FERRY_TRY(on_long_wait());
       FERRY_TRY(try_lock_in_a_burst(restore_target, number, lock));
     } else {
       pause_briefly(began);
@@ -150,16 +155,36 @@ Result<> LockHandover::take_available(Tracee& restore_target,
   return {};
 }
 
+// A reader that keeps one file for long may be waiting for another, so the locks that are already
+// taken are then given up, and taken again afterwards.
+Result<std::string> LockHandover::await_all(Tracee& restore_target, const LockNews& news) const {
+  std::deque<Remaining> wanted(remaining_.begin(), remaining_.end());
+  std::vector<Remaining> taken;
+  const auto give_up_taken = [&]() -> Result<> {
+    for (const Remaining& each : std::exchange(taken, {})) {
+      Calls calls(restore_target);
+      add_lock_call(calls, each.number, each.lock, F_UNLCK);
+      FERRY_TRY(calls.run());
+      wanted.push_back(each);
+    }
+    return {};
+  };
+  std::string warning;
+  for (; !wanted.empty(); wanted.pop_front()) {
+    const Remaining& next = wanted.front();
+    if (FERRY_TRY(await_lock(restore_target, next.number, next.lock, news, give_up_taken)))
+      warning = fmt::format("it waited for a process outside the job, which took a read lock on {}",
+                            next.lock.path);
+    taken.push_back(next);
+  }
+  return warning;
+}
+
 // Logs are commonly appended to by processes that take no lock, so growth proves nothing.
 Result<std::string> LockHandover::take_remaining(Tracee& restore_target,
                                                  const LockNews& news) const {
   const Instant began = Clock::now();
-  std::string warning;
-  for (const auto& [number, lock, before] : remaining_) {
-    if (!FERRY_TRY(await_lock(restore_target, number, lock, news, began))) continue;
-    warning = fmt::format("it waited for a process outside the job, which took a read lock on {}",
-                          lock.path);
-  }
+  std::string warning = FERRY_TRY(await_all(restore_target, news));
   for (const auto& [number, lock, before] : remaining_) {
     if (std::ranges::count(news.written_by_other_ranks, lock.path) > 0) continue;
     const Result<Contents> after = read_contents(restore_target.pid(), number, lock, before);

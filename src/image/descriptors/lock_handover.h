@@ -39,6 +39,8 @@ class LockHandover {
     Contents before;
   };
 
+  Result<std::string> await_all(Tracee& restore_target, const LockNews& news) const;
+
   std::vector<Remaining> remaining_;
   bool shares_with_source_ = false;  // some lock is held by both copies
 };

@@ -1,0 +1,14 @@
+# A reader of two locked files hung the job for good
+
+**Symptom.** A rank held locks on two files. A process outside took a read lock on the second in the gap, and then waited for the first. The rank had
+taken the first again, and waited for the second.
+
+**Cause.** [The wait for a reader](outside-reader-takes-lock.md) kept the locks that it already had.
+
+**Fix.** After a second of waiting, the process gives those up, and takes them again afterwards. The other ranks stay behind the fence meanwhile.
+
+One part is open: a reader that keeps the lock until the job does something, such as release another rank's lock, still hangs the job until it is ended.
+
+**Cost.** During such a wait all of the process's exclusive locks are free for others.
+
+**Test.** `test_a_reader_that_holds_one_file_and_waits_for_another_gets_it`. `test_a_reader_that_waits_for_another_ranks_lock` is expected to fail.

@@ -1,0 +1,101 @@
+"""What else may happen while a rank's exclusive lock is free, or while the rank waits for a reader of its file."""
+
+import fcntl
+import subprocess
+import time
+
+import pytest
+
+from harness import FERRY, HoldPoints
+from harness.scripted_ranks import ScriptedRanks
+from test_locks import BUSY, FLOCK, Locker
+
+NODE_TIMEOUT = 8
+
+
+@pytest.fixture
+def ranks(ferry):
+    return Locker(ferry, "--node-timeout", NODE_TIMEOUT)
+
+
+def can_read(path, seconds=0):
+    return subprocess.call(["flock", "--shared", "--wait", str(seconds), path, "true"]) == 0
+
+
+def test_the_source_and_root_is_lost_while_a_reader_is_waited_for(ranks):
+    ranks.must(0, FLOCK)
+    ranks.open_gap()
+    with ranks.data.open() as file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        ranks.resume_destination()
+        time.sleep(1)
+        ranks.job.kill_node("local0")
+        time.sleep(2 * NODE_TIMEOUT)
+    ranks.check_lock_still_works()
+
+
+def test_a_reader_that_holds_one_file_and_waits_for_another_gets_it(ranks):
+    other = ranks.data.with_name("other")
+    ranks.must(0, FLOCK + "; other = open('other', 'w'); fcntl.flock(other, fcntl.LOCK_EX)")
+    command = ranks.open_gap()
+    with other.open() as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        ranks.resume_destination()
+        time.sleep(3)  # for the rank to take its first lock
+        assert can_read(ranks.data, seconds=60), "each waits for the other"
+    command.wait()
+    ranks.must(0, "pass")
+    assert not can_read(other)
+    ranks.check_lock_still_works()
+
+
+def test_the_word_of_the_release_is_lost_and_a_reader_is_waited_for(ferry, cluster):
+    holds = HoldPoints(ferry)
+    hosts = cluster(3, agent_env=holds.environment)
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *words: hosts.start("-n", 2, "--spares", 1, "--node-timeout", NODE_TIMEOUT, *words))
+    ranks.must(1, FLOCK)
+    holds.arm("source.resume")
+    ferry.spawn(FERRY, "move", 1, "--to", "host2", inside=ranks.job.inside)
+    holds.wait("source.resume")
+    hosts.pause("host2")
+    hosts.network.cut(["host1"], ["host2"])
+    holds.release("source.resume")
+    with (ferry.directory / "data").open() as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        time.sleep(0.5)
+        hosts.network.reset_connections("host1")
+        hosts.network.heal()
+        hosts.resume("host2")
+        time.sleep(4 * NODE_TIMEOUT)
+    assert ranks.job.is_running(), ranks.job.stderr
+    assert ranks.run(0, FLOCK) == BUSY
+    ranks.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stranger-takes-lock: it cannot be told from a writer")
+def test_a_process_that_may_only_read_takes_the_lock_exclusively(ranks):
+    ranks.must(0, FLOCK)
+    ranks.open_gap()
+    with ranks.data.open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        ranks.resume_destination()
+        time.sleep(5)
+    assert ranks.job.is_running(), ranks.job.stderr
+    ranks.check_lock_still_works()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reader-of-two-files: the rank waits without limit")
+def test_a_reader_that_waits_for_another_ranks_lock(ranks):
+    """Without a move the reader would get neither lock, and rank 0 would run on."""
+    ranks.must(0, FLOCK)
+    ranks.must(1, FLOCK.replace("data", "other"))
+    ranks.open_gap()
+    with ranks.data.open() as file:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        ranks.resume_destination()
+        order = ranks.begin(0, "pass")
+        assert not can_read(ranks.data.with_name("other"), seconds=NODE_TIMEOUT)
+        has_run = ranks.is_done(order)
+    ranks.finish()
+    assert has_run
