@@ -41,10 +41,10 @@ void reap(int pid) {
 }
 
 // The keeper removes the directory itself, unless it was killed.
-void clean_up(int keeper_pid, const std::string& scratch_directory, bool keep) {
+void clean_up(int keeper_pid, const std::string& scratch_directory, Leftovers fate) {
   if (keeper_pid != 0) reap(keeper_pid);
   if (access(scratch_directory.c_str(), F_OK) == 0)
-    clear_scratch_directory(scratch_directory, keep);
+    clear_scratch_directory(scratch_directory, fate);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,
@@ -107,14 +107,13 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
 Kept::~Kept() {
   socket_.reset();
   const Result<> begun = catching([this] {
-    std::packaged_task<void(int, std::string, bool)> cleanup(clean_up);
+    std::packaged_task<void(int, std::string, Leftovers)> cleanup(clean_up);
     const std::future<void> cleaned_up = cleanup.get_future();
-    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_, keeps_temporary_files_)
-        .detach();
+    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_, leftovers_).detach();
     cleaned_up.wait_for(timeouts::dropped_process_exit);
     return Result<>();
   });
-  if (!begun) clean_up(keeper_pid_, scratch_directory_, keeps_temporary_files_);
+  if (!begun) clean_up(keeper_pid_, scratch_directory_, leftovers_);
 }
 
 Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
@@ -191,9 +190,9 @@ void Kept::ask(const keeper::Request& request) const {
   std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
 }
 
-void Kept::keep_temporary_files() {
-  ask(keeper::KeepTemporaryFiles{});
-  keeps_temporary_files_ = true;
+void Kept::set_leftovers(Leftovers fate) {
+  ask(keeper::SetLeftovers{fate});
+  leftovers_ = fate;
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {

@@ -37,7 +37,7 @@ class Kept {
   std::optional<int> wait_status() const;
   Result<> await_end() const;  // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
-  void keep_temporary_files();
+  void set_leftovers(Leftovers fate);
 
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
@@ -54,7 +54,7 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   std::string scratch_directory_;  // to remove if the keeper is killed
-  bool keeps_temporary_files_ = false;
+  Leftovers leftovers_ = Leftovers::remove;
 };
 
 // The error number of a start that failed only because namespaces are not available. No system call

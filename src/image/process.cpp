@@ -145,8 +145,8 @@ void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
 }
 
-void Process::keep_temporary_files() {
-  state_->kept->keep_temporary_files();
+void Process::set_leftovers(Leftovers fate) {
+  state_->kept->set_leftovers(fate);
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "image/files/leftovers.h"
 
 namespace ferry::image {
 
@@ -56,7 +57,7 @@ class Process {
   std::vector<std::string> process_names() const;
   bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);
-  void keep_temporary_files();              // once it has ended here; see files/leftovers.h
+  void set_leftovers(Leftovers fate);
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees

@@ -22,7 +22,23 @@ struct Ranks::Hosted {
   bool has_mpi_process_ended = false;   // whatever the stage
   std::optional<net::Timer> next_look;  // at the processes that outlive the first
   Instant waits_until = never;          // for those, once the rank's output has no writer
+  Instant failed_at = never;            // if the first process has failed by itself
+  bool terminated = false;
   bool killed = false;
+
+  bool has_live_mpi() const { return has_mpi_process(report.stage) && !has_mpi_process_ended; }
+  // The filters of a rank that has failed have its last words, so the job's end gives them time.
+  bool is_spared() const { return failed_at != never && !has_live_mpi(); }
+};
+
+// The keeper of a rank that has exited, until it has ended too.
+struct Ranks::Cleanup {
+  Cleanup(net::Loop& loop, Fd pidfd)
+      : keeper(std::move(pidfd)), watch(loop, keeper.get()), deadline(loop) {}
+
+  Fd keeper;
+  net::Watch watch;
+  net::Timer deadline;
 };
 
 }  // namespace ferry::agent

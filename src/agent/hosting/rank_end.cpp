@@ -5,7 +5,9 @@
 #include "agent/hosting/endings.h"
 #include "agent/hosting/hosted.h"
 #include "base/log.h"
+#include "base/timeouts/file_systems.h"
 #include "base/timeouts/job.h"
+#include "image/borrow.h"
 #include "image/files/exited_files.h"
 
 namespace ferry::agent {
@@ -49,6 +51,7 @@ void Ranks::on_first_exit(Rank rank) {
   log_info("rank {}: ended with {} {}", rank, killed ? "signal" : "status",
            killed ? WTERMSIG(*wait_status) : WEXITSTATUS(*wait_status));
   hosted->report.pid = hosted->process->pid();
+  if (*wait_status != 0 && !hosted->terminated) hosted->failed_at = Clock::now();
   hosted->next_look.emplace(context_.loop);
   end_if_over(rank);
 }
@@ -56,10 +59,10 @@ void Ranks::on_first_exit(Rank rank) {
 // No time limit ends a rank that is being frozen, which may already belong to its destination.
 bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
   if (hosted.killed || !hosted.process->has_processes()) return false;
+  if (hosted.is_spared()) return Clock::now() < hosted.failed_at + timeouts::last_processes;
   if (output_.has_writer(rank)) return true;
   if (ending_) return false;
-  const bool has_mpi = has_mpi_process(hosted.report.stage) && !hosted.has_mpi_process_ended;
-  if (has_mpi || hosted.held_signals || hosted.waits_until == never)
+  if (hosted.has_live_mpi() || hosted.held_signals || hosted.waits_until == never)
     hosted.waits_until = Clock::now() + timeouts::last_processes;
   return Clock::now() < hosted.waits_until;
 }
@@ -83,13 +86,30 @@ void Ranks::end_if_over(Rank rank) {
   protocol::RankReport report = hosted->report;
   report.exited = !ending_;
   const std::string warning =
-      ending_ ? "" : warning_of_killed(describe(rank), hosted->process->process_names());
-  hosted->process->keep_temporary_files();
+      ending_ && !hosted->is_spared()
+          ? ""
+          : warning_of_killed(describe(rank), hosted->process->process_names());
+  hosted->process->set_leftovers(image::Leftovers::publish);
+  await_cleanup(rank, hosted->process->keeper_pid());
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
     notes_of_exited_[rank] = std::make_shared<Fd>(std::move(notes));
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank, warning);
   handlers_.on_change(rank);
+}
+
+// A keeper that hangs on the disk of its scratch directory must not keep the job from ending.
+void Ranks::await_cleanup(Rank rank, int keeper_pid) {
+  Result<Fd> keeper = image::open_pidfd(keeper_pid);
+  if (!keeper) return;
+  Cleanup& cleanup =
+      *(cleanups_[rank] = std::make_unique<Cleanup>(context_.loop, std::move(*keeper)));
+  const auto on_over = [this, rank] {
+    const auto over = cleanups_.extract(rank);
+    handlers_.on_change(rank);
+  };
+  cleanup.watch.when_readable(on_over);
+  cleanup.deadline.after(timeouts::file_system_hang, on_over);
 }
 
 }  // namespace ferry::agent

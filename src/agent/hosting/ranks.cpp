@@ -137,6 +137,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>(report));
   hosted.cpus = std::move(host_ends.cpus);
   hosted.process = std::move(process);
+  hosted.process->set_leftovers(image::Leftovers::set_aside);
   hosted.socket.emplace(context_.loop, std::move(host_ends.socket),
                         std::move(host_ends.socket_of_rank),
                         [this, rank](const protocol::FromRank& message) { hear(rank, message); });
@@ -208,10 +209,16 @@ void Ranks::end_job(protocol::JobExit job_exit) {
 void Ranks::end_all() {
   if (std::exchange(ending_, true)) return;
   next_signal_.after(timeouts::rank_sigterm, [this] {
-    signal_now(SIGTERM);
-    signal_now(SIGCONT);
+    for (const auto& [rank, hosted] : hosted_) {
+      hosted->terminated = true;
+      if (!hosted->process) continue;
+      if (!hosted->is_spared()) hosted->process->send_signal(SIGTERM);
+      hosted->process->send_signal(SIGCONT);
+    }
     next_signal_.after(timeouts::rank_sigkill, [this] {
-      for (const auto& [rank, hosted] : hosted_) kill(*hosted);
+      for (const auto& [rank, hosted] : hosted_) {
+        if (!hosted->is_spared()) kill(*hosted);
+      }
     });
   });
 }
@@ -220,12 +227,6 @@ void Ranks::end_all() {
 void Ranks::kill(Hosted& hosted) {
   hosted.killed = true;
   if (hosted.process) hosted.process->send_signal(SIGKILL);
-}
-
-void Ranks::signal_now(int number) {
-  for (const auto& [rank, hosted] : hosted_) {
-    if (hosted->process) hosted->process->send_signal(number);
-  }
 }
 
 void Ranks::set_obstacle(Rank rank, std::string obstacle) {
@@ -258,6 +259,7 @@ std::vector<int> Ranks::take_held_signals(Rank rank) {
 }
 
 void Ranks::forget(Rank rank) {
+  if (Hosted* hosted = alive(rank)) hosted->process->set_leftovers(image::Leftovers::remove);
   if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
 }
 
@@ -291,7 +293,8 @@ std::shared_ptr<image::Process> Ranks::process(Rank rank) {
 }
 
 bool Ranks::any_alive() const {
-  return std::ranges::any_of(hosted_, [](const auto& entry) { return !!entry.second->process; });
+  return is_cleaning_up() ||
+         std::ranges::any_of(hosted_, [](const auto& entry) { return !!entry.second->process; });
 }
 
 Ranks::Hosted* Ranks::alive(Rank rank) const {

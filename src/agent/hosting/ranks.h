@@ -53,16 +53,18 @@ class Ranks {
   // When the job ends: gives the ranks a moment to end by themselves, then sends SIGTERM, then
   // SIGKILL.
   void end_all();
-  bool any_alive() const;
+  bool any_alive() const;  // or still has its keeper, which puts its leftovers in place
 
   // Shared, so that a move's worker thread can finish with a rank that has just ended.
   // Null if the rank is not here, has not started or has exited.
   std::shared_ptr<image::Process> process(Rank rank);
 
-  // Of the ranks that have exited here, also after forget(). See image::hold_notes().
+  // Of the ranks that have exited here, also after forget(). See image::hold_notes(). They are
+  // complete once no keeper is cleaning up.
   const std::map<Rank, std::shared_ptr<const Fd>>& notes_of_exited() const {
     return notes_of_exited_;
   }
+  bool is_cleaning_up() const { return !cleanups_.empty(); }
 
   // For a leaving rank. Signals for a held rank are queued and not sent, until take_held_signals().
   void hold_signals(Rank rank);
@@ -78,6 +80,7 @@ class Ranks {
 
  private:
   struct Hosted;
+  struct Cleanup;
 
   Hosted* alive(Rank rank) const;
   std::string describe(Rank rank) const;
@@ -89,9 +92,9 @@ class Ranks {
   void on_first_exit(Rank rank);
   bool must_wait(Rank rank, Hosted& hosted) const;
   void end_if_over(Rank rank);
+  void await_cleanup(Rank rank, int keeper_pid);
   static void kill(Hosted& hosted);
   PreloadCheck::Pids unheard() const;
-  void signal_now(int number);
   void end_job(protocol::JobExit job_exit);
 
   Context& context_;
@@ -99,6 +102,7 @@ class Ranks {
   Handlers handlers_;
   std::map<Rank, std::unique_ptr<Hosted>> hosted_;
   std::map<Rank, std::shared_ptr<const Fd>> notes_of_exited_;
+  std::map<Rank, std::unique_ptr<Cleanup>> cleanups_;
   std::deque<Rank> unstarted_;
   CpuTopology topology_;
   net::Timer next_start_;

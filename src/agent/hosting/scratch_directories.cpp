@@ -11,6 +11,7 @@
 #include "base/fd.h"
 #include "base/random.h"
 #include "image/files/file.h"
+#include "image/files/leftovers.h"
 
 namespace ferry::agent {
 namespace {
@@ -53,7 +54,12 @@ void remove_if_orphaned(const fs::path& path) {
   struct stat status{};
   if (fstat(directory->get(), &status) != 0 || status.st_uid != geteuid()) return;
   if (is_writable_by_others(status)) return;  // they could have moved it here
-  if (std::error_code ignored; status.st_nlink > 0) fs::remove_all(path, ignored);
+  if (status.st_nlink == 0) return;
+  std::error_code error;
+  for (fs::directory_iterator stay(path, error); !error && stay != decltype(stay)();
+       stay.increment(error))
+    image::clear_scratch_directory(stay->path(), image::Leftovers::set_aside);
+  rmdir(path.c_str());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ namespace ferry::agent {
 
 bool ExitedFiles::sync() {
   if (step_ != Step::idle) return step_ == Step::synced;
+  if (move_context_.ranks.is_cleaning_up()) return false;
   std::vector<std::pair<std::shared_ptr<const Fd>, std::string>> ranks;
   for (const auto& [rank, notes] : move_context_.ranks.notes_of_exited())
     ranks.emplace_back(notes, move_context_.context.spec.part_of(rank).working_directory);

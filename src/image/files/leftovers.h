@@ -2,13 +2,21 @@
 // directory for them, and what it did not remove would still be there.
 #pragma once
 
-#include <filesystem>
+#include <cstdint>
+#include <string>
 
 namespace ferry::image {
 
-// Removes the scratch directory, and the one above it if that is then empty. With `keep`, what is
-// in it moves two levels up, to the host's temporary directory, and replaces nothing there. If a
-// name is taken, the scratch directory goes there with what remains, as `ferry-left-...`.
-void clear_scratch_directory(const std::filesystem::path& scratch, bool keep);
+// What becomes of the files in a scratch directory. The host's temporary directory is two levels
+// up.
+enum class Leftovers : std::uint8_t {
+  remove,     // the process has never run here, or has moved on
+  set_aside,  // they may be the only copy, so they go there together, as `ferry-left-...`
+  publish,    // it has ended here: each goes there and gets a note, or is set aside if the name is
+              // taken
+};
+
+// Removes the scratch directory, and the one above it if that is then empty.
+void clear_scratch_directory(const std::string& directory, Leftovers fate);
 
 }  // namespace ferry::image

@@ -84,7 +84,7 @@ class Keeper {
     for (const auto& [path, is_directory] : std::views::reverse(remove_at_exit_))
       unlinkat(AT_FDCWD, path.c_str(), is_directory ? AT_REMOVEDIR : 0);
     if (!scratch_lock_) return;
-    clear_scratch_directory(orders_.scratch_directory, keeps_temporary_files_);
+    clear_scratch_directory(orders_.scratch_directory, leftovers_);
   }
 
  private:
@@ -158,7 +158,7 @@ class Keeper {
             [&](const AccessPidCounter& request) { answer(request, packet.descriptors.at(0)); },
             [&](const Signal& signal) { signal_child(signal.number); },
             [&](const RemoveAtExit& remove_at_exit) { remove_at_exit_.push_back(remove_at_exit); },
-            [&](KeepTemporaryFiles) { keeps_temporary_files_ = true; },
+            [&](SetLeftovers request) { leftovers_ = request.fate; },
             [&](KeepDirectories) {
               std::erase_if(remove_at_exit_, std::mem_fn(&RemoveAtExit::is_directory));
             }},
@@ -200,7 +200,7 @@ class Keeper {
 
   Orders orders_;
   Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
-  bool keeps_temporary_files_ = false;
+  Leftovers leftovers_ = Leftovers::remove;
   int child_ = 0;  // until it has ended
   int group_ = 0;
   std::optional<PidRange> pid_range_;

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "image/files/leftovers.h"
 #include "image/keeper/pid_range.h"
 
 namespace ferry::image::keeper {
@@ -70,8 +71,10 @@ struct RemoveAtExit {
 // them.
 struct KeepDirectories {};
 
-// The process has ended on this host, so what it has left in its TMPDIR has no other copy.
-struct KeepTemporaryFiles {};
+// What becomes of the files in the scratch directory, however the host ends. At first they go.
+struct SetLeftovers {
+  Leftovers fate = Leftovers::remove;
+};
 
 // Comes with the write end of a pipe, which gets a PidCounterReply.
 struct AccessPidCounter {
@@ -85,8 +88,7 @@ struct PidCounter {
 
 using PidCounterReply = std::variant<PidCounter, Error>;
 
-using Request =
-    std::variant<AccessPidCounter, Signal, RemoveAtExit, KeepDirectories, KeepTemporaryFiles>;
+using Request = std::variant<AccessPidCounter, Signal, RemoveAtExit, KeepDirectories, SetLeftovers>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 
