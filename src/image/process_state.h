@@ -8,13 +8,13 @@
 #include "image/cpu/needs.h"
 #include "image/files/file.h"
 #include "image/files/lock_gate.h"
+#include "image/files/mounts.h"
 #include "image/files/write_errors.h"
 #include "image/kept.h"
 #include "image/memory/ranges.h"
 #include "image/neighbour_rank.h"
 #include "image/process_tree.h"
 #include "image/properties/keyrings.h"
-#include "image/properties/mounts.h"
 
 namespace ferry::image {
 

@@ -6,9 +6,9 @@
 #include <filesystem>
 
 #include "image/files/client_cache.h"
+#include "image/files/mounts.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
-#include "image/properties/mounts.h"
 
 namespace ferry::image {
 namespace {

@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 
 #include "image/memory/page_stream.h"
-#include "image/threads/attributes.h"
 
 namespace ferry::image {
 namespace {
@@ -43,6 +42,13 @@ Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Range
     }
   }
   return sparse;
+}
+
+// The lowest bit switches huge pages off, and since Linux 6.18 the others are exceptions. A kernel
+// without exceptions leaves huge pages on, so that advice for them still holds.
+void restore_huge_page_setting(Calls& calls, std::uint64_t setting) {
+  calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, setting == 1);
+  if (setting > 1) calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, 1, setting & ~1UL);
 }
 
 // MADV_NOHUGEPAGE cannot be used, because no advice undoes it.

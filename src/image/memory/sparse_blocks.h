@@ -4,6 +4,7 @@
 #pragma once
 
 #include "image/memory/mappings.h"
+#include "image/trace/calls.h"
 #include "image/trace/tracee.h"
 
 namespace ferry::image {
@@ -11,6 +12,9 @@ namespace ferry::image {
 // The blocks of anonymous memory that hold some of `pages`, and that `pages` and `sent` together do
 // not fill.
 Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Ranges& sent = {});
+
+// `setting` is from PR_GET_THP_DISABLE.
+void restore_huge_page_setting(Calls& calls, std::uint64_t setting);
 
 // Call this before the blocks' pages are written. It changes no contents and no flags.
 Result<> make_page_tables(Tracee& restore_target, const Ranges& blocks);

@@ -3,6 +3,7 @@
 #include <linux/membarrier.h>
 #include <sys/prctl.h>
 
+#include "image/memory/sparse_blocks.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -49,13 +50,6 @@ Result<Attributes> capture_attributes(Tracee& tracee) {
   attributes.barriers = FERRY_TRY(capture_barriers(tracee));
   attributes.permitted_registers = calls.fetch<std::uint64_t>(permitted);
   return attributes;
-}
-
-// The lowest bit switches huge pages off, and since Linux 6.18 the others are exceptions. A kernel
-// without exceptions leaves huge pages on, so that advice for them still holds.
-void restore_huge_page_setting(Calls& calls, std::uint64_t setting) {
-  calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, setting == 1);
-  if (setting > 1) calls.attempt(SYS_prctl, PR_SET_THP_DISABLE, 1, setting & ~1UL);
 }
 
 Result<> restore_attributes(Tracee& restore_target, const Attributes& attributes) {

@@ -18,8 +18,6 @@ struct Attributes {
 
 Result<Attributes> capture_attributes(Tracee& tracee);
 
-void restore_huge_page_setting(Calls& calls, std::uint64_t setting);
-
 // Restores everything but the limits. Call this before creating threads, because they inherit some
 // attributes.
 Result<> restore_attributes(Tracee& restore_target, const Attributes& attributes);

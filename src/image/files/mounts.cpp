@@ -1,4 +1,4 @@
-#include "image/properties/mounts.h"
+#include "image/files/mounts.h"
 
 #include <unistd.h>
 
