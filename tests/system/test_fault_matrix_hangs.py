@@ -17,6 +17,7 @@ from faults.moments import MOMENTS, Moment
 from faults.scene import Scene
 from harness import Trial, wait_until
 from harness.processes import send_signal
+from test_local_files import finish, hosts, start
 
 SOURCE, FIRST, SECOND = "host1", "host2", "host3"
 NODE_TIMEOUT = 12  # shorter than a hang, so an agent that waited for it would be lost
@@ -94,11 +95,28 @@ def test_a_hung_file_system_costs_a_move_at_most(ferry, namespaces, point, victi
     scene.trial.finish()
 
 
+def test_the_hung_file_system_of_another_job_costs_nothing(ferry, hosts):
+    server = Server(ferry)
+    server.mount(hosts)
+    results = ferry.make_directory(ferry.root / "results")
+    for name in "host0", "host1":
+        other = ferry.start("-n", 1, *server.wrapper, "sh", "-c", 'echo >"$0/$1"; echo started; exec sleep 1000',
+                            results, name, inside=hosts.network.inside(name))
+        other.wait_for_output("started")
+    results.rename(ferry.root / "old")
+    results.symlink_to(server.directory)
+    job = start(ferry, hosts, "echo ready > prepared.$FERRY_RANK")
+    with server.hung_at("host0"), server.hung_at("host1"):
+        job.drain("host0", "--to", "host1")
+    finish(ferry, job)
+
+
 # What never waits for a disk. The links in /proc lead to files that can, but for a rank's own mounts.
 IN_MEMORY = re.compile(r"/(dev|sys)/|/memfd:|/proc/(?!\w+/(root|cwd|fd)/)"
                        r"|(/proc/\d+/root)?(/proc$|/var/local/ferry-written)")
-# Reading such a link, and closing the notes of an exited rank, whose tmpfs is no longer mounted.
-HARMLESS = re.compile(r' readlink\("/proc/| close\(\d+</>')
+# Reading such a link or its own mode, and closing the notes of an exited rank, whose tmpfs is no longer mounted.
+HARMLESS = re.compile(r' readlink\("/proc/| newfstatat\([^"]*"/proc/\d+/fd/\d+", .*AT_SYMLINK_NOFOLLOW'
+                      r'| close\(\d+</>')
 # These wait for a rank that waits for a file system while it holds the lock on its address space.
 RANKS_MEMORY = r"(?:process_vm_|/proc/\d+/(?:mem|maps|smaps|pagemap|cmdline|environ))"
 

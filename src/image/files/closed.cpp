@@ -35,7 +35,9 @@ Result<> visit_notes(const std::string& notes, const std::function<bool(const fs
 
 class NotesReader {
  public:
-  NotesReader(int pid, NotesExtent extent) : pid_(pid), extent_(extent) {}
+  // With `near`, it looks only at the paths at, below or above one of those.
+  NotesReader(int pid, NotesExtent extent, const std::set<std::string>* near = nullptr)
+      : pid_(pid), extent_(extent), near_(near) {}
 
   Result<> read(const std::string& notes) {
     return visit_notes(notes, [this](const fs::path& note) {
@@ -46,7 +48,7 @@ class NotesReader {
 
   bool is_full() const {
     return extent_ == NotesExtent::sample &&
-           paths_.written.size() + paths_.unchanged.size() >= sample_paths_max;
+           paths_.written.size() + paths_.unchanged.size() + passed_over_ >= sample_paths_max;
   }
 
   // A path has a note of its own, or is in a tree that has one.
@@ -65,8 +67,22 @@ class NotesReader {
   }
 
  private:
+  bool is_near(const std::string& path) const {
+    const auto below = near_->lower_bound(path + "/");
+    if (below != near_->end() && is_at_or_below(*below, path)) return true;
+    fs::path above = path;
+    while (!near_->contains(above) && above.has_relative_path()) above = above.parent_path();
+    return near_->contains(above);
+  }
+
+  bool passes_over(const std::string& path) {
+    if (near_ == nullptr || is_near(path)) return false;
+    ++passed_over_;
+    return true;
+  }
+
   void add_path(const std::string& path, std::set<std::string>& kind) {
-    if (is_bytecode_cache(path)) return;
+    if (is_bytecode_cache(path) || passes_over(path)) return;
     if (struct stat status{}; lstat(seen_by(pid_, path).c_str(), &status) == 0) {
       kind.insert(path);
       if (S_ISDIR(status.st_mode)) paths_.directories.insert(path);
@@ -86,6 +102,7 @@ class NotesReader {
   }
 
   void add_tree(const std::string& directory) {
+    if (passes_over(directory)) return;
     add_path(directory, paths_.written);
     const std::string source = seen_by(pid_, directory);
     std::error_code error;
@@ -97,6 +114,7 @@ class NotesReader {
 
   void add_note(const fs::path& note) {
     if (const auto conditional = read_conditional_note(note)) {
+      if (passes_over(conditional->path)) return;
       struct stat status{};
       if (lstat(seen_by(pid_, conditional->path).c_str(), &status) != 0 && means_removed(errno))
         return;
@@ -114,6 +132,8 @@ class NotesReader {
 
   int pid_;
   NotesExtent extent_;
+  const std::set<std::string>* near_;
+  std::size_t passed_over_ = 0;
   NotedPaths paths_;
 };
 
@@ -168,7 +188,7 @@ Result<NotedPaths> read_held_notes(const std::string& notes) {
 }
 
 NotedPaths read_notes_of(int pid, const std::set<std::string>& wanted) {
-  NotesReader reader(pid, NotesExtent::sample);
+  NotesReader reader(pid, NotesExtent::sample, &wanted);
   if (reader.read(seen_by(pid, notes_directory)) && reader.is_full()) {
     for (const std::string& path : wanted) reader.look_up(path);
   }

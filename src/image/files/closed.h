@@ -42,8 +42,8 @@ Result<NotedPaths> read_notes(int pid, NotesExtent extent);
 // Of a process that has ended, from that directory. The host looks the paths up as its own.
 Result<NotedPaths> read_held_notes(const std::string& notes);
 
-// A sample, which includes each of `wanted` that has a note. The time does not grow with its other
-// notes.
+// A sample of the paths at, below or above one of `wanted`, which includes each of those that has
+// a note. Its other paths are left alone: they may be on a file system that hangs.
 NotedPaths read_notes_of(int pid, const std::set<std::string>& wanted);
 
 // Removes the paths in the fullest directories until few enough are left, and returns those

@@ -107,9 +107,9 @@ void LocalUse::add_working_directory(int pid, const std::string& path) {
   }
 }
 
-LocalUse read_local_use(int pid) {
+LocalUse read_local_use(int pid, const std::set<std::string>& near) {
   LocalUse use = read_lookups(pid);
-  NotedPaths noted = read_notes_of(pid, {});
+  NotedPaths noted = read_notes_of(pid, near);
   use.written = std::move(noted.written);
   use.directories = std::move(noted.directories);
   for (const std::string& path : use.directories) {
@@ -121,6 +121,7 @@ LocalUse read_local_use(int pid) {
 std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
                                          const std::vector<LeftDirectory>& directories) {
   std::vector<std::string> paths;
+  paths.reserve(directories.size() + 2 * copies.size());
   for (const LeftDirectory& directory : directories) paths.push_back(directory.path);
   for (const LeftCopy& copy : copies) {
     paths.push_back(copy.path);
@@ -159,7 +160,7 @@ void LocalSurvey::add_exempt(std::string path) {
 
 // What the neighbour has written or removed is for its own move to check.
 void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view) {
-  LocalUse theirs = read_local_use(neighbour.pid);
+  LocalUse theirs = read_local_use(neighbour.pid, {"/"});
   theirs.add_working_directory(pid_, read_link(proc_path(neighbour.pid, "cwd")).value_or(""));
   std::map<std::uint64_t, LocalSharing> by_device;
   add_sharing(pid_, neighbour, use_.written, by_device);

@@ -25,7 +25,7 @@ struct LocalUse {
 };
 
 // Of another rank, through any of its processes.
-LocalUse read_local_use(int pid);
+LocalUse read_local_use(int pid, const std::set<std::string>& near);
 
 // For Process::left_paths().
 std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,

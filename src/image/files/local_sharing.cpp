@@ -104,13 +104,15 @@ bool is_arriving(Inode notes) {
 // elsewhere.
 std::map<Inode, LocalUse> list_residents(const FileList& list,
                                          const std::vector<std::uint32_t>& areas) {
+  LocalUse own = use_of(list, areas);
+  own.trees.merge(own.names);
   std::map<Inode, LocalUse> residents;
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
     const Inode notes = inode_at(seen_by(pid, notes_directory));
     if (notes == Inode() || is_arriving(notes) || read_proc(pid, "comm") == "ferry-keeper\n")
       continue;
     if (!residents.contains(notes) && !sees_any(pid, list, areas)) continue;
-    if (!residents.contains(notes)) residents[notes] = read_local_use(pid);
+    if (!residents.contains(notes)) residents[notes] = read_local_use(pid, own.trees);
     residents[notes].add_working_directory(pid, read_link(proc_path(pid, "cwd")).value_or(""));
   }
   return residents;
