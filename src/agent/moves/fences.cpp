@@ -1,5 +1,6 @@
 #include "agent/moves/fences.h"
 
+#include "agent/unless_blocked.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "image/files/nameless_sharing.h"
@@ -64,7 +65,11 @@ void Fences::answer(NodeId from, const fence::Question& question) {
     const auto process = ranks_.process(report.rank);
     if (!process || report.rank == question.fence.rank) continue;
     written.merge(process->written_paths());
-    if (asks_for_inodes) written.merge(image::network_inodes_in_use(process->keeper_pid()));
+    if (!asks_for_inodes) continue;
+    auto inodes =
+        unless_blocked([pid = process->keeper_pid()] { return image::network_inodes_in_use(pid); });
+    if (!inodes) return;  // the source asks again, and then gives its move up
+    written.merge(*inodes);
   }
   std::ranges::copy_if(question.paths, std::back_inserter(answer.written),
                        [&](const std::string& path) { return written.contains(path); });
