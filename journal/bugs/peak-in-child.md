@@ -5,7 +5,10 @@
 **Cause.** `NodeMemory` reads `VmHWM` of the processes that exist. The mark of one that has ended, or has called `exec`, is gone, and `/proc` does
 not show what its parent has learnt of it.
 
-**Fix.** None yet. Sampling all ranks all the time would miss short helpers, and would take each `fork` for a doubling of the rank. The exact
+**Fix.** In part. The agent reads the sizes of each rank's processes once a second. A process counts from its second sample on, so that a
+`fork` before an `exec` is not taken for a doubling of the rank. A helper that lasts under two seconds can therefore still be missed. The exact
 figure is the parent's `getrusage(RUSAGE_CHILDREN)`, which only that process can call.
 
-**Test.** `memory/peak-in-child`, which is expected to fail.
+**Cost.** A few reads in `/proc` for each rank and second. A forked child that lasts counts with the pages that it shares.
+
+**Test.** `memory/peak-in-child`. `memory/peak-in-brief-child` is expected to fail.

@@ -38,6 +38,8 @@ NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
   if (context.spec.slurm_polls_memory) polled_limit_ = slurm_memory_limit_bytes();
   if (polled_limit_ && context.spec.nodes[context.self].runs_batch_script)
     polled_limit_ = less(*polled_limit_, script_bytes);
+  if (!context.spec.native)
+    sampler_.every(timeouts::peak_memory_sample_interval, [this] { sample(); });
 }
 
 std::function<std::uint64_t()> NodeMemory::gauge() const {
@@ -72,12 +74,13 @@ void NodeMemory::begin_order() {
 }
 
 protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {
-  update_peak(rank);
-  return {bytes, peaks_[rank].bytes, std::min(bytes, measure(rank).shared_bytes), room_};
+  const Use use = measure(rank);
+  update_peak(rank, use);
+  return {bytes, peaks_[rank].bytes, std::min(bytes, use.shared_bytes), room_};
 }
 
 void NodeMemory::begin_replay(Rank rank) {
-  update_peak(rank);
+  update_peak(rank, measure(rank));
   peaks_[rank].is_replaying = true;
 }
 
@@ -90,18 +93,29 @@ void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
   Peak& peak = peaks_[rank] = {std::max(peak_bytes, use.bytes)};
   if (use.mark_bytes <= peak.bytes + mark_noise_bytes) return;
   peak.false_mark_bytes = use.raw_mark_bytes + mark_noise_bytes;
-  sampler_.every(timeouts::peak_memory_sample_interval, [this] {
-    for (const auto& [each, its_peak] : peaks_)
-      if (its_peak.false_mark_bytes > 0) update_peak(each);
-  });
+}
+
+// A new process counts only from its second sample on, since until its exec it shows its parent's
+// size once more.
+void NodeMemory::sample() {
+  for (const protocol::RankReport& report : ranks_.reports()) {
+    if (report.exited) continue;
+    std::vector<int> pids = pids_of(report.rank);
+    const std::vector<int> earlier = std::exchange(peaks_[report.rank].sampled_pids, pids);
+    std::erase_if(pids, [&](int pid) { return std::ranges::count(earlier, pid) == 0; });
+    update_peak(report.rank, measure(pids));
+  }
+}
+
+std::vector<int> NodeMemory::pids_of(Rank rank) const {
+  const auto process = ranks_.process(rank);
+  return process ? image::with_descendants(process->keeper_pid()) : std::vector<int>();
 }
 
 // The kernel can drop the pages of files, but Slurm counts them.
-NodeMemory::Use NodeMemory::measure(Rank rank) const {
-  const auto process = ranks_.process(rank);
-  if (!process) return {};
+NodeMemory::Use NodeMemory::measure(const std::vector<int>& pids) const {
   Use use;
-  for (const int pid : image::with_descendants(process->keeper_pid())) {
+  for (const int pid : pids) {
     const std::string status = image::read_proc(pid, "status").value_or("");
     const std::uint64_t resident = bytes_in(status, "VmRSS");
     const std::uint64_t counted = is_polled() ? resident : bytes_in(status, "RssAnon");
@@ -113,8 +127,7 @@ NodeMemory::Use NodeMemory::measure(Rank rank) const {
   return use;
 }
 
-std::uint64_t NodeMemory::update_peak(Rank rank) {
-  const Use use = measure(rank);
+std::uint64_t NodeMemory::update_peak(Rank rank, const Use& use) {
   Peak& peak = peaks_[rank];
   if (!peak.is_replaying) {
     const bool is_mark_true = use.raw_mark_bytes > peak.false_mark_bytes;
@@ -126,7 +139,7 @@ std::uint64_t NodeMemory::update_peak(Rank rank) {
 std::uint64_t NodeMemory::growth_bytes() {
   std::uint64_t bytes = 0;
   for (const protocol::RankReport& report : ranks_.reports()) {
-    if (!report.exited) bytes += update_peak(report.rank);
+    if (!report.exited) bytes += update_peak(report.rank, measure(report.rank));
   }
   return bytes;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "agent/hosting/ranks.h"
 #include "protocol/move/memory_needs.h"
@@ -48,17 +49,21 @@ class NodeMemory {
     std::uint64_t bytes = 0;
     bool is_replaying = false;
     std::uint64_t false_mark_bytes = 0;  // a raw mark up to this is ferry's own
+    std::vector<int> sampled_pids;       // its processes at the last sample
   };
 
-  Use measure(Rank rank) const;
-  std::uint64_t update_peak(Rank rank);  // returns how far the rank is below it
+  std::vector<int> pids_of(Rank rank) const;
+  Use measure(Rank rank) const { return measure(pids_of(rank)); }
+  Use measure(const std::vector<int>& pids) const;
+  std::uint64_t update_peak(Rank rank, const Use& use);  // returns how far the rank is below it
+  void sample();
   std::uint64_t growth_bytes();
 
   Ranks& ranks_;
   std::optional<std::uint64_t> polled_limit_;
   std::map<Rank, Peak> peaks_;
   protocol::move::SourceRoom room_;  // at the latest order
-  net::Timer sampler_;               // finds the peaks that a false mark hides
+  net::Timer sampler_;  // finds the peaks of children that end, and those that a false mark hides
 };
 
 }  // namespace ferry::agent

@@ -5,8 +5,8 @@
 
 namespace ferry::timeouts {
 
-// Between readings of the ranks' sizes, once a move has spoilt the kernel's own mark of a peak.
-// Each reads a few files in /proc.
+// Between readings of the ranks' sizes. The kernel's own mark of a peak ends with its process, and
+// a move can spoil it. Each reads a few files in /proc.
 constexpr Duration peak_memory_sample_interval = 1s;
 
 }  // namespace ferry::timeouts
