@@ -93,6 +93,7 @@ class Site:
             mount.mkdir(parents=True)
             self.project_clients[name] = subprocess.Popen(
                 ["bindfs", "-f", "--multithreaded", "-o", "hard_remove", ROOT / "project", mount],
+                start_new_session=True,
                 stdout=subprocess.DEVNULL,
             ).pid
             while not os.path.ismount(mount):
