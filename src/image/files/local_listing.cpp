@@ -1,5 +1,6 @@
 #include "image/files/local_listing.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -59,6 +60,24 @@ int look_at(const char* path, struct stat* status) {
   return 0;
 }
 
+// Keeps the directory's time of access, if that is allowed.
+Result<std::vector<std::string>> read_directory(const std::string& path) {
+  const Fd directory = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
+  keep_access_time(directory.get());
+  std::vector<std::string> names;
+  alignas(dirent64) std::array<char, 32768> buffer{};
+  while (const ssize_t size = getdents64(directory.get(), buffer.data(), buffer.size())) {
+    if (size < 0) return fail_errno("cannot read {}", path);
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&buffer.at(at));
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      at += entry->d_reclen;
+    }
+  }
+  return names;
+}
+
 // `source` is where the host reaches the directory.
 Result<std::vector<std::string>> names_in(const std::string& path, const std::string& source) {
   FERRY_TRY(check_not_abandoned());
@@ -69,15 +88,15 @@ Result<std::vector<std::string>> names_in(const std::string& path, const std::st
     return (directory.st_mode & S_ISVTX) != 0 && look_at(each.c_str(), &status) == 0 &&
            status.st_uid != geteuid() && status.st_uid != directory.st_uid;
   };
-  std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(source, error); !error && entry != decltype(entry)();
-       entry.increment(error)) {
-    std::string name = entry->path().filename();
-    if (!is_nodes_own(path, name) && !is_strangers(*entry)) names.push_back(std::move(name));
-  }
-  if (error && error.value() != EACCES && !means_removed(error.value()))
-    return refuse(fmt::format("ferry cannot list {} ({})", path, error.message()), "mend that");
+  Result<std::vector<std::string>> all = read_directory(source);
+  if (const int error = all ? 0 : all.error().error_number;
+      !all && error != EACCES && !means_removed(error))
+    return refuse(fmt::format("ferry cannot list {} ({})", path, std::strerror(error)),
+                  "mend that");
+  std::vector<std::string> names = std::move(all).value_or(std::vector<std::string>());
+  std::erase_if(names, [&](const std::string& name) {
+    return is_nodes_own(path, name) || is_strangers(joined(source, name));
+  });
   std::ranges::sort(names);
   return names;
 }
