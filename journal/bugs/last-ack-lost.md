@@ -9,7 +9,6 @@ never read.
 **Fix.** A rank counts as exited to its peers once its MPI process has ended after `MPI_Finalize`. The agent takes back the calls
 that wait in the socket, and their callers dial again.
 
-**Cost.** A wrapper that runs two MPI programs in a row now stops the job with a clear error, if the job has several ranks. Open
-MPI 4's `mpirun` fails it too. Under ferry it could work, but nothing kept the messages of the two programs apart.
+**Cost.** None is left. At first it stopped [a wrapper with two MPI programs](two-programs-in-a-row.md).
 
-**Test.** `network/last-ack-lost` and `process/second-mpi-program`.
+**Test.** `network/last-ack-lost`.

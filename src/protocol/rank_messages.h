@@ -120,4 +120,10 @@ struct CloseForkGate {
 
 using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate>;
 
+// What an MPI program has left unread in the socket must not reach the rank's next one.
+struct Addressed {
+  ToRank message;
+  std::int32_t pid = 0;  // from Initialized; 0 for any process
+};
+
 }  // namespace ferry::protocol

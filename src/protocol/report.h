@@ -22,6 +22,13 @@ constexpr bool has_mpi_process(RankStage stage) {
   return stage == RankStage::initialized || stage == RankStage::finalized;
 }
 
+// A wrapper may run several MPI programs, one after the other. Only those with equal numbers talk.
+struct MpiProgram {
+  std::uint32_t number = 0;  // of those that the rank has run before
+  std::int32_t pid = 0;      // as it sees it; 0 before the first
+  bool operator==(const MpiProgram&) const = default;
+};
+
 struct RankReport {
   Rank rank = 0;
   Epoch epoch = 0;
@@ -30,6 +37,7 @@ struct RankReport {
   bool exited = false;    // with status 0; any other end stops the job
   std::string obstacle;   // why it cannot move; empty if no lasting reason is known
   std::string rdma_port;  // the last that it has opened on this node, unless that has failed
+  MpiProgram program;     // the last that has started
   bool operator==(const RankReport&) const = default;
 };
 

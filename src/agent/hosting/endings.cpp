@@ -53,7 +53,8 @@ JobExit job_exit_for_failed_start(std::string_view who, const Error& error) {
 
 JobExit job_exit_for_second_start(std::string_view who) {
   return {protocol::exit_stopped_by_ferry,
-          fmt::format("{} has started MPI a second time; run each MPI program as a job of its own",
+          fmt::format("{} has started MPI a second time; its first MPI program must call "
+                      "MPI_Finalize and exit before that",
                       who)};
 }
 

@@ -1,5 +1,6 @@
 // The end of a rank. Its first process gives the exit status. As under mpirun, the rank lasts while
 // any of its processes has its output open: a filter, or a command in the background.
+#include <poll.h>
 #include <sys/wait.h>
 
 #include "agent/hosting/endings.h"
@@ -28,6 +29,15 @@ void Ranks::watch_mpi_process(Rank rank) {
     alive(rank)->has_mpi_process_ended = true;
     note_end_of_mpi(rank);
   });
+}
+
+// The loop may not have seen yet that the last program's process is gone.
+void Ranks::end_last_program(Rank rank) {
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr || hosted->report.stage != RankStage::finalized) return;
+  pollfd notice{hosted->mpi_exit_notice.get(), POLLIN};
+  hosted->has_mpi_process_ended |= poll(&notice, 1, 0) == 1;
+  note_end_of_mpi(rank);
 }
 
 // A peer may still wait for an acknowledgement that was lost, and must learn that none will come.

@@ -41,7 +41,7 @@ void RankSocket::take_back_unread() {
   while (recv(other_end_.get(), &first, 1, MSG_DONTWAIT) > 0) continue;
 }
 
-void RankSocket::send(const protocol::ToRank& message, std::vector<Fd> descriptors) {
+void RankSocket::send(const protocol::Addressed& message, std::vector<Fd> descriptors) {
   queue_.push_back({encode(message), std::move(descriptors)});
   if (queue_.size() == 1) write_queue();
 }

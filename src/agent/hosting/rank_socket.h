@@ -15,7 +15,7 @@ class RankSocket {
   RankSocket(net::Loop& loop, Fd socket, Fd other_end,
              std::function<void(protocol::FromRank)> on_message);
 
-  void send(const protocol::ToRank& message, std::vector<Fd> descriptors);
+  void send(const protocol::Addressed& message, std::vector<Fd> descriptors);
   std::size_t backlog() const { return queue_.size(); }  // messages that the socket had no room for
 
   // Reads a message without waiting, such as one that a rank sent just before it ended.

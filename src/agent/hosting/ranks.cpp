@@ -158,9 +158,13 @@ void Ranks::inherit(const protocol::RankReport& exited) {
 
 void Ranks::hear(Rank rank, const protocol::FromRank& message) {
   const auto* initialized = std::get_if<protocol::Initialized>(&message);
+  if (initialized != nullptr) end_last_program(rank);
+  if (!hosted_.contains(rank)) return;
   if (Hosted* hosted = alive(rank); hosted != nullptr && initialized != nullptr) {
-    if (hosted->report.stage != protocol::RankStage::started && context_.spec.rank_count() > 1)
+    if (has_mpi_process(hosted->report.stage) && context_.spec.rank_count() > 1)
       return end_job(job_exit_for_second_start(describe(rank)));
+    if (hosted->report.stage != protocol::RankStage::started) ++hosted->report.program.number;
+    hosted->report.program.pid = initialized->pid;
     hosted->process->set_main_pid(initialized->pid);
     watch_mpi_process(rank);
     hosted->report.pid = hosted->process->pid();
@@ -266,7 +270,7 @@ void Ranks::forget(Rank rank) {
 void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors) {
   Hosted* hosted = alive(rank);
   if (hosted != nullptr && hosted->report.stage != protocol::RankStage::mpi_ended)
-    hosted->socket->send(message, std::move(descriptors));
+    hosted->socket->send({message, hosted->report.program.pid}, std::move(descriptors));
 }
 
 std::size_t Ranks::backlog(Rank rank) const {

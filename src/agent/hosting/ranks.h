@@ -87,6 +87,7 @@ class Ranks {
   void start_some();
   Result<> start(Rank rank);
   void hear(Rank rank, const protocol::FromRank& message);
+  void end_last_program(Rank rank);
   void watch_mpi_process(Rank rank);
   void note_end_of_mpi(Rank rank);
   void on_first_exit(Rank rank);

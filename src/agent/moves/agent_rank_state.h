@@ -14,6 +14,7 @@ struct AgentRankState {
   Tree::SignalLog signals_seen;  // by the rank; its next host sends it the job's later ones
   std::vector<protocol::fence::Fence> fences;       // that the rank is behind
   std::vector<std::string> written_by_other_ranks;  // of the files that it has locked
+  protocol::MpiProgram program;
 };
 
 // All that is left of a rank that has exited.

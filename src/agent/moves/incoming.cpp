@@ -208,8 +208,11 @@ void Incoming::fail_release(const Error& error) {
 void Incoming::adopt() {
   feed([](Destination& destination, Instant now) { destination.on_released(now); });
   const AgentRankState& agent_state = worker_state_->agent_state;
-  const protocol::RankReport report{rank(), request_.epoch, worker_state_->process->pid(),
-                                    agent_state.stage};
+  const protocol::RankReport report{.rank = rank(),
+                                    .epoch = request_.epoch,
+                                    .pid = worker_state_->process->pid(),
+                                    .stage = agent_state.stage,
+                                    .program = agent_state.program};
   adopted_ = true;
   log_info("{}: runs here as pid {}, in epoch {}", log_subject_, report.pid, report.epoch);
   move_context_.left_copies.forget(rank());

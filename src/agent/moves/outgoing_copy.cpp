@@ -89,6 +89,7 @@ void Outgoing::act(Source::Copy) {
   output_packed_ = true;
   agent_state_ = {move_context_.ranks.find(rank())->stage, move_context_.output.pack(rank()),
                   move_context_.link_broker.known_peers(rank()), signals_seen_};
+  agent_state_.program = move_context_.ranks.find(rank())->program;
   watch_copy();
   worker_.run(
       [worker_state = worker_state_] {

@@ -28,6 +28,9 @@ void CallAcceptor::decide(Ticket ticket, const Call& call) {
   if (queue.held || queue.presence == Presence::starting) return park(ticket, call);
   if (queue.epoch != call.callee.location.epoch) return refuse(ticket, call, not_here);
   if (queue.presence == Presence::exited) return refuse(ticket, call, exited);
+  if (call.program > queue.program) return park(ticket, call);
+  if (call.program < queue.program || queue.presence == Presence::program_ended)
+    return refuse(ticket, call, exited);
   actions_.emplace_back(Admit{ticket, call});
 }
 
@@ -44,11 +47,13 @@ void CallAcceptor::refuse(Ticket ticket, const Call& call, Refusal::Reason reaso
   actions_.emplace_back(Refuse{ticket, {reason, locations_.of(call.callee.rank)}});
 }
 
-void CallAcceptor::set_presence(Rank rank, Presence presence, Epoch epoch) {
+void CallAcceptor::set_presence(Rank rank, Presence presence, Epoch epoch, std::uint32_t program) {
   CallQueue& queue = queues_[rank];
-  const bool changed = queue.presence != presence || queue.epoch != epoch;
+  const bool changed =
+      queue.presence != presence || queue.epoch != epoch || queue.program != program;
   queue.presence = presence;
   queue.epoch = epoch;
+  queue.program = program;
   if (changed || presence == Presence::absent) reconsider(rank);
 }
 
@@ -74,7 +79,7 @@ std::optional<Epoch> CallAcceptor::running_epoch(Rank rank) const {
   const auto found = queues_.find(rank);
   if (found == queues_.end()) return std::nullopt;
   const CallQueue& queue = found->second;
-  if (queue.held || queue.presence == Presence::exited) return std::nullopt;
+  if (queue.held || queue.presence >= Presence::program_ended) return std::nullopt;
   return queue.epoch;
 }
 

@@ -28,8 +28,12 @@ std::pair<Rank, Rank> key_of(const Call& call) {
 
 }  // namespace
 
-void Dialer::dial(const RankLocation& caller, const Dial& dial, Instant now) {
-  const Call call{.caller = caller, .callee = {.rank = dial.peer}, .greeting = dial.greeting};
+void Dialer::dial(const RankLocation& caller, const Dial& dial, Instant now,
+                  std::uint32_t program) {
+  const Call call{.caller = caller,
+                  .callee = {.rank = dial.peer},
+                  .greeting = dial.greeting,
+                  .program = program};
   if (const auto older = active_.find(key_of(call)); older != active_.end()) {
     hang_up(older->second);
     older->second.call = call;
@@ -207,11 +211,14 @@ std::optional<Rank> Dialer::unconnected_caller_of(Rank peer) const {
   return std::nullopt;
 }
 
-void Dialer::on_exit(Rank peer, Instant now) {
+void Dialer::on_exit(Rank peer, Instant now, std::uint32_t program) {
   auto next = active_.lower_bound({peer, 0});
-  for (; next != active_.end() && next->first.first == peer; next = active_.erase(next)) {
-    hang_up(next->second);
-    fail(next->second.call, true);
+  while (next != active_.end() && next->first.first == peer) {
+    const auto dial = next++;
+    if (dial->second.call.program > program) continue;
+    hang_up(dial->second);
+    fail(dial->second.call, true);
+    active_.erase(dial);
   }
   fill_slots(now);
 }

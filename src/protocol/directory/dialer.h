@@ -18,7 +18,7 @@ class Dialer {
   Dialer(const Locations& locations, Directory& directory, Actions& actions)
       : locations_(locations), directory_(directory), actions_(actions) {}
 
-  void dial(const RankLocation& caller, const Dial& dial, Instant now);
+  void dial(const RankLocation& caller, const Dial& dial, Instant now, std::uint32_t program = 0);
   void drop_dials_of(Rank caller, Instant now);
 
   // The call of an attempt, unless the attempt has ended. The events below ignore ended attempts.
@@ -30,7 +30,8 @@ class Dialer {
   void on_miss(Attempt attempt, Instant now);
 
   void on_news(Rank peer, Instant now);  // its entry in Locations has changed
-  void on_exit(Rank peer, Instant now);
+  // The peer has ended its MPI programs up to that number.
+  void on_exit(Rank peer, Instant now, std::uint32_t program = UINT32_MAX);
   void on_called_back(const Call& call);
 
   // A rank of this node that needs a link to `peer` and has no connection to the peer's node.

@@ -7,7 +7,7 @@ namespace ferry::protocol::directory {
 namespace {
 
 Presence presence_in(RankStage stage) {
-  if (stage == RankStage::mpi_ended) return Presence::exited;
+  if (stage == RankStage::mpi_ended) return Presence::program_ended;
   return stage == RankStage::started ? Presence::starting : Presence::listening;
 }
 
@@ -32,8 +32,9 @@ void LinkRouter::tick(Instant now) {
 
 void LinkRouter::on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now) {
   const Presence presence = presence_of(report);
-  acceptor_.set_presence(rank, presence, report ? report->epoch : 0);
-  if (presence == Presence::exited) dialer_.drop_dials_of(rank, now);
+  acceptor_.set_presence(rank, presence, report ? report->epoch : 0,
+                         report ? report->program.number : 0);
+  if (presence >= Presence::program_ended) dialer_.drop_dials_of(rank, now);
 }
 
 // A Dial that the rank sent before it read Flush is dropped, as hold() dropped the earlier dials.
@@ -41,7 +42,7 @@ void LinkRouter::dial(Rank caller, const Dial& dial, Instant now) {
   const std::optional<Epoch> epoch = acceptor_.running_epoch(caller);
   if (!epoch || dial.peer >= spec_.rank_count()) return;
   peers_[caller].insert(dial.peer);
-  dialer_.dial({caller, {self_, *epoch}}, dial, now);
+  dialer_.dial({caller, {self_, *epoch}}, dial, now, acceptor_.program_of(caller));
 }
 
 void LinkRouter::hold(Rank rank, Instant now) {
@@ -59,10 +60,10 @@ void LinkRouter::departed(const RankLocation& rank_location, Instant now) {
 }
 
 std::uint32_t LinkRouter::arrived(Rank rank, Epoch epoch, std::span<const RankLocation> peers,
-                                  Instant now, RankStage stage) {
+                                  Instant now, RankStage stage, std::uint32_t program) {
   for (const RankLocation& peer : peers) learn(peer, now);
   learn({rank, {self_, epoch}}, now);
-  acceptor_.set_presence(rank, presence_in(stage), epoch);
+  acceptor_.set_presence(rank, presence_in(stage), epoch, program);
   release(rank);
   directory_.withdraw(rank);
   return directory_.publish(rank, now);
@@ -95,7 +96,8 @@ void LinkRouter::on_welcome(Attempt attempt, std::uint64_t received, Instant now
 void LinkRouter::on_refusal(Attempt attempt, const Refusal& refusal, Instant now) {
   const std::optional<Call> call = dialer_.call_of(attempt);
   if (!call) return;
-  if (refusal.reason == Refusal::Reason::exited) return dialer_.on_exit(call->callee.rank, now);
+  if (refusal.reason == Refusal::Reason::exited)
+    return dialer_.on_exit(call->callee.rank, now, call->program);
   // If the location is newer, learn() starts a new attempt, and the calls below are ignored.
   learn({call->callee.rank, refusal.location}, now);
   if (refusal.reason == Refusal::Reason::try_again) return dialer_.on_busy(attempt, now);

@@ -32,7 +32,7 @@ class LinkRouter {
   void release(Rank rank) { acceptor_.set_held(rank, false); }
   void departed(const RankLocation& rank_location, Instant now);
   std::uint32_t arrived(Rank rank, Epoch epoch, std::span<const RankLocation> peers, Instant now,
-                        RankStage stage = RankStage::initialized);
+                        RankStage stage = RankStage::initialized, std::uint32_t program = 0);
   std::vector<RankLocation> known_peers(Rank rank) const;
   void retire() { directory_.retire(); }
   void rejoin() { directory_.rejoin(); }

@@ -42,7 +42,8 @@ struct Call {
   RankLocation caller;
   RankLocation callee;  // at the location that the caller knows
   Greeting greeting;
-  std::uint64_t serial = 0;  // rises with each call of an agent, so no call can be used twice
+  std::uint64_t serial = 0;   // rises with each call of an agent, so no call can be used twice
+  std::uint32_t program = 0;  // the caller's MpiProgram::number
 };
 
 struct Refusal {

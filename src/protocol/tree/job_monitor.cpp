@@ -54,10 +54,12 @@ std::optional<JobExit> JobMonitor::job_exit_on_exits() const {
   if (rank_table_.exited() == entries.size()) return JobExit{};
   if (rank_table_.exited() == 0) return std::nullopt;
 
-  const auto exited_early = std::ranges::find_if(
-      entries, [](const auto& e) { return e.view.exited && e.view.stage == RankStage::started; });
-  const auto waits = [](const auto& e) { return e.view.stage == RankStage::initialized; };
-  if (exited_early == entries.end() || std::ranges::none_of(entries, waits)) return std::nullopt;
+  const auto exited_early = std::ranges::min_element(
+      entries, {}, [](const auto& e) { return std::pair(!e.view.exited, e.programs); });
+  const auto waits = [&](const auto& e) {
+    return e.view.stage == RankStage::initialized && e.programs > exited_early->programs;
+  };
+  if (std::ranges::none_of(entries, waits)) return std::nullopt;
   return JobExit{1, fmt::format("rank {} on {} exited without calling MPI_Init, in which other "
                                 "ranks wait for it",
                                 exited_early - entries.begin(),

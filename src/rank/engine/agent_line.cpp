@@ -41,11 +41,13 @@ void AgentLine::send_queued() {
 }
 
 std::optional<AgentLine::Call> AgentLine::receive() {
-  std::optional<Packet> packet = or_stop(receive_packet(socket_.get()));
-  if (!packet) return std::nullopt;
-  Call call{or_stop(decode<protocol::ToRank>(packet->bytes)), std::move(packet->descriptors)};
-  if (std::holds_alternative<protocol::Resume>(call.message)) adopt(socket_.get());
-  return call;
+  while (std::optional<Packet> packet = or_stop(receive_packet(socket_.get()))) {
+    const auto [message, pid] = or_stop(decode<protocol::Addressed>(packet->bytes));
+    if (pid != 0 && pid != getpid()) continue;
+    if (std::holds_alternative<protocol::Resume>(message)) adopt(socket_.get());
+    return Call{message, std::move(packet->descriptors)};
+  }
+  return std::nullopt;
 }
 
 pollfd AgentLine::wait_entry() const {

@@ -46,6 +46,19 @@ TEST_F(Receiving, RefusesACallForARankThatIsElsewhereOrUnknown) {
   }
 }
 
+TEST_F(Receiving, AdmitsACallOnlyToTheCallersMpiProgram) {
+  Call early = call_to(local_rank);
+  early.program = 1;
+  receive(early);
+  router.on_rank_change(local_rank, RankReport{.stage = RankStage::mpi_ended}, now);
+  EXPECT_THAT(router.take_actions(), IsEmpty());
+  router.on_rank_change(local_rank, RankReport{.stage = RankStage::initialized, .program = {1}},
+                        now);
+  EXPECT_EQ(the<Admit>().ticket, ticket);
+  receive(call_to(local_rank));
+  EXPECT_EQ(the<Refuse>().refusal.reason, exited);
+}
+
 TEST_F(Receiving, ParksUntilTheRankHasInitializedOrExited) {
   for (const Rank rank : {2, 3}) {
     router.on_rank_change(rank, RankReport{}, now);

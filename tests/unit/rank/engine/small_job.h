@@ -90,7 +90,9 @@ class SmallJob {
   void tell(Rank rank, const protocol::ToRank& message, const std::vector<Fd>& descriptors = {}) {
     std::vector<int> numbers;
     for (const Fd& descriptor : descriptors) numbers.push_back(descriptor.get());
-    while (!*send_packet(voter_ids_[rank].line.get(), encode(message), numbers)) sched_yield();
+    while (
+        !*send_packet(voter_ids_[rank].line.get(), encode(protocol::Addressed{message}), numbers))
+      sched_yield();
   }
 
   void serve() {
