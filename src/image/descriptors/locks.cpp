@@ -130,21 +130,17 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   return {};
 }
 
-Result<> check_no_lock_on_mapped_file(const std::set<FileIndex>& mapped,
-                                      const std::vector<Descriptor>& descriptors,
+Result<> check_no_lock_on_mapped_file(FileIndex mapped, const Descriptor& descriptor,
                                       const AcceptedLosses& accepted) {
-  for (const Descriptor& descriptor : descriptors) {
-    const auto* open = std::get_if<OpenFile>(&descriptor.target);
-    if (open == nullptr || !mapped.contains(open->file)) continue;
-    for (const Lock& lock : descriptor.locks) {
-      if (lock.kind == Lock::Kind::of_process) continue;
-      Result<> outcome = accepted.check(Loss::attributes,
-                                        "it has both locked and mapped {}, and after a move the "
-                                        "mapping would not keep the lock once the file is closed",
-                                        lock.path);
-      if (!outcome) outcome.error().transient = true;
-      return outcome;
-    }
+  if (std::get<OpenFile>(descriptor.target).file != mapped) return {};
+  for (const Lock& lock : descriptor.locks) {
+    if (lock.kind == Lock::Kind::of_process) continue;
+    Result<> outcome = accepted.check(Loss::attributes,
+                                      "it has both locked and mapped {}, and after a move the "
+                                      "mapping would not keep the lock once the file is closed",
+                                      lock.path);
+    if (!outcome) outcome.error().transient = true;
+    return outcome;
   }
   return {};
 }

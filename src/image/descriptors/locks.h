@@ -22,10 +22,9 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
                                        const std::vector<Descriptor>& descriptors,
                                        const ReadLockList& read_list = read_proc_locks);
 
-// The kernel does not show which descriptor a mapping was made from, and so whether such a lock
-// would outlive its descriptor. The error is transient, as the lock may guard a critical section.
-Result<> check_no_lock_on_mapped_file(const std::set<FileIndex>& mapped,
-                                      const std::vector<Descriptor>& descriptors,
+// For a file whose mapping may have been made from that descriptor, and would not be again. The
+// error is transient, as the lock may guard a critical section.
+Result<> check_no_lock_on_mapped_file(FileIndex mapped, const Descriptor& descriptor,
                                       const AcceptedLosses& accepted);
 
 enum class Locking { none, lasting, passing };

@@ -188,7 +188,8 @@ Result<> RestoreTarget::finish(const Image& image, const NodeMap& node_map,
   FERRY_TRY(restore_numa_policies(image, node_map));
   FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
   sources.elapsed = now() - image.frozen_at.monotonic;
-  return restore_descriptors(tracee_, image.resources.descriptors, sources, fd_passer_);
+  FERRY_TRY(restore_descriptors(tracee_, image.resources.descriptors, sources, fd_passer_));
+  return map_from_descriptors(tracee_, image.resources.layout);
 }
 
 Result<> RestoreTarget::restore_numa_policies(const Image& image, const NodeMap& node_map) {

@@ -241,6 +241,19 @@ Result<> lay_out(Tracee& restore_target, const Layout& layout, const Ranges& kep
   return {};
 }
 
+Result<> map_from_descriptors(Tracee& restore_target, const Layout& layout) {
+  const auto has_descriptor = [](const Mapping& mapping) { return mapping.descriptor.has_value(); };
+  if (std::ranges::none_of(layout.mappings, has_descriptor)) return {};
+  Calls calls(restore_target);
+  for (const Mapping& mapping : layout.mappings) {
+    if (!mapping.descriptor) continue;
+    calls.add("unmap memory", SYS_munmap, mapping.range.start, mapping.range.size);
+    map(calls, mapping, *mapping.descriptor);
+  }
+  FERRY_TRY(calls.run());
+  return {};
+}
+
 // A gateway is ordinary memory, so a process that has one keeps it.
 Result<> place_vdso(Tracee& restore_target, const Layout& layout, const FirstVdso& first,
                     const std::vector<Range>& parked) {

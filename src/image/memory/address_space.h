@@ -36,4 +36,7 @@ Result<> seal_layout(Calls& calls, const Layout& layout, const FileRestorer& fil
 Result<> restore_mm_fields(Calls& calls, const MmFields& mm_fields, const OpenMappedFile& open,
                            FdPasser& fd_passer);
 
+// Once the descriptors are back: makes each mapping again from its own, if that is still open.
+Result<> map_from_descriptors(Tracee& restore_target, const Layout& layout);
+
 }  // namespace ferry::image

@@ -23,8 +23,9 @@ struct Mapping {
   bool may_have_guards = false;
   Ranges guards;  // filled in by find_guards()
   bool may_have_holes = false;
-  Ranges holes;            // filled in by find_holes()
-  NumaPolicy numa_policy;  // known only in the freeze
+  Ranges holes;                            // filled in by find_holes()
+  NumaPolicy numa_policy;                  // known only in the freeze
+  std::optional<std::int32_t> descriptor;  // likewise: the open one that it was made from
   Contents contents = Contents::none;
   std::uint64_t bytes_sent_whole = 0;  // for all_pages: the bytes up to the end of its file
   std::uint64_t used_bytes = 0;        // what its pages will take at the destination

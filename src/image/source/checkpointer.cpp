@@ -25,6 +25,7 @@
 #include "image/source/freezer.h"
 #include "image/source/inspection.h"
 #include "image/source/listing_watch.h"
+#include "image/source/mapped_descriptors.h"
 #include "image/source/replay_source.h"
 #include "image/source/requirements.h"
 #include "image/wire.h"
@@ -240,6 +241,9 @@ struct Checkpointer::State {
       if (replay) replay->hide_own_mappings(found.processes.front().resources.layout);
       return freezer.tree().capture(found);
     }));
+    if (!trial)
+      FERRY_TRY(freezer.trace(
+          [&] { return find_mapped_descriptors(freezer.tree(), captured, process.accepted); }));
     FERRY_TRY(freezer.tree().add_known_files(captured, found));
     image = std::move(captured);
     files = std::move(found.table);

@@ -142,11 +142,6 @@ class TreeInspector {
   }
 
   Result<> check_locks(InspectedProcess& process) {
-    std::set<FileIndex> mapped;
-    for (const Mapping& mapping : process.resources.layout.mappings) {
-      if (mapping.file) mapped.insert(*mapping.file);
-    }
-    FERRY_TRY(check_no_lock_on_mapped_file(mapped, locking_, rank_.accepted));
     return check_no_lock_through_mapping(process.member.host_pid,
                                          mapped_data_files(process.resources.layout, found_.files),
                                          locking_);

@@ -214,8 +214,8 @@ static const char* name_in_proc(int of) {
   return name;
 }
 
-// A lock that is first taken after a move does not last through a mapping: that is the open bug
-// limits/lock-after-move-through-mapping. So only a descriptor that has a lock is mapped itself,
+// A lock that is first taken after a move does not last through every mapping: see the open bug
+// limits/lock-through-written-mapping. So only a descriptor that has a lock is mapped itself,
 // and its file gets no further lock of that kind.
 static struct stat mapped_with_lock[8];
 static int mapped_with_lock_count;
