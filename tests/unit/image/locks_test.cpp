@@ -45,10 +45,16 @@ file = open('{}', 'w+'); file.truncate(4096); fcntl.{}
 ctypes.CDLL(None).mmap(None, 4096, 1, 2, file.fileno(), None)
 )",
                                            path, lock);
+    // One at a time, since the kernel does not show whose an F_OFD_SETLK lock is.
+    const auto error_after = [&](const char* step) {
+      Hosted hosted = python(script + step + "; ready(); input()");
+      return error_of(Move(hosted).copy(Route()));
+    };
+    EXPECT_THAT(error_after("file.close()"), HasSubstr("through a mapping alone"));
+    EXPECT_THAT(error_after("import mmap; m = mmap.mmap(file.fileno(), 0, 2); m[0] = 1"),
+                HasSubstr("both locked and mapped"));
     Hosted still_open = python(script + "ready(); input()");
-    EXPECT_THAT(error_of(Move(still_open).copy(Route())), HasSubstr("both locked and mapped"));
-    Hosted closed = python(script + "file.close(); ready(); input()");
-    EXPECT_THAT(error_of(Move(closed).copy(Route())), HasSubstr("through a mapping alone"));
+    move(still_open);
   }
 }
 
