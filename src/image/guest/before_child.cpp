@@ -53,7 +53,7 @@ void before_child() {
   const KeptErrno kept;
   constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
   for (int look = 0; look < looks_max && has_left_pid_range(); ++look) {
-    kill(1, SIGCHLD);
+    if (kill(1, SIGCHLD) != 0) return;  // the process has become another user's
     // Unlike the C library's sleep, this is no cancellation point.
     const timespec pause = to_timespec(timeouts::fork_gate_poll_interval);
     syscall(SYS_nanosleep, &pause, nullptr);
