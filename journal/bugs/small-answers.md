@@ -1,13 +1,17 @@
-# Open: three questions about a descriptor have another answer after a move
+# Questions about a descriptor had another answer after a move
 
-**Symptom.** `F_GETFL` lacks `O_NOFOLLOW`, `O_DIRECTORY` or `O_TMPFILE`. `linkat` names a file that was opened with `O_TMPFILE` and `O_EXCL`. A Unix connection within the rank
-has no names, and `SO_PEERCRED` shows the agent.
+**Symptom.** `F_GETFL` lacked `O_NOFOLLOW`, `O_DIRECTORY` or `O_TMPFILE`. `linkat` named a deleted file, or one that was opened with `O_TMPFILE` and `O_EXCL`. A Unix connection within the rank
+had no names.
 
-**Cause.** The destination's agent opens each file anew through `/proc`, where `O_NOFOLLOW` would fail, and makes a connection as a socket pair. No call sets those flags later, or shows `O_EXCL`.
+**Cause.** The destination's agent opened each file anew through `/proc`, where `O_NOFOLLOW` fails, and made each connection as a socket pair. No call sets those flags later, or shows `O_EXCL`.
 
-**Fix.** None was tried. The wrappers of `open` and `fcntl` could record the flags, and the rebuilt process could connect to its own socket. A refusal would bar common programs that never ask:
-`tmpfile` uses `O_EXCL`, and Python's `multiprocessing` makes such connections.
+**Fix.** A file with `O_NOFOLLOW` is opened by its name, and checked to be the same. A descriptor from `O_TMPFILE` is the one that makes the copy. The wrappers of `open` and `tmpfile` mark
+`O_EXCL` on the open file with `F_SETSIG`, and the copy of such a file, or of a deleted one, is made with `O_EXCL`. For a connection, the new process listens on the old path for a moment and connects to itself.
 
-**Cost.** None.
+**Still open.** A deleted file cannot be opened with `O_NOFOLLOW`, nor a named one with `O_TMPFILE`. A wrapper of `fcntl` could add the flags, but has only `F_SETSIG` to keep them in, and any other value
+there changes the signal of a later lease. `O_EXCL` is unknown without the marked descriptor, and so is a name that a file from `O_TMPFILE` has had. `SO_PEERCRED` shows who has rebuilt the connection. The kernel does not let that be set, and
+the process that it showed may have ended. A refusal would bar SQLite's temporary files and every socket pair.
 
-**Test.** `limits/flags-of-open-file`, `limits/exclusive-nameless-file` and `limits/name-of-unix-peer` are expected to fail.
+**Cost.** `F_GETSIG` of a marked file gives `SIGIO` in place of 0, which means the same signal. The image has new fields for nameless files and sockets.
+
+**Test.** `limits/flags-of-open-file`, `limits/exclusive-nameless-file`, `limits/name-of-unix-peer` and `limits/kinds-of-descriptors`. `limits/flags-of-deleted-file` and `limits/credentials-of-unix-peer` are expected to fail.

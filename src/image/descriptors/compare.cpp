@@ -11,8 +11,8 @@
 namespace ferry::image {
 namespace {
 
-// These flags only say how the file was first opened. The kernel sets O_LARGEFILE on every file
-// that open() returns, while the C library defines it as 0.
+// A file that has lost or got a name cannot have the first two again. The kernel sets O_LARGEFILE
+// on every file that open() returns, while the C library defines it as 0.
 constexpr int kernel_large_file = 0100000;
 constexpr int ignored_flags = O_NOFOLLOW | O_TMPFILE | kernel_large_file;
 

@@ -58,6 +58,8 @@ struct SocketEnd {
   std::uint8_t shut_down = 0;  // bit 0: for reading; bit 1: for writing
   bool is_reset = false;       // its peer was closed with data unread
   std::vector<Bytes> unread;
+  std::string name;          // of a connection: the path of the listener that accepted it
+  bool is_accepted = false;  // that name is this end's, and not its peer's
 };
 
 // A Unix socket in the rank's TMPDIR, where only the tree can reach it. No connection waits.

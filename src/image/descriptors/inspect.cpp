@@ -13,6 +13,7 @@
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
 #include "image/files/devices.h"
+#include "image/files/exclusive_mark.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/lent_memfd.h"
@@ -72,6 +73,12 @@ Result<std::vector<Lock>> locks_of(const FdInfo& seen, const Target& target) {
   return locks;
 }
 
+bool has_exclusive_mark(const FdInfo& seen) {
+  if (!seen.name.ends_with(fmt::format("/#{} (deleted)", seen.status.st_ino))) return false;
+  const Result<Fd> file = borrow(seen.pidfd, seen.number);
+  return file && fcntl(file->get(), F_GETSIG) == exclusive_mark;
+}
+
 class DescriptorInspector {
  public:
   DescriptorInspector(const std::vector<FdInfo>& all,
@@ -128,7 +135,9 @@ class DescriptorInspector {
           .status = seen.status,
           .inode_before_look = leading_number(value_after(seen.info, "ino")),
           .written = (seen.flags & O_ACCMODE) != O_RDONLY,
-          .write_only = (seen.flags & O_ACCMODE) == O_WRONLY};
+          .write_only = (seen.flags & O_ACCMODE) == O_WRONLY,
+          .flags = seen.flags,
+          .is_exclusive = has_exclusive_mark(seen)};
       return OpenFile{FERRY_TRY(files_.add_open(opened)), offset};
     }
     if (!of_kernel && !S_ISDIR(mode) &&

@@ -11,12 +11,14 @@
 #include "image/descriptors/pipes.h"
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
+#include "image/files/exclusive_mark.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
 
-// The other flags had their effect when the file was first opened.
+// These have had their effect when the file was first opened, but F_GETFL shows them.
+constexpr int opening_flags = O_NOFOLLOW | O_TMPFILE;  // the second includes O_DIRECTORY
 constexpr int lasting_flags =
     O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DSYNC | O_DIRECT | O_NOATIME | O_PATH;
 
@@ -33,6 +35,7 @@ class Opener {
 
   Result<Fd> open(const Descriptor& descriptor) {
     flags_ = descriptor.flags & lasting_flags;
+    all_flags_ = descriptor.flags & (lasting_flags | opening_flags);
     Fd opened = FERRY_TRY(std::visit(
         [this](const auto& target) { return this->open_target(target); }, descriptor.target));
     fcntl(opened.get(), F_SETFL, flags_);
@@ -65,19 +68,20 @@ class Opener {
   Result<Fd> open_target(const OpenFile& file) const {
     const bool is_first_writer =
         (flags_ & O_ACCMODE) == O_RDWR && tree_.opened_for_update.insert(file.file).second;
-    return at_offset(FERRY_TRY(sources_.files.open_descriptor(file.file, flags_, is_first_writer)),
-                     file.offset);
+    Fd opened = FERRY_TRY(sources_.files.open_descriptor(file.file, all_flags_, is_first_writer));
+    if (sources_.files.is_exclusive(file.file)) mark_exclusive(opened.get());
+    return at_offset(std::move(opened), file.offset);
   }
 
   Result<Fd> open_target(const OpenDirectory& directory) const {
-    Fd opened = FERRY_TRY(sources_.files.open_directory(directory.path, flags_));
+    Fd opened = FERRY_TRY(sources_.files.open_directory(directory.path, all_flags_));
     // If the first read on ext4 is at the end, a listing stays empty after rewinddir().
     if (dirent64 first{}; directory.offset != 0) getdents64(opened.get(), &first, sizeof first);
     return at_offset(std::move(opened), directory.offset);
   }
 
   Result<Fd> open_target(const OpenPath& named) const {
-    Fd file(::open(seen_by(pid_, named.path).c_str(), flags_ | O_CLOEXEC));
+    Fd file(::open(seen_by(pid_, named.path).c_str(), all_flags_ | O_CLOEXEC));
     if (!file) return fail_errno("the destination cannot open {}", named.path);
     return at_offset(std::move(file), named.offset);
   }
@@ -98,6 +102,7 @@ class Opener {
   const DescriptorSources& sources_;
   TreeDescriptors& tree_;
   int flags_ = 0;
+  int all_flags_ = 0;
 };
 
 }  // namespace
@@ -106,6 +111,10 @@ Result<> restore_descriptors(Tracee& restore_target, const std::vector<Descripto
                              const DescriptorSources& sources, FdPasser& fd_passer) {
   Calls calls(restore_target);
   Opener opener(restore_target.pid(), sources);
+  for (const Descriptor& descriptor : descriptors) {
+    if (const auto* end = std::get_if<SocketEnd>(&descriptor.target))
+      FERRY_TRY(sources.tree.sockets.connect(*end, restore_target, fd_passer));
+  }
   for (const Descriptor& descriptor : descriptors) {
     if (const auto* duplicate = std::get_if<Duplicate>(&descriptor.target)) {
       fd_passer.duplicate(calls, duplicate->original, descriptor.number);

@@ -15,6 +15,7 @@
 
 #include "base/transient.h"
 #include "image/borrow.h"
+#include "image/descriptors/named_connection.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/process.h"
@@ -237,7 +238,9 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
                 .receive_timeout = to_duration(option_of<timeval>(socket.get(), SO_RCVTIMEO)),
                 .send_timeout = to_duration(option_of<timeval>(socket.get(), SO_SNDTIMEO)),
                 .shut_down = found.shut_down,
-                .is_reset = has_pending_error(socket.get())};
+                .is_reset = has_pending_error(socket.get()),
+                .name = name.empty() ? unix_name(socket.get(), getpeername).value_or("") : name,
+                .is_accepted = !name.empty()};
   const auto peer = std::ranges::find(all, fmt::format("socket:[{}]", end.peer), &FdInfo::name);
   if (frozen && end.peer != 0 && peer == all.end()) return foreign();
   if (leading_number(value_after(seen.info, "scm_fds")) > 0) {
@@ -269,9 +272,20 @@ Result<> restore_listening(Calls& calls, int number, const ListeningSocket& list
   return {};
 }
 
+Result<> SocketMaker::connect(const SocketEnd& end, Tracee& restore_target, FdPasser& fd_passer) {
+  if (end.name.empty() || connections_.contains(end.peer) || second_ends_.contains(end.self))
+    return {};
+  if (!is_in_scratch(end.name)) return fail("the image's sockets are malformed");
+  auto ends = FERRY_TRY(make_named_connection(end.name, end.type, restore_target, fd_passer));
+  if (end.is_accepted) std::swap(ends.first, ends.second);
+  connections_[end.self] = std::move(ends);
+  return {};
+}
+
 Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>& all) {
   if (auto waiting = second_ends_.extract(end.self)) return std::move(waiting.mapped());
-  auto [first, second] = FERRY_TRY(make_socket_pair(end.type));
+  auto made = connections_.extract(end.self);
+  auto [first, second] = made ? std::move(made.mapped()) : FERRY_TRY(make_socket_pair(end.type));
   for (const Fd* socket : {&first, &second})
     set_option(socket->get(), SO_SNDBUF, int{64 * mebibyte});
   FERRY_TRY(fill(end, second.get()));

@@ -5,6 +5,7 @@
 
 #include "image/descriptors/descriptor.h"
 #include "image/trace/calls.h"
+#include "image/trace/fd_passer.h"
 
 namespace ferry::image {
 
@@ -20,9 +21,12 @@ Result<> restore_listening(Calls& calls, int number, const ListeningSocket& list
 
 class SocketMaker {
  public:
+  // Call this before open(). A connection with a name is made by the process, which has that path.
+  Result<> connect(const SocketEnd& end, Tracee& restore_target, FdPasser& fd_passer);
   Result<Fd> open(const SocketEnd& end, const std::vector<Descriptor>& all);
 
  private:
+  std::map<std::uint64_t, std::pair<Fd, Fd>> connections_;  // by the first end
   std::map<std::uint64_t, Fd> second_ends_;
 };
 

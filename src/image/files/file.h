@@ -59,6 +59,8 @@ struct SymbolicLink {
 struct NamelessNeeds {
   std::uint64_t spare_bytes = 0;  // room to grow
   bool executable = false;
+  bool may_get_a_name = true;  // by linkat, unless it has had one
+  std::int32_t flags = 0;      // of its descriptor from O_TMPFILE, if that is still open
 };
 
 struct File {

@@ -25,6 +25,13 @@ Result<Fd> reopen(int descriptor, int flags, const std::string& name) {
   return file;
 }
 
+Result<Fd> duplicate(const Fd& file) {
+  Fd same(fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+  if (!same || lseek(same.get(), 0, SEEK_SET) != 0)
+    return fail_errno("cannot open a nameless file");
+  return same;
+}
+
 }  // namespace
 
 FileRestorer::~FileRestorer() {
@@ -208,7 +215,9 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
     place.directory = FERRY_TRY(choose_nameless_directory(
         file, list_, *tree_, {identity_.scratch_path, identity_.scratch_is_tmpdir},
         policy_.accepted));
-  place.entry = FERRY_TRY(create_nameless(file, place.directory.get()));
+  NamelessFile created = FERRY_TRY(create_nameless(file, place.directory.get()));
+  place.entry = std::move(created.entry);
+  place.from_tmpfile = std::move(created.from_tmpfile);
   return place;
 }
 
@@ -242,18 +251,43 @@ Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
   return reopen(places_[index].entry.descriptor.get(), flags, places_[index].file.path);
 }
 
+// O_NOFOLLOW bars the way through /proc.
+Result<Fd> FileRestorer::open_by_name(const Place& place, int flags) const {
+  const std::string name = base_name(FERRY_TRY(read_link(path_to(place.entry.descriptor.get()))));
+  const std::string path = seen_by(restore_target_.pid(), parent_of(place.file.path) + "/" + name);
+  Fd file(::open(path.c_str(), flags | O_CLOEXEC));
+  if (!file && errno != ENOENT)
+    return fail_errno("the destination cannot open {}", place.file.path);
+  struct stat status{};
+  if (file && fstat(file.get(), &status) == 0 && inode_of(status) == inode_of(place.entry.status))
+    return file;
+  return fail_transient("{} was replaced at the destination during the move", place.file.path);
+}
+
 Result<Fd> FileRestorer::open_descriptor(FileIndex index, int flags, bool is_first_writer) const {
-  if (!is_first_writer || index >= places_.size() || places_[index].file.kind != FileKind::memfd ||
-      (flags & O_SYNC) != 0)
-    return open(index, flags);
-  Fd same(fcntl(places_[index].entry.descriptor.get(), F_DUPFD_CLOEXEC, 0));
-  if (!same || lseek(same.get(), 0, SEEK_SET) != 0) return fail_errno("cannot open a memfd");
-  return same;
+  if (index >= places_.size()) return fail("the image refers to a file that it does not list");
+  const Place& place = places_[index];
+  const FileKind kind = place.file.kind;
+  if (is_from_tmpfile(flags) && place.from_tmpfile) return duplicate(place.from_tmpfile);
+  if (kind == FileKind::memfd && is_first_writer && (flags & O_SYNC) == 0)
+    return duplicate(place.entry.descriptor);
+  flags &= ~O_TMPFILE;
+  if ((flags & O_NOFOLLOW) != 0 && (kind == FileKind::named || kind == FileKind::scratch))
+    return open_by_name(place, flags);
+  return open(index, flags & ~O_NOFOLLOW);
 }
 
 Result<Fd> FileRestorer::open_directory(const std::string& path, int flags) const {
   FERRY_TRY(status_of_directory(path));
-  return reopen(held_directories_.at(path)->get(), flags, path);
+  // With the slash, O_NOFOLLOW does not apply to the link in /proc.
+  Fd opened(::open((path_to(held_directories_.at(path)->get()) + "/").c_str(), flags | O_CLOEXEC));
+  if (!opened) return fail_errno("the destination cannot open {}", path);
+  return opened;
+}
+
+bool FileRestorer::is_exclusive(FileIndex index) const {
+  const File& file = places_.at(index).file;
+  return file.kind == FileKind::unlinked && !is_linkable(file);
 }
 
 Result<struct stat> FileRestorer::status_of(FileIndex index) const {

@@ -33,10 +33,13 @@ class FileRestorer {
 
   // These open exactly the file that receive() has checked, even if its name has changed.
   Result<Fd> open(FileIndex index, int flags) const;
-  // For a descriptor. A memfd that has been opened anew for writing cannot be executed, so the
-  // first such descriptor is the one from memfd_create.
+  // For a descriptor, with the flags that F_GETFL showed. A memfd that has been opened anew for
+  // writing cannot be executed, so the first such descriptor is the one from memfd_create.
   Result<Fd> open_descriptor(FileIndex index, int flags, bool is_first_writer) const;
   Result<Fd> open_directory(const std::string& path, int flags) const;
+
+  // Whether its descriptors need the mark of exclusive_mark.h.
+  bool is_exclusive(FileIndex index) const;
 
   // The status of this host's file for that index of the list, or for that held directory.
   Result<struct stat> status_of(FileIndex index) const;
@@ -60,10 +63,12 @@ class FileRestorer {
     DirectoryEntry entry;    // without a descriptor if the process neither has it open nor mapped
     DirectoryPtr directory;  // where it is created, unless it is a memfd
     std::shared_ptr<StagedFile> staged;
+    Fd from_tmpfile;  // see NamelessFile
   };
 
   Result<DirectoryPtr> create_directory(const std::string& path);
   Result<> open_directories();
+  Result<Fd> open_by_name(const Place& place, int flags) const;
   Result<Place> place(const File& file);
   Result<Place> place_named(const File& file);
   Result<Place> place_nameless(const File& file);

@@ -114,7 +114,8 @@ Result<bool> FileTable::is_replacement(FileIndex index, std::uint64_t inode_befo
 }
 
 Result<FileIndex> FileTable::add_open(const Opened& opened) {
-  const auto& [source, path, status, inode_before_look, written, write_only] = opened;
+  const auto& [source, path, status, inode_before_look, written, write_only, flags, is_exclusive] =
+      opened;
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
@@ -132,6 +133,8 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   files_[index].written |= written;
   files_[index].open_write_only |= write_only;
   files_[index].held = true;
+  if (is_exclusive) files_[index].nameless.may_get_a_name = false;
+  if (is_from_tmpfile(flags)) files_[index].nameless.flags = flags;
   if (kind == FileKind::memfd) {
     files_[index].seals =
         std::max(0, fcntl(FERRY_TRY(open_file(source, O_RDONLY)).get(), F_GET_SEALS));

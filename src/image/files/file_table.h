@@ -28,6 +28,8 @@ class FileTable {
     std::uint64_t inode_before_look = 0;  // before ferry's first stat, if the kernel reports it
     bool written = false;
     bool write_only = false;
+    int flags = 0;
+    bool is_exclusive = false;  // see exclusive_mark.h
   };
   // Add descriptors before mappings, because an unlinked file can be read only through a
   // descriptor.

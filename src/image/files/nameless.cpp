@@ -20,13 +20,8 @@ std::string memfd_name(std::string_view path) {
   return std::string(path.substr(0, std::min<std::size_t>(path.rfind(" (deleted)"), 200)));
 }
 
-// The kernel names such a file after its inode.
-bool has_never_had_a_name(const File& file) {
-  return file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode));
-}
-
-Fd open_nameless(const Directory& directory) {
-  return Fd(openat(directory.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+Fd open_nameless(const Directory& directory, int flags = O_RDWR) {
+  return Fd(openat(directory.get(), ".", O_TMPFILE | O_CLOEXEC | flags, S_IRUSR | S_IWUSR));
 }
 
 Result<> check_suits(const Directory& directory, const File& file, const FileList& list) {
@@ -59,6 +54,12 @@ Result<DirectoryPtr> choose_substitute(const File& file, const FileList& list, D
 
 }  // namespace
 
+// The kernel names a file that has never had a name after its inode.
+bool is_linkable(const File& file) {
+  return file.nameless.may_get_a_name &&
+         file.path.ends_with(fmt::format("/#{} (deleted)", file.stamp.inode));
+}
+
 NamelessNeeds nameless_needs_at(const std::string& path) {
   struct statfs disk{};
   if (statfs(path.c_str(), &disk) != 0) return {spare_bytes_max, true};
@@ -73,7 +74,7 @@ Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList&
   Result<DirectoryPtr> own = tree.writable_ancestor(file.path);
   const Result<> suits = own.and_then([&](auto& found) { return check_suits(*found, file, list); });
   if (suits) return own;
-  if (has_never_had_a_name(file)) {
+  if (is_linkable(file)) {
     FERRY_TRY(
         accepted.check(Loss::nameless_files,
                        "it has a file from O_TMPFILE that would go to another directory, where "
@@ -84,17 +85,25 @@ Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList&
 }
 
 // A scratch directory on NFS has no O_TMPFILE.
-Result<DirectoryEntry> create_nameless(const File& file, const Directory* directory) {
-  DirectoryEntry entry;
+Result<NamelessFile> create_nameless(const File& file, const Directory* directory) {
+  constexpr int unchangeable_flags = O_ACCMODE | O_SYNC | O_NOFOLLOW;
+  const int flags = file.nameless.flags != 0 ? file.nameless.flags & unchangeable_flags : O_RDWR;
+  NamelessFile created;
+  DirectoryEntry& entry = created.entry;
   Fd& made = entry.descriptor;
-  if (directory != nullptr) made = open_nameless(*directory);
+  if (directory != nullptr)
+    made = open_nameless(*directory, flags | (is_linkable(file) ? 0 : O_EXCL));
+  if (made && file.nameless.flags != 0) {
+    created.from_tmpfile = std::move(made);
+    made = FERRY_TRY(open_file(path_to(created.from_tmpfile.get()), O_RDWR));
+  }
   if (directory == nullptr || (!made && errno == EOPNOTSUPP))
     made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0 ||
       fstat(made.get(), &entry.status) != 0) {
     return fail_errno("cannot store {}", file.path);
   }
-  return entry;
+  return created;
 }
 
 }  // namespace ferry::image

@@ -1,6 +1,8 @@
 // Files that have no name at the source: unlinked ones, those from O_TMPFILE, and memfds.
 #pragma once
 
+#include <fcntl.h>
+
 #include "image/files/file_decision.h"
 
 namespace ferry::image {
@@ -20,7 +22,19 @@ Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList&
                                                DirectoryTree& tree, const ScratchPlace& scratch,
                                                const AcceptedLosses& accepted);
 
+inline bool is_from_tmpfile(int flags) {
+  return (flags & O_TMPFILE) == O_TMPFILE;
+}
+
+// Whether linkat() could give the unlinked file a name.
+bool is_linkable(const File& file);
+
+struct NamelessFile {
+  DirectoryEntry entry;
+  Fd from_tmpfile;  // with NamelessNeeds::flags, if it has any
+};
+
 // An empty file of the right size. Without a directory it is a memfd.
-Result<DirectoryEntry> create_nameless(const File& file, const Directory* directory);
+Result<NamelessFile> create_nameless(const File& file, const Directory* directory);
 
 }  // namespace ferry::image

@@ -15,6 +15,7 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "image/files/exclusive_mark.h"
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/lookups.h"
@@ -31,6 +32,7 @@ namespace {
 void note_opened(int descriptor, int flags, Duration before) {
   drop_outdated_pages(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
+  if ((flags & (O_TMPFILE | O_EXCL)) == (O_TMPFILE | O_EXCL)) mark_exclusive(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
     note_open_for_update(descriptor, before);
   } else if ((flags & O_ACCMODE) != O_RDONLY) {
@@ -199,6 +201,11 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
                    off##size##_t offset) noexcept {                                                \
     note_mapping(flags, descriptor);                                                               \
     return FERRY_NEXT(mmap##size)(address, bytes, protection, flags, descriptor, offset);          \
+  }                                                                                                \
+  FILE* tmpfile##size() {                                                                          \
+    FILE* const stream = FERRY_NEXT(tmpfile##size)();                                              \
+    if (stream != nullptr) mark_exclusive(fileno(stream));                                         \
+    return stream;                                                                                 \
   }                                                                                                \
   int mkstemp##size(char* pattern) {                                                               \
     return making_temporary(pattern, [&] { return FERRY_NEXT(mkstemp##size)(pattern); });          \
