@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `process/fuse-call-interrupted`.
+**Test.** `process/fuse-call-interrupted`. `process/fuse-close-interrupted` is expected to fail.

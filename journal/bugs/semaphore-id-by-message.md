@@ -8,4 +8,5 @@
 
 **Cost.** Ranks beside one that has such an object are refused; their node could not be drained before either. An object of a process outside the job counts only from its first use.
 
-**Test.** `limits/semaphore-id-by-message`, `limits/semaphore-id-used-later`, `limits/closed-message-queue` and `test_ipc_objects.py`.
+**Test.** `limits/semaphore-id-by-message`, `limits/semaphore-id-used-later`, `limits/closed-message-queue` and `test_ipc_objects.py`. `limits/outsiders-semaphore-id` is expected to fail: an id
+that has not been used is only a number in memory, and to refuse for every object of the node would bar jobs beside a database.
