@@ -227,5 +227,15 @@ class Session:
         if not any(fault["kind"] == "kill node" for fault in self.record.faults):
             files += [path for directory in self.directories() if directory != self.ferry.directory
                       for path in directory.rglob(".*") if not is_old_copy(path)]
-            files += [*self.ferry.temporary.iterdir(), *self.ferry.home.glob("jobs/*")]
+            files += [*self._unwanted_temporary_files(), *self.ferry.home.glob("jobs/*")]
         self.record.leftovers += map(str, files)
+
+    def _unwanted_temporary_files(self):
+        """A rank removes its scratch file at its end. If the job is stopped, one copy of it stays, as under mpirun."""
+        wanted = set() if self.record.finished else {f"scratch.{rank}" for rank in range(self.record.ranks)}
+        for top in self.ferry.temporary.iterdir():
+            set_aside = [*top.iterdir()] if top.name.startswith("ferry-left-") else []
+            for path in set_aside or [top]:
+                if path.name not in wanted or not path.is_file():
+                    yield path
+                wanted.discard(path.name)
