@@ -1,5 +1,9 @@
 """A rank moves only if the local directories in which it works will look the same afterwards."""
 
+import os
+
+import pytest
+
 from harness import program
 from harness.own_disks import hosts  # noqa: F401
 from harness.steps import Steps
@@ -36,3 +40,172 @@ def test_stale_copies_wait_above_the_ranks_directories(ferry, hosts):
     assert hosts.shell("host0", "find . -mindepth 1").split() == ["./run", "./run/out"]
     job.ferry("stop")
     job.wait()
+
+
+def start_beside(ferry, hosts, first, *later, ranks=1):
+    """The ranks work in a shared directory. `disk` is the nodes' own."""
+    entering = f"disk = os.getcwd(); os.chdir('{ferry.make_directory(ferry.root / 'shared')}')\n"
+    return Steps(ferry, hosts, entering + first, *later or ["pass"], ranks=ranks)
+
+
+LIBC = "libc = ctypes.CDLL(None); "
+LISTINGS = {
+    "glob": LIBC + "libc.glob(f'{disk}/in/*/*.nc'.encode(), 0, None, (ctypes.c_size_t * 16)())",
+    "nftw": LIBC + "libc.nftw(f'{disk}/in'.encode(), ctypes.CFUNCTYPE(ctypes.c_int)(lambda: 0), 8, 0)",
+    "fts": LIBC + "libc.fts_open.restype = ctypes.c_void_p; "
+                  "libc.fts_close(ctypes.c_void_p(libc.fts_open((ctypes.c_char_p * 2)(f'{disk}/in'.encode()), 16, None)))",
+    "scandir": LIBC + "libc.scandir(f'{disk}/in'.encode(), ctypes.byref(ctypes.c_void_p()), "
+                      "ctypes.CFUNCTYPE(ctypes.c_int)(lambda: 0), None)",
+}
+
+
+@pytest.mark.parametrize("listing", LISTINGS.values(), ids=LISTINGS)
+def test_a_directory_that_the_c_library_has_listed_is_compared(ferry, hosts, listing):
+    hosts.stage(hosts.names, "mkdir -p in/may")
+    hosts.stage(["host0"], "touch in/may/2.nc")
+    steps = start_beside(ferry, hosts, listing)
+    assert f"lacks {ferry.directory}/in/may/2.nc," in steps.job.refusal(0, "host1")
+    steps.finish()
+
+
+@pytest.mark.parametrize("links", ["ln -s ../data/day2 run", 'ln -s "$PWD/data" run', "ln -s data/day2 next; ln -s ../next run",
+                                   "ln -s ../data/day2 run; ln -s loop run/loop; ln -s .. run/sub/up"],
+                         ids=["file", "directory", "chain", "loops"])
+def test_what_a_link_leads_to_is_compared_before_it_is_opened(ferry, hosts, links):
+    hosts.stage(hosts.names, f"mkdir -p run/sub data; echo old >data/day2; {links}")
+    hosts.stage(["host0", "host2"], "echo new >data/day2")
+    steps = start_beside(ferry, hosts, "os.chdir(f'{disk}/run')")
+    assert f"different file at {ferry.directory}/data/day2," in steps.job.refusal(0, "host1")
+    steps.move("host2")
+    steps.finish()
+
+
+def test_a_script_that_cannot_be_run_is_a_difference(ferry, hosts):
+    hosts.stage(hosts.names, "echo true >tidy")
+    hosts.stage(["host0"], "chmod +x tidy")
+    steps = Steps(ferry, hosts, "pass", "pass")
+    assert f"different file at {ferry.directory}/tidy," in steps.job.refusal(0, "host1")
+    steps.finish()
+
+
+@pytest.mark.parametrize("opening", [
+    "7<>tides", pytest.param("7>>tides", marks=pytest.mark.xfail(strict=True, reason="it is taken for a log"))])
+def test_input_that_a_process_outside_the_job_writes_is_compared(ferry, hosts, opening):
+    hosts.stage(["host0"], "echo 1 >tides")
+    ferry.spawn("sh", "-c", f"exec {opening}; echo open; exec sleep 1000",
+                inside=hosts.network.inside("host0")).wait_for_output("open")
+    steps = Steps(ferry, hosts, "open('tides').read()", "pass")
+    moved = steps.job.ferry("move", 0, "--to", "host1")
+    steps.finish()
+    assert f"lacks {ferry.directory}/tides," in moved.stderr
+
+
+@pytest.mark.parametrize("mode", ["711", pytest.param("1777", marks=pytest.mark.privileged)])
+def test_input_that_no_listing_shows_is_compared(ferry, hosts, mode):
+    for name in hosts.names:
+        hosts.shell(name, f"mkdir -m {mode} in; echo {name} >in/grid; chown 1 in/grid")
+    steps = start_beside(ferry, hosts, "open(f'{disk}/in/grid').read()")
+    assert f"different file at {ferry.directory}/in/grid," in steps.job.refusal(0, "host1")
+    steps.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="only names that it has looked up count there")
+def test_a_home_directory_that_the_rank_has_listed_is_compared(ferry, hosts):
+    hosts.stage(hosts.names, "mkdir user")
+    hosts.stage(["host0"], "touch user/day2")
+    steps = start_beside(ferry, hosts, "os.environ['HOME'] = f'{disk}/user'; os.listdir(f'{disk}/user')")
+    moved = steps.job.ferry("move", 0, "--to", "host1")
+    steps.finish()
+    assert f"lacks {ferry.directory}/user/day2," in moved.stderr
+
+
+IN_TMPDIR = "import tempfile; os.environ['TMPDIR'] = f'{disk}/tmp'; "
+WORK_FILES = {
+    "private file": "file = tempfile.NamedTemporaryFile()",
+    "private directory": "open(tempfile.mkdtemp() + '/part', 'w').close()",
+    "named file": "open(f'{tempfile.gettempdir()}/part{rank}', 'w').close()",
+}
+
+
+@pytest.mark.parametrize("use", WORK_FILES.values(), ids=WORK_FILES)
+def test_other_files_in_the_jobs_tmpdir_bar_no_drain(ferry, hosts, use):
+    for name in hosts.names:
+        hosts.stage([name], f"mkdir tmp; touch tmp/{name}")
+    steps = start_beside(ferry, hosts, IN_TMPDIR + use, ranks=2)
+    steps.job.drain("host0", "--to", "host1")
+    steps.finish()
+
+
+def test_ranks_with_work_files_in_the_jobs_tmpdir_are_joined(ferry, hosts):
+    hosts.stage(hosts.names, "mkdir tmp")
+    steps = start_beside(ferry, hosts, IN_TMPDIR + WORK_FILES["private file"], ranks=2)
+    steps.job.move([0], "host1", "--accept", "local-sharing")
+    steps.job.drain("host0", "--to", "host1")
+    steps.finish()
+
+
+@pytest.mark.parametrize("use", ["os.path.exists(name)", "os.close(os.open(name, os.O_CREAT)); os.remove(name)"],
+                         ids=["sought", "made"])
+def test_ever_new_names_in_a_common_directory_bar_no_move(ferry, hosts, use):
+    hosts.stage(hosts.names, "mkdir user")
+    steps = start_beside(ferry, hosts, "os.environ['HOME'] = f'{disk}/user'\n"
+                                       f"for step in range(140_000): name = f'{{disk}}/user/{{step}}'; {use}")
+    hosts.stage(["host1"], "touch user/139999")
+    assert f"only the destination has {ferry.directory}/user/139999," in steps.job.refusal(0, "host1")
+    steps.move("host2")
+    steps.finish()
+
+
+def test_ranks_return_to_directories_below_one_that_they_have_made(ferry, hosts):
+    make = "os.makedirs(f'{disk}/job/{rank}'); open(f'{disk}/job/{rank}/part', 'w').close()"
+    steps = start_beside(ferry, hosts, f"barrier()\nfor turn in 0, 1:\n if rank == turn: {make}\n barrier()", ranks=2)
+    for node in "host1", "host0":
+        steps.job.move([0, 1], node)
+    steps.finish()
+
+
+@pytest.mark.parametrize("directory", [
+    "run", pytest.param(".", marks=pytest.mark.xfail(strict=True, reason="the stale copies have no other place"))])
+def test_a_node_that_ranks_have_left_takes_other_ranks(ferry, hosts, directory):
+    hosts.stage(hosts.names, "mkdir run")
+    step = f"os.chdir(f'{{disk}}/{directory}'); os.makedirs(f'out{{rank}}/a'); log = open(f'out{{rank}}/a/log', 'w')"
+    steps = start_beside(ferry, hosts, "pass", step, "assert os.path.exists(f'out{rank}/a/log')", ranks=3)
+    steps.job.move([2], "host1")
+    steps.advance()
+    steps.job.move([0, 1], "host2")
+    moved = steps.job.ferry("move", 2, "--to", "host0")
+    steps.finish()
+    moved.ok()
+
+
+@pytest.mark.xfail(strict=True, reason="a busy directory is known only by a later time of change")
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferry, hosts):
+    for name in hosts.names:
+        hosts.stage([name], "mkdir ssd scratch")
+        hosts.shell(name, "bindfs ssd scratch >/dev/null")
+    steps = start_beside(ferry, hosts, "open(f'{disk}/scratch/log', 'w').close()")
+    hosts.shell("host0", "touch scratch")
+    hosts.shell("host1", "touch scratch/other")
+    moved = steps.job.ferry("move", 0, "--to", "host1")
+    steps.finish()
+    assert "--accept local-files" in moved.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="beyond 64 MiB an equal size and time stand for the contents")
+def test_large_input_of_equal_size_and_time_is_compared(ferry, hosts):
+    for name in hosts.names:
+        hosts.stage([name], f"echo {name} >grid; truncate -s 65M grid; touch -d @1 grid")
+    steps = Steps(ferry, hosts, "pass", "pass")
+    moved = steps.job.ferry("move", 0, "--to", "host1")
+    steps.finish()
+    assert f"different file at {ferry.directory}/grid," in moved.stderr
+
+
+def test_the_file_that_mpich_makes_and_removes_ties_no_ranks(ferry, hosts):
+    for name in hosts.names:
+        hosts.network.make_private(name, "/dev/shm")
+    use = LIBC + "os.close(libc.shm_open(b'/mpich_shm_1_0', os.O_CREAT | os.O_RDWR, 0o600)); libc.shm_unlink(b'/mpich_shm_1_0')"
+    steps = start_beside(ferry, hosts, f"if rank == 0: {use}", ranks=2)
+    steps.move("host1")
+    steps.finish()

@@ -21,7 +21,9 @@ namespace {
 std::set<std::string> paths_of(const image::Checkpointer::LeftBehind& left) {
   std::set<std::string> paths;
   for (const auto* copies : {&left.being_written, &left.others}) {
-    for (const image::LeftCopy& copy : *copies) paths.insert(copy.path);
+    for (const image::LeftCopy& copy : *copies) {
+      if (copy.written) paths.insert(copy.path);
+    }
   }
   return paths;
 }
@@ -271,8 +273,11 @@ void Outgoing::act(Source::KillSourceCopy) {
                 if (!synced) log_warning("{}", synced.error().message);
               });
   move_context_.rename_stale(worker_, stale, [this] {
-    copy_dying_ = false;
-    move_context_.on_change();
+    auto directories = move_context_.left_copies.end_departure(move_context_.running_ranks() == 0);
+    move_context_.rename_stale(worker_, std::move(directories), [this] {
+      copy_dying_ = false;
+      move_context_.on_change();
+    });
   });
 }
 

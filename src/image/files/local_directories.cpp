@@ -95,6 +95,22 @@ bool is_made_by(int pid, const std::string& path) {
          describe_directory(pid, path, status).made;
 }
 
+// The outermost of the view's trees that has the file, or nothing. They are sorted by their paths.
+std::string tree_around(const File& file, const LocalView& view) {
+  for (const auto& [directory, names] : view.areas) {
+    if (names.empty() && directory.device == file.device &&
+        is_at_or_below(file.path, directory.path))
+      return directory.path;
+  }
+  return "";
+}
+
+// A directory that is younger than the process may be a tree of the neighbour that has made it.
+std::string with_new_parents(int pid, std::string tree) {
+  while (!tree.empty() && is_made_by(pid, parent_of(tree))) tree = parent_of(tree);
+  return tree;
+}
+
 }  // namespace
 
 void LocalUse::add_working_directory(int pid, const std::string& path) {
@@ -130,14 +146,29 @@ std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
   return paths;
 }
 
-// Trees are sorted by their paths.
-std::string tree_around(const File& file, const LocalView& view) {
-  for (const auto& [directory, names] : view.areas) {
-    if (names.empty() && directory.device == file.device &&
-        is_at_or_below(file.path, directory.path))
-      return directory.path;
+Checkpointer::LeftBehind list_left_behind(int pid, const FileList& list,
+                                          const std::vector<FileIndex>& travelled,
+                                          const std::vector<std::uint32_t>& unshared_areas) {
+  Checkpointer::LeftBehind left;
+  std::map<std::string, std::string> tops;
+  for (const FileIndex index : travelled) {
+    const File& file = list.files[index];
+    if (file.kind != FileKind::named || !file.written) continue;
+    const auto [top, is_new] = tops.try_emplace(tree_around(file, list.local));
+    if (is_new) top->second = with_new_parents(pid, top->first);
+    (file.open_write_only ? left.being_written : left.others)
+        .push_back({file.path, file.stamp, true, top->second});
   }
-  return "";
+  std::set<std::string_view> unshared;
+  for (const std::uint32_t index : unshared_areas) {
+    const auto& [directory, names] = list.local.areas[index];
+    if (names.empty()) unshared.insert(directory.path);
+  }
+  for (const auto& [directory, birth, made] : list.own_directories) {
+    if (made && unshared.contains(directory.path))
+      left.others.push_back({directory.path, directory.stamp});
+  }
+  return left;
 }
 
 LocalSurvey::LocalSurvey(const Process::State& process, const std::vector<HeldDirectory>& held)

@@ -7,6 +7,7 @@
 
 #include "image/files/file_decision.h"
 #include "image/process_state.h"
+#include "image/transfer.h"
 
 namespace ferry::image {
 
@@ -31,8 +32,11 @@ LocalUse read_local_use(int pid, const std::set<std::string>& near);
 std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
                                          const std::vector<LeftDirectory>& directories);
 
-// The outermost of the view's trees that has the file. Empty if there is none.
-std::string tree_around(const File& file, const LocalView& view);
+// What a process leaves at the source, where the destination does not see these of its areas.
+// The directories that it has made are the copies that are not `written`.
+Checkpointer::LeftBehind list_left_behind(int pid, const FileList& list,
+                                          const std::vector<FileIndex>& travelled,
+                                          const std::vector<std::uint32_t>& unshared_areas);
 
 // Makes a process's LocalView, at the source.
 class LocalSurvey {

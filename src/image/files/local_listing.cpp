@@ -38,12 +38,16 @@ tl::unexpected<Error> refuse_different(const std::string& path) {
   return refuse("the destination has a different file at " + path, "copy the source's there");
 }
 
+bool is_home(const std::string& directory) {
+  static const char* const home = std::getenv("HOME");
+  return home != nullptr && directory == home;
+}
+
 // What each node has for itself: ferry's own files, and the settings in a home directory.
 bool is_nodes_own(const std::string& directory, const std::string& name) {
-  static const char* const home = std::getenv("HOME");
   return name == "__pycache__" || name == "lost+found" || name == ".ferry" ||
          name.starts_with(".ferry-arriving-") || name.starts_with("ferry-rank-") ||
-         (name.starts_with('.') && home != nullptr && directory == home);
+         (name.starts_with('.') && is_home(directory));
 }
 
 // As lstat, for what a listing needs. The name may be a mount point, whose file server may hang.
@@ -86,7 +90,8 @@ Result<std::vector<std::string>> names_in(const std::string& path, const std::st
   const auto is_strangers = [&](const fs::path& each) {
     struct stat status{};
     return (directory.st_mode & S_ISVTX) != 0 && look_at(each.c_str(), &status) == 0 &&
-           status.st_uid != geteuid() && status.st_uid != directory.st_uid;
+           status.st_uid != geteuid() &&
+           (status.st_uid != directory.st_uid || is_common_directory(path));
   };
   Result<std::vector<std::string>> all = read_directory(source);
   if (const int error = all ? 0 : all.error().error_number;
@@ -101,6 +106,11 @@ Result<std::vector<std::string>> names_in(const std::string& path, const std::st
   return names;
 }
 
+// A program that cannot be run is a difference too.
+std::uint32_t type_of(const struct stat& status) {
+  return status.st_mode & (S_ISREG(status.st_mode) ? S_IFMT | S_IXUSR : S_IFMT);
+}
+
 // What the user may not reach is as good as missing.
 Result<LocalEntry> read_entry(const std::string& source, std::string name, struct stat& status) {
   const std::string path = joined(source, name);
@@ -109,7 +119,7 @@ Result<LocalEntry> read_entry(const std::string& source, std::string name, struc
     return refuse(fmt::format("ferry cannot read {} ({})", name, std::strerror(errno)),
                   "mend that");
   }
-  LocalEntry entry{std::move(name), status.st_mode & S_IFMT};
+  LocalEntry entry{std::move(name), type_of(status)};
   if (S_ISREG(status.st_mode)) entry.stamp = stamp_of(status);
   if (S_ISLNK(status.st_mode)) entry.link_target = read_link(path).value_or("");
   return entry;
@@ -121,14 +131,48 @@ bool is_mount_point(const std::string& path) {
   return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
-// Such as the launcher's log. No result can depend on how far it has got.
+// Where a symbolic link in that directory leads, as far as the next link. A directory counts with
+// all in it only for a link in a tree. No other file system is entered, since it may hang.
+std::optional<LocalArea> area_behind(int pid, const ListedDirectory& from, const fs::path& target) {
+  const auto directory_at = [&](const std::string& path) {
+    struct stat status{};
+    look_at(seen_by(pid, path).c_str(), &status);
+    const bool is_directory = S_ISDIR(status.st_mode);
+    return File{
+        .path = path, .stamp = stamp_of(status), .device = is_directory ? status.st_dev : 0};
+  };
+  LocalArea area{directory_at(target.is_absolute() ? "/" : from.path)};
+  for (const std::string name : target.relative_path()) {
+    const std::string& path = area.directory.path;
+    if (area.directory.device != from.device && !is_at_or_below(from.path, path) && path != "/")
+      return std::nullopt;
+    if (name.empty() || name == ".") continue;
+    File next = directory_at(name == ".." ? parent_of(path) : joined(path, name));
+    if (next.device == 0) {
+      area.names = {name};
+      break;
+    }
+    area.directory = std::move(next);
+  }
+  const std::string& path = area.directory.path;
+  const bool is_too_wide = !from.is_whole || is_common_directory(path) || is_home(path);
+  if (area.directory.device != from.device || is_system_path(path, false) ||
+      (area.names.empty() && is_too_wide))
+    return std::nullopt;
+  return area;
+}
+
+// Such as the launcher's log. No result can depend on how far it has got. A file that is open for
+// reading too, as a database is, does not count.
 std::set<Inode> written_by_outsiders() {
   std::set<Inode> inodes;
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
     if (access(seen_by(pid, notes_directory).c_str(), F_OK) == 0) continue;
     for (const auto& [path, link] : open_for_writing(pid)) {
       struct statx found{};
-      if (path.starts_with('/') &&
+      struct stat opened{};
+      if (path.starts_with('/') && lstat(link.c_str(), &opened) == 0 &&
+          (opened.st_mode & S_IRUSR) == 0 &&
           statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found) == 0)
         inodes.insert({makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino});
     }
@@ -171,7 +215,7 @@ class Comparison {
     // The destination may have a symbolic link where the source has the file itself.
     if (S_ISLNK(ours.type) && theirs.type != 0 && !S_ISLNK(theirs.type) &&
         stat(path.c_str(), &status) == 0)
-      ours = {ours.name, status.st_mode & S_IFMT, stamp_of(status)};
+      ours = {ours.name, type_of(status), stamp_of(status)};
     if (theirs.type == 0) {
       if (ours.type == 0 || is_removed_by_arrival(path, status) || is_outsiders(status)) return {};
       return refuse("only the destination has " + path, "remove it there");
@@ -222,6 +266,7 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
                                 std::size_t entries_max) {
   std::deque<LocalArea> pending(areas.begin(), areas.end());
   std::set<std::string> walked;
+  std::set<std::string> followed;
   LocalListing listing;
   std::size_t count = 0;
   for (; !pending.empty() && count < entries_max; pending.pop_front()) {
@@ -238,6 +283,9 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
       if (found.is_whole && S_ISDIR(found.entries.back().type) && status.st_dev == found.device &&
           !is_mount_point(seen_by(pid, path)))
         pending.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
+      if (!S_ISLNK(found.entries.back().type) || !followed.insert(path).second) continue;
+      if (auto area = area_behind(pid, found, found.entries.back().link_target))
+        pending.push_back(std::move(*area));
     }
     count += found.entries.size();
     if (found.entries.size() <= entries_max) listing.directories.push_back(std::move(found));
@@ -260,7 +308,7 @@ Result<> settle_listing(int pid, LocalListing& listing) {
       if (exempt.contains(hash)) continue;
       const LocalEntry now = FERRY_TRY(read_entry(source, entry.name, status));
       if (now.type != entry.type || now.stamp != entry.stamp ||
-          (S_ISREG(now.type) && outsiders.contains(inode_of(status)))) {
+          (directory.is_whole && S_ISREG(now.type) && outsiders.contains(inode_of(status)))) {
         exempt.insert(hash);
         continue;
       }

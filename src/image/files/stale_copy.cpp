@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <ranges>
 
 #include "image/files/closed.h"
+#include "image/files/sharers.h"
 #include "image/files/staged_file.h"
 
 namespace ferry::image {
@@ -80,6 +82,12 @@ Result<bool> rename_if_unchanged(const Directory& directory, const LeftCopy& cop
   return fail_errno("cannot rename the old copy of {}", copy.path);
 }
 
+void sync_names_in(const std::set<std::string>& directories) {
+  for (const std::string& path : directories) {
+    if (const auto directory = open_file(path, O_RDONLY | O_DIRECTORY)) fsync(directory->get());
+  }
+}
+
 }  // namespace
 
 bool is_stale_name(std::string_view name) {
@@ -103,10 +111,24 @@ std::vector<Error> rename_left_copies(const std::vector<LeftCopy>& copies) {
     }
   }
   // Sync only now, so that the file system's journal commits all renames at once.
-  for (const std::string& path : changed) {
-    if (const auto directory = open_file(path, O_RDONLY | O_DIRECTORY)) fsync(directory->get());
-  }
+  sync_names_in(changed);
   return failures;
+}
+
+void remove_left_directories(const std::vector<LeftCopy>& directories) {
+  std::set<std::string> paths;
+  for (const LeftCopy& each : directories) {
+    struct stat status{};
+    if (lstat(each.path.c_str(), &status) == 0 && status.st_ino == each.stamp.inode)
+      paths.insert(each.path);
+  }
+  if (paths.empty()) return;
+  const std::set<std::string> unused = without_paths_in_use(std::move(paths), Inode());
+  std::set<std::string> changed;
+  for (const std::string& path : std::views::reverse(unused)) {
+    if (rmdir(path.c_str()) == 0) changed.insert(parent_of(path));
+  }
+  sync_names_in(changed);
 }
 
 std::string stale_path(const LeftCopy& copy) {

@@ -18,6 +18,10 @@ bool is_stale_name(std::string_view name);
 // renamed.
 std::vector<Error> rename_left_copies(const std::vector<LeftCopy>& copies);
 
+// Then removes the directories that the process has made. One that still holds anything, or is in
+// use, stays.
+void remove_left_directories(const std::vector<LeftCopy>& directories);
+
 // As unlinkat, but also from a directory that the user has made read-only. That keeps its mode.
 void remove_even_from_read_only(const std::string& path, int flags);
 

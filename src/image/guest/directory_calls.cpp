@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "image/guest/kept_errno.h"
+#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 
@@ -38,6 +39,11 @@ void end_listing(DIR* listing) {
   if (unknown != nullptr) record_listed({dirfd(listing)});
 }
 
+// The C library lists the tree by calls of its own, which no wrapper sees.
+void note_walk(const char* root) {
+  if (*root != '\0') note_listing(AT_FDCWD, root);
+}
+
 class TreeWalk {
  public:
   TreeWalk() { begin_tree_walk(); }
@@ -50,7 +56,7 @@ int scan_translated(int directory, const char* name, Entry*** entries, Scan scan
   const TreeWalk walk;
   const FreshPath fresh(directory, name);
   const int count = scan();
-  if (count > 0) record_listed({directory, name});
+  if (count >= 0) record_listed({directory, name});
   for (int i = 0; i < count; ++i) translated(directory, name, (*entries)[i]);
   return count;
 }
@@ -76,6 +82,7 @@ int walk_translated(const char* root, int (*visit)(const char*, const Status*, R
   using Translator = Visitor<Status, Rest...>;
   const TreeWalk guard;
   const FreshPath fresh(root);
+  note_walk(root);
   const auto outer = std::exchange(Translator::current, visit);
   const int result = walk(&Translator::visit);
   Translator::current = outer;
@@ -85,7 +92,10 @@ int walk_translated(const char* root, int (*visit)(const char*, const Status*, R
 template <class Open>
 auto* open_walk(char* const* roots, Open open) {
   begin_tree_walk();
-  for (char* const* root = roots; *root != nullptr; ++root) const FreshPath fresh(*root);
+  for (char* const* root = roots; *root != nullptr; ++root) {
+    const FreshPath fresh(*root);
+    note_walk(*root);
+  }
   auto* const walk = open();
   if (walk == nullptr) end_tree_walk();
   return walk;

@@ -48,8 +48,8 @@ void note_opening(int directory, const char* name, int flags) {
 }
 
 void note_created(int directory, const char* name, int flags) {
-  if ((flags & O_CREAT) != 0) note_lookup(directory, name);
   if ((flags & O_EXCL) != 0) note_if_temporary(directory, name);
+  if ((flags & O_CREAT) != 0) note_lookup(directory, name);
 }
 
 template <class Open>

@@ -1,6 +1,7 @@
 #include "image/guest/lookups.h"
 
 #include <fcntl.h>
+#include <sys/vfs.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -38,7 +39,9 @@ bool remove_note(std::string_view path, std::string_view suffix) {
   return syscall(SYS_unlink, note_for(path, suffix).c_str()) == 0;
 }
 
+// MPICH makes and removes a file of the same name on each node, in MPI_Init.
 [[gnu::noinline]] void add_note(std::string_view path, std::string_view suffix) {
+  if (path.starts_with("/dev/shm/mpich_shm_")) return;
   write_note(note_for(path, suffix), Path().append("{}", path));
 }
 
@@ -60,12 +63,43 @@ bool is_working_directory(const struct statx& status) {
   return look(AT_FDCWD, ".", working) && id_of(working) == id_of(status);
 }
 
+bool is_named_by(const char* variable, std::string_view path) {
+  const char* const value = std::getenv(variable);
+  return value != nullptr && path == without_last_slashes(value);
+}
+
 // Whether a directory has much that is none of the job's business.
 bool is_used_by_others(std::string_view path, const struct statx& status) {
-  const char* const home = std::getenv("HOME");
-  if (is_common_directory(path) || (home != nullptr && path == without_last_slashes(home)))
-    return true;
-  return (status.stx_mode & S_ISVTX) != 0 && status.stx_uid != geteuid();
+  return is_common_directory(path) || is_named_by("HOME", path) ||
+         ((status.stx_mode & S_ISVTX) != 0 && status.stx_uid != geteuid());
+}
+
+// Such a file is no sign that the job has input in its directory.
+bool is_work_file(std::string_view path) {
+  return has_note(path, temporary_note_suffix) ||
+         (is_named_by("TMPDIR", parent_of(path)) && has_note(path, ""));
+}
+
+// The listing of a tree leaves out others' files in a sticky directory, and all in one that the
+// user cannot read.
+bool listing_omits_names(int descriptor, const struct statx& directory) {
+  return (directory.stx_mode & S_ISVTX) != 0 || syscall(SYS_faccessat, descriptor, ".", R_OK) != 0;
+}
+
+bool is_omitted(int descriptor, const struct statx& directory, std::string_view name) {
+  struct statx status{};
+  return (directory.stx_mode & S_ISVTX) == 0 ||
+         (look(descriptor, name, status, AT_SYMLINK_NOFOLLOW) && status.stx_uid != geteuid());
+}
+
+// Once a quarter of the notes is used, a directory that gets ever new names becomes a tree. One
+// name in thousands asks, so that a directory with a few new names stays as it is.
+bool is_one_name_too_many(std::string_view path) {
+  constexpr std::size_t names_per_check = 2048;
+  struct statfs notes{};
+  return note_hash(path) % names_per_check == 0 &&
+         syscall(SYS_statfs, notes_directory, &notes) == 0 &&
+         notes.f_files - notes.f_ffree > note_count_max / 4;
 }
 
 // A tree ends where anything is mounted.
@@ -78,8 +112,19 @@ bool is_in_noted_tree(std::string_view path, FileId id) {
   return false;
 }
 
-// Returns whether all later lookups in that directory are covered too. A directory that the process
-// has only passed through, or has searched in vain, may be anybody's.
+// Whether the directory of `path` is in a tree now. One that the process has only passed through,
+// or has searched in vain, may be anybody's.
+bool note_directory(std::string_view directory, const struct statx& status, std::string_view path,
+                    bool is_file) {
+  if (is_in_noted_tree(directory, id_of(status))) return true;
+  const bool works_there = ((is_file && !is_work_file(path)) || is_working_directory(status)) &&
+                           !is_used_by_others(directory, status);
+  if (!works_there && (directory == "/" || !is_one_name_too_many(path))) return false;
+  add_note(directory, tree_note_suffix);
+  return true;
+}
+
+// Returns whether all later lookups in that directory are covered too.
 [[gnu::noinline]] bool note_name_in(int descriptor, const struct statx& parent,
                                     std::string_view last, bool is_file) {
   Path path;
@@ -88,13 +133,12 @@ bool is_in_noted_tree(std::string_view path, FileId id) {
   const std::string_view directory = path.view();
   const bool is_users = parent.stx_uid == geteuid() && parent.stx_uid != 0;
   if (storage == Storage::none || is_system_path(directory, is_users)) return true;
-  if (storage == Storage::local) {
-    if (is_in_noted_tree(directory, id_of(parent))) return true;
-    if ((is_file || is_working_directory(parent)) && !is_used_by_others(directory, parent))
-      return add_note(directory, tree_note_suffix), true;
-  }
   path.append("{}{}", directory == "/" ? "" : "/", last);
   if (storage == Storage::local) {
+    if (note_directory(directory, parent, path.view(), is_file)) {
+      if (!listing_omits_names(descriptor, parent)) return true;
+      if (!is_omitted(descriptor, parent, last)) return false;
+    }
     if (!last.empty() && !is_system_path(path.view(), is_users))
       add_note(path.view(), name_note_suffix);
     return false;
@@ -166,6 +210,14 @@ void note_lookup(int directory, const char* name) {
 void note_listing(int directory, const char* name) {
   const KeptErrno kept;
   note_last_name(directory, name != nullptr ? Path().append("{}/", name).view() : "");
+}
+
+void note_pattern(const char* pattern) {
+  const std::string_view whole = pattern;
+  const std::size_t wildcard = whole.find_first_of("*?[{");
+  if (wildcard == whole.npos) return;
+  const KeptErrno kept;
+  note_last_name(AT_FDCWD, whole.substr(0, whole.rfind('/', wildcard) + 1));
 }
 
 void note_if_temporary(int directory, const char* name) {

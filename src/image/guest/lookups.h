@@ -12,6 +12,9 @@ void note_lookup(int directory, const char* name);
 // After the process has listed that directory, or the descriptor itself if there is no name.
 void note_listing(int directory, const char* name);
 
+// Before glob, which lists the directory of the first wildcard.
+void note_pattern(const char* pattern);
+
 // After mkdir or an exclusive open. What is private too counts as temporary, as from mkstemp.
 void note_if_temporary(int directory, const char* name);
 

@@ -8,6 +8,7 @@
 
 #include <cstdlib>
 
+#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 
@@ -33,6 +34,7 @@ using ferry::image::FreshPath;
   int glob##size(const char* name, int flags, int (*on_error)(const char*, int),       \
                  glob##size##_t* found) noexcept {                                     \
     const FreshPath fresh(name);                                                       \
+    if (name != nullptr) ferry::image::note_pattern(name);                             \
     return FERRY_NEXT_VERSION(glob##size, "GLIBC_2.27")(name, flags, on_error, found); \
   }
 

@@ -65,7 +65,7 @@ struct Checkpointer::State {
   SmapsCursors smaps_cursors;
   std::optional<ReplaySource> replay;  // from start_twin() on, unless the snapshot failed
   std::optional<FileTable> files;
-  std::vector<FileIndex> travelled_files;
+  LeftBehind left_behind;
   std::vector<LocalSharing> local_sharing;  // as of the last inspection
   std::set<std::string> file_systems;       // likewise; synced ahead, so that the freeze is short
   std::map<std::string, std::string> nameless;  // as of inspect()
@@ -415,8 +415,10 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   for (const Image& other : std::span(processes).subspan(1))
     FERRY_TRY(state_->send_memory(other, {}, streams));
   FERRY_TRY(state_->files->check_unchanged(request));
-  state_->travelled_files = request.wanted;
-  std::ranges::copy(request.brought, std::back_inserter(state_->travelled_files));
+  std::vector<FileIndex> travelled = request.wanted;
+  std::ranges::copy(request.brought, std::back_inserter(travelled));
+  state_->left_behind =
+      list_left_behind(pid, state_->image->files, travelled, request.unshared_areas);
   return send_message(stream, given_up);
 }
 
@@ -439,14 +441,7 @@ Bytes Checkpointer::late_signals() {
 }
 
 Checkpointer::LeftBehind Checkpointer::left_behind() const {
-  LeftBehind left;
-  for (const FileIndex index : state_->travelled_files) {
-    const File& file = state_->image->files.files[index];
-    if (file.kind != FileKind::named || !file.written) continue;
-    (file.open_write_only ? left.being_written : left.others)
-        .push_back({file.path, file.stamp, true, tree_around(file, state_->image->files.local)});
-  }
-  return left;
+  return state_->left_behind;
 }
 
 void Checkpointer::abandon() {
