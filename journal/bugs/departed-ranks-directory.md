@@ -7,11 +7,10 @@ that its neighbour had made.
 **Cause.** The files got stale names, and their directories stayed. The store was put just above the rank's own trees.
 
 **Fix.** When the last rank has left, the agent removes the directories that the ranks have made, if the destination had its own and
-they are empty and unused. The store goes above all directories that are younger than the rank's stay. Still open: if the
-user can write to no directory above, the stale copies stay among the job's files, and the node is refused for other ranks
-until they are removed. To ignore them would show them to the program.
+they are empty and unused. The store goes above all directories that are younger than the rank's stay.
+If the user can write to none, the copies wait at the top of the tree. They are no difference there, since the preloaded
+library leaves them out of listings.
 
 **Cost.** One walk of the node's processes after its last rank has left, if there are such directories.
 
-**Test.** `limits/departed-ranks-directory`, and `tests/system/test_local_directories.py -k 'have_left or ranks_return'`. The open part
-is expected to fail.
+**Test.** `limits/departed-ranks-directory`, and `tests/system/test_local_directories.py -k 'have_left or ranks_return'`.

@@ -164,18 +164,21 @@ def test_ranks_return_to_directories_below_one_that_they_have_made(ferry, hosts)
     steps.finish()
 
 
-@pytest.mark.parametrize("directory", [
-    "run", pytest.param(".", marks=pytest.mark.xfail(strict=True, reason="the stale copies have no other place"))])
+@pytest.mark.parametrize("directory", ["run", "."])
 def test_a_node_that_ranks_have_left_takes_other_ranks(ferry, hosts, directory):
     hosts.stage(hosts.names, "mkdir run")
-    step = f"os.chdir(f'{{disk}}/{directory}'); os.makedirs(f'out{{rank}}/a'); log = open(f'out{{rank}}/a/log', 'w')"
-    steps = start_beside(ferry, hosts, "pass", step, "assert os.path.exists(f'out{rank}/a/log')", ranks=3)
+    step = f"os.chdir(f'{{disk}}/{directory}'); os.makedirs(f'out{{rank}}/a'); "
+    step += "logs = [open(name, 'w') for name in (f'out{rank}/a/log', f'log{rank}')]"
+    check = (f"{LIBC}assert os.path.exists(f'out{{rank}}/a/log'); seen = os.listdir(); room = ctypes.create_string_buffer(4096); "
+             "size = libc.getdents64(os.open('.', 0), room, 4096); seen.append(room.raw[:size]); "
+             "libc.nftw(b'.', ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(lambda path: seen.append(path) or 0), 8, 0); "
+             "assert 'stale' not in str(seen) and str(seen).count(f'out{rank}') == 5, seen")
+    steps = start_beside(ferry, hosts, "pass", step, check, ranks=3)
     steps.job.move([2], "host1")
     steps.advance()
     steps.job.move([0, 1], "host2")
-    moved = steps.job.ferry("move", 2, "--to", "host0")
+    steps.job.move([2], "host0")
     steps.finish()
-    moved.ok()
 
 
 @pytest.mark.xfail(strict=True, reason="a busy directory is known only by a later time of change")

@@ -199,8 +199,13 @@ class Comparison {
   }
 
  private:
+  // The process's listings leave stale copies out, but they would keep it from removing their
+  // directory.
   Result<> check_other_names(const ListedDirectory& directory) {
     for (const std::string& name : FERRY_TRY(names_in(directory.path, directory.path))) {
+      if (is_stale_name(name) &&
+          (is_mount_point(directory.path) || access(parent_of(directory.path).c_str(), W_OK) != 0))
+        continue;
       if (!std::ranges::binary_search(directory.entries, name, {}, &LocalEntry::name))
         FERRY_TRY(compare(directory.path, {name}));
     }

@@ -9,11 +9,10 @@
 #include "image/files/closed.h"
 #include "image/files/sharers.h"
 #include "image/files/staged_file.h"
+#include "image/files/stale_name.h"
 
 namespace ferry::image {
 namespace {
-
-constexpr std::string_view stale_prefix = ".ferry-stale-";
 
 Result<bool> is_there(const Directory& directory, const std::string& name, const LeftCopy& copy) {
   struct stat status{};
@@ -50,21 +49,28 @@ std::uint64_t mount_of(const std::string& path) {
   return (status.stx_mask & STATX_MNT_ID) != 0 ? status.stx_mnt_id : 0;
 }
 
-// The user's private directory for stale copies, as near above the tree as possible. It has no
-// descriptor if there can be none.
+// The user's private directory for stale copies. It has no descriptor if there can be none.
+Directory open_store_in(const std::string& directory) {
+  const std::string path = store_in(directory);
+  mkdir(path.c_str(), S_IRWXU);
+  Directory store{path, Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC))};
+  if (fstat(store.get(), &store.status) == 0 && store.status.st_uid == geteuid() &&
+      (store.status.st_mode & ALLPERMS) == S_IRWXU)
+    return store;
+  return {};
+}
+
+// As near above the tree as possible. Otherwise the copies wait at its top, which nobody can
+// remove.
 Directory open_store(const LeftCopy& copy) {
   const std::uint64_t mount = mount_of(parent_of(copy.path));
   for (std::string above = copy.tree; mount != 0 && above.size() > 1;) {
     above = parent_of(above);
     if (mount_of(above) != mount) break;
-    const std::string path = store_in(above);
-    mkdir(path.c_str(), S_IRWXU);
-    Directory store{path, Fd(open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC))};
-    if (fstat(store.get(), &store.status) == 0 && store.status.st_uid == geteuid() &&
-        (store.status.st_mode & ALLPERMS) == S_IRWXU)
-      return store;
+    if (Directory store = open_store_in(above); store.descriptor) return store;
   }
-  return {};
+  if (copy.tree.empty() || copy.tree == parent_of(copy.path)) return {};
+  return open_store_in(copy.tree);
 }
 
 // A copy that has changed belongs to someone else now, and stays. The mutex keeps a returning
