@@ -1,11 +1,12 @@
-# A rank that has made and removed 65,000 names in /tmp can never move
+# A rank that used ever new names in `/tmp` could never move again
 
-**Symptom.** A rank used a file with a new name in `/var/tmp` in each step. After 70,000 steps every drain was refused, because
-its notes had overflowed. `mkstemp` is not affected.
+**Symptom.** After 140,000 lookups of different names, or 70,000 files made and removed, every move was refused for an overflow of notes.
+No `--accept` helped.
 
-**Cause.** In a directory that others use too, each name that the rank has looked up has a note, and each that it has removed
-has a second.
+**Cause.** Outside its trees each name that a rank had looked up or removed kept a note for good.
 
-**Fix.** None yet. Without these notes, nobody would check that the destination lacks those names.
+**Fix.** Once a quarter of the notes is used, a directory that gets further names becomes a tree. No name is forgotten.
 
-**Test.** `process/notes-of-removed-names`, which is expected to fail.
+**Cost.** That directory is then compared as a whole, so the user's other files in it need `--accept local-files`.
+
+**Test.** `process/notes-of-removed-names`, and `tests/system/test_local_directories.py -k ever_new`.
