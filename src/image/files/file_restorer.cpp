@@ -361,7 +361,9 @@ std::pair<std::vector<LeftCopy>, std::vector<LeftDirectory>> FileRestorer::keep(
     place.staged->keep();
     list_.left_copies.push_back({place.file.path, place.file.stamp, place.file.written});
   }
-  for (const auto& stale : stale_copies_) stale->remove();
+  for (const auto& stale : stale_copies_) {
+    if (const auto kept = stale->remove()) list_.left_copies.push_back(*kept);
+  }
   return {std::move(list_.left_copies), directories_->finish()};
 }
 

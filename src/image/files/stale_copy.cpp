@@ -168,10 +168,11 @@ Result<> StaleCopy::hide() {
 }
 
 // The directory has its own mode by now.
-void StaleCopy::remove() {
+std::optional<LeftCopy> StaleCopy::remove() {
   renamed_ = false;
   remove_even_from_read_only(path_to(directory_->get()) + "/" + stale_name(copy_), 0);
   if (is_stale_name(base_name(directory_->path))) rmdir(directory_->path.c_str());
+  return has_stale(*directory_, copy_) ? std::optional(copy_) : std::nullopt;
 }
 
 void remove_even_from_read_only(const std::string& path, int flags) {

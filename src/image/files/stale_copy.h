@@ -41,8 +41,8 @@ class StaleCopy {
   // Renames the copy, so that its original name is free.
   Result<> hide();
 
-  // After hide(). A failure only leaves the copy under its stale name.
-  void remove();
+  // After hide(). Returns the copy if it is still here, under its stale name.
+  std::optional<LeftCopy> remove();
 
  private:
   DirectoryPtr directory_;
