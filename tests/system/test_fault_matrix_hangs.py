@@ -149,7 +149,7 @@ def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluste
         trial.job.wait().ok()
     finally:
         for tracer in tracers.values():
-            tracer.terminate()
+            tracer.kill()  # it writes each line at once; asked to detach within a vfork, it waits for ever
             tracer.wait()
     traces = {name: (ferry.root / f"{name}.trace").read_text() for name in nodes.names}
     assert "<tracer>" in traces[SOURCE]
