@@ -10,7 +10,7 @@ kernel cannot drop a log, nor a snapshot that is still being filled.
 be free with every rank at its peak, and otherwise takes pre-copy and logs why.
 
 A snapshot raises `VmHWM` itself. So the peak is noted before a replay, and afterwards the mark counts only once it has risen
-further. Below it the agent reads the rank's size each second, which can miss a new peak that is shorter. Resetting the mark would
+further. Below it the agent reads the rank's size twice a second, which can miss a new peak that is shorter. Resetting the mark would
 be exact, but the program would see its `ru_maxrss` fall.
 
 **Cost.** A job whose peaks leave no room gets no twin, even if those peaks never come again, and so loses more time in a drain.

@@ -10,7 +10,6 @@ import pytest
 from harness import FERRY, is_alive, program, wait_until
 from harness.chatter import CHATTER, expect_all_chatter
 from harness.hold_points import HoldPoints
-from harness.own_disks import PARTED
 from harness.processes import send_signal
 from harness.sshd import SshHosts
 from harness.trial import Trial
@@ -116,7 +115,7 @@ class TestSsh:
 
     def test_a_rebooted_node_returns_by_itself_though_the_launcher_is_gone(self, ferry, hosts):
         """Rank 1 has no file: hosts with different boot ids do not count as sharing a disk."""
-        job = hosts.start(*PARTED, "-n", 3, "--host", "host[0-2]", CHATTER).wait_running()
+        job = hosts.start("--accept", "local-sharing", "-n", 3, "--host", "host[0-2]", CHATTER).wait_running()
         job.drain("host1")
         job.process.kill()
         hosts.power_off("host1")

@@ -7,6 +7,6 @@ namespace ferry::timeouts {
 
 // Between readings of the ranks' sizes. The kernel's own mark of a peak ends with its process, and
 // a move can spoil it. Each reads a few files in /proc.
-constexpr Duration peak_memory_sample_interval = 1s;
+constexpr Duration peak_memory_sample_interval = 500ms;
 
 }  // namespace ferry::timeouts

@@ -96,7 +96,7 @@ class Commands(Checks):
     def may_refuse(self, order, move):
         """For a fault that lasts, for a memory limit, or to keep ranks and their local files together."""
         if "--accept local-sharing" in move["reason"]:
-            return self.plan["own_directories"] or self.plan["tmpdir"] == "local"
+            return "/dev/shm" not in move["reason"] and (self.plan["own_directories"] or self.plan["tmpdir"] == "local")
         return (
             self.plan["memory_limit"]
             and "memory" in move["reason"]

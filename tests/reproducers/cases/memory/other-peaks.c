@@ -48,7 +48,7 @@ int main(int argc, char** argv) {
   for (int step = 0; step == 0 || go_on(); step++) {
     int due = step == 0 || MPI_Wtime() - last > 4;
     MPI_Bcast(&due, 1, MPI_INT, 0, MPI_COMM_WORLD);
-    if (due && !strcmp(kind, "child")) work_in_child(argv[0], argv[3], 5000);
+    if (due && !strcmp(kind, "child")) work_in_child(argv[0], argv[3], 2000);
     if (due && !strcmp(kind, "brief")) work_in_child(argv[0], argv[3], 200);
     if (due && !strcmp(kind, "shared")) work_together(work);
     if (due) last = MPI_Wtime();

@@ -1,6 +1,6 @@
 # MUST NOT HARM: a rank's peak is that of a helper program, which is not running when the rank moves.
 # Rule: the job ends with 0 and the undisturbed output. The drain may succeed or exit 1.
-# Each rank uses 30 MiB, and its helper 500 MiB for 5 s in every 9. The node of rank 0 has 900 MiB.
+# Each rank uses 30 MiB, and its helper 500 MiB for 2 s in every 6. The node of rank 0 has 900 MiB.
 . "$CASES/memory-limit.inc"
 build other-peaks.c
 limit_node_0 900
