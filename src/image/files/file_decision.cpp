@@ -83,6 +83,26 @@ std::set<std::filesystem::path> shared_parents(const FileList& list) {
   return shared;
 }
 
+// Whether the directory was in one that both hosts see, and so has been removed for both since the
+// source has looked.
+bool has_just_gone(const File& directory, const FileList& list) {
+  if (list.boot_id != boot_id()) return false;
+  std::string above = parent_of(directory.path);
+  struct stat here{};
+  while (stat(above.c_str(), &here) != 0 && above.size() > 1) above = parent_of(above);
+  const auto is_that = [&](const std::string& path, std::uint64_t device, std::uint64_t inode) {
+    return path == above && device == directory.device && Inode{device, inode} == inode_of(here);
+  };
+  const auto is_area = [&](const LocalArea& area) {
+    return is_that(area.directory.path, area.directory.device, area.directory.stamp.inode);
+  };
+  const auto is_listed = [&](const ListedDirectory& listed) {
+    return is_that(listed.path, listed.device, listed.inode);
+  };
+  return std::ranges::any_of(list.local.areas, is_area) ||
+         std::ranges::any_of(list.local.listing.directories, is_listed);
+}
+
 }  // namespace
 
 tl::unexpected<Error> different_file(const File& file) {
@@ -103,8 +123,8 @@ bool is_same_file(const File& file, const FileList& list, int descriptor, const 
 bool is_seen_here(const File& directory, const FileList& list) {
   struct stat here{};
   const Fd found(open(directory.path.c_str(), O_PATH | O_CLOEXEC));
-  return found && fstat(found.get(), &here) == 0 &&
-         is_same_file(directory, list, found.get(), here);
+  if (!found) return errno == ENOENT && has_just_gone(directory, list);
+  return fstat(found.get(), &here) == 0 && is_same_file(directory, list, found.get(), here);
 }
 
 std::vector<PathOwner> owners_of(const FileList& list) {

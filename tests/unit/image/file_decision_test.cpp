@@ -1,6 +1,7 @@
 // The destination's judgement of a file, as if the process came from another machine.
 #include "image/files/file_decision.h"
 
+#include "image/proc.h"
 #include "unit/image/hosted.h"
 
 namespace ferry::image {
@@ -28,6 +29,18 @@ class FileDecisions : public testing::Test {
   File file{.path = directory.path + "/file"};
   FileList list{.boot_id = "another machine"};
 };
+
+TEST_F(FileDecisions, ADirectoryThatHasGoneFromASharedOneIsNotMissing) {
+  struct stat status{};
+  stat(directory.path.c_str(), &status);
+  const File gone{.path = directory.path + "/out/dump", .device = status.st_dev};
+  list.local.areas = {{{.path = directory.path, .stamp = stamp_of(status), .device = gone.device}}};
+  EXPECT_FALSE(is_seen_here(gone, list));
+  list.boot_id = boot_id();
+  EXPECT_TRUE(is_seen_here(gone, list));
+  ++list.local.areas[0].directory.stamp.inode;
+  EXPECT_FALSE(is_seen_here(gone, list));
+}
 
 TEST_F(FileDecisions, NetworkedFileIsKnownByItsInode) {
   file.networked = file.written = true;
