@@ -6,7 +6,9 @@
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <bit>
+#include <thread>
 
 #include "image/threads/vdso_handlers.h"
 
@@ -37,8 +39,6 @@ TEST(Vdso, AGatewayElsewhereTellsTheTime) {
 bool is_found_far_below(const ucontext_t* frame, const SignalActions& actions) {
   const auto start = reinterpret_cast<Address>(frame);
   const Range stack{start - 64 * kibibyte, 64 * kibibyte + sizeof *frame};
-  std::array<volatile char, 128 * kibibyte> depth;
-  for (volatile char& byte : depth) byte = 0;
   const Thread thread{
       .registers = std::bit_cast<decltype(Thread::registers)>(Registers{.rsp = stack.start})};
   const Range code{static_cast<Address>(frame->uc_mcontext.gregs[REG_RIP]), 1};
@@ -46,21 +46,27 @@ bool is_found_far_below(const ucontext_t* frame, const SignalActions& actions) {
                                       actions);
 }
 
+// Another thread looks, because a handler must not allocate.
 TEST(Vdso, ADeepHandlerThatBlocksNothingIsFound) {
-  static bool found = false;
-  static bool found_without_handler = true;
+  static std::atomic<const ucontext_t*> shown = nullptr;
   struct sigaction action{};
   struct sigaction old{};
   action.sa_flags = SA_SIGINFO | SA_NODEFER;
   action.sa_sigaction = [](int, siginfo_t*, void* frame) {
-    found = is_found_far_below(static_cast<ucontext_t*>(frame), {{{2, SA_NODEFER}}});
-    found_without_handler = is_found_far_below(static_cast<ucontext_t*>(frame), {});
+    std::array<volatile char, 128 * kibibyte> depth;
+    for (volatile char& byte : depth) byte = 0;
+    shown = static_cast<ucontext_t*>(frame);
+    while (shown != nullptr) sched_yield();
   };
+  const std::jthread looker([] {
+    while (shown == nullptr) sched_yield();
+    EXPECT_TRUE(is_found_far_below(shown, {{{2, SA_NODEFER}}}));
+    EXPECT_FALSE(is_found_far_below(shown, {}));
+    shown = nullptr;
+  });
   sigaction(SIGUSR2, &action, &old);
   raise(SIGUSR2);
   sigaction(SIGUSR2, &old, nullptr);
-  EXPECT_TRUE(found);
-  EXPECT_FALSE(found_without_handler);
 }
 
 TEST(Vdso, AGatewayCanBePointedElsewhere) {
