@@ -82,21 +82,17 @@ class Drainer:
         self.tally = dict.fromkeys(["runs", "drains", "moves", "warnings", "refusals", "kept together"], 0)
         self.moves = dict.fromkeys(range(RANKS), 0)
         self.objections = collections.Counter()
-        self.occupied, self.users = set(), {}  # for each disk, the ranks that have used it last
 
     def run(self):
         """The job starts on two nodes and on one in turn."""
         nodes = 1 if self.site.needs_one_disk() else 2 - self.tally["runs"] % 2
         job = self.site.start(nodes).wait_running()
         self.tally["runs"] += 1
-        self.users.clear()
         while (answer := job.ferry("status", "--json")).status == 0:
             status = answer.json()
             self.objections.update(f"status: {rank['obstacle']}" for rank in status["ranks"]
                                    if rank["obstacle"])
             if occupied := [node for node in status["nodes"] if node["ranks"]]:
-                self.occupied = {node["name"] for node in occupied}
-                self.users.update({node["name"]: node["ranks"] for node in occupied})
                 self.random.choice([self.drain, self.move])(job, self.random.choice(occupied))
         finished = job.wait()
         self.objections.update(line for line in finished.stderr.splitlines() if "cannot move" in line)
@@ -108,21 +104,12 @@ class Drainer:
         self.order(job, "move", self.random.choice(node["ranks"]), "--to", self.random.choice(others))
 
     def drain(self, job, node):
-        """Half of the drained nodes come back with a new disk. The others take only the ranks that they had."""
-        unused = [name for name in self.site.hosts.names
-                  if name not in self.occupied and self.users.get(name, node["ranks"]) == node["ranks"]]
-        only = ["--to", self.random.choice(unused or [self.renew_spare()])] if self.site.layout != "shared" else []
-        if self.order(job, "drain", node["name"], *only) == len(node["ranks"]):
+        """Half of the drained nodes come back with a new disk."""
+        if self.order(job, "drain", node["name"]) == len(node["ranks"]):
             self.tally["drains"] += 1
             if self.random.random() < 0.5:
                 self.site.reset(self.site.disk, node["name"])
-                del self.users[node["name"]]
         job.ferry("undrain", node["name"])
-
-    def renew_spare(self):
-        name = min(self.users.keys() - self.occupied)
-        self.site.reset(self.site.disk, name)
-        return name
 
     def order(self, job, *words):
         """Gives the number of ranks that have moved. Only the job's end excuses a failure."""
