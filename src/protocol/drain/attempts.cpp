@@ -201,7 +201,11 @@ bool DrainTask::plan_retry(const move::Outcome& outcome, Instant now) {
     attempts.suspected.insert(outcome.destination);
   }
   if (excludes_destination(outcome.retry_policy)) attempts.excluded.insert(outcome.destination);
-  attempts.awaits_turn = outcome.retry_policy == RetryPolicy::wait_for_turn && !moving_.empty();
+  // What passes may be the move of another rank, which can outlast all backoffs.
+  const bool has_waited =
+      outcome.retry_policy == RetryPolicy::wait && attempts.backoffs == backoffs_max;
+  attempts.awaits_turn =
+      (outcome.retry_policy == RetryPolicy::wait_for_turn || has_waited) && !moving_.empty();
   if (outcome.retry_policy == RetryPolicy::look_again) {
     attempts.next_at = now + timeouts::drain_backoff_min;
   } else if (waits || attempts.awaits_turn) {

@@ -410,6 +410,21 @@ TEST_F(Drain, ALateRankFollowsTheLocalFilesOfItsNeighbour) {
   EXPECT_EQ(destinations.at(1), destinations.at(0));
 }
 
+TEST_F(Drain, ARankThatMustWaitIsTriedAgainAfterItsNeighboursLongMove) {
+  start();
+  take<StartMove>();
+  do {
+    end_move(1, Ending::refused, RetryPolicy::wait);
+    pass(5s);
+  } while (!take<StartMove>().empty());
+  end_move(0, Ending::committed);
+  pass(1s);
+  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  end_move(1, Ending::refused, RetryPolicy::wait);
+  pass(5s);
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+}
+
 TEST_F(Drain, RanksThatShareFilesAreRetriedTogether) {
   start();
   take<StartMove>();
