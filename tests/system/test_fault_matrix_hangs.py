@@ -119,14 +119,37 @@ HARMLESS = re.compile(r' readlink\("/proc/| newfstatat\([^"]*"/proc/\d+/fd/\d+",
                       r'| close\(\d+</>')
 # These wait for a rank that waits for a file system while it holds the lock on its address space.
 RANKS_MEMORY = r"(?:process_vm_|/proc/\d+/(?:mem|maps|smaps|pagemap|cmdline|environ))"
+UNFINISHED = " <unfinished ...>"
+
+
+def whole_calls(trace):
+    """strace cuts a call in two when another thread's comes between. One that never returned keeps its first half."""
+    lines, unfinished = [], {}
+    for line in trace.splitlines():
+        thread = line.partition("<")[0]
+        if thread in unfinished and (resumed := re.search(r"<\.\.\. \w+ resumed>(.*)", line)):
+            lines[unfinished.pop(thread)] += resumed[1]
+            continue
+        if line.endswith(UNFINISHED):
+            unfinished[thread] = len(lines)
+        lines.append(line.removesuffix(UNFINISHED))
+    return "\n".join(lines)
 
 
 def files_touched(trace, threads):
     """The calls of those threads that name a file which may be on a disk."""
-    for line in re.findall(rf"^(?:{'|'.join(threads)})<.*", trace, re.M):
+    for line in re.findall(rf"^(?:{'|'.join(threads)})<.*", whole_calls(trace), re.M):
         paths = re.findall(r'(?:"|\d<)(/[^>"]*)', line) + re.findall(r'AT_FDCWD<([^>]*)>, "[^/"]', line)
         if not HARMLESS.search(line) and not all(map(IN_MEMORY.match, paths)):
             yield line
+
+
+@pytest.mark.parametrize("end, is_touched", [("7<ferry> <... newfstatat resumed>{}, AT_SYMLINK_NOFOLLOW) = 0", False),
+                                             ("7<ferry> <... newfstatat resumed>{}, 0) = 0", True),
+                                             ("8<ferry> <... newfstatat resumed>{}, AT_SYMLINK_NOFOLLOW) = 0", True)])
+def test_a_call_that_is_cut_in_two_is_judged_whole(end, is_touched):
+    trace = f'7<ferry> newfstatat(AT_FDCWD</home>, "/proc/9/fd/3", {UNFINISHED}\n8<ferry> getpid() = 7\n{end}'
+    assert bool(list(files_touched(trace, ["7"]))) == is_touched
 
 
 @pytest.mark.parametrize("method", ["pre-copy", "replay"])
