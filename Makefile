@@ -67,7 +67,7 @@ everything:
 	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
-# The system tests mostly wait, so a large machine does the rest beside them.
+# The system tests mostly wait, so a large machine does the rest beside them. What only computes is niced.
 test: everything
 	@$(MAKE) -j $$(($$(nproc) < 16 ? 1 : 2)) --output-sync=target \
 		system unit verify lint sanitize audit-short lab-short differential-short
@@ -173,7 +173,7 @@ release-check:
 	@scripts/release-check --build $(BUILD) $(RELEASE_CHECK)
 
 lint: everything
-	@scripts/lint $(BUILD)
+	@nice -n 19 scripts/lint $(BUILD)
 
 format:
 	@scripts/lint --fix

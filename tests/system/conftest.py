@@ -19,6 +19,15 @@ def pytest_addoption(parser):
     parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")
 
 
+def pytest_collection_modifyitems(items):
+    """Spreads each file's tests over the run. A worker takes many in a row, and would be left with all the long ones."""
+    files = collections.defaultdict(list)
+    for item in items:
+        files[item.path].append(item)
+    places = {item: index / len(tests) for tests in files.values() for index, item in enumerate(tests)}
+    items.sort(key=places.get)
+
+
 def pytest_terminal_summary(terminalreporter):
     """Adds up what the tests that passed have counted."""
     total = collections.Counter()
