@@ -1,5 +1,8 @@
-// Rank 1 makes no MPI call while rank 0 locks, writes and reads its window. That works only where
-// rank 0 reaches the memory itself. Each file "go-N" starts one such turn, and "stop" ends the job.
+// All threads of rank 1 are stopped while rank 0 locks, writes and reads its window. That works
+// only where rank 0 reaches the memory itself. Each file "go-N" starts one such turn, and "stop"
+// ends the job.
+#include <signal.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "../channels/expect.h"
@@ -15,9 +18,19 @@ static void write_and_read(MPI_Win window, int value) {
   EXPECT(found == value);
 }
 
-static int arrives_without_mpi(const volatile int* word, int value) {
-  for (int tries = 0; *word != value && tries < tries_between_calls; tries++) usleep(1000);
-  return *word == value;
+// A child stops this process, and watches the window, which it shares.
+static int arrives_while_stopped(const volatile int* word, int value) {
+  if (fork() == 0) {
+    kill(getppid(), SIGSTOP);
+    const int was_early = *word == value;
+    for (int tries = 0; *word != value && tries < tries_between_calls; tries++) usleep(1000);
+    const int has_arrived = !was_early && *word == value;
+    kill(getppid(), SIGCONT);
+    _exit(has_arrived);
+  }
+  int status;
+  EXPECT(wait(&status) > 0 && WIFEXITED(status));
+  return WEXITSTATUS(status);
 }
 
 // The first calls after a move are orders, since the memory has yet to be lent.
@@ -28,7 +41,7 @@ static void take_turn(MPI_Win window, const int* word) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) usleep(20000);
     if (rank == 0) write_and_read(window, value);
-    if (rank == 1) has_arrived = arrives_without_mpi(word, value);
+    if (rank == 1) has_arrived = arrives_while_stopped(word, value);
     MPI_Bcast(&has_arrived, 1, MPI_INT, 1, MPI_COMM_WORLD);
   }
 }
