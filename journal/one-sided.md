@@ -8,7 +8,7 @@ compute. A put of 256 MiB of strided data took 1,280 MiB more: a list of 32 mill
 
 | Option | Verdict |
 |---|---|
-| A thread that serves orders while the target computes | Not built. Natively a put and its flush take 25 to 60 ns. A round trip through the rings takes several hundred even with a target that spins, so no such thread can come within a factor of 3. It would also take the core of a rank that computes, and write pages at moments that a twin cannot repeat |
+| A thread that serves orders while the target computes | Built only [so that no program hangs](bugs/target-does-not-poll.md), and no way to speed. Natively a put and its flush take 25 to 60 ns. A round trip through the rings takes several hundred even with a target that spins, so no such thread can come within a factor of 3. It would also take the core of a rank that computes, and write pages at moments that a twin cannot repeat |
 | `process_vm_writev` | Not built. Ranks are in different pid and user namespaces, and it has no atomics |
 | **Windows in shared memory, lent within a node** | Kept |
 | Messages only | Kept as `FERRY_PRIVATE_WINDOWS`, since it moves large windows with a shorter freeze |

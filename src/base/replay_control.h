@@ -32,6 +32,7 @@ enum class LogState : std::uint64_t {
   open,
   overflowed,        // at the source: the host has not read the log fast enough
   concurrent_calls,  // at the source: two threads were in calls at once
+  unpolled_orders,   // at the source: the service thread has carried out a one-sided call
   closed,            // at the destination: no more records will come
   played,            // at the destination: the twin has reached the end of the closed log
   diverged,          // at the destination: the twin has made another call than the log has
@@ -51,6 +52,7 @@ struct BasicControl {
   Field<std::uint64_t> completions = 0;
   Field<std::uint64_t> received_bytes = 0;
   Field<std::uint64_t> lent_windows = 0;  // not a counter; other ranks write to these directly
+  Field<std::uint64_t> serving = 0;  // nor this; the service thread may be carrying out an order
 
   // The host may unmap the log only while the process is stopped and `recorders` is zero.
   Field<std::uint64_t> recorders = 0;  // threads that may be writing to the log

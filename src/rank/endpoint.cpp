@@ -117,6 +117,15 @@ std::size_t pass_to_windows(std::span<Completion> completions) {
   return others;
 }
 
+// The service thread's calls are not the program's, so no twin waits for them.
+template <class Run>
+[[gnu::always_inline]] inline bool post(const Engine& engine, Lane lane, const Post& call,
+                                        Run run) {
+  if (lane == Lane::window && engine.is_service_thread()) [[unlikely]]
+    return run();
+  return call_post(call, run);
+}
+
 }  // namespace
 
 Endpoint& Endpoint::instance() {
@@ -133,7 +142,7 @@ std::uint32_t Endpoint::size() const {
 }
 
 void Endpoint::send(Lane lane, const Label& label, ByteView message, void* context) {
-  call_post({CallKind::send, message.size(), context}, [&] {
+  post(engine_, lane, {CallKind::send, message.size(), context}, [&] {
     engine_.send(lane, label, message, context);
     return true;
   });
@@ -147,12 +156,12 @@ void Endpoint::inject(Lane lane, const Label& label, ByteView message) {
 }
 
 bool Endpoint::try_inject(Lane lane, const Label& label, ByteView message) {
-  return call_post({CallKind::try_inject, message.size()},
-                   [&] { return engine_.try_inject(lane, label, message); });
+  return post(engine_, lane, {CallKind::try_inject, message.size()},
+              [&] { return engine_.try_inject(lane, label, message); });
 }
 
 void Endpoint::receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context) {
-  call_post({CallKind::receive, buffer.size(), context, buffer.data()}, [&] {
+  post(engine_, lane, {CallKind::receive, buffer.size(), context, buffer.data()}, [&] {
     engine_.receive(lane, pattern, buffer, context);
     return true;
   });

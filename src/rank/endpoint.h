@@ -47,6 +47,10 @@ class Listener {
  public:
   virtual void handle(const Completion& /*completion*/) {}
 
+  // If so, the service thread calls handle() when the program does not poll. It must then neither
+  // wait nor call MPI.
+  virtual bool is_target() const { return false; }
+
  protected:
   ~Listener() = default;
   void* context() { return this; }
@@ -102,8 +106,11 @@ class Endpoint {
   Engine& engine_;
 };
 
-// The calling thread has returned from MPI_Wait or the like, or from MPI_Test or the like.
+// The calling thread has returned from MPI_Wait or the like.
 void note_wait_returned();
+
+// Around MPI_Test or the like. Between the two the thread does not sleep, however often MPI polls.
+void note_test_entered();
 void note_test_returned();
 
 }  // namespace ferry::rank

@@ -76,6 +76,16 @@ def test_a_call_within_a_node_needs_nothing_of_its_target_before_or_after_moves(
     finish(ferry, job)
 
 
+def test_a_target_that_never_calls_mpi_is_served_through_moves_by_every_method(ferry, build):
+    job = ferry.start("--local", 3, "--spares", 1, "-n", 2, build("windows/absent_target"))
+    wait_for_rounds(job)
+    job.wait_running()
+    for node, method in [("local2", "replay"), ("local1", "pre-copy"), ("local0", "stop-and-copy")]:
+        job.move([0], node, "--method", method)
+        wait_for_rounds(job)
+    finish(ferry, job)
+
+
 @pytest.mark.parametrize("habits", [[], ["threads"]], ids=["plain", "threads"])
 def test_every_answer_is_right_while_ranks_meet_and_part(ferry, build, habits):
     job = start_stress(ferry, build("windows/stress"), *habits)

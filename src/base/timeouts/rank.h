@@ -58,7 +58,12 @@ constexpr Duration parked_rank = 2s;
 // Between a twin's looks at a log that has nothing to read.
 constexpr Duration twin_log_poll_interval = 200us;
 
-// ---- One-sided calls within a node.
+// ---- One-sided calls.
+
+// How long a program has not polled before the service thread carries out its orders. The second
+// holds while a twin is fed, which is then given up: it is longer than most programs' steps.
+constexpr Duration unpolled_orders = 2ms;
+constexpr Duration unpolled_orders_in_replay = 2s;
 
 // How long a rank spins to keep or regain direct access to a window, before it gives an order.
 constexpr Duration direct_access_wait = 1ms;

@@ -7,6 +7,17 @@ namespace ferry::image {
 using replay::ControlCopy;
 using replay::LogState;
 
+namespace {
+
+std::string why_log_ended(LogState state, std::uint64_t log_bytes) {
+  if (state == LogState::concurrent_calls) return "two threads of the rank called MPI at once";
+  if (state == LogState::unpolled_orders)
+    return "another rank used its window while it made no MPI call";
+  return fmt::format("its log of {} MiB overflowed", log_bytes / mebibyte);
+}
+
+}  // namespace
+
 Result<> LogSender::await_start() {
   return receive_status(FERRY_TRY(control_.read()).head);
 }
@@ -15,9 +26,7 @@ Result<bool> LogSender::exchange(bool is_complete) {
   if (status_.has_ended) return false;
   const ControlCopy control = FERRY_TRY(control_.read());
   if (control.state != LogState::open || control.head - sent_bytes_ > log_bytes_) {
-    FERRY_TRY(give_up(control.state == LogState::concurrent_calls
-                          ? "two threads of the rank called MPI at once"
-                          : fmt::format("its log of {} MiB overflowed", log_bytes_ / mebibyte)));
+    FERRY_TRY(give_up(why_log_ended(control.state, log_bytes_)));
     return false;
   }
   const std::uint64_t room = twin_log_bytes - (sent_bytes_ - status_.consumed_bytes);

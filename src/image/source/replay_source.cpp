@@ -115,7 +115,7 @@ Result<> ReplaySource::park_outside_call() {
   FERRY_TRY(control_.write(&ControlCopy::requests, replay::park));
   for (const Instant until = Clock::now() + timeouts::call_end; Clock::now() < until;) {
     const ControlCopy control = FERRY_TRY(control_.read());
-    if (control.caller == 0 || control.parked != 0) return {};
+    if ((control.caller == 0 || control.parked != 0) && control.serving == 0) return {};
     std::this_thread::sleep_for(timeouts::park_poll_interval);
   }
   return fail("it stays inside one call of ferry's library");

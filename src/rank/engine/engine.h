@@ -4,6 +4,7 @@
 //   engine.cpp   the program's calls
 //   waiting.cpp  polling, and what a thread does while nothing arrives
 //   service.cpp  the thread that talks to the agent, and serves links while the program computes
+//   unpolled_orders.cpp  that thread's part in one-sided calls
 #pragma once
 
 #include <thread>
@@ -43,6 +44,8 @@ class Engine final : protocol::channel::Host {
   // False if the lock is never released, as when a signal handler has interrupted a call and does
   // not return.
   bool is_usable();
+
+  bool is_service_thread() const { return std::this_thread::get_id() == service_.get_id(); }
 
  private:
   using Envelope = protocol::channel::Envelope;
@@ -89,6 +92,10 @@ class Engine final : protocol::channel::Host {
   Duration pause_in_service(Instant now) const;
   void sleep_in_service(Lock& lock, bool program_is_here);
 
+  // unpolled_orders.cpp
+  void serve_unpolled_orders(Lock& lock);
+  bool try_to_serve_order(Lock& lock, Instant now);
+
   const Rank rank_;
   const std::uint32_t size_;
   Mutex mutex_;
@@ -106,9 +113,12 @@ class Engine final : protocol::channel::Host {
   Wakeup service_wakeup_;
   Instant service_wakes_at_ = Instant::min();
   Instant program_last_away_ = Clock::now();
+  Instant program_last_polled_;
+  Instant orders_due_at_ = never;
   bool service_watches_links_ = false;
   bool program_called_ = false;    // since the service thread last looked
   bool program_was_busy_ = false;  // likewise
+  bool program_polled_ = false;    // likewise, and on the lane that takes orders
   bool service_sleeps_ = false;    // until the program's long wait is over
   std::size_t unexpected_bytes_seen_ = 0;
   // Of windows' memory. They end before the channels are flushed.

@@ -89,7 +89,25 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
   for (; count < completions.size() && !waiting.empty(); waiting.pop_front()) {
     completions[count++] = waiting.front();
   }
+  if (lane == Lane::tagged) passed_over_ -= std::min(passed_over_, count);
   return count;
+}
+
+bool Mailbox::has_target_completion() {
+  const auto& waiting = completions_of(Lane::window);
+  for (; passed_over_ < waiting.size(); ++passed_over_) {
+    const Completion& next = waiting[passed_over_];
+    if (next.lane == Lane::window && static_cast<Listener*>(next.context)->is_target()) return true;
+  }
+  return false;
+}
+
+Completion Mailbox::take_target_completion() {
+  auto& waiting = completions_of(Lane::window);
+  const auto place = waiting.begin() + static_cast<std::ptrdiff_t>(passed_over_);
+  const Completion completion = *place;
+  waiting.erase(place);
+  return completion;
 }
 
 Mailbox::ReceiveTarget Mailbox::arriving(Lane lane, const Label& label, std::size_t bytes) {

@@ -26,6 +26,10 @@ class Mailbox {
   void take_whole(Lane lane, const Label& label, ByteView message);
   std::size_t take_completions(Lane lane, std::span<Completion> completions);
 
+  // ---- From the service thread: the completions of Listeners that are a window's target.
+  bool has_target_completion();
+  Completion take_target_completion();  // only if there is one
+
   // ---- From the channels, as in their Host.
   ReceiveTarget arriving(Lane lane, const Label& label, std::size_t bytes);
   void landed(void* token);
@@ -59,6 +63,7 @@ class Mailbox {
   std::pmr::memory_resource& memory_;
   std::array<Queues, protocol::channel::lane_count> lanes_;
   std::size_t unexpected_bytes_ = 0;
+  std::size_t passed_over_ = 0;  // so many of the first tagged completions are no target's
 };
 
 }  // namespace ferry::rank

@@ -30,7 +30,7 @@ PollBackoff::Advice PollBackoff::advise(Instant now) {
   } else {
     idle_time_ += round;
   }
-  if (!tested && should_sleep()) {
+  if (!tested && open_tests_ == 0 && should_sleep()) {
     slept_in_wait_ = true;
     return Advice::sleep;
   }

@@ -30,6 +30,13 @@ class PollBackoff {
   }
   void test_returned() { tested_ = true; }
 
+  // Such a call may poll for several rounds, and may call another.
+  void test_entered() { ++open_tests_; }
+  void test_left() {
+    --open_tests_;
+    test_returned();
+  }
+
   // Returns the number of empty polls in a row.
   std::uint64_t count_empty_poll() { return ++empty_polls_; }
 
@@ -63,6 +70,7 @@ class PollBackoff {
 
   // A turn is a yield after which another thread runs and soon gives the core back.
   unsigned turns_ = 0;
+  unsigned open_tests_ = 0;
   unsigned lone_yields_left_ = 0;
   std::uint64_t empty_polls_ = 0;
   std::uint64_t rounds_ = 0;

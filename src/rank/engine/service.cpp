@@ -28,10 +28,11 @@ void Engine::serve() {
     const bool called = answer_agent();
     links_.look_at_all_sockets_next();
     if (progress() || called) program_wakeup_.wake();
+    serve_unpolled_orders(lock);
     if (loans_ == Loans::allowed) links_.exchange_loans();
     flush_once_loans_have_ended();
     carry_out();
-    sleep_in_service(lock, program_is_here || program_wakeup_.has_sleepers());
+    if (!stopping_) sleep_in_service(lock, program_is_here || program_wakeup_.has_sleepers());
   }
 }
 
@@ -108,6 +109,7 @@ void Engine::sleep_in_service(Lock& lock, bool program_is_here) {
   if (program_is_here && !service_sleeps_) {
     service_wakes_at_ = std::min(next_housekeeping(), now + pause_in_service(now));
   }
+  service_wakes_at_ = std::min(service_wakes_at_, orders_due_at_);
   if (loans_ == Loans::ending) service_wakes_at_ = now + timeouts::visitor_poll_interval;
   if (service_watches_links_ && !links_.arm()) service_wakes_at_ = now;
   service_wakeup_.sleep(lock, service_wakes_at_, agent_.wait_entry(),

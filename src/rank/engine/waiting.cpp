@@ -44,12 +44,17 @@ void note_wait_returned() {
   backoff.wait_returned();
 }
 
+void note_test_entered() {
+  backoff.test_entered();
+}
+
 void note_test_returned() {
-  backoff.test_returned();
+  backoff.test_left();
 }
 
 std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
   Lock lock(mutex_);
+  program_polled_ |= lane == Lane::tagged;
   if (links_.batching().holding() && progress()) end_busy_call();
   std::size_t count = mailbox_.take_completions(lane, completions);
   if (count == 0) {

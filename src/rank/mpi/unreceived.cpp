@@ -25,8 +25,9 @@ bool drop_one(int communicator) {
   int found = 0;
   int message = 0;
   int bytes = 0;
-  note_test_returned();  // so that the probe does not sleep
+  note_test_entered();  // so that the probe does not sleep
   FERRY_MPI(_Improbe, any_source, any_tag, communicator, &found, &message, status.data());
+  note_test_returned();
   if (found == 0) return false;
   FERRY_MPI(_Get_count, status.data(), library.byte_type, &bytes);
   if (bytes < 0) return true;  // too long to count; the probe has taken it out of the queue

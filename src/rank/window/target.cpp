@@ -27,6 +27,7 @@ class Target::Reply final : public Listener {
     instance().end_reply(memory_bytes());
     delete this;
   }
+  bool is_target() const override { return true; }
 
   const Bytes bytes;
 };

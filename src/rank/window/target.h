@@ -1,5 +1,5 @@
-// The side of a rank's windows that carries out orders, whenever the rank polls in some MPI call.
-// Safe for many threads.
+// The side of a rank's windows that carries out orders, whenever the rank polls in some MPI call,
+// or else in the service thread. Safe for many threads.
 #pragma once
 
 #include <array>
@@ -47,6 +47,7 @@ class Target final : Listener {
 
   Target();
   void handle(const Completion& completion) override;
+  bool is_target() const override { return true; }
   void await(Awaited what, MutableByteView buffer);
   void await_order();
   void take_order(const Completion& completion);

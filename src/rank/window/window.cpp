@@ -79,12 +79,12 @@ void Window::close() {
 
 void Window::flush(int target, bool remote) {
   origin_.flush(target, remote);
-  if (remote) serve_orders_sometimes();
+  serve_orders_sometimes();
 }
 
 void Window::flush_all(bool remote) {
   origin_.flush_all(remote);
-  if (remote) serve_orders_sometimes();
+  serve_orders_sometimes();
 }
 
 void Window::sync() {

@@ -71,7 +71,7 @@ Handle idle_request = 0;
 std::size_t idle_request_users = 0;
 
 void make_progress(window::Poll poll) {
-  if (poll == window::Poll::never_sleeps) note_test_returned();
+  if (poll == window::Poll::never_sleeps) note_test_entered();
   if (library.is_open_mpi) {
     opal_progress();
   } else {
@@ -79,6 +79,7 @@ void make_progress(window::Poll poll) {
     int has_ended = 0;
     FERRY_MPI(_Test, &request, &has_ended, /*MPI_STATUS_IGNORE*/ Handle{1});
   }
+  if (poll == window::Poll::never_sleeps) note_test_returned();
 }
 
 void describe_open_mpi() {
