@@ -76,6 +76,11 @@ def test_a_call_within_a_node_needs_nothing_of_its_target_before_or_after_moves(
     finish(ferry, job)
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_locks_exclude_and_end_in_any_order(ferry, build, nodes):
+    assert ferry.run("--local", nodes, "-n", 4, build("windows/lock_orders")).ok().stdout == "ok\n"
+
+
 def test_a_target_that_never_calls_mpi_is_served_through_moves_by_every_method(ferry, build):
     job = ferry.start("--local", 3, "--spares", 1, "-n", 2, build("windows/absent_target"))
     wait_for_rounds(job)

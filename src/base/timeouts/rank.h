@@ -67,6 +67,13 @@ constexpr Duration unpolled_orders_in_replay = 2s;
 
 // How long a rank spins to keep or regain direct access to a window, before it gives an order.
 constexpr Duration direct_access_wait = 1ms;
+// How long readers are first turned away for a writer that waits. Each later turn is twice as long.
+constexpr Duration first_lock_turn = 20ms;
+// Between the tries of a rank that was turned away.
+constexpr Duration lock_retry = 1ms;
+// How long MPI_Win_lock_all keeps some locks while it waits for others, at first. A target that
+// does not poll answers within that time.
+constexpr Duration lock_all_hold_min = 100ms;
 // The interval between checks, before a flush, of whether other ranks have left the rank's windows.
 constexpr Duration visitor_poll_interval = 50us;
 

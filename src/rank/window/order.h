@@ -29,8 +29,14 @@ struct Action {
     put,
     accumulate,
     compare_and_swap,  // the operand is the new value, then the one expected
+    // These are for the WriterRegister, and the result is its answer.
+    join_readers_of_all,
+    leave_readers_of_all,
+    register_writer,
+    // The result of these two is an Answer. After a `no`, the origin asks again.
     lock_shared,
     lock_exclusive,
+    withdraw,  // has the origin's request for a lock answered, if it still waits
     unlock,
     // These are signals: the target only counts them.
     begin_exposure,  // MPI_Win_post
@@ -47,7 +53,14 @@ struct Action {
   std::int64_t displacement = 0;
 
   bool is_signal() const { return kind >= Kind::begin_exposure; }
+  bool is_for_lock() const { return kind >= Kind::lock_shared && kind <= Kind::unlock; }
 };
+
+enum class Answer : std::uint8_t { no, yes };
+
+inline MutableByteView bytes_of(Answer& answer) {
+  return std::as_writable_bytes(std::span(&answer, 1));
+}
 
 struct Order {
   Action action;

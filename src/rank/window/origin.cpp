@@ -157,21 +157,74 @@ void Origin::signal(int target, Action::Kind kind, std::uint32_t number) {
 // A rank that does not get the lock soon joins the owner's queue, where it can sleep and is not
 // passed over.
 void Origin::lock(int target, bool exclusive) {
+  while (!try_lock_directly(target, exclusive, timeouts::direct_access_wait)) {
+    Answer answer = Answer::no;
+    ask_for_lock(target, exclusive, answer);
+    flush(target, false);
+    if (answer == Answer::yes) return;
+    progress_for(timeouts::lock_retry);
+  }
+}
+
+bool Origin::try_lock_directly(int target, bool exclusive, Duration patience) {
   bool may_retry = false;
   const auto try_lock = [&](const Region& region) {
     const std::scoped_lock guard(region.header->mutex);
     may_retry = !region.header->locks.has_queue;
-    return region.header->locks.try_lock(exclusive);
+    return may_retry && region.header->locks.try_lock(exclusive);
   };
   for (Instant until = never; !visit_in_sequence(target, try_lock);) {
-    if (may_retry) until = std::min(until, Clock::now() + timeouts::direct_access_wait);
-    if (!std::exchange(may_retry, false) || Clock::now() > until) {
-      const auto kind = exclusive ? Action::Kind::lock_exclusive : Action::Kind::lock_shared;
-      orders_.give(target, {.kind = kind}, {}, {.wants_reply = true});
-      return flush(target, false);
-    }
+    if (may_retry) until = std::min(until, Clock::now() + patience);
+    if (!std::exchange(may_retry, false) || Clock::now() >= until) return false;
     make_progress(Poll::never_sleeps);
   }
+  return true;
+}
+
+void Origin::ask_for_lock(int target, bool exclusive, Answer& answer) {
+  const auto kind = exclusive ? Action::Kind::lock_exclusive : Action::Kind::lock_shared;
+  orders_.give(target, {.kind = kind}, {.result = bytes_of(answer)});
+}
+
+// A writer may hold one of the locks and wait for another. So those that this rank has got are
+// given back now and then, at intervals that grow with the wait.
+void Origin::lock_every_target() {
+  for (const Instant began = Clock::now();;) {
+    std::vector<Answer> answers(size(), Answer::no);
+    const Instant now = Clock::now();
+    collect_shared_locks(answers, now + std::max(timeouts::lock_all_hold_min, (now - began) / 4));
+    if (std::ranges::count(answers, Answer::no) == 0) return;
+    for (int target = 0; target < size(); ++target) {
+      if (answers[target] == Answer::yes) begin_unlock(target);
+    }
+    flush_all(false);
+  }
+}
+
+// No request is open afterwards.
+void Origin::collect_shared_locks(std::vector<Answer>& answers, Instant until) {
+  for (;; progress_for(timeouts::lock_retry)) {
+    for (int target = 0; target < size(); ++target) {
+      if (answers[target] == Answer::no && try_lock_directly(target, false, {}))
+        answers[target] = Answer::yes;
+      if (answers[target] == Answer::no) ask_for_lock(target, false, answers[target]);
+    }
+    progress_until([&] { return orders_.all_are_level() || Clock::now() > until; });
+    for (int target = 0; target < size(); ++target) {
+      if (!orders_.is_level(target))
+        orders_.give(target, {.kind = Action::Kind::withdraw}, {}, {.wants_reply = true});
+    }
+    flush_all(false);
+    if (std::ranges::count(answers, Answer::no) == 0 || Clock::now() > until) return;
+  }
+}
+
+bool Origin::ask_register(Action::Kind kind) {
+  constexpr Run no_memory{0, 0};
+  Answer answer = Answer::no;
+  access_piece(0, {.kind = kind}, {.runs = {&no_memory, 1}, .result = bytes_of(answer)});
+  flush(0, false);
+  return answer == Answer::yes;
 }
 
 void Origin::begin_unlock(int target) {

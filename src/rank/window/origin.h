@@ -3,6 +3,7 @@
 // many threads.
 #pragma once
 
+#include "base/time.h"
 #include "rank/window/orders_given.h"
 
 namespace ferry::rank::window {
@@ -56,7 +57,9 @@ class Origin {
   void signal(int target, Action::Kind kind, std::uint32_t number = 0);
 
   void lock(int target, bool exclusive);
+  void lock_every_target();       // shared
   void begin_unlock(int target);  // a flush ends it
+  bool ask_register(Action::Kind kind);
 
   // Waits until the program may use operands and results again. With `remote`, it also waits until
   // the target has carried out the orders.
@@ -75,6 +78,10 @@ class Origin {
   [[gnu::noinline]] void give_order(int target, const Action& action, const Piece& piece,
                                     const OrderOptions& options);
   void try_to_draw_level(int target);
+
+  bool try_lock_directly(int target, bool exclusive, Duration patience);
+  void ask_for_lock(int target, bool exclusive, Answer& answer);
+  void collect_shared_locks(std::vector<Answer>& answers, Instant until);
 
   OrdersGiven orders_;
   const int own_rank_;

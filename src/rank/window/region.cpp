@@ -75,6 +75,16 @@ bool LockState::try_lock(bool exclusive) {
   return true;
 }
 
+Answer WriterRegister::apply(Action::Kind kind) {
+  if (kind == Action::Kind::register_writer) {
+    has_writers = true;
+    return readers_of_all == 0 ? Answer::yes : Answer::no;
+  }
+  if (kind == Action::Kind::join_readers_of_all && has_writers) return Answer::no;
+  readers_of_all += kind == Action::Kind::join_readers_of_all ? 1 : -1;
+  return Answer::yes;
+}
+
 std::uintptr_t Region::origin_of(const Action& action, Runs runs, std::uint32_t origin_rank) const {
   const std::optional<std::int64_t> offset = header->bounds.offset_of(action.displacement, runs);
   if (!offset) refuse_access(action, header->bounds, origin_rank);
@@ -90,6 +100,9 @@ void Region::access(const Action& action, const Piece& piece, std::uint32_t orig
   if (overlap(operand, result)) [[unlikely]]
     operand = copy = Bytes(operand.begin(), operand.end());
   const std::scoped_lock lock(header->mutex);
+  if (action.kind > Action::Kind::compare_and_swap) [[unlikely]]
+    return void(
+        std::ranges::fill(result, static_cast<std::byte>(header->writers.apply(action.kind))));
   pack(origin, runs, result);
   if (action.kind == Action::Kind::compare_and_swap) {
     const std::size_t bytes = operand.size() / 2;

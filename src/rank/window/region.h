@@ -21,24 +21,34 @@ class SpinLock {
   std::atomic<bool> held_ = false;
 };
 
-// MPI_Win_lock. Shared locks overtake waiting exclusive locks. Otherwise a rank that holds shared
-// locks on several targets could deadlock with two writers.
+// MPI_Win_lock.
 struct LockState {
   std::uint32_t holders = 0;
   bool is_exclusive = false;
   // The owner has lock orders that wait. Implies holders > 0, so the last holder must unlock by an
-  // order.
+  // order, and only the owner may grant a lock.
   bool has_queue = false;
 
   bool try_lock(bool exclusive);
+};
+
+// Used at a window's rank 0 only. Until some rank wants an exclusive lock in the window, an entry
+// here stands for all the locks of an MPI_Win_lock_all.
+struct WriterRegister {
+  std::uint32_t readers_of_all = 0;  // never grows once there are writers
+  bool has_writers = false;
+
+  // Whether the reader has joined, or whether the writer may go on.
+  Answer apply(Action::Kind kind);
 };
 
 // Lies just before the memory of a window that can be lent, and holds no pointer.
 struct alignas(128) RegionHeader {
   Bounds bounds;  // constant
 
-  alignas(128) SpinLock mutex;  // for `locks`, and for atomic accesses to the memory
+  alignas(128) SpinLock mutex;  // for the next two, and for atomic accesses to the memory
   LockState locks;
+  WriterRegister writers;
 };
 
 // What one order does to a window.

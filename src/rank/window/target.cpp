@@ -1,6 +1,9 @@
 #include "rank/window/target.h"
 
+#include <bit>
+
 #include "base/check.h"
+#include "base/timeouts/rank.h"
 
 namespace ferry::rank::window {
 namespace {
@@ -107,12 +110,10 @@ Target::Exposed& Target::addressed_window() {
 }
 
 void Target::carry_out(ByteView operand) {
-  using enum Action::Kind;
-  const Action::Kind kind = order_.action.kind;
   if (order_.action.is_signal()) {
     count_signal();
-  } else if (kind == lock_shared || kind == lock_exclusive || kind == unlock) {
-    grant_locks(addressed_window());
+  } else if (order_.action.is_for_lock()) {
+    take_lock_order(addressed_window());
   } else {
     const MutableByteView result = room_in(result_, order_.result_bytes);
     if (!runs_.empty())
@@ -133,19 +134,43 @@ void Target::count_signal() {
   if (action.kind == Action::Kind::barrier) ++signals.barriers.at(action.argument);
 }
 
-// Takes in the current order, which locks or unlocks.
-void Target::grant_locks(Exposed& window) {
+// If readers always passed a waiting writer, it could starve. If they never did, a reader that
+// waits for another could deadlock. So they take turns, in stretches that double: one will be long
+// enough for the holders to leave.
+bool Target::Exposed::turns_readers_away() const {
+  const LockState& locks = region.header->locks;
+  if (!locks.has_queue || locks.is_exclusive) return false;
+  const std::uint64_t stretches = (Clock::now() - writer_waits_since) / timeouts::first_lock_turn;
+  return std::bit_width(stretches) % 2 == 0;
+}
+
+void Target::take_lock_order(Exposed& window) {
+  using enum Action::Kind;
+  const Action::Kind kind = order_.action.kind;
   const std::scoped_lock lock(window.region.header->mutex);
-  LockState& locks = window.region.header->locks;
-  if (order_.action.kind == Action::Kind::unlock) {
-    --locks.holders;
+  if (kind == unlock) {
+    --window.region.header->locks.holders;
     reply(reply_label(), {});
+  } else if (kind == withdraw) {
+    std::erase_if(window.lockers, [&](const Locker& locker) {
+      if (locker.reply.peer == origin_) answer(locker.reply, Answer::no);
+      return locker.reply.peer == origin_;
+    });
+    reply(reply_label(), {});
+  } else if (kind == lock_shared && window.turns_readers_away()) {
+    answer(reply_label(), Answer::no);
   } else {
-    window.lockers.push_back({reply_label(), order_.action.kind == Action::Kind::lock_exclusive});
+    window.lockers.push_back({reply_label(), kind == lock_exclusive});
   }
+  grant_locks(window);
+}
+
+void Target::grant_locks(Exposed& window) {
+  LockState& locks = window.region.header->locks;
+  if (!locks.has_queue || locks.is_exclusive) window.writer_waits_since = Clock::now();
   std::erase_if(window.lockers, [&](const Locker& locker) {
     if (!locks.try_lock(locker.exclusive)) return false;
-    reply(locker.reply, {});
+    answer(locker.reply, Answer::yes);
     return true;
   });
   locks.has_queue = !window.lockers.empty();

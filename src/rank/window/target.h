@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 
+#include "base/time.h"
 #include "rank/endpoint.h"
 #include "rank/mutex.h"
 #include "rank/window/region.h"
@@ -41,6 +42,9 @@ class Target final : Listener {
     Region region;
     Signals& signals;
     std::deque<Locker> lockers;  // at most one for each rank
+    Instant writer_waits_since;  // for the present readers to leave
+
+    bool turns_readers_away() const;
   };
   class Reply;
   enum class Awaited : std::uint8_t { order, runs, operand, operand_in_place, room_for_replies };
@@ -54,7 +58,9 @@ class Target final : Listener {
   void await_operand();
   void carry_out(ByteView operand);
   void count_signal();
+  void take_lock_order(Exposed& window);
   void grant_locks(Exposed& window);
+  void answer(const Label& label, Answer answer) { reply(label, bytes_of(answer)); }
   void reply(const Label& label, ByteView bytes);
   void end_reply(std::size_t bytes);
 

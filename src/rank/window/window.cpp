@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/timeouts/rank.h"
 #include "rank/window/progress.h"
 
 namespace ferry::rank::window {
@@ -147,10 +148,16 @@ bool Window::try_end_exposure() {
 
 bool Window::lock(int target, bool exclusive, bool unchecked) {
   if (epoch_ > Epoch::fence || locks_[target] != Lock::none) return false;
+  if (!unchecked && exclusive && !is_registered_writer_) register_as_writer();
   if (!unchecked) origin_.lock(target, exclusive);
   locks_[target].store(unchecked ? Lock::assumed : Lock::held, std::memory_order_release);
   ++locked_targets_;
   return true;
+}
+
+void Window::register_as_writer() {
+  while (!origin_.ask_register(Action::Kind::register_writer)) progress_for(timeouts::lock_retry);
+  is_registered_writer_ = true;
 }
 
 bool Window::unlock(int target) {
@@ -166,31 +173,26 @@ bool Window::unlock(int target) {
 bool Window::lock_all(bool unchecked) {
   if (is_accessing()) return false;
   epoch_ = Epoch::all_locked;
-  if (unchecked) return true;
-  locks_on_access_ = true;
-  take_share_of_lock_all(own_rank_);  // the program may now read its own memory
+  if (unchecked) {
+    lock_on_all_ = LockOnAll::assumed;
+  } else if (origin_.ask_register(Action::Kind::join_readers_of_all)) {
+    lock_on_all_ = LockOnAll::registered;
+  } else {
+    origin_.flush_all(true);  // so that only requests for locks are open
+    origin_.lock_every_target();
+    lock_on_all_ = LockOnAll::held;
+  }
   return true;
-}
-
-void Window::take_share_of_lock_all(int target) {
-  if (Lock none = Lock::none; !locks_[target].compare_exchange_strong(none, Lock::asked))
-    return progress_until([&] { return locks_[target] != Lock::asked; });
-  origin_.lock(target, false);
-  const std::scoped_lock guard(shares_mutex_);
-  shares_.push_back(target);
-  locks_[target] = Lock::held;
 }
 
 bool Window::unlock_all() {
   if (epoch_ != Epoch::all_locked) return false;
   epoch_ = Epoch::none;
-  locks_on_access_ = false;
-  for (const int target : shares_) {
-    locks_[target] = Lock::none;
+  for (int target = 0; lock_on_all_ == LockOnAll::held && target < size(); ++target)
     origin_.begin_unlock(target);
-  }
-  shares_.clear();
   flush_all(true);
+  if (lock_on_all_ == LockOnAll::registered)
+    origin_.ask_register(Action::Kind::leave_readers_of_all);
   return true;
 }
 

@@ -42,11 +42,8 @@ class Window {
   int size() const { return origin_.size(); }
   bool is_accessing() const { return epoch_ > Epoch::fence || locked_targets_ > 0; }
 
-  // Call begin_access() before each access.
-  bool begin_access(int target) {
-    if (locks_[target] >= Lock::assumed) return true;
-    if (locks_on_access_) take_share_of_lock_all(target);
-    return epoch_ != Epoch::none;
+  bool may_access(int target) const {
+    return locks_[target] != Lock::none || epoch_ != Epoch::none;
   }
   Origin& origin() { return origin_; }
 
@@ -69,13 +66,14 @@ class Window {
   bool unlock_all();
 
  private:
-  enum class Lock : std::uint8_t { none, asked, assumed, held };
+  enum class Lock : std::uint8_t { none, assumed, held };
+  enum class LockOnAll : std::uint8_t { assumed, registered, held };
   // The kind of access epoch that is open. Any other kind may replace a fence epoch, because no
   // further fence need follow.
   enum class Epoch : std::uint8_t { none, fence, group, all_locked };
 
   void flush_and_barrier();
-  void take_share_of_lock_all(int target);
+  void register_as_writer();
 
   const std::unique_ptr<OwnPart> own_part_;
   const int own_rank_;
@@ -86,12 +84,10 @@ class Window {
   std::vector<int> started_targets_;
   std::optional<std::uint32_t> posted_origins_;
 
-  std::vector<std::atomic<Lock>> locks_;  // by target
-  std::atomic<int> locked_targets_ = 0;   // by MPI_Win_lock
-  // MPI_Win_lock_all locks a target at its first access, so it costs nothing for all the others.
-  std::atomic<bool> locks_on_access_ = false;
-  Mutex shares_mutex_;
-  std::vector<int> shares_;  // the targets that it has locked
+  std::vector<std::atomic<Lock>> locks_;        // by target
+  std::atomic<int> locked_targets_ = 0;         // by MPI_Win_lock
+  LockOnAll lock_on_all_ = LockOnAll::assumed;  // valid in that epoch
+  std::atomic<bool> is_registered_writer_ = false;
 };
 
 }  // namespace ferry::rank::window

@@ -38,7 +38,7 @@ int describe(const Buffer& buffer, window::Data& data) {
 int check_target(OwnWindow& window, int rank) {
   if (rank == library.null_rank) return 0;
   if (!window.has_rank(rank)) return library.errors.rank;
-  return window.begin_access(rank) ? 0 : library.errors.sync;
+  return window.may_access(rank) ? 0 : library.errors.sync;
 }
 
 int check_reduction(window::Access& access) {
