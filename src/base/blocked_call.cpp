@@ -80,12 +80,17 @@ std::string text_at(int thread, std::uint64_t address) {
 // Turns /proc/PID/root/a, /proc/PID/cwd/a and /proc/PID/fd/N/a into the names that users know.
 std::string without_proc(const std::string& path) {
   if (!path.starts_with("/proc/")) return path;
-  std::size_t end = path.find('/', std::string_view("/proc/").size());
-  for (std::error_code error; end != path.npos;) {
+  for (std::size_t end = 0; end != path.npos;) {
+    const std::string_view directory(path.data(), end);
     end = path.find('/', end + 1);
-    const std::string target = std::filesystem::read_symlink(path.substr(0, end), error);
-    const std::string rest = end == path.npos ? "" : path.substr(end);
-    if (!error) return target == "/" && !rest.empty() ? rest : target + rest;
+    const std::string link = path.substr(0, end);
+    if (!link.ends_with("/root") && !link.ends_with("/cwd") && !directory.ends_with("/fd"))
+      continue;
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(link, error);
+    if (error) break;
+    const std::string rest = path.substr(link.size());
+    return target == "/" && !rest.empty() ? rest : target + rest;
   }
   return path;
 }

@@ -158,12 +158,14 @@ void Process::note_lock_waiter() {
   state_->has_lock_waiter = true;
 }
 
-std::set<std::string> Process::written_paths() const {
-  std::set<std::string> paths = noted_network_paths(state_->kept->pid());
-  for (const int each : with_descendants(keeper_pid())) {
-    for (const auto& [path, link] : open_for_writing(each)) paths.insert(path);
-  }
-  return paths;
+std::function<std::set<std::string>()> Process::finder_of_written_paths() const {
+  return [pid = state_->kept->pid(), keeper = keeper_pid()] {
+    std::set<std::string> paths = noted_network_paths(pid);
+    for (const int each : with_descendants(keeper)) {
+      for (const auto& [path, link] : open_for_writing(each)) paths.insert(path);
+    }
+    return paths;
+  };
 }
 
 std::vector<std::string> Process::left_paths() const {

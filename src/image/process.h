@@ -74,9 +74,9 @@ class Process {
   // end of its critical section.
   void note_lock_waiter();
 
-  // The paths that the process has open for writing, or has written on a network file system. No
-  // file server is asked.
-  std::set<std::string> written_paths() const;
+  // Finds, on any thread, the paths that the process has open for writing, or has written on a
+  // network file system. A file server is asked only for the name of a file that seems deleted.
+  std::function<std::set<std::string>()> finder_of_written_paths() const;
 
   // What it has left on earlier hosts, and would replace or remove on a return.
   std::vector<std::string> left_paths() const;

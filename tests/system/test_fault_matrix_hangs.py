@@ -152,10 +152,7 @@ def test_a_call_that_is_cut_in_two_is_judged_whole(end, is_touched):
     assert bool(list(files_touched(trace, ["7"]))) == is_touched
 
 
-@pytest.mark.parametrize("method", ["pre-copy", "replay"])
-def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluster, method):
-    nodes = cluster(3)
-    wrapper = ["sh", "-c", 'echo >closed.$$; exec 7<. 8>>log.$$; flock -s 8; exec "$@"', "sh"]
+def drain_and_check_traces(ferry, nodes, wrapper, method):
     trial = Trial(ferry, "-n 2 --spares 1 --health-command true --health-period 0.1", start=nodes.start,
                   settings=["--state", "24M", "--rewrite", 0.002], wrapper=wrapper)
     tracers = {}
@@ -180,4 +177,23 @@ def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluste
         threads = [str(nodes.agents[name].pid)] + ([r"\d+(?=<tracer>)"] if name == SOURCE else [])
         touched = "\n".join(files_touched(trace, threads))
         assert not touched, f"at {name}:\n{touched}"
-        assert not re.findall(rf"^{threads[0]}<.*{RANKS_MEMORY}.*", trace, re.M), name
+        reads = re.findall(rf"^{threads[0]}<.*{RANKS_MEMORY}.*", trace, re.M)
+        assert not [line for line in reads if f" process_vm_readv({threads[0]}<" not in line], name  # not its own
+
+
+@pytest.mark.parametrize("method", ["pre-copy", "replay"])
+def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluster, method):
+    wrapper = ["sh", "-c", 'echo >closed.$$; exec 7<. 8>>log.$$; flock -s 8; exec "$@"', "sh"]
+    drain_and_check_traces(ferry, cluster(3), wrapper, method)
+
+
+def test_the_event_loop_touches_no_file_when_it_is_asked_who_writes_one(ferry, cluster):
+    nodes, server = cluster(3), Server(ferry)
+    server.mount(nodes)
+    wrapper = [*server.wrapper, "sh", "-c", 'flock 8; exec 9>gone.$$; rm gone.$$; exec "$@"', "sh"]
+    drain_and_check_traces(ferry, nodes, wrapper, "pre-copy")
+
+
+def test_the_tracer_touches_no_file_that_it_finds_a_thread_writing(ferry, cluster):
+    writer = "open(F, '>', qq(busy.$ENV{FERRY_RANK})); $x = 'x' x 4e6; until (-e 'stop') { sysseek(F, 0, 0); syswrite(F, $x) }"
+    drain_and_check_traces(ferry, cluster(3), ["sh", "-c", 'perl -e "$0" & "$@"; wait', writer], "pre-copy")

@@ -64,12 +64,14 @@ void Fences::answer(NodeId from, const fence::Question& question) {
   for (const protocol::RankReport& report : hosted) {
     const auto process = ranks_.process(report.rank);
     if (!process || report.rank == question.fence.rank) continue;
-    written.merge(process->written_paths());
-    if (!asks_for_inodes) continue;
-    auto inodes =
-        unless_blocked([pid = process->keeper_pid()] { return image::network_inodes_in_use(pid); });
-    if (!inodes) return;  // the source asks again, and then gives its move up
-    written.merge(*inodes);
+    auto found = unless_blocked([find = process->finder_of_written_paths(),
+                                 keeper = process->keeper_pid(), asks_for_inodes] {
+      std::set<std::string> paths = find();
+      if (asks_for_inodes) paths.merge(image::network_inodes_in_use(keeper));
+      return paths;
+    });
+    if (!found) return;  // the source asks again, and then gives its move up
+    written.merge(*found);
   }
   std::ranges::copy_if(question.paths, std::back_inserter(answer.written),
                        [&](const std::string& path) { return written.contains(path); });

@@ -149,7 +149,7 @@ Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registe
                                              const Stop& stop) {
   FERRY_TRY(undo_restart(memory, registers));
   if (!in_call(registers)) return std::nullopt;
-  FERRY_TRY(continue_transfer(memory, registers, stop.pidfd));
+  FERRY_TRY(continue_transfer(memory, registers));
   if (result_of(registers) > restart_first || result_of(registers) < restart_from_block)
     return std::nullopt;
   if (registers.orig_rax == SYS_restart_syscall) {

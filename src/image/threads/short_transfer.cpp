@@ -1,12 +1,12 @@
 #include "image/threads/short_transfer.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 
-#include "image/borrow.h"
+#include "image/proc.h"
 #include "image/threads/trampoline.h"
 
 namespace ferry::image {
@@ -88,36 +88,49 @@ Result<> continue_message(const RemoteMemory& memory, Registers& registers) {
   return count_done(memory, registers);
 }
 
-// All zeros if the descriptor has been closed.
-struct stat status_of(int pidfd, std::uint64_t number) {
-  struct stat status{};
-  if (const Result<Fd> file = borrow(pidfd, static_cast<int>(number))) fstat(file->get(), &status);
+// Asks no file server, which may hang: closing a borrowed descriptor would. All zeros if the
+// descriptor has been closed, and of a pipe.
+struct statx status_of(int pid, std::uint64_t number) {
+  const std::string link = proc_path(pid, fmt::format("fd/{}", static_cast<int>(number)));
+  const std::string name = read_link(link).value_or("");
+  struct statx status{};
+  if (name.starts_with("socket:")) status.stx_mode = S_IFSOCK;
+  if (name.starts_with('/'))
+    statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status);
   return status;
+}
+
+bool is_complete(const RemoteMemory& memory, const Registers& registers) {
+  if (registers.orig_rax == SYS_read || registers.orig_rax == SYS_pread64 ||
+      registers.orig_rax == SYS_write)
+    return registers.rax >= registers.rdx;
+  if (registers.orig_rax != SYS_writev) return false;
+  const auto rest = read_rest(memory, registers.rsi, registers.rdx, registers.rax);
+  return rest && rest->empty();
 }
 
 // A freeze does not shorten a write to a regular file. Trying to write the rest would raise SIGXFSZ
 // at a size limit.
-bool has_written_to_file(const Registers& registers, int pidfd) {
+bool has_written_to_file(const Registers& registers, int pid) {
   return (registers.orig_rax == SYS_write || registers.orig_rax == SYS_writev) &&
-         S_ISREG(status_of(pidfd, registers.rdi).st_mode);
+         S_ISREG(status_of(pid, registers.rdi).stx_mode);
 }
 
 // /dev/zero, /dev/urandom and their like fill any buffer, unless a signal comes.
-bool reads_endless_device(const Registers& registers, int pidfd) {
+bool reads_endless_device(const Registers& registers, int pid) {
   constexpr unsigned memory_devices = 1;
   constexpr unsigned kernel_log = 11;
-  const struct stat status = status_of(pidfd, registers.rdi);
-  return S_ISCHR(status.st_mode) && major(status.st_rdev) == memory_devices &&
-         minor(status.st_rdev) != kernel_log;
+  const struct statx status = status_of(pid, registers.rdi);
+  return S_ISCHR(status.stx_mode) && status.stx_rdev_major == memory_devices &&
+         status.stx_rdev_minor != kernel_log;
 }
 
 // A copy ends early by itself when a pipe is full, or at the limit on a file's size.
-bool takes_all(int pid, int pidfd, std::uint64_t number) {
-  const struct stat status = status_of(pidfd, number);
-  if (!S_ISREG(status.st_mode)) return S_ISSOCK(status.st_mode);
+bool takes_all(int pid, std::uint64_t number) {
+  const struct statx status = status_of(pid, number);
+  if (!S_ISREG(status.stx_mode)) return S_ISSOCK(status.stx_mode);
   rlimit limit{};
-  return prlimit(pid, RLIMIT_FSIZE, nullptr, &limit) == 0 &&
-         static_cast<rlim_t>(status.st_size) < limit.rlim_cur;
+  return prlimit(pid, RLIMIT_FSIZE, nullptr, &limit) == 0 && status.stx_size < limit.rlim_cur;
 }
 
 bool waits_for_all(std::uint64_t flags) {
@@ -126,8 +139,11 @@ bool waits_for_all(std::uint64_t flags) {
 
 }  // namespace
 
-Result<> continue_transfer(const RemoteMemory& memory, Registers& registers, int pidfd) {
-  if (result_of(registers) <= 0 || has_written_to_file(registers, pidfd)) return {};
+Result<> continue_transfer(const RemoteMemory& memory, Registers& registers) {
+  const int pid = memory.pid();
+  if (result_of(registers) <= 0 || is_complete(memory, registers) ||
+      has_written_to_file(registers, pid))
+    return {};
   switch (registers.orig_rax) {
     case SYS_write:
     case SYS_sendto:
@@ -142,20 +158,18 @@ Result<> continue_transfer(const RemoteMemory& memory, Registers& registers, int
       return waits_for_all(registers.rdx) ? continue_message(memory, registers) : Result<>();
     case SYS_read:
     case SYS_pread64:
-      return reads_endless_device(registers, pidfd) ? continue_buffer(memory, registers)
-                                                    : Result<>();
+      return reads_endless_device(registers, pid) ? continue_buffer(memory, registers) : Result<>();
     case SYS_readv:
     case SYS_preadv:
     case SYS_preadv2:
-      return reads_endless_device(registers, pidfd) ? continue_vector(memory, registers)
-                                                    : Result<>();
+      return reads_endless_device(registers, pid) ? continue_vector(memory, registers) : Result<>();
     case SYS_getrandom:
       return continue_count(memory, registers, &Registers::rsi, &Registers::rdi);
     case SYS_sendfile:
-      if (!takes_all(memory.pid(), pidfd, registers.rdi)) return {};
+      if (!takes_all(pid, registers.rdi)) return {};
       return continue_count(memory, registers, &Registers::r10, nullptr);
     case SYS_copy_file_range:
-      if (!takes_all(memory.pid(), pidfd, registers.rdx)) return {};
+      if (!takes_all(pid, registers.rdx)) return {};
       return continue_count(memory, registers, &Registers::r8, nullptr);
     default:
       return {};

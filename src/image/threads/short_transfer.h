@@ -9,6 +9,6 @@ namespace ferry::image {
 
 // If the thread has stopped in such a call, makes it transfer the rest when it runs again. If the
 // transfer was short for another reason, the rest fails and the result stays the same.
-Result<> continue_transfer(const RemoteMemory& memory, Registers& registers, int pidfd);
+Result<> continue_transfer(const RemoteMemory& memory, Registers& registers);
 
 }  // namespace ferry::image

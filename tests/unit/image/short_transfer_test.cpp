@@ -18,8 +18,7 @@ bool is_continued(const Fd& descriptor) {
   registers.rdi = descriptor.get();
   registers.rdx = 100;
   registers.rsp = reinterpret_cast<Address>(&stack.back());
-  const Fd pidfd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
-  must(continue_transfer(must(RemoteMemory::open(getpid())), registers, pidfd.get()));
+  must(continue_transfer(must(RemoteMemory::open(getpid())), registers));
   return registers.rax != 10;
 }
 
