@@ -4,8 +4,9 @@ from .commands import Commands
 from .nodes import Nodes
 from .outcome import Outcome
 from .ranks import Ranks
+from .refusals import Refusals
 from .site import Site
 
 
-class Checker(Outcome, Ranks, Commands, Nodes, Site):
+class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Site):
     """Runs every method whose name begins with check_."""

@@ -1,6 +1,5 @@
 """What the commands have said."""
 
-import re
 from collections import Counter
 
 from .base import Checks, attempts, named_nodes, option
@@ -22,11 +21,6 @@ MOVE_FIELDS = {
     "twin_failure",
 }
 METHODS = ["stop-and-copy", "pre-copy", "replay"]
-# Why an attempt may fail, given what the actors do. The program has no obstacle of its own.
-EXCUSES = re.compile(
-    "drained|called off|timed out|silent|room|exited|job is ending|connection|stream|is it stopped|share the file|"
-    "no node has confirmed|clocks would go back|has stopped|cannot reach|no answer|already|still busy"
-)
 
 
 class Commands(Checks):
@@ -55,22 +49,6 @@ class Commands(Checks):
         if order["status"] == 1:
             self.hold(15, order["errors"].startswith("ferry"), f"{what} failed in silence")
 
-    def hold_success(self, order, alone):
-        what = self.describe(order)
-        if order["time"] <= self.started:
-            return
-        if order["status"] and not self.record.of("rot") and "reaper" not in self.plan["actors"]:
-            for move in (order["answer"] or {}).get("moves", []):
-                if move["reason"] and not self.may_refuse(order, move):
-                    self.hold(
-                        13, EXCUSES.search(move["reason"]), f"{what} failed for rank {move['rank']}: {move['reason']}"
-                    )
-        is_free = not option(order, "--to") and float(option(order, "--timeout") or 60) >= 30
-        if alone and order.get("owned") and is_free and self.had_room(order) and not self.plan["memory_limit"]:
-            would_join = "--accept local-sharing" in order["errors"] and not self.had_room(order, empty=True)
-            self.totals["drains refused for want of an empty node"] += would_join
-            self.hold(13, order["status"] == 0 or would_join, f"{what}: {order['errors'][:400]}")
-
     def hold_options(self, order, alone):
         what, seconds, to = self.describe(order), order["end"] - order["time"], option(order, "--to")
         committed = [move for move in attempts(order) if move["outcome"] == "committed"]
@@ -93,21 +71,6 @@ class Commands(Checks):
             is_simpler = METHODS.index(move["method"]) <= METHODS.index(option(order, "--method"))
             self.hold(35, is_simpler, f"{what} used {move['method']}")
 
-    def may_refuse(self, order, move):
-        """For a fault that lasts, for a memory limit, or to keep ranks and their local files together."""
-        if "--accept local-sharing" in move["reason"]:
-            return "/dev/shm" not in move["reason"] and (self.plan["own_directories"] or self.plan["tmpdir"] == "local")
-        return (
-            self.plan["memory_limit"]
-            and "memory" in move["reason"]
-            or any(
-                event["what"] in ("hang", "name server")
-                and event["time"] < order["end"]
-                and order["time"] < event["end"]
-                for event in self.record.of("fault")
-            )
-        )
-
     def was_on(self, rank, node, time):
         """Then, for all that its heartbeats can tell."""
         stays = self.stays[rank]
@@ -117,19 +80,6 @@ class Commands(Checks):
             or node in (stay[0] for stay in stays[max(later - 1, 0) : later + 2])
             or stays[later][2] < time + 1
         )
-
-    def had_room(self, order, empty=False):
-        statuses = [
-            status["answer"]
-            for status in self.record.commands("status")
-            if status["answer"] and order["time"] < status["time"] and status["end"] < order["end"] + 3
-        ]
-        named = named_nodes(order)
-        states = [[node["state"] for node in status["nodes"] if node["name"] not in named] for status in statuses]
-        if empty:
-            return all(found.count("spare") >= len(named) for found in states)
-        slots = [(self.plan["slots"] or 99) * (found.count("active") + found.count("spare")) for found in states]
-        return slots and min(slots) >= self.plan["ranks"]
 
     def check_moves(self):
         for rank, epochs in self.commits.items():

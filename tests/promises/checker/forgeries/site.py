@@ -185,19 +185,3 @@ def key_found(record):
 @breaks(100)
 def stranger_read_a_file(record):
     _event(record, "intrusion", without="rights")["got"] = "/tmp/file"
-
-
-@breaks(13)
-def empty_node_refused(record):
-    checker = Checker(record)
-    order = next(
-        order
-        for order, _ in _undisturbed_moves(record)
-        if order.get("owned")
-        and order["time"] > checker.started
-        and not {"--to", "--timeout"} & set(order["words"])
-        and not record.plan["memory_limit"]
-        and checker.had_room(order)
-        and checker.had_room(order, empty=True)
-    )
-    order.update(status=1, errors="ferry: give --accept local-sharing")
