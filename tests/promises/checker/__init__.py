@@ -1,6 +1,7 @@
 """Holds a record against the promises. Their numbers are those of list.md."""
 
 from .commands import Commands
+from .launchers import Launchers
 from .nodes import Nodes
 from .outcome import Outcome
 from .ranks import Ranks
@@ -8,5 +9,5 @@ from .refusals import Refusals
 from .site import Site
 
 
-class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Site):
+class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Launchers, Site):
     """Runs every method whose name begins with check_."""

@@ -112,6 +112,7 @@ class Checks:
         found += [
             event for event in self.record.of("power-off", "power-on", "sigterm") if start - 1 < event["time"] < end
         ]
+        found += [event for event in self.record.of("sick") if event["time"] < end and event.get("end", NEVER) > start]
         found += [
             event
             for event in self.record.commands("drain", "move", "cancel", "undrain")
@@ -129,7 +130,7 @@ class Checks:
     def reopened(self, node, time):
         """When the driver first did what may open that node, after `time`."""
         events = [command for command in self.record.commands("undrain", "rejoin") if node in command["words"]]
-        events += [event for event in self.record.of("power-on") if event["node"] == node]
+        events += [event for event in self.record.of("power-on", "resume") if event["node"] == node]
         return min((event["time"] for event in events if event.get("end", event["time"]) > time), default=NEVER)
 
     @property

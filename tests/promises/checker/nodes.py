@@ -88,7 +88,7 @@ class Nodes(Checks):
         for event in self.record.of("return"):
             if event.get("end", NEVER) < min(self.end, self.launcher.get("end", NEVER)) or event.get("back"):
                 self.hold(
-                    54 if self.plan["ssh"] else 53,
+                    55 if self.plan["slurm"] else 54 if self.plan["ssh"] else 53,
                     event["back"],
                     f"{event['node']} booted {self.at(event['time'])} and did not return",
                 )
@@ -109,9 +109,9 @@ class Nodes(Checks):
             )
         for event in self.record.of("sick"):
             self.hold(
-                28,
+                31 if self.plan["slurm"] else 28,
                 event.get("drained") or not event["room"] or event.get("end", NEVER) > self.end,
-                f"{event['nodes']} failed their health checks {self.at(event['time'])}, and were not drained",
+                f"{event['nodes']} fell sick {self.at(event['time'])}, and were not drained",
             )
         for event in self.record.of("deserted"):
             self.hold(

@@ -25,11 +25,12 @@ class Outcome(Checks):
         if self.plan["finale"] == "unattended":
             self.hold(92, self.status == 0, f"attach exited with {self.status}: {words}")
         end = self.launcher.get("end", NEVER)
+        absences = [event for event in record.of("fault") if event["what"] == "launcher away"]
         causes = [
             (12, len(self.orders)),
             (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang")])),
             (49, len([e for e in record.of("fault") if e["what"] == "second network"])),
-            (86, len(record.of("launcher")) - 1),
+            (86, len(record.of("launcher")) - 1 + len(absences)),
             (40, len([e for e in record.of("power-off") if e["why"] == "drained"])),
             (4, len([e for e in record.of("power-off") if e["why"] == "destination"])),
         ]
@@ -38,6 +39,8 @@ class Outcome(Checks):
         if self.status:
             struck = [e for e in record.of("power-off") if end - 90 < e["time"] < end and e["node"] in words]
             promise = 12 if not struck else 4 if struck[-1]["why"] == "destination" else 11
+            if not struck and (absences or record.of("shutdown")):
+                promise = 86 if absences else 11
             steps = {self.last_step_towards(event) for event in struck if event["why"] == "destination"} - {""}
             if "committed" in steps:  # the fault came too late, and has met a rank
                 self.totals["faults that came after a commit"] += 1

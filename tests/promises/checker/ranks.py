@@ -14,6 +14,8 @@ PROMISE_OF_VALUE = {
     "staged": 2,
     "mesh": 2,
     "window": 61,
+    "window-letter": 61,
+    "window-sum": 62,
     "held": 83,
     "mpi-io": 64,
     "neighbour": 80,
@@ -113,6 +115,7 @@ class Ranks(Checks):
 
     def check_output(self):
         launchers = self.record.of("launcher")
+        speakers = ("ferry", "salloc: ", "srun: ", "slurmstepd") if self.plan["slurm"] else "ferry"
         for stream in "stdout", "stderr":
             lines = [defaultdict(list) for _ in launchers]
             for number, printed in enumerate(self.record.printed):
@@ -122,7 +125,7 @@ class Ranks(Checks):
                     else:
                         self.hold(
                             85,
-                            stream == "stderr" and (line.startswith("ferry") or not self.complete),
+                            stream == "stderr" and (line.startswith(speakers) or not self.complete),
                             f"{stream} has {line[:100]!r}",
                         )
             for rank in self.record.ranks:

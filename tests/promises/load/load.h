@@ -103,7 +103,7 @@ void collectives(void), compute(void);
 void open_windows(void), one_sided(void), close_windows(void);
 void files(void), sharing(void), parallel_io(void), locks(void);
 void start_children(void), children(void), end_children(void);
-void flood(void), buffered_sends(void);
+void flood(void), passive_targets(void);
 void peak(void), keep_secret(void), note_usage(void);
 void file_traits(void), project(void), job_tmpdir(void);
 

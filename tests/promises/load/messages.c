@@ -170,36 +170,3 @@ void collectives(void) {
   MPI(Allreduce(terms, sum, count, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD));
   note("F %d %" PRIx64 "\n", kind, hash(sum, 8 * count));
 }
-
-// ---- Senders that run ahead
-
-// Rank 0 takes a record from each of the others in turn, so while one is frozen the rest run ahead.
-void flood(void) {
-  enum { records = 3000, words = 1 << 14 };
-  static u64 block[words];
-  for (int i = 0; i < records; i++) {
-    block[0] = mix(digest, i);
-    if (rank > 0) MPI(Send(block, words, MPI_UINT64_T, 0, 1, MPI_COMM_WORLD));
-    for (int from = 1; rank == 0 && from < ranks; from++) {
-      MPI(Recv(block, words, MPI_UINT64_T, from, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
-      digest = mix(digest, block[0]);
-    }
-  }
-}
-
-// The buffer has room for one step's messages, and all are received before the next step.
-void buffered_sends(void) {
-  enum { messages = 16, words = 1 << 13, room = messages * (8 * words + MPI_BSEND_OVERHEAD) };
-  static u64 block[words];
-  if (step == 0) MPI(Buffer_attach(malloc(room), room));
-  for (int i = 0; i < messages; i++) {
-    fill(block, sizeof block, digest + i);
-    MPI(Bsend(block, words, MPI_UINT64_T, (rank + 1) % ranks, 2, MPI_COMM_WORLD));
-  }
-  for (int i = 0; i < messages; i++) {
-    MPI(Recv(block, words, MPI_UINT64_T, (rank + ranks - 1) % ranks, 2, MPI_COMM_WORLD,
-             MPI_STATUS_IGNORE));
-    digest = mix(digest, hash(block, sizeof block));
-  }
-  MPI(Barrier(MPI_COMM_WORLD));
-}

@@ -17,7 +17,7 @@ static void take_signal(int kind, siginfo_t* info, void* unused) {
 static void catch_signals(void) {
   struct sigaction action = {.sa_sigaction = take_signal, .sa_flags = SA_RESTART | SA_SIGINFO};
   sigaction(SIGUSR1, &action, NULL), sigaction(SIGUSR2, &action, NULL);
-  sigaction(SIGRTMIN + 3, &action, NULL);
+  sigaction(SIGXCPU, &action, NULL), sigaction(SIGRTMIN + 3, &action, NULL);
 }
 
 static void note_signals(void) {
@@ -112,7 +112,6 @@ static void exchange_messages(void) {
   if (with("threads")) pthread_join(second, NULL);
   digest = mix(digest, mix(lanes[0].digest, lanes[1].digest));
   if (with("floods")) flood();
-  if (with("buffered")) buffered_sends();
 }
 
 static void use_files(void) {
@@ -131,6 +130,7 @@ int run_step(void) {
   if (options.peak) peak();
   if (step % 4 == 0) collectives();
   if (with("windows")) one_sided();
+  if (with("passive")) passive_targets();
   use_files();
   if (with("children")) children();
   if (with("input") && rank == 0) input();

@@ -14,6 +14,7 @@ import time
 from . import programs
 from .lab import FERRY, PORT, ROOT, Lab, proc, send
 from .site import Site
+from .slurm import SLURMD_PORT, Slurm
 
 RECORDS = ROOT / "records"
 PATIENCE = 150  # seconds after which a command or a job counts as stuck
@@ -37,6 +38,8 @@ class Driver:
         self.plan, self.events = plan, []
         self.site = Site(plan, cgroup_prefix)
         self.lab = Lab(plan, self.site)
+        self.slurm = Slurm(self.lab, plan) if plan["slurm"] else None
+        self.has_standing_agents = not plan["ssh"] and not self.slurm
         self.hosts, self.nodes = self.lab.hosts, plan["nodes"]
         self.calm = threading.Event()  # the actors are to undo their faults and end
         self.ended = threading.Event()  # the job's last launcher has exited
@@ -103,7 +106,9 @@ class Driver:
         """What a node starts when it boots."""
         host = self.hosts[name]
         with open(ROOT / f"logs/{name}.stderr", "a") as log:
-            if self.plan["ssh"]:
+            if self.slurm:
+                process = host.spawn("slurmd", "-Dc", uid=0, stdout=log, stderr=log)
+            elif self.plan["ssh"]:
                 process = host.spawn("/usr/sbin/sshd", "-Deq", "-f", ROOT / "ssh/server", stderr=log)
             else:
                 process = host.spawn(
@@ -112,7 +117,7 @@ class Driver:
         self.site.limit_memory(name, process.pid)
         self.services[name] = process
         self.aside(lambda: self.note("service-exit", status=process.wait(), node=name))
-        port = f":{22 if self.plan['ssh'] else PORT:04X} 00000000:0000 0A"
+        port = f":{SLURMD_PORT if self.slurm else 22 if self.plan['ssh'] else PORT:04X} 00000000:0000 0A"
         self.wait_until(lambda: port in proc(host.init, "net/tcp"), 30, 0.02)
 
     def command(self, *words, on="head", kill_after=None, wants_json=True, **fields):
@@ -172,8 +177,10 @@ class Driver:
         stdin = (
             self.stdin if self.plan["input"] == "pipe" else open(ROOT / "input" if self.plan["input"] else os.devnull)
         )
-        with open(RECORDS / f"stdout.{number}", "w") as out, open(RECORDS / f"stderr.{number}", "w") as err:
-            process = self.launcher = self.hosts[on].spawn(FERRY, *words, stdin=stdin, stdout=out, stderr=err)
+        paths = [RECORDS / f"{stream}.{number}" for stream in ("stdout", "stderr")]
+        with open(paths[0], "w") as out, open(paths[1], "w") as err:
+            argv = self.slurm.submission(words, *paths) if self.slurm else [FERRY, *words]
+            process = self.launcher = self.hosts[on].spawn(*argv, stdin=stdin, stdout=out, stderr=err)
         event = process.event = self.note("launcher", number=number, words=list(map(str, words)), on=on)
 
         def wait():

@@ -123,9 +123,9 @@ def process_left(record):
 
 @breaks(53)
 def node_stayed_away(record):
-    next(
-        event for event in record.of("return") if event["end"] < record.time_of("stop") - 6 and not record.plan["ssh"]
-    )["back"] = False
+    if record.plan["ssh"] or record.plan["slurm"]:
+        raise LookupError
+    next(event for event in record.of("return") if event["end"] < record.time_of("stop") - 6)["back"] = False
 
 
 @breaks(56)

@@ -1,5 +1,7 @@
 """Operators and faults. The job calls each of its actors again and again, in a thread of its own."""
 
+from .absences import *
+from .administrators import *
 from .faults import *
 from .finales import *
 from .operators import *

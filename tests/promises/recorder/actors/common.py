@@ -50,7 +50,7 @@ def switch_on(job, rng, name, empty=False):
     empty = empty or rng.random() < 0.4
     job.hosts[name].boot(empty_disk=empty)
     job.note("power-on", node=name, empty_disk=empty)
-    if job.plan["ssh"] or not job.plan["shared_home"] or job.calm.is_set() or rng.random() < 0.7:
+    if not job.has_standing_agents or not job.plan["shared_home"] or job.calm.is_set() or rng.random() < 0.7:
         job.start_service(name)
     else:
         job.services.pop(name, None)
@@ -60,7 +60,7 @@ def switch_on(job, rng, name, empty=False):
 
 def await_return(job, rng, name):
     event = job.note("return", node=name)
-    if job.plan["ssh"] and rng.random() < 0.7:
+    if job.plan["ssh"] and rng.random() < job.plan["nudges"]:
         job.command(
             *rng.choice([("undrain", name), ("rejoin", name)][: 1 + job.plan["shared_home"]]),
             on=name if job.plan["shared_home"] else "head",

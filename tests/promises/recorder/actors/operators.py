@@ -5,6 +5,7 @@ import signal
 import time
 
 from ..lab import ROOT, proc, queue_signal, send
+from ..slurm import JOB_ID
 from .common import attach, duration, list_disk, node_state, order_options, restart, switch_off
 
 
@@ -157,7 +158,10 @@ def signaller(job, rng):
         return
     before = min(counts())
     event = job.note("signal")
-    job.launcher.send_signal(rng.choice([signal.SIGUSR1, signal.SIGUSR2]))
+    if job.slurm:
+        job.slurm.command("scancel", f"--signal={rng.choice(['USR1', 'USR2', 'XCPU'])}", f"{JOB_ID}.0")
+    else:
+        job.launcher.send_signal(rng.choice([signal.SIGUSR1, signal.SIGUSR2]))
     event["seen"] = job.wait_until(lambda: min(counts()) > before, 100, 0.5)  # else two could merge
 
 

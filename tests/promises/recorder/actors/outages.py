@@ -111,10 +111,10 @@ def dead_name_server(job, rng):
     event["end"] = time.time()
 
 
-def _received(job, network):
+def _received(job, network, names=None):
     return sum(
         int(line.split()[1])
-        for name in job.nodes
+        for name in names or job.nodes
         if job.hosts[name].init
         for line in proc(job.hosts[name].init, "net/dev").splitlines()
         if f"eth{network}:" in line
@@ -128,14 +128,35 @@ def half_dead_network(job, rng):
     where = rng.choice(
         [
             "ip saddr 10.91.0.0/24",
-            *(f"ip {end} {job.hosts[rng.choice(job.nodes)].address(1)}" for end in ("saddr", "daddr")),
+            *(f"ip {end} {job.hosts[rng.choice(job.occupied())].address(1)}" for end in ("saddr", "daddr")),
         ]
     )
-    which = rng.choice(["ip length gt 300", "ip length gt 300", "ip length gt 1200", "numgen random mod 100 < 50"])
+    which = rng.choice([*(f"ip length gt {size}" for size in (80, 300, 300, 1200)), "numgen random mod 100 < 50"])
     with job.fault("second network", shape=f"{where} {which}"):
         job.lab.drop("half dead", f"{where} {which}")
         job.calm.wait()
     job.note("second network stays down")
+
+
+def recovery(job, rng):
+    """The second network fails, a move meets that, and another follows 30 s after it has been mended."""
+
+    def move():
+        rank = rng.randrange(job.plan["ranks"])
+        name = rng.choice([name for name in job.nodes if name != job.places()[rank]])
+        before = _received(job, 1, [name])
+        moves = (job.command("move", rank, "--to", name, "--method", "stop-and-copy")["answer"] or {}).get("moves", [])
+        moved = sum(move["bytes"] for move in moves if move["outcome"] == "committed")
+        return dict(moved=moved, received=_received(job, 1, [name]) - before)
+
+    with job.fault("second network", shape="all"):
+        job.lab.drop("second", "ip saddr 10.91.0.0/24" + rng.choice(["", " ip length gt 300"]))
+        move(), move()
+        time.sleep(rng.choice([1, 15]))
+        job.lab.drop("second")
+    time.sleep(31)
+    for _ in range(3):
+        job.note("recovery", **move())
 
 
 def narrows(job, rng):

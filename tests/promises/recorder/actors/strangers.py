@@ -118,13 +118,25 @@ def spy(job, rng):
     job.calm.wait(3)
 
 
-def eavesdropper(job, rng):
-    """Reads the packets on the lab's switch, for a word that is only in the ranks' memory."""
-    word, event = f"secret {job.plan['seed']}.".encode(), job.note("search", place="packets", found=False, bytes=0)
+def _listen(job, words, goes_on):
+    """Reads the packets on the lab's switch."""
+    event = job.note("search", place="packets", found=False, bytes=0)
     with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3)) as tap:
         tap.settimeout(1)
-        end = time.time() + 5
-        while time.time() < end:
+        while goes_on():
             with contextlib.suppress(TimeoutError):
                 packet = tap.recv(1 << 17)
-                event.update(found=event["found"] or word in packet, bytes=event["bytes"] + len(packet))
+                found = event["found"] or any(word in packet for word in words)
+                event.update(found=found, bytes=event["bytes"] + len(packet))
+
+
+def eavesdropper(job, rng):
+    """Listens for a word that is only in the ranks' memory."""
+    end = time.time() + 5
+    _listen(job, [f"secret {job.plan['seed']}.".encode()], lambda: time.time() < end)
+
+
+def listen_for_key(job):
+    """From before the launch until the job's end."""
+    key = (ROOT / "key").read_text()
+    _listen(job, [key.encode(), bytes.fromhex(key)], lambda: not job.ended.is_set())

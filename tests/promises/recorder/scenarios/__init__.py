@@ -2,7 +2,7 @@
 
 import random
 
-from . import moves, site  # they fill SCENARIOS
+from . import launchers, moves, site  # they fill SCENARIOS
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
@@ -19,7 +19,7 @@ def make_plan(name, seed, mpis):
                 finale=None, seconds=25, features=[], mb=1, dirty=rng.choice([100, 10]), traffic=4, big=1 << 20,
                 pace=rng.choice([2000, 20000, 40000]), durations=[0.3, 1, 3, 3, 6, 11], rest=0.5,
                 linger=rng.choice([0, 150]), language="c", tmpdir=None, name_servers=False, whole_packets=False,
-                memory_limit=None, peak=0, after_drains=False,
+                memory_limit=None, peak=0, after_drains=False, slurm=None, script_host=None, seat="head", nudges=0.7,
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
     if plan["mpi"] not in mpis:

@@ -49,6 +49,13 @@ def half_dead(rng):
 
 
 @scenario
+def mended(rng):
+    """The second network fails, and comes back"""
+    return dict(SCENARIOS["half_dead"](rng), mb=24, traffic=1, big=5000, options=["--interface", "eth1"], seconds=10,
+                own_directories=False, actors=["recovery"])
+
+
+@scenario
 def narrows(rng):
     """The only path between two nodes loses large packets"""
     return dict(active=2, per_node=2, spares=1, whole_packets=True, big=50000, traffic=2, pace=30000, ragged=False,
@@ -74,9 +81,18 @@ def tmpdir(rng):
 @scenario
 def floods(rng):
     """Senders run ahead while a rank is frozen for seconds"""
-    return dict(active=3, per_node=1, spares=1, features=[rng.choice(["floods", "floods", "buffered"])], mb=48,
-                dirty=10, traffic=1, methods=["stop-and-copy"], bandwidths=[10], racy=False, ragged=False, power_off=0,
-                pace=30000, seconds=15, actors=["reclaimer"])
+    kind = rng.choice(["level", "in-turn", "reducing", "buffered", "streaming", "streaming", "freeing", "accumulating"])
+    return dict(active=3, per_node=1, spares=1, features=["floods", kind], mb=48, dirty=10, traffic=1,
+                methods=["stop-and-copy"], bandwidths=[10], racy=False, ragged=False, power_off=0, pace=30000,
+                seconds=15, actors=["reclaimer"])
+
+
+@scenario
+def passive(rng):
+    """One-sided calls whose targets do not wait in MPI, and locks in several orders"""
+    return dict(active=2, per_node=rng.choice([2, 3]), spares=1, features=["passive"], traffic=1, big=50000, pace=2000,
+                mb=rng.choice([1, 18]), power_off=0.3, seconds=20,
+                actors=["reclaimer", "mover", *some(rng, "mover", "pauser", "cutter", "ambusher", chance=0.3)])
 
 
 @scenario

@@ -1,0 +1,46 @@
+"""Nodes that must stay on, destinations that are silent, and networks that come back."""
+
+from .base import NEVER, Checks, attempts, named_nodes
+
+SILENCE_ALLOWED = {"cut": 2.5, "pause": 8}  # seconds, from docs/operating.md
+SLACK = 8
+
+
+class Launchers(Checks):
+    def check_needed_nodes(self):
+        for order in self.record.commands("drain"):
+            if not order["answer"] or order["end"] > self.end:
+                continue
+            said, what = set(order["answer"].get("must_stay_on", [])), self.describe(order)
+            wrong = said - self.needed_nodes(order)
+            self.hold(31 if self.plan["slurm"] else 13, not wrong, f"{what} says that {wrong} must stay on", len(said))
+            if self.plan["script_host"] in named_nodes(order):
+                self.hold(31, order["status"] != 0, f"{what} lets the node of the batch script lose power")
+
+    def needed_nodes(self, order):
+        """Those of the job's script and its launchers. `ferry watch` outlasts the first launcher."""
+        return {self.plan["script_host"]} | {
+            launcher["on"]
+            for launcher in self.record.of("launcher")
+            if launcher["time"] < order["end"]
+            and (
+                launcher.get("end", NEVER) + self.plan["node_timeout"] > order["time"]
+                or launcher["number"] == 0
+                and self.plan["ssh"]
+            )
+        }
+
+    def check_silent_destinations(self):
+        for order in self.orders:
+            if order.get("silent") and order["end"] < self.end:
+                seconds = order["end"] - order["time"]
+                allowed = SILENCE_ALLOWED[order["silent"]] * len(attempts(order)) + SLACK
+                self.hold(43, seconds < allowed, f"{self.describe(order)} waited {seconds:.0f} s for a silent node")
+
+    def check_recoveries(self):
+        for event in self.record.of("recovery"):
+            self.hold(
+                50,
+                event["received"] >= event["moved"] / 2,
+                f"a move of {event['moved']} bytes {self.at(event['time'])} put {event['received']} on eth1",
+            )
