@@ -177,7 +177,7 @@ def drain_and_check_traces(ferry, nodes, wrapper, method):
         threads = [str(nodes.agents[name].pid)] + ([r"\d+(?=<tracer>)"] if name == SOURCE else [])
         touched = "\n".join(files_touched(trace, threads))
         assert not touched, f"at {name}:\n{touched}"
-        reads = re.findall(rf"^{threads[0]}<.*{RANKS_MEMORY}.*", trace, re.M)
+        reads = re.findall(rf"^{threads[0]}<.*{RANKS_MEMORY}.*", whole_calls(trace), re.M)
         assert not [line for line in reads if f" process_vm_readv({threads[0]}<" not in line], name  # not its own
 
 
