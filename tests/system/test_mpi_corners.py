@@ -115,7 +115,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     assert {name for name in names if not re.match("P?MPIX?_|PMIx?_", name)} == set("""
         __fxstat __fxstat64 __fxstatat __fxstatat64 __lxstat __lxstat64 __open64_2 __open_2
         __openat64_2 __openat_2 __realpath_chk __xstat __xstat64 access canonicalize_file_name chdir
-        ibv_get_device_list
+        ibv_get_device_list MPII_Comm_set_attr
         mpi_win_get_attr mpi_win_get_attr_ mpi_win_get_attr__ mpi_win_get_attr_f08_ pmpi_win_get_attr_
         pmpi_win_get_attr_f08_ pmpir_win_get_attr_f08_
         __asan_default_options bind fsetxattr lsetxattr setxattr

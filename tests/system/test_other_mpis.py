@@ -44,6 +44,12 @@ def test_large_messages_threads_waits_and_dynamic_windows(ferry, mpi, name):
     assert ferry.run("--local", 2, "-n", 2, mpi.program(f"channels/{name}")).ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("name", ["mpich", "intel"])
+def test_a_destructor_gets_its_last_message_and_the_next_communicator_none(ferry, name):
+    last_words = OtherMpi(ferry, name).program("channels/last_words")
+    assert ferry.run("--local", 2, "-n", 2, last_words).ok().stdout == "ok\n"
+
+
 def test_mpi_io_writes_the_native_file(ferry, mpi):
     writer = mpi.program("applications/shared_file")
     expected = mpi.mpirun("-n", 4, writer, "native").ok().lines()

@@ -1,45 +1,96 @@
 // MPICH and Intel MPI give a freed communicator's number to the next one, which would then get the
-// messages that nobody had received. So those are dropped first.
+// messages that nobody had received. So those are dropped when the communicator ends.
+//
+// That can be long after MPI_Comm_free, since a persistent request keeps it alive, and attributes'
+// destructors may still receive. These libraries run the oldest attribute's destructor last. So
+// ferry gives a communicator an attribute before any other, whose destructor drops the messages.
 #include <array>
 #include <atomic>
+#include <memory>
 
-#include "base/bytes.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/one_sided/windows.h"
+#include "rank/provider/port.h"
 
 namespace ferry::rank::mpi {
 namespace {
 
 using one_sided::Handle;
 using one_sided::library;
+using provider::Port;
 
-// A persistent request or an attribute's destructor can still receive after MPI_Comm_free has
-// begun.
-std::atomic<bool> may_receive_later = false;
+// The attribute is null until MPI_Comm_free, and then the Pattern of the communicator's messages.
+int copy_as_null(int /*communicator*/, int /*key*/, void* /*state*/, void* /*value*/, void** copy,
+                 int* is_copied) {
+  *copy = nullptr;
+  *is_copied = 1;
+  return 0;
+}
 
-bool drop_one(int communicator) {
+// This may run within the library's progress, so it does not call the library.
+int drop_messages(int /*communicator*/, int /*key*/, void* value, void* /*state*/) {
+  if (value == nullptr) return 0;
+  const std::unique_ptr<Pattern> pattern(static_cast<Pattern*>(value));
+  Endpoint& endpoint = Endpoint::instance();
+  while (const auto message = endpoint.peek(Lane::tagged, *pattern, true))
+    endpoint.receive_claimed(Lane::tagged, message->claim, {}, nullptr);
+  return 0;
+}
+
+// Sessions can end the library and start it again, with a new port and without its keys.
+struct Key {
+  int number = 0;
+  unsigned port = 0;
+};
+std::atomic<Key> known_key;
+
+int own_key() {
+  Key known = known_key;
+  if (known.port == Port::times_opened) return known.number;
+  Key made{.port = Port::times_opened};
+  FERRY_MPI(_Comm_create_keyval, copy_as_null, drop_messages, &made.number, nullptr);
+  return known_key.compare_exchange_strong(known, made) ? made.number : known.number;
+}
+
+bool can_have_unreceived(int communicator) {
+  constexpr int null_communicator = 0x0400'0000;
+  return Port::times_opened > 0 && communicator != null_communicator && communicator != 0 &&
+         one_sided::take_over_windows() && !library.is_open_mpi;
+}
+
+std::optional<void*> own_attribute(int communicator) {
+  void* value = nullptr;
+  int is_set = 0;
+  FERRY_MPI(_Comm_get_attr, communicator, own_key(), &value, &is_set);
+  return is_set != 0 ? std::optional(value) : std::nullopt;
+}
+
+void precede_attribute(int communicator, int key) {
+  if (can_have_unreceived(communicator) && key != own_key() && !own_attribute(communicator))
+    FERRY_MPI(_Comm_set_attr, communicator, own_key(), nullptr);
+}
+
+// Only the library knows how it marks a communicator's messages, and a probe shows that.
+std::optional<Pattern> pattern_of(int communicator) {
   constexpr int any_source = -2;
   constexpr int any_tag = -1;
   std::array<int, 8> status{};
   int found = 0;
-  int message = 0;
-  int bytes = 0;
-  note_test_entered();  // so that the probe does not sleep
-  FERRY_MPI(_Improbe, any_source, any_tag, communicator, &found, &message, status.data());
+  Port::last_peek.reset();
+  note_test_entered();
+  FERRY_MPI(_Iprobe, any_source, any_tag, communicator, &found, status.data());
   note_test_returned();
-  if (found == 0) return false;
-  FERRY_MPI(_Get_count, status.data(), library.byte_type, &bytes);
-  if (bytes < 0) return true;  // too long to count; the probe has taken it out of the queue
-  Bytes buffer(bytes);
-  return FERRY_MPI(_Mrecv, buffer.data(), bytes, library.byte_type, &message, status.data()) == 0;
+  return Port::last_peek;
 }
 
-void drop_unreceived(const int* communicator) {
-  constexpr int null_communicator = 0x0400'0000;
-  if (may_receive_later || !one_sided::take_over_windows() || library.is_open_mpi) return;
-  if (communicator == nullptr || *communicator == null_communicator) return;
-  while (drop_one(*communicator)) continue;
+void prepare_end(const int* communicator) {
+  if (communicator == nullptr || !can_have_unreceived(*communicator)) return;
+  const bool is_predefined = static_cast<unsigned>(*communicator) >> 30 == 1;
+  // Under a profiling tool this runs twice, and a second value would have the first destroyed.
+  if (is_predefined || own_attribute(*communicator).value_or(nullptr) != nullptr) return;
+  if (const auto pattern = pattern_of(*communicator))
+    FERRY_MPI(_Comm_set_attr, *communicator, own_key(), new Pattern(*pattern));
 }
 
 }  // namespace
@@ -54,25 +105,23 @@ void drop_unreceived(const int* communicator) {
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
-// A register holds any of these arguments.
-#define FERRY_NOTE_RECEIVE(name)                                               \
-  FERRY_PRECEDE(name,                                                          \
-                (void* buffer, Handle count, Handle type, int source, int tag, \
-                 Handle communicator, void* request),                          \
-                (buffer, count, type, source, tag, communicator, request),     \
-                may_receive_later = true)
-#define FERRY_NOTE_KEY(name)                                              \
-  FERRY_PRECEDE(name, (void* copy, void* destroy, int* key, void* state), \
-                (copy, destroy, key, state), if (destroy != nullptr) may_receive_later = true)
-#define FERRY_WRAP_ALL(prefix)                                           \
-  FERRY_PRECEDE(prefix##_Comm_free, (int* communicator), (communicator), \
-                drop_unreceived(communicator))                           \
-  FERRY_NOTE_RECEIVE(prefix##_Recv_init)                                 \
-  FERRY_NOTE_RECEIVE(prefix##_Recv_init_c)                               \
-  FERRY_NOTE_KEY(prefix##_Comm_create_keyval)                            \
-  FERRY_NOTE_KEY(prefix##_Keyval_create)
+#define FERRY_PRECEDE_END(name) \
+  FERRY_PRECEDE(name, (int* communicator), (communicator), prepare_end(communicator))
+
+// Only MPII_Comm_set_attr, which Fortran calls, has the last argument.
+#define FERRY_PRECEDE_ATTRIBUTE(name)                                        \
+  FERRY_PRECEDE(name, (Handle communicator, int key, void* value, int kind), \
+                (communicator, key, value, kind),                            \
+                precede_attribute(static_cast<int>(communicator), key))
+
+#define FERRY_WRAP_ALL(prefix)                    \
+  FERRY_PRECEDE_END(prefix##_Comm_free)           \
+  FERRY_PRECEDE_END(prefix##_Comm_disconnect)     \
+  FERRY_PRECEDE_ATTRIBUTE(prefix##_Comm_set_attr) \
+  FERRY_PRECEDE_ATTRIBUTE(prefix##_Attr_put)
 
 FERRY_WRAP_ALL(MPI)
 FERRY_WRAP_ALL(PMPI)
+FERRY_PRECEDE_ATTRIBUTE(MPII_Comm_set_attr)
 
 }  // namespace ferry::rank::mpi

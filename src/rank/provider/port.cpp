@@ -20,6 +20,7 @@ void*& claim_in(void* context) {
 
 int Port::open(fid_domain* /*domain*/, fi_info* /*info*/, fid_ep** ep, void* context) noexcept {
   if (port_is_open.exchange(true)) return -FI_EBUSY;
+  ++times_opened;
   auto* port = create<Port>(FI_CLASS_EP, context);
   connect_message_calls(*port);
   connect_memory_calls(*port);
@@ -78,6 +79,7 @@ ssize_t Port::receive(const Receive& operation) {
 }
 
 void Port::peek(const Pattern& pattern, const Receive& operation) {
+  last_peek = pattern;
   const bool claim = (operation.flags & FI_CLAIM) != 0;
   const std::optional<ProbeResult> probe_result = endpoint_.peek(Lane::tagged, pattern, claim);
   if (!probe_result) {

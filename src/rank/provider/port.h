@@ -4,6 +4,8 @@
 #include <rdma/fi_endpoint.h>
 #include <rdma/fi_tagged.h>
 
+#include <atomic>
+
 #include "rank/provider/address_vector.h"
 #include "rank/provider/completion_queue.h"
 
@@ -29,6 +31,9 @@ class Port : public fid_ep {
 
   static int open(fid_domain* domain, fi_info* info, fid_ep** ep, void* context) noexcept;
   ~Port();
+
+  static inline std::atomic<unsigned> times_opened = 0;
+  static inline thread_local std::optional<Pattern> last_peek;
 
   int bind(::fid* other, std::uint64_t flags);
   ssize_t send(const Send& operation);
