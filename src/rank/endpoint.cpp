@@ -88,8 +88,8 @@ RdmaOptions read_rdma_options(std::uint32_t size) {
 Engine& join_job() {
   const Rank rank = number_from_environment(protocol::rank_variable);
   const std::uint32_t size = number_from_environment(protocol::size_variable);
-  auto* const engine =
-      new Engine(rank, size, agent_socket(), {.links = links_that_fit()}, read_rdma_options(size));
+  auto* const engine = new Engine(rank, size, agent_socket(), {.links = links_that_fit(size)},
+                                  read_rdma_options(size));
   own_pid = getpid();
   on_exit(linger_at_exit, engine);
   return *engine;

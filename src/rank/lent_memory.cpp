@@ -155,23 +155,27 @@ bool LentMemory::try_close_gate() {
   return true;
 }
 
-bool BorrowedMemory::try_accept(Rank lender, std::span<const Fd> descriptors, std::uint32_t ranks) {
-  const Lock lock(mutex, std::try_to_lock);
-  if (!lock) return false;
+std::unique_ptr<BorrowedMemory::Loan> BorrowedMemory::map(std::span<const Fd> descriptors) {
   std::unique_ptr<Loan> loan(
       new Loan{{descriptors[0].get(), sizeof(Gate)}, {descriptors[1].get(), page_bytes}});
-  if (loan->gate_mapping.start() == nullptr || loan->memory.start() == nullptr) return true;
+  if (loan->gate_mapping.start() == nullptr || loan->memory.start() == nullptr) return nullptr;
+  return loan;
+}
+
+void BorrowedMemory::try_accept(Rank lender, std::unique_ptr<Loan>& mapped, std::uint32_t ranks) {
+  const Lock lock(mutex, std::try_to_lock);
+  if (!lock) return;
+  std::unique_ptr<Loan> loan = std::move(mapped);
   auto& entrances = loan->gate().entrances;
   auto* const free =
       std::ranges::find_if(entrances, [](auto& each) { return !each.is_taken.exchange(true); });
-  if (free == entrances.end()) return true;
+  if (free == entrances.end()) return;
   loan->entrance = free;
   if (loans == nullptr) {
     loans = new std::vector<std::unique_ptr<Loan>>(ranks);
     lenders = new std::vector<Rank>;
   }
   if (!std::exchange((*loans)[lender], std::move(loan))) lenders->push_back(lender);
-  return true;
 }
 
 // Gives back the memory of ranks that have left. It also ends a try_drop_all() that did not finish.

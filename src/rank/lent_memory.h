@@ -86,6 +86,7 @@ class LentMemory {
 };
 
 class BorrowedMemory {
+ public:
   struct Loan {
     SharedMapping gate_mapping;
     SharedMapping memory;
@@ -97,7 +98,9 @@ class BorrowedMemory {
     Gate& gate() const { return *reinterpret_cast<Gate*>(gate_mapping.start()); }
   };
 
- public:
+  // For any thread. Null if that fails. The descriptors are not needed afterwards.
+  static std::unique_ptr<Loan> map(std::span<const Fd> descriptors);
+
   // For the program. The lender cannot move while this lives, so keep it short, and never wait for
   // a message.
   class Visit {
@@ -125,9 +128,9 @@ class BorrowedMemory {
     Loan* loan_ = nullptr;
   };
 
-  // For the service thread, which must not wait for a visit. The calls that return false could not
-  // act yet.
-  static bool try_accept(Rank lender, std::span<const Fd> descriptors, std::uint32_t ranks);
+  // For the service thread, which must not wait for a visit. A call that leaves `mapped` set, or
+  // returns false, could not act yet.
+  static void try_accept(Rank lender, std::unique_ptr<Loan>& mapped, std::uint32_t ranks);
   static void drop_closed();
   static bool try_drop_all();
 

@@ -31,10 +31,14 @@ Fd out_of_the_way(Fd socket) {
 
 }  // namespace
 
-std::size_t links_that_fit() {
+// A third of the process's limit must hold the links, and the two descriptors of a call or a loan
+// that is arriving. With enough peers, their calls can exceed the result by half.
+std::size_t links_that_fit(std::uint32_t ranks) {
+  constexpr std::size_t arriving = 2;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return std::clamp<std::size_t>(limit.rlim_cur / 3, 4, 4096);
+  const std::size_t room = std::max(limit.rlim_cur / 3, arriving) - arriving;
+  return std::clamp<std::size_t>(ranks - 1 <= room ? room : room * 2 / 3, 4, 4096);
 }
 
 class Links::Slot final : public link::Sink {
@@ -64,7 +68,8 @@ class Links::Slot final : public link::Sink {
   bool held = false;  // the channel then treats the link as full
   bool full = false;
   bool closed = false;
-  std::uint64_t loan_passed = 0;  // its number
+  std::uint64_t loan_passed = 0;                   // its number
+  std::unique_ptr<BorrowedMemory::Loan> borrowed;  // until the service thread accepts it
 
  private:
   protocol::channel::Channels& channels_;
@@ -280,6 +285,8 @@ bool Links::serve(Slot& slot, bool without_epoll) {
   const link::ReadResult read_result = signalled || slot.in_memory || without_epoll
                                            ? slot.link->read(slot, signalled)
                                            : link::ReadResult::nothing;
+  if (signalled && slot.link->passed_descriptors)  // many links' pairs would fill the table
+    slot.borrowed = BorrowedMemory::map(*std::exchange(slot.link->passed_descriptors, {}));
   if (read_result == link::ReadResult::ended && !slot.closed) channels_.link_broke(slot.peer);
   if (read_result == link::ReadResult::replaced) replace_link(slot);
   return wrote || read_result != link::ReadResult::nothing;
@@ -304,8 +311,7 @@ void Links::exchange_loans() {
     if (loan != nullptr && slot->loan_passed != loan->number &&
         slot->link->pass_descriptors({loan->gate.get(), loan->memory.get()}))
       slot->loan_passed = loan->number;
-    auto& passed = slot->link->passed_descriptors;
-    if (passed && BorrowedMemory::try_accept(slot->peer, *passed, by_peer_.size())) passed.reset();
+    if (slot->borrowed) BorrowedMemory::try_accept(slot->peer, slot->borrowed, by_peer_.size());
   }
 }
 

@@ -9,7 +9,7 @@
 namespace ferry::rank {
 
 // How many links fit this process's limit on descriptors and still leave most to the program.
-std::size_t links_that_fit();
+std::size_t links_that_fit(std::uint32_t ranks);
 
 struct RdmaOptions {
   std::unique_ptr<link::rdma::Driver> driver;  // null: all links between nodes are TCP
