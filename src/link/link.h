@@ -65,6 +65,9 @@ class Link {
   // that has vanished. Returns false if it gives up.
   virtual bool probe() { return true; }
 
+  // Call this every timeouts::channel_probe on a link that is in_memory().
+  virtual void tick() {}
+
   virtual std::unique_ptr<Link> take_successor() { return nullptr; }
 
   int socket() const { return socket_.get(); }

@@ -1,18 +1,15 @@
 """No failure of RDMA hangs a job. CONTROL=1 runs the same jobs with --link tcp.
 
-About one job in seven hangs, so the test starts 16, and one pass proves little.
+In about one job in seven a card acknowledges writes that never arrive, so the test starts 16.
 """
 
 import os
-
-import pytest
 
 from harness import example
 
 LINK = "tcp" if os.environ.get("CONTROL", "0") != "0" else "auto"
 
 
-@pytest.mark.xfail(reason="the handshake accepts a queue pair before any byte has crossed the fabric")
 def test_cards_with_the_same_address_take_tcp(site):
     """Each node's card is on a private network, as to its own storage, and has the same address."""
     hosts = site(2)

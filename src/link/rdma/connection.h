@@ -25,6 +25,10 @@ class Connection {
   bool read(Sink& sink);
   bool has_input() const { return window_.next_record().bytes > 0; }
 
+  // At any time since connect().
+  bool has_written() const { return has_written_; }
+  bool has_heard() const { return has_heard_; }
+
   void on_completion(const Completion& completion);
 
   // The first failure, or null. Nothing is written after it. What had arrived can still be read.
@@ -42,6 +46,8 @@ class Connection {
   PortAddress peer_;
   ByteView last_write_;
   std::uint32_t used_receives_ = 0;  // less than receive_batch
+  bool has_written_ = false;
+  bool has_heard_ = false;
   const char* failure_ = nullptr;
 };
 

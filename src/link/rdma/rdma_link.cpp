@@ -2,10 +2,17 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
+#include "base/timeouts/network.h"
 #include "link/rdma/transport.h"
 
 namespace ferry::link::rdma {
 namespace {
+
+// What the socket carries, a byte at a time.
+constexpr char probe_mark = 0;
+constexpr char written_mark = 1;  // once: its sender has written to the queue pair
 
 class RdmaLink final : public Link {
  public:
@@ -39,22 +46,41 @@ class RdmaLink final : public Link {
 
   // A link without credit has nothing in flight, so only TCP can notice that the peer is gone.
   bool probe() override {
-    send(socket(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT);
+    tell(probe_mark);
     return true;
   }
 
+  // If another card has the peer's address, it may acknowledge writes that never reach the peer. So
+  // the peer must hear of them another way. A peer that is stopped, or has nothing to say, writes
+  // nothing and is not doubted.
+  void tick() override {
+    if (connection_->has_written() && !has_told_written_) has_told_written_ = tell(written_mark);
+    if (!peer_has_written_ || connection_->has_heard()) return;
+    transport_.poll_all();
+    if (!connection_->has_heard() &&
+        silent_ticks_++ * timeouts::channel_probe > timeouts::link_silence)
+      connection_->fail_with("the peer's writes do not arrive; has another card its address?");
+  }
+
  private:
+  bool tell(char mark) { return send(socket(), &mark, 1, MSG_NOSIGNAL | MSG_DONTWAIT) == 1; }
+
   // The peer's last records may have arrived since the card was polled.
   void look_at_socket() {
-    std::array<std::byte, 64> probes;
-    const ssize_t result = recv(socket(), probes.data(), probes.size(), MSG_DONTWAIT);
-    hung_up_ |= result == 0 || (result < 0 && errno != EAGAIN);
+    std::array<char, 64> marks;
+    ssize_t result = 0;
+    while ((result = recv(socket(), marks.data(), marks.size(), MSG_DONTWAIT)) > 0)
+      peer_has_written_ |= std::ranges::count(std::span(marks).first(result), written_mark) > 0;
+    hung_up_ |= result == 0 || errno != EAGAIN;
     if (hung_up_) transport_.poll_all();
   }
 
   Transport& transport_;
   const Transport::OwnedConnection connection_;
   bool hung_up_ = false;
+  bool has_told_written_ = false;
+  bool peer_has_written_ = false;
+  int silent_ticks_ = 0;  // since peer_has_written_
 };
 
 }  // namespace

@@ -103,7 +103,7 @@ class Transport {
 // successor. Both ends must make one.
 std::unique_ptr<Link> make_handshake(Fd socket, Transport& transport);
 
-// The socket only signals the end.
+// The socket carries no frame.
 std::unique_ptr<Link> make_rdma_link(Fd socket, Transport& transport,
                                      Transport::OwnedConnection connection);
 

@@ -147,6 +147,7 @@ void Links::tick(Instant now) {
   // NOLINTNEXTLINE(modernize-loop-convert): breaking one link may add others
   for (std::size_t index = 0; index < attended_.size(); ++index) {
     Slot& slot = *attended_[index];
+    if (slot.is_rdma && !slot.closed) slot.link->tick();
     if (slot.full && !slot.closed && !slot.link->probe()) channels_.link_broke(slot.peer);
   }
   if (now < next_rdma_retry_) return;

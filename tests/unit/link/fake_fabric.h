@@ -20,7 +20,8 @@ class FakeFabric {
   // The state of one node, which a test may change between calls or through change().
   struct Card {
     bool is_up = true;
-    bool drops_writes = false;     // a write to or from it fails, as after the card's retries
+    bool drops_writes = false;  // a write to or from it fails, as after the card's retries
+    bool has_double = false;    // another card has its address, and acknowledges the writes to it
     int calls_until_failure = -1;  // counts the calls that can fail
     std::size_t pinnable_bytes = SIZE_MAX;
 
@@ -191,7 +192,7 @@ class FakeFabric {
       has_failed_ = peer == fabric_.queue_pairs_.end() || !is_reachable() ||
                     !peer->second->is_reachable() || device_.call_fails();
       if (has_failed_) return device_.complete({Completion::Kind::failed, connection_, 0, "lost"});
-      peer->second->land(write, send_);
+      if (!peer->second->device_.card.has_double) peer->second->land(write, send_);
       ++uncovered_writes_;
       if (!write.tag) return;
       device_.complete({Completion::Kind::sent, connection_, *write.tag}, number_,

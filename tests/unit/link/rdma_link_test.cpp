@@ -188,6 +188,30 @@ TEST_F(RdmaLink, AvoidsOnlyThePortThatItCannotReachAndOnlyUntilItMoves) {
   EXPECT_TRUE(Pair(one, two).is_rdma());
 }
 
+TEST_F(RdmaLink, TakesTcpIfWritesAreAcknowledgedAndNeverArrive) {
+  fabric.change(2, [](Card& card) { card.has_double = true; });
+  {
+    Pair pair(one, two);
+    pair.near.write(100);
+    for (int ticks = 0; ticks < 6; ++ticks) {
+      for (End* end : {&pair.near, &pair.far}) end->link->tick(), end->read(true);
+    }
+    EXPECT_TRUE(pair.far.has_ended);
+  }
+  Pair second(one, two);
+  EXPECT_TRUE(!second.is_rdma() && second.exchange(10));
+  EXPECT_THAT(two.warnings, ElementsAre(HasSubstr("do not arrive")));
+}
+
+TEST_F(RdmaLink, DoubtsNeitherAPeerThatWritesNothingNorOneThatReadsNothing) {
+  Pair pair(one, two);
+  pair.near.write(100);
+  for (int ticks = 0; ticks < 100; ++ticks) pair.near.link->tick(), pair.near.read(true);
+  for (int ticks = 0; ticks < 100; ++ticks) pair.far.link->tick(), pair.far.read(true);
+  EXPECT_FALSE(pair.has_ended());
+  EXPECT_EQ(pair.far.received, 100U);
+}
+
 TEST_F(RdmaLink, TriesAnUnreachablePortAgainEverMoreRarely) {
   fabric.change(2, [](Card& card) { card.drops_writes = true; });
   for (const Duration due : {10min, 40min, 160min}) {
