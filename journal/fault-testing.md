@@ -164,7 +164,7 @@ node has been opened since. Waiting longer for a source was rejected: a command 
 handshake would cost every dial of every job, and the kernel's own probing is a system-wide setting. But each welcome
 carries the peer's count of frames, so the agent sees links that carry nothing. After three it caps the segment size
 towards that node at 536 bytes and warns. It does not stop the job: a false alarm then costs only speed. Each node finds
-this out for itself, in some 20 s. If it is not the MTU, the job hangs, but with that warning.
+this out for itself, in some 20 s. If it is not the MTU, [trials between the agents](bugs/path-carries-nothing.md) stop the job.
 
 With the root behind such a port, the ranks recovered and the output did not. Agents and the launcher have no counts
 to compare, but send little, so they use small packets towards any node to which a connection has once broken.

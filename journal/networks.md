@@ -36,6 +36,7 @@ The move is then aborted and tried again. Going on over the other paths would ne
 a way to replace the first stream, which also carries the image. A failed network is too rare for that.
 
 `--interface` does not forbid the listed address as a last resort. A slower job is better than a stopped one, and the user is warned.
+The exception is [a tunnel](bugs/tunnel-bypassed.md). A network can also fail [while it takes connections](bugs/second-network-half-dead.md).
 
 ## Measured
 

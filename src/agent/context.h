@@ -13,6 +13,7 @@ struct Context {
   net::Credentials credentials;
   NodeId self = 0;
   Incarnation incarnation = 0;
+  bool on_tunnel = false;  // then no message of a rank may take another way
 };
 
 }  // namespace ferry::agent

@@ -6,15 +6,19 @@ namespace {
 class Request {
  public:
   Request(net::Loop& loop, const net::Target& target, const net::Credentials& credentials,
-          Bytes message, Duration timeout, std::function<void(Result<Response>)> done)
+          Bytes message, Duration timeout, std::function<void(Result<Response>)> done,
+          net::Packets packets)
       : message_(std::move(message)), done_(std::move(done)), deadline_(loop) {
     deadline_.after(timeout, [this, target, timeout] {
       finish(fail("{} gave no answer in {:g} s", net::to_string(target.dialed()),
                   to_seconds(timeout)));
     });
-    dial_ = net::dial_agent(loop, target, credentials, 2 * timeout, [this](auto connection) {
-      connection ? ask(*connection) : finish(tl::unexpected(connection.error()));
-    });
+    dial_ = net::dial_agent(
+        loop, target, credentials, 2 * timeout,
+        [this](auto connection) {
+          connection ? ask(*connection) : finish(tl::unexpected(connection.error()));
+        },
+        packets);
   }
 
  private:
@@ -50,9 +54,10 @@ class Request {
 
 net::Pending request(net::Loop& loop, const net::Target& target,
                      const net::Credentials& credentials, const protocol::LaunchRequest& message,
-                     Duration timeout, std::function<void(Result<Response>)> done) {
+                     Duration timeout, std::function<void(Result<Response>)> done,
+                     net::Packets packets) {
   return std::make_shared<Request>(loop, target, credentials, encode(message), timeout,
-                                   std::move(done));
+                                   std::move(done), packets);
 }
 
 }  // namespace ferry::agent

@@ -15,7 +15,8 @@ struct Response {
 [[nodiscard]] net::Pending request(net::Loop& loop, const net::Target& target,
                                    const net::Credentials& credentials,
                                    const protocol::LaunchRequest& message, Duration timeout,
-                                   std::function<void(Result<Response>)> done);
+                                   std::function<void(Result<Response>)> done,
+                                   net::Packets packets = net::Packets::usual);
 
 inline void reply(net::Connection& connection, const protocol::LaunchReply& message) {
   connection.send(net::Topic::launch, message);

@@ -112,13 +112,15 @@ void Connection::break_off(Error error) {
 }
 
 Pending dial_agent(Loop& loop, const Target& target, const Credentials& credentials,
-                   Duration timeout,
-                   std::function<void(Result<std::shared_ptr<Connection>>)> done) {
-  return call(loop, target, credentials, {.role = Introduction::Role::command}, timeout,
-              [&loop, done = std::move(done)](Result<TlsSocket> socket) {
-                if (!socket) return done(tl::unexpected(socket.error()));
-                done(std::make_shared<Connection>(loop, std::move(*socket)));
-              });
+                   Duration timeout, std::function<void(Result<std::shared_ptr<Connection>>)> done,
+                   Packets packets) {
+  return call(
+      loop, target, credentials, {.role = Introduction::Role::command}, timeout,
+      [&loop, done = std::move(done)](Result<TlsSocket> socket) {
+        if (!socket) return done(tl::unexpected(socket.error()));
+        done(std::make_shared<Connection>(loop, std::move(*socket)));
+      },
+      packets);
 }
 
 }  // namespace ferry::net

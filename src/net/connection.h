@@ -33,6 +33,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
   std::size_t queued_bytes() const { return queued_bytes_; }
   std::string local_endpoint() const { return net::local_endpoint(socket_.fd()); }
+  int socket() const { return socket_.fd(); }
 
  private:
   void read_soon();
@@ -57,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 // agent.
 [[nodiscard]] Pending dial_agent(Loop& loop, const Target& target, const Credentials& credentials,
                                  Duration timeout,
-                                 std::function<void(Result<std::shared_ptr<Connection>>)> done);
+                                 std::function<void(Result<std::shared_ptr<Connection>>)> done,
+                                 Packets packets = Packets::usual);
 
 }  // namespace ferry::net

@@ -14,6 +14,9 @@ using Interfaces = std::vector<Interface>;
 // Those that are up, but not the loopback. An interface with two addresses comes twice.
 Interfaces list_interfaces();
 
+// Whether this host has an IPv6 address that a name could lead to.
+bool has_routable_ipv6();
+
 std::string ip_text(const Interface& interface);
 
 // A pattern is an interface's name, or a subnet such as 10.1.0.0/16.

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "net/interfaces.h"
 #include "net/loop_state.h"
 
 namespace ferry::net {
@@ -177,8 +178,10 @@ std::string own_ip_towards(const std::string& ip) {
 
 Result<Fd> listen_on(const Address& address) {
   const std::string ip = FERRY_TRY(look_up_now(address.host));
-  const Endpoint endpoint = FERRY_TRY(make_endpoint(ip, address.port));
+  const bool takes_both = ip == "0.0.0.0" && has_routable_ipv6();
+  const Endpoint endpoint = FERRY_TRY(make_endpoint(takes_both ? "::" : ip, address.port));
   Fd listener = FERRY_TRY(make_socket(endpoint));
+  if (takes_both) set_option(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(listener.get(), endpoint.data(), endpoint.size()) != 0 ||
       listen(listener.get(), SOMAXCONN) != 0) {
@@ -201,6 +204,14 @@ std::string local_endpoint(int socket) {
 
 std::string remote_endpoint(int socket) {
   return describe_endpoint(socket, getpeername);
+}
+
+std::string ends_at_caller(int socket) {
+  return local_endpoint(socket) + " to " + remote_endpoint(socket);
+}
+
+std::string ends_at_callee(int socket) {
+  return remote_endpoint(socket) + " to " + local_endpoint(socket);
 }
 
 Result<Fd> accept_from(int listener) {

@@ -32,13 +32,19 @@ std::string to_string(const Address& address);
 // The address from which this host would call that one. Empty if it has no route.
 std::string own_ip_towards(const std::string& ip);
 
-Result<Fd> listen_on(const Address& address);  // port 0 picks a free one
+// Port 0 picks a free one. 0.0.0.0 stands for all addresses, with those of IPv6 if the host has
+// any.
+Result<Fd> listen_on(const Address& address);
 std::uint16_t local_port(int socket);
 
 // The IP address and port of one end of a connection. Both ends get the same text for it, unless a
 // relay or NAT lies between them. A loopback address names its machine too.
 std::string local_endpoint(int socket);
 std::string remote_endpoint(int socket);
+
+// Both ends, the caller's first. A relay or NAT makes the two texts differ.
+std::string ends_at_caller(int socket);
+std::string ends_at_callee(int socket);
 
 Result<Fd> accept_from(int listener);
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <variant>
 
+#include "base/bytes.h"
 #include "protocol/interface.h"
 #include "protocol/job_spec.h"
 #include "protocol/tree/messages.h"
@@ -29,6 +30,7 @@ struct Offer {
   bool running = false;                   // the job already runs: join it at once, with no ranks
   std::vector<Incarnation> predecessors;  // if it runs: the node's earlier agents
   std::vector<tree::Identity> replaced;   // and the replaced agents of other nodes
+  bool on_tunnel = false;  // if it runs: as its agents found, since the node's tunnel may be down
 };
 
 struct Start {};
@@ -44,7 +46,17 @@ struct AskInterfaces {
   NodeId asker = 0;
 };
 
+// Answered by PathTried, which returns the padding.
+struct TryPath {
+  Bytes padding;
+};
+
 struct Accepted {};
+
+struct PathTried {
+  std::string ends;  // of the connection, as the called agent sees them
+  Bytes padding;
+};
 
 struct Cpu {
   std::vector<std::string> features;
@@ -60,7 +72,8 @@ struct Serving {
 };
 
 using LaunchRequest =
-    std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay, AskInterfaces>;
-using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>>;
+    std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay, AskInterfaces, TryPath>;
+using LaunchReply =
+    std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>, PathTried>;
 
 }  // namespace ferry::protocol

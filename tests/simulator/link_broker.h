@@ -33,6 +33,8 @@ class LinkBroker {
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);
   void perform(const protocol::directory::UseSmallPackets& use);
+  void perform(const protocol::directory::LeavePath&) {}  // nodes have one path here
+  void perform(const protocol::directory::TryPath&) {}    // and it carries all or nothing
   void perform(const protocol::history::Note& note);
   void perform(const protocol::JobExit& job_exit);
 

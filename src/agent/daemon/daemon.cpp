@@ -184,9 +184,9 @@ void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer 
   const auto tell_cpu = [&](protocol::AskCpu) {
     reply(*connection, protocol::Cpu{image::host_cpu_features()});
   };
-  const auto tell_interfaces = [&](protocol::AskInterfaces) {
-    start_if_reserved(callee);
-    reply(*connection, net::list_interfaces());
+  const auto tell_interfaces = [&](protocol::AskInterfaces question) {
+    const Job* job = start_if_reserved(callee);
+    reply(*connection, job != nullptr ? job->tell_interfaces(question.asker) : net::Interfaces());
   };
   std::visit(
       Overloaded{ping, dismiss, stay, tell_cpu, tell_interfaces,

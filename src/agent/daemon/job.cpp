@@ -25,8 +25,22 @@
 #include "base/random.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
+#include "net/tunnels.h"
 
 namespace ferry::agent {
+namespace {
+
+// RDMA would leave the tunnel too.
+protocol::Offer with_tunnel_noted(protocol::Offer offer) {
+  protocol::JobSpec& spec = offer.spec;
+  offer.on_tunnel |= net::is_on_tunnel(spec.addresses(), spec.interfaces);
+  if (!offer.on_tunnel) return offer;
+  log_info("paths: the job is on a tunnel, and its messages stay in it");
+  if (spec.link == "auto") spec.link = "tcp";
+  return offer;
+}
+
+}  // namespace
 
 struct Job::Parts {
   Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
@@ -36,7 +50,7 @@ struct Job::Parts {
         rejoins(offer.running),
         on_over(std::move(over)),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
-        context{loop, mesh, spec, credentials, offer.nodes.first, incarnation},
+        context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
         output(context, tree, SpoolLimit([] { return available_memory_bytes(); })),
         ranks(context, output, rank_handlers()),
@@ -59,7 +73,8 @@ struct Job::Parts {
   void serve_commands() {
     commands.subscribe<protocol::LaunchRequest>(
         net::Topic::launch, [this](Caller caller, const protocol::LaunchRequest& request) {
-          if (const auto connection = caller.lock()) reply(*connection, answer(request));
+          if (const auto connection = caller.lock())
+            reply(*connection, answer(request, *connection));
         });
     commands.subscribe<protocol::StatusRequest>(
         net::Topic::status,
@@ -137,12 +152,15 @@ struct Job::Parts {
     leave_if_finished();
   }
 
-  protocol::LaunchReply answer(const protocol::LaunchRequest& request) {
+  protocol::LaunchReply answer(const protocol::LaunchRequest& request,
+                               const net::Connection& connection) {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
     if (std::holds_alternative<protocol::Ping>(request)) return protocol::Serving{true};
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
     if (const auto* question = std::get_if<protocol::AskInterfaces>(&request))
       return link_broker.paths().tell_interfaces(question->asker);
+    if (const auto* trial = std::get_if<protocol::TryPath>(&request))
+      return protocol::PathTried{net::ends_at_callee(connection.socket()), trial->padding};
     return protocol::Declined{"its agent already serves this job"};
   }
 
@@ -163,8 +181,14 @@ struct Job::Parts {
   void invite(const protocol::tree::Absent& absent) {
     const NodeId node = absent.node;
     if (ending || invitations.contains(node)) return;
-    const protocol::Offer offer{FERRY_VERSION,       spec,           {node, node + 1}, permit, true,
-                                absent.predecessors, absent.replaced};
+    const protocol::Offer offer{FERRY_VERSION,
+                                spec,
+                                {node, node + 1},
+                                permit,
+                                true,
+                                absent.predecessors,
+                                absent.replaced,
+                                context.on_tunnel};
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
                                 offer, timeouts::rejoin_offer,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
@@ -256,8 +280,8 @@ struct Job::Parts {
 
 Job::Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
          net::Task on_over)
-    : parts_(std::make_unique<Parts>(loop, std::move(offer), credentials, random_number(),
-                                     std::move(on_over))) {}
+    : parts_(std::make_unique<Parts>(loop, with_tunnel_noted(std::move(offer)), credentials,
+                                     random_number(), std::move(on_over))) {}
 
 Job::~Job() = default;
 
@@ -295,6 +319,10 @@ void Job::adopt_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stre
   if (ticket == link_probe_ticket)
     return parts_->slow_node_watch.on_probe_stream(std::move(stream));
   parts_->moves.on_stream(caller, ticket, std::move(stream));
+}
+
+std::vector<protocol::Interface> Job::tell_interfaces(NodeId asker) const {
+  return parts_->link_broker.paths().tell_interfaces(asker);
 }
 
 void Job::adopt_link(Fd socket, ByteView unchecked_hello) {

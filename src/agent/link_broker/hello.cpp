@@ -10,7 +10,7 @@ namespace {
 using protocol::directory::Call;
 using protocol::directory::Refusal;
 
-// A hello is this struct, padding with zeros, and the signature of both.
+// A hello is this struct, padding with zeros, the tie, and the signature of all three.
 struct Opening {
   std::byte mark = net::link_hello_mark;
   std::uint32_t version = protocol::wire_version;
@@ -18,6 +18,20 @@ struct Opening {
   Call call;
 };
 constexpr std::size_t signed_bytes = net::link_hello_bytes - sizeof(net::Signature);
+
+using Tie = std::array<std::byte, 16>;  // zeros if there is none
+constexpr std::size_t tie_offset = signed_bytes - sizeof(Tie);
+
+Tie tie_for(const net::Key& key, std::string_view ends) {
+  const net::Signature signature = key.sign("link ends", as_bytes(ends));
+  return *decode<Tie>(ByteView(signature).first(sizeof(Tie)));
+}
+
+Hello signed_hello(const net::Key& key, Hello hello) {
+  const auto signature = key.sign("link hello", ByteView(hello).first(signed_bytes));
+  std::ranges::copy(signature, hello.begin() + signed_bytes);
+  return hello;
+}
 
 struct SealedRefusal {
   net::Signature signature{};
@@ -40,12 +54,21 @@ net::Signature sign_refusal(const net::Key& key, const Hello& hello, const Refus
 
 Hello seal_call(const net::Credentials& credentials, const Call& call) {
   const Bytes opening = encode(Opening{.job = credentials.job, .call = call});
-  FERRY_CHECK(opening.size() <= signed_bytes);
+  FERRY_CHECK(opening.size() <= tie_offset);
   Hello hello{};
   std::ranges::copy(opening, hello.begin());
-  const auto signature = credentials.key.sign("link hello", ByteView(hello).first(signed_bytes));
-  std::ranges::copy(signature, hello.begin() + signed_bytes);
-  return hello;
+  return signed_hello(credentials.key, hello);
+}
+
+Hello tie_hello(const net::Key& key, const Hello& hello, std::string_view ends) {
+  Hello tied = hello;
+  std::ranges::copy(tie_for(key, ends), tied.begin() + tie_offset);
+  return signed_hello(key, tied);
+}
+
+bool hello_fits(const net::Key& key, const Hello& hello, std::string_view ends) {
+  const Tie tie = *decode<Tie>(ByteView(hello).subspan(tie_offset, sizeof(Tie)));
+  return tie == Tie{} || tie == tie_for(key, ends);
 }
 
 std::optional<Call> open_call(const net::Credentials& credentials, ByteView unchecked_hello) {

@@ -17,6 +17,11 @@ Hello seal_call(const net::Credentials& credentials, const protocol::directory::
 std::optional<protocol::directory::Call> open_call(const net::Credentials& credentials,
                                                    ByteView unchecked_hello);
 
+// Ties a hello to the connection with these ends. On any other, such as a relay's, it does not fit.
+// A hello that is not tied fits all.
+Hello tie_hello(const net::Key& key, const Hello& hello, std::string_view ends);
+bool hello_fits(const net::Key& key, const Hello& hello, std::string_view ends);
+
 // What the called rank puts in its Welcome.
 net::Signature welcome_proof(const net::Key& key, const Hello& hello);
 

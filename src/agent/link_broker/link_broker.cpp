@@ -37,8 +37,19 @@ void LinkBroker::dial(Rank caller, const protocol::Dial& dial) {
 void LinkBroker::answer(Fd socket, ByteView unchecked_hello) {
   const std::optional<Call> call = open_call(context_.credentials, unchecked_hello);
   if (!call) return log_debug("link broker: closed a call without this job's key");
-  take_call(make_remote_line(std::move(socket)), *decode<Hello>(unchecked_hello), *call);
+  const Hello hello = *decode<Hello>(unchecked_hello);
+  if (!hello_fits(context_.credentials.key, hello, net::ends_at_callee(socket.get())))
+    return refuse_relayed(make_remote_line(std::move(socket)), hello, *call);
+  take_call(make_remote_line(std::move(socket)), hello, *call);
   run();
+}
+
+// The call is not used up, since this may be a copy that has overtaken it. Only a caller that reads
+// the refusal on its own connection learns something from it.
+void LinkBroker::refuse_relayed(const Line& line, const Hello& hello, const Call& call) const {
+  if (call.callee.location.node != context_.self) return;
+  const Refusal refusal{Refusal::Reason::relayed, call.callee.location};
+  write_at_once(line, seal_refusal(context_.credentials.key, hello, refusal));
 }
 
 void LinkBroker::take_call(Line line, const Hello& hello, const Call& call) {
@@ -94,13 +105,18 @@ void LinkBroker::retire() {
 
 void LinkBroker::on_progress(Attempt attempt, const OutgoingCall::Progress& progress) {
   const Instant now = Clock::now();
+  const LinkPath path = outgoing_.at(attempt).path();
   std::visit(Overloaded{
                  [&](OutgoingCall::HelloSent) { router_.on_connected(attempt, now); },
                  [&](OutgoingCall::Closed) { router_.on_closed(attempt, now); },
                  [&](OutgoingCall::Missed) { router_.on_miss(attempt, now); },
-                 [&](const Refusal& refusal) { router_.on_refusal(attempt, refusal, now); },
+                 [&](const Refusal& refusal) {
+                   if (refusal.reason == Refusal::Reason::relayed)
+                     paths_.on_relayed(refusal.location.node, path);
+                   router_.on_refusal(attempt, refusal, now);
+                 },
                  [&](const protocol::Welcome& welcome) {
-                   router_.on_welcome(attempt, welcome.received, now);
+                   router_.on_welcome(attempt, welcome.received, now, path.has_fallback);
                  },
              },
              progress);
@@ -171,6 +187,13 @@ void LinkBroker::perform(const Send& send) {
 void LinkBroker::perform(const UseSmallPackets& use) {
   mss_clamped_paths_.push_back(
       net::use_small_packets(context_.loop, context_.spec.nodes[use.node].address));
+}
+
+void LinkBroker::perform(const TryPath& trial) {
+  paths_.try_link_path(trial.node, [this, node = trial.node](bool is_reached) {
+    router_.on_path_tried(node, is_reached, Clock::now());
+    run();
+  });
 }
 
 void LinkBroker::perform(const AskRoot& ask) {

@@ -52,6 +52,8 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
 
   void refresh(Rank rank);
   void take_call(Line line, const Hello& hello, const protocol::directory::Call& call);
+  void refuse_relayed(const Line& line, const Hello& hello,
+                      const protocol::directory::Call& call) const;
   void on_progress(protocol::directory::Attempt attempt, const OutgoingCall::Progress& progress);
 
   void perform(Action& action) override;
@@ -64,6 +66,8 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);
   void perform(const protocol::directory::UseSmallPackets& use);
+  void perform(const protocol::directory::LeavePath& leave) { paths_.leave_link_path(leave.node); }
+  void perform(const protocol::directory::TryPath& trial);
   void perform(const protocol::history::Note& note) { tree_.record(note); }
   void perform(const protocol::JobExit& job_exit) { tree_.stop_job(job_exit); }
 

@@ -8,14 +8,19 @@
 namespace ferry::agent {
 
 void OutgoingCall::dial(PathFinder& paths, NodeId node, const net::Address& listed) {
-  finding_ = paths.find(
-      node, [this, listed](const net::Paths& found) { connect({listed, found.front().ip}); });
+  finding_ = paths.find_for_link(node, [this, listed](const std::optional<LinkPath>& found) {
+    if (!found) return no_path_.after(0s, [this] { report(Missed{}); });
+    path_ = *found;
+    connect({listed, path_.ip});
+  });
 }
 
 void OutgoingCall::connect(const net::Target& target) {
   connecting_ =
       net::connect_to(loop_, target, timeouts::link_socket_connect, [this](Result<Fd> socket) {
         if (!socket) return report(Missed{});
+        if (!path_.is_translated)
+          hello_ = tie_hello(key_, hello_, net::ends_at_caller(socket->get()));
         Line line = make_remote_line(std::move(*socket));
         if (!write_at_once(line, hello_)) return report(Missed{});
         await_answer(std::move(line));

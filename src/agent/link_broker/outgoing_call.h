@@ -18,11 +18,12 @@ class OutgoingCall {
   using Report = std::function<void(const Progress&)>;  // may destroy this call
 
   OutgoingCall(net::Loop& loop, const net::Key& key, const Hello& hello, Report report)
-      : loop_(loop), key_(key), hello_(hello), report_(std::move(report)) {}
+      : loop_(loop), key_(key), hello_(hello), report_(std::move(report)), no_path_(loop) {}
 
   void dial(PathFinder& paths, NodeId node, const net::Address& listed);
   void await_answer(Line line);  // for a line whose other end has the hello already
 
+  const LinkPath& path() const { return path_; }
   Line take_line();
 
  private:
@@ -34,6 +35,8 @@ class OutgoingCall {
   const net::Key& key_;
   Hello hello_;
   Report report_;
+  net::Timer no_path_;
+  LinkPath path_;
   net::Pending finding_;
   net::Pending connecting_;
   Line line_;

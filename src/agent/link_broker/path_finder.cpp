@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/link_broker/path_trial.h"
 #include "base/log.h"
 #include "base/timeouts/network.h"
 
@@ -29,9 +30,63 @@ net::Pending PathFinder::find(NodeId node, Use use) {
   return serve(peer, peer.working.empty(), std::move(use));
 }
 
-net::Pending PathFinder::find_checked(NodeId node, Use use) {
+net::Pending PathFinder::find_for_link(NodeId node, UseForLink use) {
+  Peer& peer = peers_[node];
+  const bool has_none = !link_path(node);
+  if (has_none) peer.survey_due = {};
+  refresh(node, false);
+  return serve(peer, peer.trials && (has_none || peer.working.empty()),
+               [this, node, use = std::move(use)](const net::Paths&) { use(link_path(node)); });
+}
+
+net::Pending PathFinder::find_for_state(NodeId node, Use use) {
+  if (Clock::now() < state_on_listed_until_) return use({net::Path{}}), nullptr;
   Peer& peer = refresh(node, true);
   return serve(peer, peer.trials != nullptr, std::move(use));
+}
+
+void PathFinder::try_link_path(NodeId node, std::function<void(bool)> done) {
+  const std::string ip = chosen(peers_[node]).front().ip;
+  peers_[node].link_path_trial = judge_path(context_, node, ip, [=, this](PathVerdict verdict) {
+    if (verdict == PathVerdict::has_failed) avoid(node, ip);
+    done(verdict != PathVerdict::nothing_carries);
+  });
+}
+
+void PathFinder::leave_link_path(NodeId node) {
+  avoid(node, chosen(peers_[node]).front().ip);
+}
+
+// The user has named the listed address, and an agent behind NAT has no other.
+void PathFinder::on_relayed(NodeId node, const LinkPath& path) {
+  if (!path.ip.empty()) return avoid(node, path.ip);
+  if (std::exchange(peers_[node].is_translated, true)) return;
+  log_warning("paths: NAT or a relay lies between this node and the listed address of {}",
+              context_.spec.nodes[node].name);
+}
+
+void PathFinder::keep_state_on_listed_address() {
+  state_on_listed_until_ = Clock::now() + timeouts::failed_path_avoided;
+}
+
+// A tunnel is tried again at once, because links have no other path.
+void PathFinder::avoid(NodeId node, const std::string& ip) {
+  Peer& peer = peers_[node];
+  if (ip.empty()) return;
+  if (!context_.on_tunnel) peer.avoided_until[ip] = Clock::now() + timeouts::failed_path_avoided;
+  net::Paths working = peer.working;
+  std::erase_if(working, [&](const net::Path& path) { return path.ip == ip; });
+  update(node, peer, std::move(working));
+}
+
+std::optional<LinkPath> PathFinder::link_path(NodeId node) const {
+  const Peer& peer = peers_.at(node);
+  const net::Path path = chosen(peer).front();
+  const bool needs_named = context_.on_tunnel && !context_.spec.interfaces.empty() &&
+                           !context_.spec.share_a_host(context_.self, node);
+  if (needs_named && (!path.is_wanted || path.interface.empty())) return std::nullopt;
+  return LinkPath{path.ip, !path.ip.empty() && !context_.on_tunnel,
+                  path.ip.empty() && peer.is_translated};
 }
 
 bool PathFinder::still_works(NodeId node, const net::Path& path) {
@@ -40,7 +95,7 @@ bool PathFinder::still_works(NodeId node, const net::Path& path) {
 
 net::Interfaces PathFinder::tell_interfaces(NodeId asker) {
   if (asker < context_.spec.node_count() && !peers_.contains(asker)) refresh(asker, false);
-  return net::list_interfaces();
+  return keeps_to_listed_address() ? net::Interfaces() : net::list_interfaces();
 }
 
 protocol::NetworkUse PathFinder::networks_in_use() const {
@@ -82,6 +137,7 @@ PathFinder::Peer& PathFinder::refresh(NodeId node, bool must_check) {
 
 void PathFinder::survey(NodeId node, Peer& peer) {
   peer.survey_due = Clock::now() + timeouts::path_survey_interval;
+  if (keeps_to_listed_address()) return update(node, peer, {net::Path{}});
   const net::Interfaces& own = own_interfaces();
   if (own.size() <= 1 && context_.spec.interfaces.empty())
     return update(node, peer, {{.interface = own.empty() ? "" : own.front().name}});
@@ -101,6 +157,9 @@ void PathFinder::conclude(NodeId node, net::Paths working) {
   Peer& peer = peers_.at(node);
   peer.trials.reset();
   peer.check_due = Clock::now() + timeouts::path_check_interval;
+  std::erase_if(peer.avoided_until, [](const auto& entry) { return entry.second <= Clock::now(); });
+  std::erase_if(working,
+                [&](const net::Path& path) { return peer.avoided_until.contains(path.ip); });
   if (!working.empty()) update(node, peer, std::move(working));
   for (const std::weak_ptr<Use>& each : std::exchange(peer.waiting, {})) {
     if (const auto use = each.lock()) (*use)(chosen(peer));
@@ -117,7 +176,8 @@ void PathFinder::update(NodeId node, Peer& peer, net::Paths working) {
   if (lost.empty() && paths.front().is_wanted) return;
   const std::string text =
       fmt::format("{} by {}, and uses {}; check that network", name,
-                  lost.empty() ? "any network of --interface" : describe(lost), describe(paths));
+                  lost.empty() ? "any network of --interface" : describe(lost),
+                  link_path(node) ? describe(paths) : "no way outside the tunnel for messages");
   log_warning("paths: cannot connect to {}", text);
   // When a network fails, it fails towards every node.
   if (Clock::now() < next_note_) return;

@@ -1,5 +1,6 @@
 #include "agent/link_broker/path_survey.h"
 
+#include "agent/link_broker/path_trial.h"
 #include "agent/request.h"
 #include "base/timeouts/network.h"
 
@@ -12,7 +13,7 @@ class PathTrials {
       : context_(context), node_(node), done_(std::move(done)), no_trials_(context.loop) {}
 
   void survey(net::Interfaces own, net::Paths known) {
-    ask({}, protocol::AskInterfaces{context_.self}, [=, this](const Result<Response>& response) {
+    ask_interfaces([=, this](const Result<Response>& response) {
       const auto* other = response ? std::get_if<net::Interfaces>(&response->reply) : nullptr;
       if (other == nullptr) return finish({});
       const auto near = net::parse_address(response->connection->local_endpoint());
@@ -42,10 +43,8 @@ class PathTrials {
     ++open_trials_;
     connect(path, timeouts::new_path_connect, [=, this](bool is_connected) {
       if (!is_connected) return conclude(path, false);
-      ask(path, protocol::Ping{}, [=, this](const Result<Response>& response) {
-        const auto* serving = response ? std::get_if<protocol::Serving>(&response->reply) : nullptr;
-        conclude(path, serving != nullptr && serving->this_job);
-      });
+      steps_.push_back(
+          try_path(context_, node_, path.ip, [=, this](bool carries) { conclude(path, carries); }));
     });
   }
 
@@ -68,10 +67,10 @@ class PathTrials {
                         [then](const Result<Fd>& socket) { then(socket.has_value()); }));
   }
 
-  void ask(const net::Path& path, const protocol::LaunchRequest& question,
-           std::function<void(Result<Response>)> then) {
-    steps_.push_back(request(context_.loop, target_of(path), context_.credentials, question,
-                             timeouts::path_question, std::move(then)));
+  void ask_interfaces(std::function<void(Result<Response>)> then) {
+    steps_.push_back(request(context_.loop, target_of({}), context_.credentials,
+                             protocol::AskInterfaces{context_.self}, timeouts::path_question,
+                             std::move(then)));
   }
 
   void conclude(const net::Path& path, bool works) {

@@ -12,7 +12,7 @@ namespace ferry::agent {
 using OnPaths = std::function<void(net::Paths working)>;
 
 // Asks the node for its interfaces, and tries each candidate. One that is not among `known` works
-// only if that very node answers there, with the job's key.
+// only if it passes try_path().
 [[nodiscard]] net::Pending survey_paths(const Context& context, NodeId node, net::Interfaces own,
                                         net::Paths known, OnPaths done);
 

@@ -54,7 +54,8 @@ void Incoming::abort_move(const Error& error) {
   using enum move::RetryPolicy;
   const auto lasting = error.error_number == image::forecast_error ? look_again : try_elsewhere;
   const move::DestinationAborted why{name_here(error.message),
-                                     error.transient ? try_later : lasting};
+                                     error.transient ? try_later : lasting,
+                                     meter_->first_break == Meter::Break::stream_error};
   feed([=](Destination& destination, Instant now) { destination.abort_move(why, now); });
 }
 

@@ -99,6 +99,8 @@ void Outgoing::on_rest() {
   report_to_group();
   log_.update(machine().phase(), outcome(), machine().done());
   if (machine().done() && machine().outcome().arrived()) file_check_.lift_fence();
+  if (machine().done() && doubts_other_paths())
+    move_context_.link_broker.paths().keep_state_on_listed_address();
   if (heartbeat_ && machine().outcome().reason.empty()) heartbeat_->announce(machine().phase());
   move_context_.on_change();
 }
@@ -321,6 +323,8 @@ move::Outcome Outgoing::outcome() const {
   if (own_copy_failure_ && !outcome.reason.empty() &&
       outcome.retry_policy == RetryPolicy::try_elsewhere)
     std::tie(outcome.reason, outcome.retry_policy) = *own_copy_failure_;
+  if (doubts_other_paths() && outcome.retry_policy == RetryPolicy::try_elsewhere)
+    outcome.retry_policy = RetryPolicy::try_later;
   outcome.bytes = meter_->bytes;
   const image::ReplayProgress& replay = worker_state_->replay_progress;
   if (worker_state_->precopy_progress.started) outcome.method = move::Method::precopy;

@@ -12,6 +12,7 @@
 #include "agent/moves/shared_files.h"
 #include "image/transfer.h"
 #include "net/file_worker.h"
+#include "net/path_stall.h"
 #include "protocol/drain/move_group.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/precopy_time.h"
@@ -118,6 +119,8 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void watch_paths(const net::Paths& paths);
   void open_stream(StreamPlace place, const net::Path& path,
                    std::function<void(std::unique_ptr<Stream>)> use);
+  void abort_for_stream(std::string reason, move::RetryPolicy retry_policy);
+  bool doubts_other_paths() const;
   void close_streams();
   void watch_copy();
   bool abort_on_blackhole(MtuDetector::CopySample sample);
@@ -160,6 +163,8 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   net::Pending connect_probe_;
   std::optional<MoveHeartbeat> heartbeat_;
   net::Pending path_search_;
+  std::map<std::string, net::PathStall> other_paths_;  // by ip: the state's, but for the listed one
+  bool has_lost_stream_ = false;  // a state stream, and that has ended the move
   net::Timer path_timer_;
   net::Timer copy_timer_;
   MtuDetector::Copy mtu_state_;

@@ -142,7 +142,8 @@ void Outgoing::await_explanation(const Error& error) {
   if (error.error_number == ETIMEDOUT && abort_on_blackhole(timed_out)) return;
   if (heartbeat_) heartbeat_->beat_now();
   copy_timer_.after(timeouts::copy_failure_reason, [this, error] {
-    abort("the copy failed: " + error.message, policy_after(error, RetryPolicy::try_elsewhere));
+    abort_for_stream("the copy failed: " + error.message,
+                     policy_after(error, RetryPolicy::try_elsewhere));
   });
 }
 

@@ -2,11 +2,20 @@
 #include "agent/moves/outgoing.h"
 #include "base/log.h"
 #include "base/timeouts/moves.h"
+#include "base/timeouts/network.h"
 #include "net/bulk_stream.h"
 
 namespace ferry::agent {
 
 using move::RetryPolicy;
+
+namespace {
+
+std::string failure_of(const net::Path& path) {
+  return fmt::format("the network of {} has failed", path.interface);
+}
+
+}  // namespace
 
 void Outgoing::act(Source::OpenHeartbeat open) {
   destination_voter_id_ = open.destination;
@@ -54,7 +63,7 @@ std::uint64_t Outgoing::unreserved_memory_bytes() const {
 }
 
 void Outgoing::act(Source::OpenStreams open) {
-  path_search_ = move_context_.link_broker.paths().find_checked(
+  path_search_ = move_context_.link_broker.paths().find_for_state(
       report().destination,
       [this, open](const net::Paths& paths) { open_state_streams(paths, open.count_max); });
 }
@@ -67,7 +76,10 @@ void Outgoing::open_state_streams(const net::Paths& paths, std::size_t count_max
                 move::streams_that_fit(unreserved_memory_bytes() / moves),
                 std::max(count_max, move::streams_min)});
   reserved_bytes_ += (count - move::streams_min) * move::stream_bytes;
-  if (paths.size() > 1 || !paths.front().ip.empty()) watch_paths(paths);
+  for (const net::Path& path : paths) {
+    if (!path.ip.empty()) other_paths_[path.ip];
+  }
+  if (!other_paths_.empty()) watch_paths(paths);
   worker_state_->streams.resize(count);
   for (std::size_t index = 0; index < count; ++index) {
     open_stream(
@@ -88,20 +100,42 @@ void Outgoing::watch_paths(const net::Paths& paths) {
     const auto lost = std::ranges::find_if(paths, [this](const net::Path& path) {
       return !move_context_.link_broker.paths().still_works(report().destination, path);
     });
-    if (lost == paths.end()) return;
-    abort(fmt::format("the network of {} has failed", lost->interface), RetryPolicy::try_later);
+    const auto stalled = std::ranges::find_if(paths, [this](const net::Path& path) {
+      return !path.ip.empty() && other_paths_[path.ip].sample(timeouts::copy_sample_interval) >=
+                                     timeouts::copy_path_stall;
+    });
+    if (lost != paths.end()) return abort(failure_of(*lost), RetryPolicy::try_later);
+    if (stalled != paths.end()) abort_for_stream(failure_of(*stalled), RetryPolicy::try_later);
   });
+}
+
+void Outgoing::abort_for_stream(std::string reason, RetryPolicy retry_policy) {
+  has_lost_stream_ |= machine().outcome().reason.empty();
+  abort(std::move(reason), retry_policy);
+}
+
+// Nobody knows whether the destination or a network has broken a stream. So the next attempt takes
+// the listed address alone, and only a failure there counts against the destination.
+bool Outgoing::doubts_other_paths() const {
+  return !other_paths_.empty() && !own_copy_failure_ &&
+         (has_lost_stream_ || machine().has_destination_lost_stream());
 }
 
 void Outgoing::open_stream(StreamPlace place, const net::Path& path,
                            std::function<void(std::unique_ptr<Stream>)> use) {
   const Context& context = move_context_.context;
-  dials_.push_back(net::open_stream(
-      context.loop, {context.spec.nodes[report().destination].address, path.ip},
-      context.credentials, context.self, stream_ticket(destination_voter_id_, place),
-      timeouts::state_stream_dial, [this, use](Result<std::unique_ptr<Stream>> stream) {
-        stream ? use(std::move(*stream)) : lose_destination(stream.error());
-      }));
+  dials_.push_back(
+      net::open_stream(context.loop, {context.spec.nodes[report().destination].address, path.ip},
+                       context.credentials, context.self,
+                       stream_ticket(destination_voter_id_, place), timeouts::state_stream_dial,
+                       [this, use, ip = path.ip](Result<std::unique_ptr<Stream>> stream) {
+                         if (!stream) {
+                           has_lost_stream_ |= !ip.empty() && machine().outcome().reason.empty();
+                           return lose_destination(stream.error());
+                         }
+                         if (!ip.empty()) other_paths_[ip].add((*stream)->socket());
+                         use(std::move(*stream));
+                       }));
 }
 
 void Outgoing::lose_destination(const Error& error) {

@@ -93,6 +93,21 @@ constexpr Duration path_question = 4s;
 constexpr Duration path_check_interval = 1s;
 // The same for a search for networks that have come back, which costs handshakes.
 constexpr Duration path_survey_interval = 30s;
+// How long a rank waits for a link that works before the agents try its path. Most such waits are
+// for a rank that starts or moves.
+constexpr Duration link_path_trial_delay = 3s;
+// The interval between trials that pass while a rank waits, as for a peer that is stopped.
+constexpr Duration link_path_trial_interval = 5s;
+// The limit for a trial of a path of last resort. It is long, because failures stop the job.
+constexpr Duration last_path_trial = 8s;
+// The most that one gap between signs of a waiting rank adds to the time of a dead path. It spans
+// two silent links, since the two ranks may dial in turns.
+constexpr Duration dead_path_gap_max = 15s;
+// How long a path that connects and has failed is left out. Each new try may stall the job.
+constexpr Duration failed_path_avoided = 5min;
+// How much longer a copy may stall on a path than it flows, before it is tried again on the listed
+// address. It is above known_path_connect, whose verdict also serves links.
+constexpr Duration copy_path_stall = 5s;
 
 // ---- Finding a rank.
 

@@ -60,9 +60,19 @@ struct UseSmallPackets {
   NodeId node = 0;
 };
 
+// Links to that node carry nothing, and must take the next best path.
+struct LeavePath {
+  NodeId node = 0;
+};
+
+// Exchange some bytes with that node's agent, on the path that links take.
+struct TryPath {
+  NodeId node = 0;
+};
+
 // A Note goes into the job's history. A JobExit stops the job.
 using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot,
-                            UseSmallPackets, history::Note, JobExit>;
+                            UseSmallPackets, LeavePath, TryPath, history::Note, JobExit>;
 using Actions = std::vector<Action>;
 
 }  // namespace ferry::protocol::directory

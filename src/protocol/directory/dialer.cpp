@@ -211,6 +211,14 @@ std::optional<Rank> Dialer::unconnected_caller_of(Rank peer) const {
   return std::nullopt;
 }
 
+std::optional<Rank> Dialer::waiting_caller_of(Rank peer) const {
+  for (auto next = active_.lower_bound({peer, 0});
+       next != active_.end() && next->first.first == peer; ++next) {
+    if (!next->second.called_back) return next->first.second;
+  }
+  return std::nullopt;
+}
+
 void Dialer::on_exit(Rank peer, Instant now, std::uint32_t program) {
   auto next = active_.lower_bound({peer, 0});
   while (next != active_.end() && next->first.first == peer) {

@@ -37,6 +37,9 @@ class Dialer {
   // A rank of this node that needs a link to `peer` and has no connection to the peer's node.
   std::optional<Rank> unconnected_caller_of(Rank peer) const;
 
+  // Likewise, whether it has a connection or not.
+  std::optional<Rank> waiting_caller_of(Rank peer) const;
+
   void tick(Instant now);
   Instant deadline() const;
 

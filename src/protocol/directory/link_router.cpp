@@ -88,8 +88,13 @@ void LinkRouter::on_connected(Attempt attempt, Instant now) {
   dialer_.on_connected(attempt, now);
 }
 
-void LinkRouter::on_welcome(Attempt attempt, std::uint64_t received, Instant now) {
-  if (const auto call = dialer_.call_of(attempt)) mtu_detector_.on_welcome(*call, received, now);
+void LinkRouter::on_welcome(Attempt attempt, std::uint64_t received, Instant now,
+                            bool path_has_fallback) {
+  const std::optional<Call> call = dialer_.call_of(attempt);
+  if (call && mtu_detector_.on_welcome(*call, received, now, path_has_fallback)) {
+    silent_links_[call->callee.rank] = call->caller.rank;
+    directory_.ask_root(call->callee.rank, timeouts::lookup_interval_max, now);
+  }
   dialer_.on_welcome(attempt, received, now);
 }
 
@@ -100,7 +105,7 @@ void LinkRouter::on_refusal(Attempt attempt, const Refusal& refusal, Instant now
     return dialer_.on_exit(call->callee.rank, now, call->program);
   // If the location is newer, learn() starts a new attempt, and the calls below are ignored.
   learn({call->callee.rank, refusal.location}, now);
-  if (refusal.reason == Refusal::Reason::try_again) return dialer_.on_busy(attempt, now);
+  if (refusal.reason >= Refusal::Reason::try_again) return dialer_.on_busy(attempt, now);
   dialer_.on_miss(attempt, now);
 }
 
@@ -135,6 +140,7 @@ void LinkRouter::on_message(NodeId from, const Message& message, Instant now) {
 // root itself deals with nodes that are out of touch. A move may be the cure for a partition, and
 // its copy may be what blocks the network.
 void LinkRouter::on_root_answer(Rank rank, const tree::RankView& view, Instant now) {
+  const auto silent_link = silent_links_.extract(rank);
   if (view.exited) return dialer_.on_exit(rank, now);
   const RankLocation rank_location{rank, view.location};
   const bool is_known = locations_.of(rank) == view.location;
@@ -143,6 +149,9 @@ void LinkRouter::on_root_answer(Rank rank, const tree::RankView& view, Instant n
   if (const auto caller = dialer_.unconnected_caller_of(rank)) {
     partition_detector_.on_unreached(*caller, rank_location, now);
   }
+  const auto caller = silent_link ? silent_link.mapped() : dialer_.waiting_caller_of(rank);
+  if (caller && !partition_detector_.is_cut(view.location.node))
+    dead_path_detector_.on_waiting(*caller, rank_location, now);
 }
 
 }  // namespace ferry::protocol::directory

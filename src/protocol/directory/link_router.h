@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/directory/call_acceptor.h"
+#include "protocol/directory/dead_path_detector.h"
 #include "protocol/directory/dialer.h"
 #include "protocol/directory/mtu_blackhole_detector.h"
 #include "protocol/directory/partition_detector.h"
@@ -39,11 +40,17 @@ class LinkRouter {
 
   // ---- The results of a Place action.
   void on_connected(Attempt attempt, Instant now);
-  void on_welcome(Attempt attempt, std::uint64_t received, Instant now);
+  void on_welcome(Attempt attempt, std::uint64_t received, Instant now,
+                  bool path_has_fallback = false);
   void on_refusal(Attempt attempt, const Refusal& refusal, Instant now);
   void on_closed(Attempt attempt, Instant now) { dialer_.on_closed(attempt, now); }
   // The connection failed, or the answer came from a process without the job's key.
   void on_miss(Attempt attempt, Instant now) { dialer_.on_miss(attempt, now); }
+
+  // ---- The result of a TryPath action.
+  void on_path_tried(NodeId node, bool is_reached, Instant now) {
+    dead_path_detector_.on_path_tried(node, is_reached, now);
+  }
 
   // ---- From other nodes. The caller of on_call() has checked that the call proves the job's key.
   void on_call(Ticket ticket, const Call& call, Instant now);
@@ -66,6 +73,9 @@ class LinkRouter {
   CallAcceptor acceptor_{locations_, actions_};
   PartitionDetector partition_detector_{spec_, self_, actions_};
   MtuBlackholeDetector mtu_detector_{spec_, self_, actions_};
+  DeadPathDetector dead_path_detector_{spec_, self_, actions_};
+  // The caller of a link that has carried nothing, by its callee, until the root has answered.
+  std::map<Rank, Rank> silent_links_;
   // Each rank's peers since it came here; erased when it leaves.
   std::map<Rank, std::set<Rank>> peers_;
 };

@@ -47,7 +47,8 @@ struct Call {
 };
 
 struct Refusal {
-  enum class Reason : std::uint8_t { moved, not_here, exited, try_again };
+  // With `relayed`, the hello has come on another connection than the one that it was made for.
+  enum class Reason : std::uint8_t { moved, not_here, exited, try_again, relayed };
   Reason reason = Reason::not_here;
   Location location;  // the newest that the called agent knows
 };

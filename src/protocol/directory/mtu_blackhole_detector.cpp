@@ -14,22 +14,29 @@ constexpr std::uint32_t silent_links_max = 3;
 
 }  // namespace
 
-void MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, Instant now) {
+bool MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, Instant now,
+                                      bool has_fallback) {
   const Location there = call.callee.location;
-  if (there.node == self_) return;
+  if (there.node == self_) return false;
   forget_old_links(now);
-  const Stall fresh{there, received, now};
+  const Stall fresh{there, received, now, 0, has_fallback};
   Stall& stall = stalls_.try_emplace({call.caller.rank, call.callee.rank}, fresh).first->second;
   const Duration life = now - std::exchange(stall.last_welcome, now);
-  if (stall.callee != there || stall.received != received ||
+  if (stall.callee != there || stall.received != received || stall.has_fallback != has_fallback ||
       life > timeouts::stalled_link_life_max) {
     stall = fresh;
   } else if (life >= timeouts::stalled_link_life_min) {
     ++stall.silent_links;
   }
-  if (stall.silent_links < silent_links_max) return;
-  clamp_mss(there.node, fmt::format("nothing gets from rank {} to rank {}", call.caller.rank,
-                                    call.callee.rank));
+  if (stall.silent_links < silent_links_max) return stall.silent_links > 0;
+  if (has_fallback) {
+    stall = fresh;
+    actions_.emplace_back(LeavePath{there.node});
+  } else {
+    clamp_mss(there.node, fmt::format("nothing gets from rank {} to rank {}", call.caller.rank,
+                                      call.callee.rank));
+  }
+  return true;
 }
 
 // The small packets of the heartbeat are known to get through: otherwise the move would have ended.

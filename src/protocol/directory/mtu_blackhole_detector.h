@@ -5,6 +5,8 @@
 //
 // A rank dials only to greet, or while it has unacknowledged frames. So a healthy peer answers with
 // the same count of frames at most twice in a row.
+//
+// If links have another path, they take that instead.
 #pragma once
 
 #include <map>
@@ -36,7 +38,8 @@ class MtuBlackholeDetector {
   MtuBlackholeDetector(const JobSpec& spec, NodeId self, Actions& actions)
       : spec_(spec), self_(self), actions_(actions) {}
 
-  void on_welcome(const Call& call, std::uint64_t received, Instant now);
+  // Returns whether the link before this one has carried nothing.
+  bool on_welcome(const Call& call, std::uint64_t received, Instant now, bool has_fallback = false);
   void forget(Rank caller);  // the rank is in a move, and will dial to greet
   Copy begin_copy(NodeId destination) const {
     return {destination, mss_clamped_.contains(destination)};
@@ -51,6 +54,7 @@ class MtuBlackholeDetector {
     std::uint64_t received = 0;      // in the last Welcome; a new count resets the entry
     Instant last_welcome;            // the entry is dropped after timeouts::stalled_link_life_max
     std::uint32_t silent_links = 0;  // links in a row that have carried no frame
+    bool has_fallback = false;       // of the last link's path; a change resets the entry
   };
 
   void forget_old_links(Instant now);

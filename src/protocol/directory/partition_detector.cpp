@@ -46,6 +46,11 @@ void PartitionDetector::on_unreached(Rank caller, const RankLocation& callee, In
   }
 }
 
+bool PartitionDetector::is_cut(NodeId node) const {
+  const auto cut = cuts_.find(node);
+  return cut != cuts_.end() && cut->second.length > timeouts::link_connect;
+}
+
 void PartitionDetector::on_contact(NodeId node) {
   const auto cut = cuts_.extract(node);
   if (!cut || !cut.mapped().warned) return;

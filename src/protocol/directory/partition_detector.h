@@ -20,6 +20,8 @@ class PartitionDetector {
   // The root has just confirmed that the callee's node is up, but the caller cannot connect to it.
   void on_unreached(Rank caller, const RankLocation& callee, Instant now);
 
+  bool is_cut(NodeId node) const;  // for longer than a connect may take
+
   void on_contact(NodeId node);  // a connection was made, in either direction
   void reset_times();  // this agent was paused or starved, so the time measured so far is void
 

@@ -109,6 +109,7 @@ struct Ready {
 struct DestinationAborted {
   std::string reason;
   RetryPolicy retry_policy = RetryPolicy::try_elsewhere;
+  bool has_lost_stream = false;  // a state stream broke first, so a network may be at fault
 };
 
 // The destination will run the rank as soon as it has the file locks of the source's copy.

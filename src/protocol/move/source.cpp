@@ -139,6 +139,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                    if (step_ != Step::withdrawing) {
                      outcome_.reason = destination_aborted.reason;
                      outcome_.retry_policy = destination_aborted.retry_policy;
+                     has_destination_lost_stream_ = destination_aborted.has_lost_stream;
                    }
                    resume_at_source(now);
                  },

@@ -96,6 +96,7 @@ class Source {
   bool needs_neighbours() const { return needs_neighbours_; }
   const std::string& twin_obstacle() const { return twin_obstacle_; }
   bool is_destination_ready() const { return ready_; }
+  bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
   bool stays() const { return step_ > Step::withdrawing && outcome_.ending != Ending::committed; }
   bool done() const { return step_ == Step::done; }
   const Outcome& outcome() const { return outcome_; }
@@ -172,6 +173,8 @@ class Source {
 
   bool needs_neighbours_ = false;  // set once, from the destination's Prepared
   std::string twin_obstacle_;      // likewise
+
+  bool has_destination_lost_stream_ = false;  // and its abort has ended the move
 
   std::vector<Companion> companions_;  // set with copied_
 

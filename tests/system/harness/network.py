@@ -154,6 +154,10 @@ class Network:
             host.shell("ip link set eth0 gso_max_segs 1")  # a bundle of packets would pass
         self._switch.shell(f"ip link set {name} mtu {mtu}")
 
+    def drop_packets_over(self, size, senders, receivers):
+        """Like cut(), but smaller packets pass, and with them every TCP handshake."""
+        self._drop(f"ip saddr {self._set(senders)} ip daddr {self._set(receivers)} ip length > {size}")
+
     def flip_bits(self, sender, receiver):
         """Sets one bit in each full packet. A veth checks no sums, so TCP does not notice."""
         self._install([*self._rules, f"ip saddr {self.addresses[sender]} ip daddr "

@@ -34,6 +34,14 @@ TEST_F(HelloTest, NoBitCanBeChanged) {
   }
 }
 
+TEST_F(HelloTest, OnceTiedItFitsOnlyItsOwnConnection) {
+  EXPECT_TRUE(hello_fits(credentials.key, hello, "a:2 to b:1"));
+  const Hello tied = tie_hello(credentials.key, hello, "a:1 to b:1");
+  EXPECT_EQ(encode(open_call(credentials, tied).value()), encode(call));
+  EXPECT_TRUE(hello_fits(credentials.key, tied, "a:1 to b:1"));
+  EXPECT_FALSE(hello_fits(credentials.key, tied, "a:2 to b:1"));
+}
+
 TEST_F(HelloTest, IsWorthlessToAnotherJob) {
   EXPECT_FALSE(open_call({7, net::Key::random()}, hello));
   EXPECT_FALSE(open_call({8, credentials.key}, hello));
