@@ -55,6 +55,15 @@ def _filter():
     return b"".join(struct.pack("HBBI", *instruction) for instruction in program)
 
 
+def _failure(thread, name):
+    """The result and the error. brk has no error: it returns the old end of the heap, and the C library would take -ENOMEM for the new one."""
+    if name != "brk":
+        return 0, -errno.ENOMEM
+    ends = re.findall(r"-(\w+) .*\[heap]", Path(f"/proc/{thread}/maps").read_text())
+    start_brk = Path(f"/proc/{thread}/stat").read_text().rpartition(")")[2].split()[44]
+    return int(ends[-1], 16) if ends else int(start_brk), 0
+
+
 def _execute_filtered(path, *command):
     with socket.socket(socket.AF_UNIX) as first:
         first.connect(path)
@@ -111,8 +120,8 @@ class FailingCalls:
             ticket, thread, _, number, _, address = struct.unpack_from("QIIiIQ", notice)
             caller = self._counting and self._name_caller(self._agents[listener], thread, address)
             fails = caller and self._count(caller, NAMES[number])
-            fcntl.ioctl(listener, SEND, struct.pack("QqiI", ticket, 0, *(
-                (-errno.ENOMEM, 0) if fails else (0, CONTINUE))))
+            reply = (*_failure(thread, NAMES[number]), 0) if fails else (0, 0, CONTINUE)
+            fcntl.ioctl(listener, SEND, struct.pack("QqiI", ticket, *reply))
             self.has_failed |= bool(fails)
         except (FileNotFoundError, ProcessLookupError, InterruptedError):
             pass  # a signal has interrupted the call, or its process has ended
