@@ -23,7 +23,8 @@ constexpr std::uint32_t more_may_follow = 1;
 struct Label {
   Rank peer = 0;  // the receiver on the way out, the sender on the way in
   std::uint64_t tag = 0;
-  std::uint32_t data = 0;  // carried along, and not matched
+  std::uint32_t data = 0;       // carried along, and not matched
+  bool awaits_receive = false;  // of a send(): it ends only once a receive has taken the message
 };
 
 struct Pattern {

@@ -50,6 +50,10 @@ def test_a_destructor_gets_its_last_message_and_the_next_communicator_none(ferry
     assert ferry.run("--local", 2, "-n", 2, last_words).ok().stdout == "ok\n"
 
 
+def test_a_synchronous_send_ends_with_its_own_receive(ferry, mpi):
+    assert ferry.run("--local", 2, "-n", 2, mpi.program("channels/set_aside")).ok().stdout == "ok\n"
+
+
 def test_mpi_io_writes_the_native_file(ferry, mpi):
     writer = mpi.program("applications/shared_file")
     expected = mpi.mpirun("-n", 4, writer, "native").ok().lines()

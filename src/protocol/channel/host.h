@@ -15,6 +15,7 @@ struct Envelope {
   std::uint8_t lane = 0;
   std::uint64_t tag = 0;
   std::uint32_t data = 0;
+  bool awaits_receive = false;  // of a send: it is offered, however short it is
 };
 
 // Where the bytes of a message go. Bytes that do not fit are dropped.

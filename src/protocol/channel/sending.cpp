@@ -33,7 +33,8 @@ void Channels::send(const Envelope& envelope, ByteView message, void* context) {
   if (channel.state == Channel::State::peer_exited)
     return shared_.host.sent(envelope.lane, context);
   FrameHeader header = header_for(envelope, message);
-  if (message.size() > shared_.limits.eager_bytes) return offer(channel, header, message, context);
+  if (message.size() > shared_.limits.eager_bytes || envelope.awaits_receive)
+    return offer(channel, header, message, context);
 
   const bool may_copy = channel.outbox.has_room_for_copy();
   header.urgent = !may_copy || is_short_of_room();

@@ -8,7 +8,7 @@ namespace {
 using protocol::channel::Envelope;
 
 Envelope envelope_of(Lane lane, const Label& label) {
-  return {label.peer, static_cast<std::uint8_t>(lane), label.tag, label.data};
+  return {label.peer, static_cast<std::uint8_t>(lane), label.tag, label.data, label.awaits_receive};
 }
 
 Label label_of(const Envelope& envelope) {

@@ -62,7 +62,7 @@ void Mailbox::receive_claimed(void* claim, MutableByteView buffer, void* context
 }
 
 void Mailbox::send_to_self(Lane lane, const Label& label, ByteView message, void* context) {
-  if (message.size() <= protocol::channel::eager_bytes_max) {
+  if (message.size() <= protocol::channel::eager_bytes_max && !label.awaits_receive) {
     take_whole(lane, label, message);
     return sent(lane, context);
   }

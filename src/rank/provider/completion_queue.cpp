@@ -5,6 +5,7 @@
 
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
+#include "rank/provider/synchronous_send.h"
 
 namespace ferry::rank::provider {
 namespace {
@@ -114,6 +115,12 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry& entry) {
 // Handles the completions that are not for the reader. A null context marks a send that asked for
 // no completion.
 bool CompletionQueue::is_for_reader(const Completion& completion) {
+  if (SynchronousSend::is_withdrawal(completion)) return false;
+  if (const auto send = SynchronousSend::ended_by(completion)) [[unlikely]] {
+    if (send->send_context != nullptr) push(entry_for({.context = send->send_context}));
+    push(receive_entry(send->acknowledgement_context, send->acknowledgement, 0));
+    return false;
+  }
   if (completion.context != &remote_memory_) return completion.context != nullptr;
   remote_memory_.serve(completion);
   return false;

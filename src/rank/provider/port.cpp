@@ -3,6 +3,7 @@
 #include "rank/pmi/start_up.h"
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
+#include "rank/provider/synchronous_send.h"
 
 namespace ferry::rank::provider {
 namespace {
@@ -49,6 +50,10 @@ ssize_t Port::send(const Send& operation) {
                     static_cast<std::uint32_t>(operation.data)};
   const bool silent = selective_completion_ && (operation.flags & FI_COMPLETION) == 0;
   void* context = silent ? nullptr : operation.context;
+  if (SynchronousSend::take_over(label)) [[unlikely]] {
+    SynchronousSend::start(label, operation.buffer, (operation.flags & FI_INJECT) != 0, context);
+    return 0;
+  }
   if ((operation.flags & FI_INJECT) == 0) {
     endpoint_.send(Lane::tagged, label, operation.buffer, context);
     return 0;
@@ -73,7 +78,9 @@ ssize_t Port::receive(const Receive& operation) {
   } else if ((operation.flags & FI_MULTI_RECV) != 0) {
     queue_->multi_receive().add(operation.buffer, operation.context);
   } else {
-    endpoint_.receive(Lane::tagged, pattern, operation.buffer, operation.context);
+    const MutableByteView buffer =
+        SynchronousSend::note_receive(pattern, operation.buffer, operation.context);
+    endpoint_.receive(Lane::tagged, pattern, buffer, operation.context);
   }
   return 0;
 }
