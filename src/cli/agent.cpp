@@ -9,6 +9,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
 #include "agent/hosting/scratch_directories.h"
+#include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
 #include "cli/logging/logging.h"
 #include "cli/subcommands.h"
@@ -22,13 +23,21 @@ struct Options {
   std::string name;
   std::string log_directory;
   bool one_job = false;
+  bool asks_key = false;
   bool background = false;
   std::string rejoin;
   std::string unless_boot;
 };
 
-Result<net::Key> read_key(const std::string& file) {
-  if (file != "-") return agent::load_root_key(file);
+// srun gives every agent the same arguments.
+std::string node_name(const Options& options) {
+  const char* slurm_name = options.one_job ? std::getenv("SLURMD_NODENAME") : nullptr;
+  return options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
+}
+
+Result<net::Key> read_key(const Options& options) {
+  if (options.asks_key) return request_key(node_name(options));
+  if (options.key_file != "-") return agent::load_root_key(options.key_file);
   Bytes digits(net::Key().to_hex().size());
   if (!read_exactly(STDIN_FILENO, digits)) {
     return fail("expected a key of {} hex digits on standard input", digits.size());
@@ -37,7 +46,7 @@ Result<net::Key> read_key(const std::string& file) {
 }
 
 Result<net::AgentKey> read_agent_key(const Options& options) {
-  net::AgentKey key{FERRY_TRY(read_key(options.key_file))};
+  net::AgentKey key{FERRY_TRY(read_key(options))};
   if (options.rejoin.empty()) return key;
   key.only_job = parse_number<JobId>(options.rejoin, 16);
   if (!key.only_job)
@@ -55,12 +64,6 @@ Result<Fd> listen(const Options& options, const net::Address& address) {
       "the node's port {0} is in use, perhaps by its last agent; `ss -tanp sport = {0}` names the "
       "process to resume or end",
       address.port);
-}
-
-// srun gives every agent the same arguments.
-std::string node_name(const Options& options) {
-  const char* slurm_name = options.one_job ? std::getenv("SLURMD_NODENAME") : nullptr;
-  return options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
 }
 
 // Fails if the process that started this agent has gone, because no job will then come.
@@ -126,8 +129,10 @@ Action declare_agent(Syntax& syntax) {
       "The key shared with 'ferry run'; - reads standard input (default $FERRY_HOME/key)");
   syntax.flag("--background", options->background, "Return once it listens, and go on as a daemon");
   syntax.flag("--one-job", options->one_job, "For launchers: print the port, serve one job, exit");
+  syntax.flag("--ask-key", options->asks_key,
+              "For launchers: print a public key, and read the key encrypted to it");
   syntax.option("--rejoin", "ID", options->rejoin,
-                "For 'ferry rejoin': join only this running job, whose own key --key gives");
+                "For 'ferry rejoin': join only this running job, with only that job's key");
   syntax.option("--unless-boot", "ID", options->unless_boot,
                 "For 'ferry watch': fail if the kernel's boot id begins with these hex digits");
   syntax.option("--name", "NAME", options->name,

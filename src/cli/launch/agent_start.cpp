@@ -6,6 +6,7 @@
 #include "base/spawn.h"
 #include "base/text.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/key_request.h"
 
 namespace ferry::cli {
 namespace {
@@ -19,13 +20,15 @@ AgentStart::AgentStart(net::Loop& loop, const AgentCommand& command,
     : loop_(loop), command_(command), nodes_(nodes), done_(std::move(done)), deadline_(loop) {}
 
 Result<pid_t> AgentStart::run(const net::Key& key, int log) {
-  const Pipe input = FERRY_TRY(make_pipe());
+  Pipe input = FERRY_TRY(make_pipe());
   Pipe output = FERRY_TRY(make_pipe());
-  FERRY_TRY(write_all(input.write_end.get(), as_bytes(key.to_hex())));
   const bool lasts = command_.kind != AgentCommand::Kind::messenger;
   const int out = output.write_end.get();
   const pid_t pid =
       FERRY_TRY(spawn({command_.arguments, {input.read_end.get(), out, lasts ? log : out}}));
+  key_ = key;
+  input_ = std::move(input.write_end);
+  input_watch_.emplace(loop_, input_.get());
   output_ = std::move(output.read_end);
   watch_.emplace(loop_, output_.get());
   watch_->when_readable([this] { read_output(); });
@@ -53,16 +56,45 @@ void AgentStart::read_output() {
 }
 
 void AgentStart::take_line(std::string_view line) {
-  // A login script may have left a line unfinished.
-  const auto words = split(line.substr(std::min(line.find(agent_announcement), line.size())), " ");
-  if (words.size() != 3) {
-    if (!line.empty()) last_remark_ = line;
-    return;
+  if (const auto request = parse(line, key_request)) {
+    give_key(request->first, request->second);
+  } else if (const auto announcement = parse(line, agent_announcement)) {
+    const auto [node, port] = *announcement;
+    nodes_[node].address.port = parse_number<std::uint16_t>(port).value_or(0);
+  } else if (!line.empty()) {
+    last_remark_ = line;
   }
+}
+
+// The node that an agent's line names, and its last word. A login script may have left a line
+// unfinished.
+std::optional<std::pair<NodeId, std::string_view>> AgentStart::parse(
+    std::string_view line, std::string_view first_word) const {
+  const auto words = split(line.substr(std::min(line.find(first_word), line.size())), " ");
+  if (words.size() != 3) return std::nullopt;
   for (const NodeId node : command_.nodes) {
-    if (nodes_[node].name != words[1]) continue;
-    nodes_[node].address.port = parse_number<std::uint16_t>(words[2]).value_or(0);
+    if (nodes_[node].name == words[1]) return std::pair(node, words[2]);
   }
+  return std::nullopt;
+}
+
+// Only once for each node, so that no launch succeeds in which somebody else has got an answer.
+void AgentStart::give_key(NodeId node, std::string_view public_key) {
+  const Result<std::string> answer = answer_key_request(key_, public_key);
+  if (!answer || !answered_.insert(node).second) return;
+  unwritten_ += *answer;
+  write_input();
+}
+
+// srun reads nothing until all its tasks have started.
+void AgentStart::write_input() {
+  const ssize_t count = write(input_.get(), unwritten_.data(), unwritten_.size());
+  if (count < 0 && errno != EAGAIN) return;  // the command has gone, which its output shows too
+  unwritten_.erase(0, std::max<ssize_t>(count, 0));
+  if (!unwritten_.empty()) return input_watch_->when_writable([this] { write_input(); });
+  if (answered_.size() < command_.nodes.size()) return;
+  input_watch_.reset();
+  input_.reset();
 }
 
 std::vector<std::string> AgentStart::silent_nodes() const {

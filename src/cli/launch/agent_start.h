@@ -1,6 +1,8 @@
 // One command that starts agents, from its start until they have all said where they listen.
 #pragma once
 
+#include <set>
+
 #include "base/fd.h"
 #include "cli/launch/launchers.h"
 #include "net/key.h"
@@ -14,12 +16,17 @@ class AgentStart {
   AgentStart(net::Loop& loop, const AgentCommand& command, std::vector<protocol::NodeSpec>& nodes,
              std::function<void(Result<>)> done);
 
-  // The standard error of an agent or a supervisor goes to `log`.
+  // Each agent gets `key` when it asks. The standard error of an agent or a supervisor goes to
+  // `log`.
   Result<pid_t> run(const net::Key& key, int log);
 
  private:
   void read_output();
   void take_line(std::string_view line);
+  std::optional<std::pair<NodeId, std::string_view>> parse(std::string_view line,
+                                                           std::string_view first_word) const;
+  void give_key(NodeId node, std::string_view public_key);
+  void write_input();
   std::vector<std::string> silent_nodes() const;
   void give_up(std::string_view why);
 
@@ -27,7 +34,12 @@ class AgentStart {
   const AgentCommand& command_;
   std::vector<protocol::NodeSpec>& nodes_;
   std::function<void(Result<>)> done_;
+  net::Key key_;
+  std::set<NodeId> answered_;
+  std::string unwritten_;  // at most one answer for each node
+  Fd input_;
   Fd output_;
+  std::optional<net::Watch> input_watch_;
   std::optional<net::Watch> watch_;
   net::Timer deadline_;
   std::string unfinished_line_;

@@ -46,7 +46,7 @@ std::vector<std::string> agent_arguments(const protocol::Address& listen, std::s
                                          const AgentOptions& agents) {
   std::vector<std::string> arguments = agents.prefix;
   arguments.insert(arguments.end(), {own_executable(), "agent", "--listen", net::to_string(listen),
-                                     "--key", "-", "--one-job"});
+                                     "--ask-key", "--one-job"});
   if (!name.empty()) arguments.insert(arguments.end(), {"--name", std::string(name)});
   if (!agents.log_directory.empty()) arguments.push_back("--log-dir=" + agents.log_directory);
   return arguments;

@@ -1,5 +1,5 @@
-// The commands that start a job's agents. Each reads the root key on its standard input, and each
-// agent that it starts prints one line: agent_announcement, its node's name and its port.
+// The commands that start a job's agents. Each agent asks for its key (see key_request.h), and then
+// prints one line: agent_announcement, its node's name and its port.
 #pragma once
 
 #include <span>

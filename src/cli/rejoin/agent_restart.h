@@ -1,5 +1,5 @@
-// Starts a new agent for a node of a running job. It listens at the node's old address, gets the
-// job's key on its standard input, and waits there for the root's offer.
+// Starts a new agent for a node of a running job. It listens at the node's old address, asks for
+// the job's key, and waits there for the root's offer.
 #pragma once
 
 #include "cli/launch/agent_start.h"
