@@ -5,6 +5,7 @@
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <charconv>
 
@@ -18,10 +19,20 @@ namespace {
 
 constexpr std::size_t secret_bytes_min = 16;
 
+Result<> check_owner(const std::string& path, const struct stat& status) {
+  if (status.st_uid == geteuid() || status.st_uid == 0) return {};
+  return fail("key file {} belongs to user {}, and must belong to user {}; make one of your own",
+              path, status.st_uid, geteuid());
+}
+
+// Another user's link could lead to a private file whose contents that user can guess.
 Result<std::string> read_secret(const std::string& path) {
-  const Fd file = FERRY_TRY(open_file(path, O_RDONLY));
   struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return fail_errno("cannot open {}", path);
+  FERRY_TRY(check_owner(path, status));
+  const Fd file = FERRY_TRY(open_file(path, O_RDONLY | (S_ISLNK(status.st_mode) ? 0 : O_NOFOLLOW)));
   if (fstat(file.get(), &status) != 0) return fail_errno("cannot examine {}", path);
+  FERRY_TRY(check_owner(path, status));
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return fail("key file {0} has mode {1:o} and must be for its owner alone; run chmod 600 {0}",
                 path, status.st_mode & ACCESSPERMS);

@@ -18,7 +18,8 @@ class Key {
   static Key random();
   static Result<Key> from_hex(std::string_view text);
 
-  // From a file that only its owner can read: 64 hex digits, or any secret of 16 bytes or more.
+  // From a file of this user or root that nobody else can read: 64 hex digits, or any secret of 16
+  // bytes or more.
   static Result<Key> load(const std::string& path);
 
   std::string to_hex() const;
