@@ -1,5 +1,6 @@
 // ferry stop: ends a job, as SIGTERM to its launcher would.
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "base/timeouts/commands.h"
@@ -10,9 +11,26 @@
 namespace ferry::cli {
 namespace {
 
-Result<int> await_end(const Contact& contact) {
+bool any_agent_answers(const Contact& contact) {
+  net::Loop loop;
+  return await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); })
+      .has_value();
+}
+
+// A silent node may still run its ranks. One without any may well have been switched off.
+Contact hosts_of_ranks(const Contact& contact, const protocol::tree::Overview& overview) {
+  std::set<NodeId> nodes;
+  for (const protocol::tree::RankView& rank : overview.ranks) {
+    if (!rank.exited) nodes.insert(rank.location.node);
+  }
+  Contact hosts{contact.name, contact.credentials};
+  for (const NodeId node : nodes) hosts.nodes.push_back(contact.nodes[node]);
+  return hosts;
+}
+
+Result<int> await_end(const Contact& contact, const Contact& hosts) {
   const Instant limit = Clock::now() + timeouts::stop;
-  while (!is_over(contact)) {
+  while (any_agent_answers(contact) || !is_over(hosts)) {
     if (Clock::now() > limit) {
       return fail("job {} is stopping, but not all its agents have gone; see `ferry status`",
                   contact.name);
@@ -29,7 +47,7 @@ Result<int> stop(const std::string& job) {
   FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
   // The agents stay until somebody has taken the output.
   if (!overview.attended) FERRY_TRY(attach(contact, {}));
-  return await_end(contact);
+  return await_end(contact, hosts_of_ranks(contact, overview));
 }
 
 }  // namespace
