@@ -1,9 +1,13 @@
+#include <csignal>
+
 #include "base/core_dumps.h"
 #include "cli/subcommands.h"
 
 int main(int count, char** arguments) {
   using namespace ferry::cli;
   ferry::forbid_core_dumps();  // a core would hold keys
+  const sigset_t none{};
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);  // the caller may have blocked SIGCHLD or SIGTERM
   const std::vector<Subcommand> subcommands = {
       {"run", "Run a job", declare_run},
       {"srun", "Run a job, with the options of srun", declare_srun},
