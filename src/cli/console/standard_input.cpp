@@ -38,9 +38,16 @@ protocol::InputSource identify(int fd) {
           name + read_file("/proc/sys/kernel/random/boot_id").value_or("")};
 }
 
+// A launcher names its input in the job's spec, and must still know it when the agents have
+// started.
+const protocol::InputSource& first_identity() {
+  static const protocol::InputSource source = identify(STDIN_FILENO);
+  return source;
+}
+
 }  // namespace
 
-StandardInput::StandardInput() : source_(identify(STDIN_FILENO)) {}
+StandardInput::StandardInput() : source_(first_identity()) {}
 
 void StandardInput::follow(const protocol::InputSource& source) {
   if (!source.origin || source.identity == source_.identity) return;
@@ -75,7 +82,8 @@ Result<Bytes> StandardInput::read(std::optional<std::int64_t> position) const {
   for (;; await()) {
     if (position && lseek(fd(), *position, SEEK_SET) < 0) return fail_errno("cannot seek");
     const ssize_t count = ::read(fd(), bytes.data(), bytes.size());
-    if (count < 0 && errno == EBADF) return Bytes();  // nohup leaves standard input unreadable
+    // There is nothing to read from a directory, or from what nohup leaves as standard input.
+    if (count < 0 && (errno == EBADF || errno == EISDIR)) return Bytes();
     if (count < 0 && errno != EAGAIN && errno != EINTR) {
       const auto failure = fail_errno("cannot read {}", source_.name);
       if (!is_in_background()) return failure;
