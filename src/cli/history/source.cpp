@@ -59,7 +59,7 @@ Result<int> HistorySource::print(const std::function<std::string(const History&)
                            [](const Json& entry) { return entry.at("time").get<double>(); });
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(render(history))));
   return 0;
-} catch (const Json::exception& error) {
+} catch (const std::exception& error) {  // of the JSON library, or of fmt for a time out of range
   return fail("{} is not one of ferry's event logs: {}", log, error.what());
 }
 
