@@ -78,7 +78,7 @@ learn that only when a node is failing, for a limit that nobody had asked for.
 mpirun assumes that it has the node to itself, so two jobs, or two stand-in nodes, take the same
 cores. They need a claim that all can see. Reasoned about: lock files need a directory that all users
 can write, and leave litter; abstract socket names are not shared between network namespaces. A lock
-on one byte of /dev/null has neither fault, and ends with its holder. The default is mpirun's, a core
+on one byte of /dev/full has neither fault, and ends with its holder. The default is mpirun's, a core
 for up to two ranks and otherwise a socket, so that threaded programs see as many CPUs as they do there.
 
 ## Wrappers that drop the preload

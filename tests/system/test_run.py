@@ -202,7 +202,7 @@ def test_commands_pick_a_job_by_name_and_clear_stale_contacts(ferry):
 
 
 class TestBinding:
-    """Cores are claimed across the machine, so these get a /dev/null, and so claims, of their own."""
+    """Cores are claimed across the machine, so these get a /dev/full, and so claims, of their own."""
 
     @pytest.fixture
     def two_cores(self, ferry):
@@ -213,8 +213,8 @@ class TestBinding:
         self.cpus = [str(cpu) for cpu in sorted(cores.values())[-2:]]
         self.inside = ["taskset", "-c", ",".join(self.cpus), "unshare", "--mount", "sh", "-ec",
                        f"mount -t tmpfs none {ferry.make_directory(ferry.root / 'dev')}; "
-                       f"mknod -m 666 {ferry.root}/dev/null c 1 3; "
-                       f'mount --bind {ferry.root}/dev/null /dev/null; exec "$@"', "sh"]
+                       f"mknod -m 666 {ferry.root}/dev/full c 1 7; "
+                       f'mount --bind {ferry.root}/dev/full /dev/full; exec "$@"', "sh"]
 
     def cpus_of_ranks(self, ferry, *options, **keywords):
         finished = ferry.run(*options, "sh", "-c", CPUS, inside=self.inside, **keywords).ok()

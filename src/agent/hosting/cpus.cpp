@@ -12,8 +12,9 @@ namespace {
 
 using Kind = protocol::Binding::Kind;
 
-// A claim on a CPU is a lock on one byte of /dev/null. Every user and every network namespace sees
+// A claim on a CPU is a lock on one byte of /dev/full. Every user and every network namespace sees
 // that file, nothing has to be cleared away, and the kernel frees the claims of an agent that dies.
+// /dev/null would not do, as programs lock it when it stands for their log.
 class CpuLocks {
  public:
   ~CpuLocks() { unlock_all(); }  // a forked child may hold the descriptor too
@@ -36,7 +37,7 @@ class CpuLocks {
     return fcntl(file_.get(), F_OFD_SETLK, &lock) == 0;
   }
 
-  Fd file_ = open_file("/dev/null", O_WRONLY).value_or(Fd());
+  Fd file_ = open_file("/dev/full", O_WRONLY).value_or(Fd());
 };
 
 CpuClaim claim_first_free(std::span<const CpuPlace> places, std::size_t own) {

@@ -32,14 +32,14 @@ def _files():
 
 
 def mount_script(ferry):
-    """For a new mount namespace. It also gets a /dev/null, and so claims on CPUs, of its own."""
+    """For a new mount namespace. It also gets a /dev/full, and so claims on CPUs, of its own."""
     system, devices = ferry.root / "system", ferry.root / "devices"
     devices.mkdir(exist_ok=True)
     for name, text in _files():
         (system / name).parent.mkdir(parents=True, exist_ok=True)
         (system / name).write_text(text)
     return (f"mount --bind {system} /sys/devices/system; mount -t tmpfs none {devices}; "
-            f"mknod -m 666 {devices}/null c 1 3; mount --bind {devices}/null /dev/null")
+            f"mknod -m 666 {devices}/full c 1 7; mount --bind {devices}/full /dev/full")
 
 
 def inside(ferry):
