@@ -10,6 +10,7 @@
 #include "cli/console/standard_input.h"
 #include "cli/foreground.h"
 #include "cli/launch/launch.h"
+#include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch_line/dialects.h"
 #include "cli/launch_line/notes.h"
@@ -242,11 +243,14 @@ int run(Options& options) {
   if (const Result<> set_up = mpi::set_up_environments(plan->spec); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
+  const std::vector<std::string> notes = launch_notes(options, *plan);
+  if (const Result<> shared = share_equal_parts(plan->spec); !shared)
+    return give_up(exit_bad_usage, shared.error());
   auto log = EventLog::open(options.event_log);
   if (!log) return give_up(exit_bad_usage, log.error());
   const Logging logging(*log_options, "launcher");
   const protocol::JobSpec& spec = plan->spec;
-  for (const std::string& note : launch_notes(options, *plan)) say("{}", note);
+  for (const std::string& note : notes) say("{}", note);
   log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
            spec.rank_count(), spec.node_count());
   const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log));

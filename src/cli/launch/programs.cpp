@@ -6,15 +6,20 @@
 #include <filesystem>
 #include <map>
 
+#include "base/codec.h"
 #include "base/fd.h"
 #include "base/hostlist.h"
 #include "cli/launch/multi_prog.h"
 #include "cli/launch/slurm_allocation.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
+#include "net/connection.h"
 
 namespace ferry::cli {
 namespace {
+
+// The rest of a message is for the nodes' addresses, and what an offer adds.
+constexpr std::size_t spec_bytes_max = net::message_bytes_max - 2 * mebibyte;
 
 bool is_inherited(std::string_view entry, const std::optional<std::vector<std::string>>& names) {
   if (!names || entry.starts_with("SLURM") || entry.starts_with("FERRY_")) return true;
@@ -117,6 +122,23 @@ Result<> describe_programs(const RunOptions& options, const Mapping& mapping,
     }
   }
   return {};
+}
+
+Result<> share_equal_parts(protocol::JobSpec& spec) {
+  std::map<std::string, std::uint32_t> known;
+  std::vector<std::uint32_t> numbers;
+  for (protocol::Part& part : std::exchange(spec.parts, {})) {
+    const auto [entry, is_new] = known.emplace(as_text(encode(part)), spec.parts.size());
+    numbers.push_back(entry->second);
+    if (is_new) spec.parts.push_back(std::move(part));
+  }
+  for (protocol::Program& program : spec.programs) program.part = numbers[program.part];
+  const std::size_t bytes = encode(spec).size();
+  if (bytes <= spec_bytes_max) return {};
+  return fail(
+      "the job's arguments and its {} different environments take {} bytes, of {} at most; set "
+      "what differs in a wrapper, from $FERRY_APPNUM or $FERRY_RANK",
+      spec.parts.size(), bytes, spec_bytes_max);
 }
 
 }  // namespace ferry::cli

@@ -9,4 +9,8 @@ namespace ferry::cli {
 Result<> describe_programs(const RunOptions& options, const Mapping& mapping,
                            protocol::JobSpec& spec);
 
+// Keeps one of each set of equal parts, so their numbers no longer match those of the options.
+// Fails if the spec is still too large to send.
+Result<> share_equal_parts(protocol::JobSpec& spec);
+
 }  // namespace ferry::cli
