@@ -60,7 +60,10 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
   if (nodes.size() > 1 && !order.move_options.dry_run) {
     dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + timeouts::cordon);
   }
-  for (auto& [node, completion] : dispatch(contact, to_each(nodes, order), limit)) {
+  Completions completions = order.move_options.dry_run
+                                ? dispatch_dry_run(contact, nodes, order, limit)
+                                : dispatch(contact, to_each(nodes, order), limit);
+  for (auto& [node, completion] : completions) {
     if (!completion && is_gone_and_not_missed(contact, node, limit)) {
       summary.add_if_unanswered(contact.nodes[node].name, completion.error());
       completion = move::Completion{};

@@ -109,6 +109,19 @@ Completions dispatch(const Contact& contact, const std::map<NodeId, move::Order>
   return completions;
 }
 
+Completions dispatch_dry_run(const Contact& contact, std::span<const NodeId> nodes,
+                             move::DrainOrder order, Instant limit) {
+  move::Assumptions& assumed = order.move_options.assumed;
+  assumed.draining.assign(nodes.begin(), nodes.end());
+  Completions completions;
+  for (const NodeId node : nodes) {
+    completions.merge(dispatch(contact, {{node, order}}, limit));
+    if (const Result<move::Completion>& completion = completions.at(node))
+      std::ranges::copy(completion->planned, std::back_inserter(assumed.moves));
+  }
+  return completions;
+}
+
 std::map<NodeId, move::Order> to_each(std::span<const NodeId> nodes, const move::Order& order) {
   std::map<NodeId, move::Order> orders;
   for (const NodeId node : nodes) orders.emplace(node, order);

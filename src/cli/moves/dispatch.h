@@ -26,4 +26,8 @@ std::map<NodeId, move::Order> to_each(std::span<const NodeId> nodes, const move:
 // Asks what the root of the job knows of each node.
 Result<move::ClusterView> fetch_cluster_view(const Contact& contact, Instant limit);
 
+// Asks one node after another, so that each can count on the room that the earlier ones have left.
+Completions dispatch_dry_run(const Contact& contact, std::span<const NodeId> nodes,
+                             move::DrainOrder order, Instant limit);
+
 }  // namespace ferry::cli

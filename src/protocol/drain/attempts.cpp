@@ -20,6 +20,24 @@ constexpr std::uint32_t backoffs_max = 4;
 // A cluster view can be one heartbeat old, so it may lack a node that has just started.
 constexpr std::uint32_t views_without_room_max = 10;
 
+namespace {
+
+std::vector<NodeView> assume(const move::Assumptions& assumed, std::vector<NodeView> nodes) {
+  for (const NodeId node : assumed.draining) {
+    if (node < nodes.size()) nodes[node].report.cordon = Cordon::draining;
+  }
+  for (const auto& [node, memory_bytes] : assumed.moves) {
+    if (node >= nodes.size()) continue;
+    NodeReport& report = nodes[node].report;
+    report.free_slots -= std::min(report.free_slots, 1U);
+    report.free_memory_bytes -= std::min(report.free_memory_bytes, memory_bytes);
+    report.moves.push_back({.destination = node});
+  }
+  return nodes;
+}
+
+}  // namespace
+
 void DrainTask::on_cluster_view(const move::ClusterView& cluster_view, const NodeState& node,
                                 Instant now) {
   if (cancelled()) return;
@@ -29,7 +47,7 @@ void DrainTask::on_cluster_view(const move::ClusterView& cluster_view, const Nod
   std::vector<move::RankToPlace> ranks;
   for (const Rank rank : startable(node, now))
     ranks.push_back({rank, node.memory_bytes(rank), attempts_[rank].excluded});
-  std::vector<NodeView> nodes = cluster_view.nodes;
+  std::vector<NodeView> nodes = assume(options_.assumed, cluster_view.nodes);
   avoid_suspected(ranks, nodes);
   start_together(ranks, nodes, node);
   const auto chosen = move::place(ranks, self_, nodes, options_.only);
@@ -97,6 +115,9 @@ std::optional<NodeId> DrainTask::fallback_destination(Rank rank,
                                                       std::span<const NodeView> nodes) const {
   const std::set<NodeId>& excluded = attempts_.at(rank).excluded;
   for (const NodeId node : options_.only) {
+    // Such a node knows nothing of the moves that a dry run assumes, and would agree.
+    if (std::ranges::count(options_.assumed.moves, node, &move::PlannedMove::destination) > 0)
+      continue;
     if (!excluded.contains(node)) return node;
   }
   if (!options_.only.empty()) return std::nullopt;

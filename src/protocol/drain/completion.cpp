@@ -84,6 +84,10 @@ void DrainTask::complete(const NodeState& node) {
     });
     if (!left && !node.running.contains(rank)) completion.elsewhere.push_back(rank);
   }
+  for (const move::Outcome& outcome : outcomes_) {
+    if (outcome.ending == Ending::planned && node.running.contains(outcome.rank))
+      completion.planned.push_back({outcome.destination, node.memory_bytes(outcome.rank)});
+  }
   std::string summary = summarize(completion.failure, node);
   summary.empty() ? log(LogLevel::info, "done") : log(LogLevel::warning, "failed: {}", summary);
   actions_.emplace_back(Complete{std::move(completion), std::move(summary)});

@@ -24,7 +24,10 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
     : spec_(spec),
       self_(self),
       ranks_(std::move(ranks)),
-      options_{.dry_run = options.dry_run, .cause = options.cause, .accepted = spec.accepted},
+      options_{.dry_run = options.dry_run,
+               .cause = options.cause,
+               .accepted = spec.accepted,
+               .assumed = options.assumed},
       began_(now),
       next_tick_(now + timeouts::drain_tick),
       common_stalls_(now) {

@@ -9,6 +9,17 @@
 
 namespace ferry::protocol::move {
 
+struct PlannedMove {
+  NodeId destination = 0;
+  std::uint64_t memory_bytes = 0;
+};
+
+// What the real drain of several nodes would have changed, and so a dry run has to assume.
+struct Assumptions {
+  std::vector<NodeId> draining;
+  std::vector<PlannedMove> moves;  // from the dry runs of the nodes before this one
+};
+
 // How the ranks of an order are to be moved.
 struct MoveOptions {
   std::vector<NodeId> only;  // empty: any destination will do
@@ -19,6 +30,7 @@ struct MoveOptions {
   std::vector<std::string> accepted;  // names of accepted losses, in addition to the job's own
   bool pins = false;  // the user has chosen the destination, so the ranks do not spread out from it
   Method method = Method::automatic;
+  Assumptions assumed;
 };
 
 struct ClusterView {
@@ -70,10 +82,11 @@ constexpr const char* job_is_ending = "the job is ending";  // the failure of ev
 
 // The last answer to every order.
 struct Completion {
-  std::string failure;            // empty if all went well
-  std::vector<Outcome> outcomes;  // every attempt, in the order of their ends
-  std::vector<Rank> elsewhere;    // for a MoveOrder: the ranks that are not on this node
-  ClusterView cluster_view;       // for a ClusterViewOrder
+  std::string failure;               // empty if all went well
+  std::vector<Outcome> outcomes;     // every attempt, in the order of their ends
+  std::vector<Rank> elsewhere;       // for a MoveOrder: the ranks that are not on this node
+  ClusterView cluster_view;          // for a ClusterViewOrder
+  std::vector<PlannedMove> planned;  // for a dry run
 };
 
 using Answer = std::variant<Progress, Completion>;
