@@ -26,6 +26,7 @@ struct Options {
   bool asks_key = false;
   bool background = false;
   std::string rejoin;
+  std::string permit_digest;
   std::string unless_boot;
 };
 
@@ -48,6 +49,7 @@ Result<net::Key> read_key(const Options& options) {
 Result<net::AgentKey> read_agent_key(const Options& options) {
   net::AgentKey key{FERRY_TRY(read_key(options))};
   if (options.rejoin.empty()) return key;
+  key.permit_digest = options.permit_digest;
   key.only_job = parse_number<JobId>(options.rejoin, 16);
   if (!key.only_job)
     return fail("--rejoin takes a job's id in hex digits, not '{}'", options.rejoin);
@@ -133,6 +135,8 @@ Action declare_agent(Syntax& syntax) {
               "For launchers: print a public key, and read the key encrypted to it");
   syntax.option("--rejoin", "ID", options->rejoin,
                 "For 'ferry rejoin': join only this running job, with only that job's key");
+  syntax.option("--permit-digest", "HEX", options->permit_digest,
+                "With --rejoin: take only an offer whose permit has this digest");
   syntax.option("--unless-boot", "ID", options->unless_boot,
                 "For 'ferry watch': fail if the kernel's boot id begins with these hex digits");
   syntax.option("--name", "NAME", options->name,

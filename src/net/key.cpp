@@ -18,6 +18,7 @@ namespace ferry::net {
 namespace {
 
 constexpr std::size_t secret_bytes_min = 16;
+constexpr std::size_t permit_digest_bytes = 16;
 
 Result<> check_owner(const std::string& path, const struct stat& status) {
   if (status.st_uid == geteuid() || status.st_uid == 0) return {};
@@ -106,6 +107,11 @@ Signature Key::sign(std::string_view purpose, ByteView message) const {
 
 bool equal_in_constant_time(const Signature& left, const Signature& right) {
   return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+std::string digest_of_permit(const Signature& permit) {
+  const Signature digest = Key().sign("permit digest", permit);
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(permit_digest_bytes), ""));
 }
 
 }  // namespace ferry::net

@@ -39,6 +39,9 @@ class Key {
 
 bool equal_in_constant_time(const Signature& left, const Signature& right);
 
+// Hex digits by which to recognise a permit, and from which nobody can make it.
+std::string digest_of_permit(const Signature& permit);
+
 // What it takes to talk to a job's agents.
 struct Credentials {
   JobId job = 0;
@@ -50,6 +53,7 @@ struct Credentials {
 struct AgentKey {
   Key key;
   std::optional<JobId> only_job;  // if set, `key` is that job's key, and not the root key
+  std::string permit_digest;      // of that job
 
   Key for_job(JobId job) const { return job == only_job ? key : key.for_job(job); }
 };

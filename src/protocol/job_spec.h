@@ -75,6 +75,7 @@ struct RejoinConfig {
   bool hand_back = false;  // `ferry watch` gives up the nodes that Slurm wants back
   bool spread = true;      // ranks leave a crowded node when another has room
   std::vector<std::string> sbatch_options;  // for a second allocation
+  std::string permit_digest;                // by which a new agent knows the job's true offer
 };
 
 // The source from which a launcher reads rank 0's input. It is described so that the next launcher

@@ -251,10 +251,13 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
   return std::nullopt;
 }
 
-// An agent with only a job's key cannot check the permit. Its user has started it for that one job,
-// which it joins with no ranks.
+// An agent with only a job's key has been told the permit's digest. Its user has started it for
+// that one job, which it joins with no ranks.
 bool Daemon::is_permitted(const protocol::Offer& offer) const {
-  if (key_.only_job) return offer.running && offer.spec.id == key_.only_job;
+  if (key_.only_job) {
+    return offer.running && offer.spec.id == key_.only_job &&
+           net::digest_of_permit(offer.permit) == key_.permit_digest;
+  }
   return net::equal_in_constant_time(offer.permit, key_.key.permit_for(offer.spec.id));
 }
 

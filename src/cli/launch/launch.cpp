@@ -16,7 +16,9 @@ Launch::Launch(net::Loop& loop, Plan plan)
       spec_(std::move(plan.spec)),
       root_key_(plan.root_key),
       credentials_{spec_.id, plan.root_key.for_job(spec_.id)},
-      agents_(loop, std::move(plan.agent_commands), spec_.nodes, plan.root_key) {}
+      agents_(loop, std::move(plan.agent_commands), spec_.nodes, plan.root_key) {
+  spec_.rejoin_config.permit_digest = net::digest_of_permit(root_key_.permit_for(spec_.id));
+}
 
 Result<> Launch::start() {
   Result<> started = start_agents_and_ranks();

@@ -106,6 +106,7 @@ std::vector<std::string> rejoin_arguments(const protocol::JobSpec& spec, NodeId 
       agent_arguments({is_loopback(listed.host) ? "127.0.0.1" : "0.0.0.0", listed.port},
                       spec.nodes[node].name, spec.agents);
   arguments.push_back("--rejoin=" + agent::format_job_id(spec.id));
+  arguments.push_back("--permit-digest=" + spec.rejoin_config.permit_digest);
   return arguments;
 }
 

@@ -12,6 +12,10 @@ struct DaemonTest : testing::Test {
     daemon.emplace(loop, std::move(socket), key, Daemon::Lifetime::standing);
   }
 
+  void start_to_rejoin() {
+    start({leaked.key, leaked.job, net::digest_of_permit(root_key.permit_for(leaked.job))});
+  }
+
   bool is_accepted(const net::Credentials& credentials, const net::Signature& permit,
                    bool running = false) {
     const protocol::JobSpec spec{
@@ -43,10 +47,16 @@ TEST_F(DaemonTest, TakesNoJobOnTheJobsKeyAlone) {
 }
 
 TEST_F(DaemonTest, OneThatRejoinsStartsNoRanksAndTakesNoOtherJob) {
-  start({leaked.key, leaked.job});
+  start_to_rejoin();
   EXPECT_FALSE(is_accepted(leaked, root_key.permit_for(leaked.job)));
   const JobId other = leaked.job + 1;
   EXPECT_FALSE(is_accepted({other, leaked.key.for_job(other)}, leaked.key.permit_for(other), true));
+}
+
+TEST_F(DaemonTest, OneThatRejoinsNeedsThePermit) {
+  start_to_rejoin();
+  EXPECT_FALSE(is_accepted(leaked, {}, true));
+  EXPECT_FALSE(is_accepted(leaked, leaked.key.permit_for(leaked.job), true));
 }
 
 }  // namespace
