@@ -79,6 +79,6 @@ names the rank and only its host accepts it.
 | A handler for fatal signals that turns dumping off | It does not run on a thread that blocks signals, or after a stack overflow |
 | A soft core limit of 1 byte | Chosen. The kernel ignores 0 when `core_pattern` is a pipe, and heeds 1 |
 
-Ranks must keep their own limit, and `posix_spawn` cannot set one, so the limit is lifted for the length of
-each spawn. A crash in that moment still dumps. Where the hard limit is 0, or cores go to a socket, it is
+Ranks must keep their own limit, and `posix_spawn` cannot set one, so `spawn` starts the child itself, and the child
+[lifts its own](bugs/core-during-spawn.md). Where the hard limit is 0, or cores go to a socket, it is
 for the collector to heed the limit.

@@ -1,9 +1,6 @@
 #include "base/core_dumps.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
-#include <mutex>
 
 namespace ferry {
 namespace {
@@ -12,44 +9,32 @@ namespace {
 // cases.
 constexpr rlim_t no_core_bytes = 1;
 
-std::mutex limit_mutex;
-int lifters = 0;
-rlim_t own_limit_bytes = 0;  // while there are lifters
-
-rlimit core_limits() {
+rlimit with_soft_limit(rlim_t bytes) {
   rlimit limits{};
   getrlimit(RLIMIT_CORE, &limits);
+  limits.rlim_cur = std::min(bytes, limits.rlim_max);
   return limits;
 }
 
 rlim_t first_limit_bytes() {
-  static const rlim_t first = core_limits().rlim_cur;
+  static const rlim_t first = [] {
+    rlimit limits{};
+    getrlimit(RLIMIT_CORE, &limits);
+    return limits.rlim_cur;
+  }();
   return first;
-}
-
-void set_limit(rlim_t bytes) {
-  rlimit limits = core_limits();
-  limits.rlim_cur = std::min(bytes, limits.rlim_max);
-  setrlimit(RLIMIT_CORE, &limits);
 }
 
 }  // namespace
 
 void forbid_core_dumps() {
   first_limit_bytes();
-  set_limit(no_core_bytes);
+  const rlimit limits = with_soft_limit(no_core_bytes);
+  setrlimit(RLIMIT_CORE, &limits);
 }
 
-InheritedCoreLimit::InheritedCoreLimit() {
-  const std::scoped_lock lock(limit_mutex);
-  if (lifters++ > 0) return;
-  own_limit_bytes = core_limits().rlim_cur;
-  set_limit(first_limit_bytes());
-}
-
-InheritedCoreLimit::~InheritedCoreLimit() {
-  const std::scoped_lock lock(limit_mutex);
-  if (--lifters == 0) set_limit(own_limit_bytes);
+rlimit first_core_limit() {
+  return with_soft_limit(first_limit_bytes());
 }
 
 }  // namespace ferry
