@@ -9,6 +9,14 @@
 namespace ferry::cli {
 namespace {
 
+constexpr const char* empty_value = "its value is empty; write one, or drop it";
+
+// CLI11 would take an empty number for none, and 010 for 8. Returns the complaint, if any.
+std::string make_decimal(std::string& text) {
+  while (text.size() > 1 && text[0] == '0' && std::isdigit(text[1] & 0xff) != 0) text.erase(0, 1);
+  return text.empty() ? empty_value : "";
+}
+
 // Yields an exit status if there is nothing more to do.
 std::optional<int> parse(CLI::App& app, std::vector<std::string> arguments) {
   std::ranges::reverse(arguments);  // as CLI11 wants them
@@ -61,7 +69,17 @@ void Syntax::flag(const char* names, bool& value, const char* help) {
 
 template <class T>
 void Syntax::option(const char* names, const char* value_name, T& value, const char* help) {
-  app_.add_option(names, value, help)->option_text(value_name)->allow_extra_args(false);
+  CLI::Option* option = app_.add_option(names, value, help);
+  option->option_text(value_name)->allow_extra_args(false);
+  if constexpr (std::is_constructible_v<T, std::uint32_t> &&
+                !std::is_same_v<T, std::vector<std::string>>)
+    option->transform(CLI::Validator(make_decimal, ""));
+}
+
+void Syntax::job_option(std::string& name) {
+  app_.add_option("--job", name, "The job's name or id; needed only when several jobs run")
+      ->option_text("NAME")
+      ->check([](const std::string& text) { return text.empty() ? empty_value : ""; });
 }
 
 using Text = const char*;

@@ -49,9 +49,7 @@ class Syntax {
   // Only for the help: an option that the filter takes.
   void describe(const std::string& names, const char* value_name, const char* help);
 
-  void job_option(std::string& name) {
-    option("--job", "NAME", name, "The job's name or id; needed only when several jobs run");
-  }
+  void job_option(std::string& name);
 
  private:
   CLI::App& app_;

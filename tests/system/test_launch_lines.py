@@ -70,6 +70,8 @@ def test_a_program_in_the_working_directory_comes_after_the_path(ferry):
     ("run --local 3 --spares 1 -ppn 1 -print-rank-map", ["local0 starts with ranks 0", "ranks 1", "spare"]),
     ("run -n 2 --cpu-bind verbose,none -depth 1", ["is not bound", "is not bound"]),
     ("run -n 2 --bind-to user:1000,1000", 2 * ["is not bound: the node does not offer"]),
+    ("srun --local 2 --exclude=", []),
+    ("srun --local 2 -x local1,far", ["--exclude names far, which the job does not have"]),
     ("srun --local 2 --ntasks=2 --mpi=pmi2 -K --cpu_bind=none", ["ignoring --mpi: ferry carries"]),
 ])
 def test_options_are_honoured_in_silence_or_noted(ferry, line, notes):
@@ -103,6 +105,13 @@ def test_options_are_honoured_in_silence_or_noted(ferry, line, notes):
     ("srun --local 2 -w far true", "far is not one of the job's nodes"),
     ("srun --local 2 --cpu-bind=gpus true", "write none, threads"),
     ("srun --local 2 -K0 true", "always ends the job"),
+    ("run --hostfile '' true", "--hostfile has an empty value"),
+    ("run --rankfile= true", "--rankfile has an empty value"),
+    ("run --app '' true", "--app has an empty value"),
+    ("run --spares '' true", "--spares: its value is empty"),
+    ("run --timeout= --local 1 true", "--timeout: its value is empty"),
+    ("stop --job ''", "--job: its value is empty"),
+    ("srun --local 2 -x ./absent true", "absent: No such file"),
     ("srun --local 2 --multi-prog /dev/null", "rank 0 of the job's 2 has no program"),
 ])
 def test_a_bad_line_is_told_what_to_write(ferry, line, words):
@@ -119,6 +128,49 @@ def test_variables_can_be_held_back(ferry):
     show = ["/bin/sh", "-c", "echo $A.$B.$C"]
     for line in "run -genvlist A -env C 3", "srun --local 1 --export=A,C=3":
         assert ferry.command(*line.split(), *show, env={"A": "1", "B": "2"}).ok().stdout == "1..3\n"
+
+
+@pytest.mark.parametrize("line, variables, lines", [
+    ("run -genvlist A -envlist B", {}, ["1.2."]),
+    ("run -genvlist A -envnone", {}, [".."]),
+    ("run -genvnone -envall", {}, ["1.2.3"]),
+    ("run -n 1", {"OMPI_MCA_orte_tag_output": "1"}, ["[1,0]<stdout>:1.2.3"]),
+    ("run --timeout 600", {"MPIEXEC_TIMEOUT": "some"}, ["1.2.3"]),
+    ("srun --local 1 --export=A,B='x,y'", {}, ["1.'x,y'."]),
+    ("srun --local 1", {"SLURM_EXPORT_ENV": "B", "SLURM_LABELIO": "1"}, ["0: .2."]),
+    ("srun --local 1 --export=ALL", {"SLURM_EXPORT_ENV": "A=4"}, ["1.2.3"]),
+    ("srun --local 2", {"SLURM_NTASKS": "3"}, 3 * ["1.2.3"]),
+    ("srun --local 2 -n 1", {"SLURM_NTASKS": "3"}, ["1.2.3"]),
+    ("srun --local 010 --spares 7", {}, 3 * ["1.2.3"]),
+])
+def test_options_and_variables_mean_what_they_do_to_the_launcher(ferry, line, variables, lines):
+    run = ferry.command(*line.split(), "sh", "-c", "echo $A.$B.$C", env={"A": "1", "B": "2", "C": "3", **variables})
+    assert (run.ok().lines(), run.stderr) == (lines, "")
+
+
+def test_a_variable_that_is_not_read_is_noted(ferry):
+    run = ferry.command("srun", "--local", 1, "echo", "here", env={"SLURM_STDOUTMODE": "log"}).ok()
+    assert run.stdout == "here\n" and "ignoring SLURM_STDOUTMODE" in run.stderr
+
+
+def test_many_parts_share_their_environment_or_are_refused(ferry):
+    env = {f"TABLE_{number}": 100_000 * "x" for number in range(8)}
+    parts = ferry.directory / "parts"
+    parts.write_text("".join(f"-n 1 -x ODD={part % 2} printenv ODD FERRY_APPNUM\n" for part in range(24)))
+    lines = ferry.run("--emulate", "openmpi4", "--app", parts, env=env).ok().stdout.split()
+    assert sorted(map(int, lines)) == sorted([*range(24), *12 * [0, 1]])
+    parts.write_text("".join(f"-n 1 -x MEMBER={part} true\n" for part in range(24)))
+    check_error(ferry.run("--app", parts, env=env), 2, "24 different environments")
+    ferry.check_nothing_left()
+
+
+def test_input_that_grows_during_the_launch_or_is_a_directory(ferry):
+    (ferry.directory / "input").write_text("first\n")
+    ferry.give(ferry.directory / "input")
+    grow = "sh -c 'echo second >>input; exec \"$@\"' sh"
+    run = ferry.execute("sh", "-c", '"$@" <input', "sh", FERRY, "run", "--local", 1, "--agent-prefix", grow, "cat")
+    assert run.ok().stdout == "first\nsecond\n"
+    assert ferry.execute("sh", "-c", '"$@" <.', "sh", FERRY, "run", "--local", 1, "cat").ok().stdout == ""
 
 
 def test_a_script_runs_unchanged_under_the_module(ferry):

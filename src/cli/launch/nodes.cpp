@@ -134,12 +134,28 @@ Result<std::size_t> count_spares(const RunOptions& options, std::size_t nodes) {
   return fail("FERRY_SPARES must be a number below the job's {} nodes, not '{}'", nodes, text);
 }
 
-Result<> exclude(const std::string& list, std::vector<Host>& hosts) {
+// To srun, a list with a slash is the name of a file.
+Result<std::vector<std::string>> read_excluded(const std::string& list) {
+  if (list.find('/') == std::string::npos) return expand_hostlist(list);
+  const Result<std::string> text = read_file(list);
+  if (!text) return fail("bad --exclude: {}", text.error().message);
+  std::vector<std::string> names;
+  for (const std::string_view line : split(*text, "\r\n")) {
+    for (const std::string_view word : split(line.substr(0, line.find('#')), " \t"))
+      for (std::string& name : FERRY_TRY(expand_hostlist(word))) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+Result<> exclude(const std::string& list, Nodes& nodes) {
   if (list.empty()) return {};
-  const std::vector<std::string> names = FERRY_TRY(expand_hostlist(list));
+  const std::vector<std::string> names = FERRY_TRY(read_excluded(list));
   const std::set excluded(names.begin(), names.end());
-  std::erase_if(hosts, [&](const Host& host) { return excluded.contains(host.name); });
-  if (hosts.empty()) return fail("--exclude {} leaves the job no node", list);
+  std::set unknown = excluded;
+  for (const Host& host : nodes.hosts) unknown.erase(host.name);
+  nodes.unknown.assign(unknown.begin(), unknown.end());
+  std::erase_if(nodes.hosts, [&](const Host& host) { return excluded.contains(host.name); });
+  if (nodes.hosts.empty()) return fail("--exclude {} leaves the job no node", list);
   return {};
 }
 
@@ -163,7 +179,7 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     }
     nodes.hosts = stand_in_hosts(count);
   }
-  FERRY_TRY(exclude(options.excluded_hosts, nodes.hosts));
+  FERRY_TRY(exclude(options.excluded_hosts, nodes));
   for (Host& host : nodes.hosts) host.slots = host.slots ? host.slots : options.slots;
   if (nodes.launcher == Launcher::slurm) nodes.gone = drop_gone_nodes(nodes);
   // The nodes that are gone count as the spares, so that the ranks keep their number of nodes.

@@ -14,6 +14,7 @@ struct Nodes {
   std::size_t spares = 0;
   std::vector<std::vector<Host>> of_parts;  // those that each part names; none if it may use all
   std::vector<std::string> gone;            // those that have left the Slurm allocation
+  std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
 };
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,

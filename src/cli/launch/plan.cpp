@@ -164,6 +164,10 @@ Result<Plan> make_plan(const RunOptions& options) {
         "the allocation no longer has {}; this job has {} nodes, of which {} start empty",
         compress_hostlist(nodes.gone), nodes.hosts.size(), nodes.spares));
   }
+  if (!nodes.unknown.empty()) {
+    plan.notes.push_back(fmt::format("--exclude names {}, which the job does not have anyway",
+                                     compress_hostlist(nodes.unknown)));
+  }
   bind_parts(options, rank_file, plan.spec);
   if (nodes.launcher == Launcher::stand_in) unbind_crowded_stand_ins(own_cpus, plan);
   note_differences(options, nodes, own_cpus, plan);

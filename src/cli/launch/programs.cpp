@@ -21,9 +21,15 @@ namespace {
 // The rest of a message is for the nodes' addresses, and what an offer adds.
 constexpr std::size_t spec_bytes_max = net::message_bytes_max - 2 * mebibyte;
 
-bool is_inherited(std::string_view entry, const std::optional<std::vector<std::string>>& names) {
-  if (!names || entry.starts_with("SLURM") || entry.starts_with("FERRY_")) return true;
-  return std::ranges::count(*names, entry.substr(0, entry.find('='))) > 0;
+// A part's list adds to the job's, but its empty one passes nothing.
+bool is_inherited(std::string_view entry, const RunOptions& options, const PartOptions& part) {
+  if (part.inherits_all || (!part.inherited && !options.inherited)) return true;
+  if (entry.starts_with("SLURM") || entry.starts_with("FERRY_")) return true;
+  if (part.inherited && part.inherited->empty()) return false;
+  const auto is_in = [&](const std::optional<std::vector<std::string>>& names) {
+    return names && std::ranges::count(*names, entry.substr(0, entry.find('='))) > 0;
+  };
+  return is_in(part.inherited) || is_in(options.inherited);
 }
 
 // What srun tells all tasks about their step.
@@ -53,8 +59,7 @@ Result<protocol::Part> describe_part(const RunOptions& options, const PartOption
                                      const protocol::JobSpec& spec) {
   std::vector<std::string> assignments;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    const auto& names = part.inherited ? part.inherited : options.inherited;
-    if (is_inherited(*entry, names)) assignments.emplace_back(*entry);
+    if (is_inherited(*entry, options, part)) assignments.emplace_back(*entry);
   }
   // "-x NAME" asks for what happens anyway, and falls out for having no '='.
   assignments.insert(assignments.end(), options.exports.begin(), options.exports.end());
@@ -72,9 +77,15 @@ Result<protocol::Part> describe_part(const RunOptions& options, const PartOption
   return protocol::Part{variables.assignments(), directory};
 }
 
-// mpirun and srun look in the working directory for a program that is not on the path.
+// The launchers search their own path if the ranks get none, and then the working directory.
 void add_directory(const protocol::Part& part, std::string& name) {
-  if (!mpi::find_program(part, name) && mpi::find_program(part, "./" + name)) name.insert(0, "./");
+  if (mpi::find_program(part, name)) return;
+  const char* own_path = std::getenv("PATH");
+  if (own_path != nullptr && !mpi::Variables(part.environment).find("PATH")) {
+    const protocol::Part own{{std::string("PATH=") + own_path}, part.working_directory};
+    name = mpi::find_program(own, name).value_or(name);
+  }
+  if (name.find('/') == name.npos && mpi::find_program(part, "./" + name)) name.insert(0, "./");
 }
 
 void add_program(protocol::JobSpec& spec, protocol::Program program, std::uint32_t ranks) {

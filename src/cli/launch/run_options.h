@@ -49,6 +49,7 @@ struct PartOptions {
   std::uint32_t skipped_nodes = 0;
   std::vector<std::string> exports;
   std::optional<std::vector<std::string>> inherited;  // names of variables, if not all
+  bool inherits_all = false;                          // whatever the job's list says
   std::string working_directory;
   MappingOptions mapping;
 };

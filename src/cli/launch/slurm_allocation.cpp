@@ -99,9 +99,11 @@ std::vector<std::string> srun_arguments(std::span<const std::string> names,
                                         const AgentOptions& agents,
                                         std::span<const std::string> agent) {
   std::vector<std::string> arguments = {"env"};
-  // They describe the ranks. srun would take them for the agent, and confine it to one rank's CPUs.
+  // They describe the ranks. srun would take them for the agent, and confine it to one rank's CPUs
+  // or take its streams away.
   for (const char* name :
-       {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "SLURM_DISTRIBUTION"}) {
+       {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "SLURM_DISTRIBUTION",
+        "SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_LABELIO"}) {
     arguments.push_back(fmt::format("--unset={}", name));
   }
   arguments.insert(

@@ -79,7 +79,8 @@ Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
   line.job.emulates = is_srun || !line.emulated.empty();
   if (line.job.dialect == Dialect::open_mpi_5) follow_open_mpi_5(line.job);
   if (is_for_intel(line)) follow_intel(line.job);
-  return {};
+  note_unread_variables(line);
+  return is_srun ? Result<>() : read_timeout_variable(line);
 }
 
 void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spelling spelling,

@@ -63,6 +63,9 @@ class Reader {
     }
     line_.origins.insert(option->origin);
     const std::string value = FERRY_TRY(read_values(name, option->values, attached));
+    const bool needs_value = *option->values != '\0' && *option->values != '[';
+    if (needs_value && value.empty() && !option->may_be_empty)
+      return fail("{0} has an empty value; write {0} {1}, or drop it", name, option->values);
     const Result<> handled = option->handle({line_, name, value});
     if (handled) return {};
     return fail("{}{}{}: {}", name, value.empty() ? "" : " ", value, handled.error().message);
@@ -85,7 +88,9 @@ class Reader {
     const std::string name = fmt::format("{}{}", bare.size() == 1 ? "-" : "--", bare);
     const std::optional<int> values = own_options_(name);
     if (!values) return unknown(given);
-    line_.own_words.push_back(attached ? name + "=" + *attached : name);
+    const bool is_empty = *values > 0 && attached == "";  // the parser would take the next word
+    line_.own_words.push_back(attached && !is_empty ? name + "=" + *attached : name);
+    if (is_empty) line_.own_words.emplace_back();
     if (!attached && *values > 0 && !line_.unread.empty()) line_.own_words.push_back(take());
     return {};
   }
@@ -117,7 +122,10 @@ Result<> queue_part_file(LaunchLine& line) {
   for (const std::string& text : meaningful_lines(FERRY_TRY(read_file(line.part_file)))) {
     if (!line.unread.empty() && line.unread.back() != ":") line.unread.emplace_back(":");
     for (const std::string_view word : split(text, " \t")) {
-      if (word.starts_with('#')) break;
+      if (word.starts_with('#') || (line.has_slash_comments && word.starts_with("//"))) break;
+      if (word.find('#') != word.npos || (line.has_slash_comments && word.find("//") != word.npos))
+        line.ignored["a comment begins only at the start of a word"].insert(
+            fmt::format("the comment sign in {}", word));
       line.unread.emplace_back(word);
     }
   }

@@ -19,7 +19,8 @@ struct LaunchLine {
   std::map<std::string, std::set<std::string>> ignored;  // the options for each reason
   std::set<Origin> origins;
   std::string emulated;
-  std::string part_file;  // of --app
+  std::string part_file;            // of --app
+  bool has_slash_comments = false;  // in that file
   bool shows_map = false;
   std::deque<std::string> unread;
   PartOptions new_part;  // what each later part begins as
@@ -43,6 +44,7 @@ struct LauncherOption {
   Handler handle;
   const char* help = nullptr;  // with this, --help lists it
   Origin origin = Origin::shared;
+  bool may_be_empty = false;  // otherwise an empty value is taken for a variable that is not set
 };
 
 using OptionTable = std::vector<LauncherOption>;

@@ -24,6 +24,7 @@ Handler short_for(Result<> (*handle)(const Given&), const char* value) {
 Result<> set_part_file(const Given& given) {
   if (!given.line.part_file.empty()) return fail("there is such a file already; join the two");
   given.line.part_file = given.value;
+  given.line.has_slash_comments = given.name.ends_with("app");
   return {};
 }
 
@@ -59,6 +60,10 @@ Result<> count_threads(const Given& given) {
   return {};
 }
 
+Result<> tag_output(const Given& given) {
+  return label_lines(LineLabel::open_mpi)(given);
+}
+
 Result<> export_list(const Given& given) {
   for (const auto entry : split(given.value, ";")) given.line.job.exports.emplace_back(entry);
   return {};
@@ -82,6 +87,7 @@ const std::map<std::string, Handler>& launcher_parameters() {
       {"hwloc_default_binding_policy", read_bind_to},
       {"hwloc_base_report_bindings", if_true(report_bindings)},
       {"hwloc_base_use_hwthreads_as_cpus", if_true(count_threads)},
+      {"orte_tag_output", if_true(tag_output)},
       {"mca_base_env_list", export_list}};
   return parameters;
 }
@@ -143,8 +149,7 @@ OptionTable open_mpi_options() {
        "Set a variable for this part; ranks inherit all others"},
       {"--mca,--gmca", "NAME VALUE", set_parameter, "Set a parameter of Open MPI"},
       {"--app", "FILE", set_part_file, "Several programs, with a part on each line"},
-      {"--tag-output", "", label_lines(LineLabel::open_mpi),
-       "Begin each line with [1,RANK]<stdout>:"},
+      {"--tag-output", "", tag_output, "Begin each line with [1,RANK]<stdout>:"},
       {"-c", "N", set_ranks},
       {"--prtemca,--pmixmca,--omca", "NAME VALUE", set_parameter},
       {"--default-hostfile", "FILE", set_host_file},
@@ -194,6 +199,7 @@ OptionTable hydra_options() {
        set([](LaunchLine& line, Text list) { line.part().inherited = names_in(list); })},
       {"-genvnone", "", set([](LaunchLine& line, Text) { line.job.inherited.emplace(); })},
       {"-envnone", "", set([](LaunchLine& line, Text) { line.part().inherited.emplace(); })},
+      {"-envall", "", set([](LaunchLine& line, Text) { line.part().inherits_all = true; })},
       {"-gwdir", "DIR", set([](LaunchLine& line, Text directory) {
          line.part().working_directory = line.new_part.working_directory = directory;
        })},
@@ -201,7 +207,7 @@ OptionTable hydra_options() {
       {"--depth", "N", set_units_per_rank},
       {"--cpu-bind", "TYPE", read_cray_cpu_bind},
       {"-print-rank-map", "", show_map},
-      {"-genvall,-envall,-disable-x,--line-buffer,-ordered-output", "", accept},
+      {"-genvall,-disable-x,--line-buffer,-ordered-output", "", accept},
       {"-iface", "NAME", ignore(ferry_carries_messages)},
       {"-rmk,-demux,-topolib,-localhost", "NAME", ignore(ferry_starts_ranks)},
       {"-pmi-port,-disable-hostname-propagation,--no-transfer", "", ignore(ferry_starts_ranks)},

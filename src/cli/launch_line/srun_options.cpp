@@ -3,7 +3,6 @@
 #include "base/text.h"
 #include "cli/launch_line/handlers.h"
 #include "cli/launch_line/tables.h"
-#include "cli/slurm/query.h"
 
 namespace ferry::cli {
 namespace {
@@ -139,13 +138,30 @@ Result<> read_tasks_per_core(const Given& given) {
   return read_hint({given.line, "", is_one ? "compute_bound" : "multithread"});
 }
 
-// ALL or NONE, and names with or without values.
+// A comma within quotes belongs to the value, and so do the quotes.
+std::vector<std::string> split_exports(std::string_view list) {
+  std::vector<std::string> entries(1);
+  char open_quote = 0;
+  for (const char letter : list) {
+    if (letter == ',' && open_quote == 0) {
+      entries.emplace_back();
+      continue;
+    }
+    entries.back() += letter;
+    if (open_quote == 0 ? letter == '\'' || letter == '"' : letter == open_quote)
+      open_quote = open_quote == 0 ? letter : '\0';
+  }
+  return entries;
+}
+
+// ALL or NONE, and names with or without values. It replaces an earlier list.
 Result<> read_export(const Given& given) {
   PartOptions& part = given.line.part();
   part.inherited.emplace();
-  for (const std::string_view entry : split(given.value, ",")) {
-    if (lower_case(std::string(entry)) == "all") part.inherited.reset();
-    if (entry.find('=') != entry.npos) part.exports.emplace_back(entry);
+  part.exports.clear();
+  for (const std::string& entry : split_exports(given.value)) {
+    if (lower_case(entry) == "all") part.inherited.reset();
+    if (entry.find('=') != std::string::npos) part.exports.emplace_back(entry);
     if (part.inherited) part.inherited->emplace_back(entry);
   }
   return {};
@@ -206,7 +222,8 @@ OptionTable srun_options() {
       {"-w,--nodelist", "LIST", choose_nodes, "Start the ranks on these nodes"},
       {"-x,--exclude", "LIST",
        set([](LaunchLine& line, Text list) { line.job.excluded_hosts = list; }),
-       "Leave these nodes out of the job"},
+       "Leave these nodes out of the job; with a slash, those in this file", Origin::shared,
+       /*may_be_empty=*/true},
       {"--hostfile", "FILE", set_host_file, "The nodes, outside an allocation"},
       {"--host", "LIST", add_hosts},
       {"-r,--relative", "N", skip_nodes},
@@ -241,28 +258,6 @@ OptionTable srun_options() {
       {"--jobid", "N", refuse("run ferry inside that job's script")},
       {"--pty", "", refuse("write srun itself for a terminal")},
   };
-}
-
-std::vector<std::string> srun_defaults() {
-  constexpr std::array<std::pair<const char*, const char*>, 5> variables{
-      {{"SRUN_CPUS_PER_TASK", "--cpus-per-task"},
-       {"SLURM_CPU_BIND", "--cpu-bind"},
-       {"SLURM_DISTRIBUTION", "--distribution"},
-       {"SLURM_HINT", "--hint"},
-       {"SLURM_THREADS_PER_CORE", "--threads-per-core"}}};
-  std::vector<std::string> words;
-  // Since Slurm 23.11, this is how sbatch's --cpus-per-task reaches srun.
-  const std::string resources = slurm::variable("SLURM_TRES_PER_TASK");
-  for (const std::string_view entry : split(resources, ",")) {
-    if (entry.starts_with("cpu=") || entry.starts_with("cpu:")) {
-      words.push_back(fmt::format("--cpus-per-task={}", entry.substr(sizeof "cpu")));
-    }
-  }
-  for (const auto& [name, option] : variables) {
-    const std::string value = slurm::variable(name);
-    if (!value.empty()) words.push_back(fmt::format("{}={}", option, value));
-  }
-  return words;
 }
 
 }  // namespace ferry::cli

@@ -12,4 +12,8 @@ OptionTable srun_options();
 std::vector<std::string> mpirun_defaults();
 std::vector<std::string> srun_defaults();
 
+// These need the line's dialect, and so come after it has been read.
+Result<> read_timeout_variable(LaunchLine& line);
+void note_unread_variables(LaunchLine& line);
+
 }  // namespace ferry::cli
