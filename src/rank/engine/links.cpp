@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/timeouts/network.h"
+#include "rank/engine/agent_line.h"
 #include "rank/lent_memory.h"
 
 namespace ferry::rank {
@@ -21,6 +22,17 @@ namespace {
 constexpr std::size_t large_rings_max = 32;
 constexpr std::size_t large_ring_bytes = 256 * kibibyte;
 constexpr std::size_t small_ring_bytes = 16 * kibibyte;
+
+// `ulimit -f` also holds for the memory of a link, which has two rings and less than a third.
+std::size_t choose_ring_bytes(std::size_t ring_links) {
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (ring_links < large_rings_max && limit.rlim_cur >= 3 * large_ring_bytes)
+    return large_ring_bytes;
+  if (limit.rlim_cur >= 3 * small_ring_bytes) return small_ring_bytes;
+  stop_process(fmt::format("a link within a node needs a `ulimit -f` of {} bytes, not {}; raise it",
+                           3 * small_ring_bytes, limit.rlim_cur));
+}
 
 // Leaves most of the numbers that select() can handle to the program, where the limit allows.
 Fd out_of_the_way(Fd socket) {
@@ -101,8 +113,7 @@ Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors
   Fd socket = out_of_the_way(std::move(descriptors[0]));
   if (descriptors.size() == 1) return link::make_tcp_link(std::move(socket));
   const int memory = descriptors[1].get();
-  const bool large = ring_links_ < large_rings_max;
-  if (called) FERRY_TRY(link::size_rings(memory, large ? large_ring_bytes : small_ring_bytes));
+  if (called) FERRY_TRY(link::size_rings(memory, choose_ring_bytes(ring_links_)));
   return link::make_ring_link(std::move(socket), memory, called);
 }
 
