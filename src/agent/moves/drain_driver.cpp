@@ -72,6 +72,7 @@ drain::NodeState DrainDriver::sample() const {
   drain::NodeState node{.sees_every_rank = move_context_.tree.sees_every_rank()};
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
     if (!report.exited) node.running[report.rank] = report;
+    node.has_exited_ranks |= report.exited;
   }
   for (const auto& [rank, move] : move_context_.leaving) {
     const move::Source& source = move->machine();
@@ -146,7 +147,10 @@ void DrainDriver::act(const drain::ReportProgress& report) {
 }
 
 void DrainDriver::act(const drain::AdvanceHandover& advance) {
-  Result<std::string> waiting_for = handover_.advance(!listeners_.empty(), {advance.accepted});
+  if (!is_drain() && !trial_) trial_.emplace(move_context_);
+  Result<std::string> waiting_for =
+      trial_ ? trial_->advance({advance.accepted})
+             : handover_.advance(!listeners_.empty(), {advance.accepted});
   if (!waiting_for) return machine_.on_handover_failed(waiting_for.error().message, sample());
   machine_.on_handover(std::move(*waiting_for), sample());
 }

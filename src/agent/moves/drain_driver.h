@@ -5,6 +5,7 @@
 
 #include "agent/driver.h"
 #include "agent/moves/client.h"
+#include "agent/moves/exited_files_trial.h"
 #include "agent/moves/handover_driver.h"
 #include "agent/moves/outgoing.h"
 #include "protocol/drain/task.h"
@@ -53,6 +54,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
 
   MoveContext& move_context_;
   HandoverDriver& handover_;
+  std::optional<ExitedFilesTrial> trial_;  // takes its place in a dry run
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
   std::list<Outgoing> moves_;

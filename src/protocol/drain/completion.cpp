@@ -14,7 +14,8 @@ void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   if (cancelled()) return complete(node);
   obstacle_ = find_obstacle(node, now);
   if (!obstacle_.empty()) return;
-  if (!is_drain() || !find_failure(node).empty()) return complete(node);
+  const bool hands_over = is_drain() || (!ranks_ && node.has_exited_ranks);
+  if (!hands_over || !find_failure(node).empty()) return complete(node);
   actions_.emplace_back(AdvanceHandover{options_.accepted});
 }
 

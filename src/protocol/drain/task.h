@@ -50,6 +50,7 @@ struct NodeState {
   std::function<std::uint64_t()> free_memory_bytes;  // with every rank at its peak
   std::uint32_t cpus = 1;
   std::function<bool()> has_spare_cpus = [] { return true; };
+  bool has_exited_ranks = false;
 };
 
 // Each action names the event that answers it, if one does.
@@ -79,6 +80,7 @@ struct RecordOutcome {  // in the job's history
 struct ReportProgress {
   std::string waiting_for;
 };
+// In a dry run, the driver only looks whether the exited ranks could be handed over.
 struct AdvanceHandover {  // on_handover() or on_handover_failed(), before any other event
   std::vector<std::string> accepted;
 };
