@@ -202,6 +202,7 @@ def test_standing_agents_are_as_new_after_each_job(ferry, standing):
 def test_an_agent_that_says_it_listens_is_ready_for_signals(ferry, standing, unmeant):
     """On the test's own core, so that its line wakes the test before the agent can go on."""
     key = standing(0).key
+    os.chown(key, os.geteuid(), -1)  # this agent runs as the test's own user
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {min(cores)})
     try:
