@@ -27,7 +27,9 @@ TEST(ChannelReceiving, ACrowdedRankTakesOneWindowAtATime) {
   b.wait(1s);
   carry_all(a, b);
   EXPECT_EQ(b.inbox.size(), 10U);
+  b.is_crowded = false;
   b.channels.release_credit();
+  b.is_crowded = true;
   carry_all(a, b);
   EXPECT_EQ(b.inbox.size(), 20U);
 
