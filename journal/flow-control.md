@@ -11,11 +11,21 @@ to head, and a bound that waits for a matching receive would hang them.
 | Return credit when a message is received by the program | Only reasoned about: hangs a receiver that waits in a barrier |
 | Beyond the credit, send an envelope and leave the data at the sender | Only reasoned about: a blocking send then never returns, and envelopes are unbounded too |
 | Return credit on arrival, always | Only reasoned about: the service thread would fill a computing rank without limit, which native MPI does not |
-| Return credit on arrival up to 32 MiB of unexpected messages; beyond that, only while the program waits | Built |
+| Return credit on arrival up to 32 MiB of unexpected messages; beyond that, only while the program waits | Built first. Every receive waits a few microseconds, so [the bound never held](bugs/streams-to-one-rank.md) |
+| Beyond the bound, credit only for the senders that a receive names | Only reasoned about: hangs a rank that waits for a third, which waits for the sender. Open MPI 5 names none |
+| Find the cycle of waits | Only reasoned about: a program that polls, or receives from any rank, waits for nobody in particular |
+| Beyond the bound, credit as the program takes that sender's messages, and more as time passes | Built |
 
-So memory grows past the bound only when the program cannot go on otherwise, as it would natively. A
-program counts as waiting after 16 polls in vain, or if it keeps calling MPI and takes none of its
-backlog. A channel's window is 1 MiB. A sender copies up to 16 MiB for one peer and 32 MiB in all, and
+A rank that waits for a slow peer and one that waits for a message without credit look alike, and the second must not hang.
+So the bound rises with time: by a quarter every 250 ms in which the program receives nothing, and otherwise by one window.
+A program that needs 1 GB waits about 4 s for it. A peer that is slow for seconds lets short messages pile up, as it does natively.
+A move does not: the bound stays while any rank is frozen.
+
+Long messages never pile up, since a crowded rank asks for offers. Long is over 64 KiB, Open MPI's limit on TCP. Two ranks
+that sent 50 MB head to head hung under MPICH's own launcher with messages of 16,000 bytes, but not under Intel MPI's with
+256,000. So Intel MPI's ranks ask for no offers.
+
+A channel's window is 1 MiB. A sender copies up to 16 MiB for one peer and 32 MiB in all, and
 beyond that leaves messages in the caller's buffers.
 
 With the receiver stopped for 4 s, the peak memory of the sender grew by 17.7 MB at 40,000 messages of

@@ -85,8 +85,11 @@ struct RdmaState {
   std::string fallback;  // the reason, for the first fallback since the rank has started or resumed
 };
 
+// Asked by a rank that holds its senders back. FreezeAnswer may never come; ask again.
+struct FreezeQuestion {};
+
 using FromRank = std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed,
-                              CounterAddresses, RdmaState>;
+                              CounterAddresses, RdmaState, FreezeQuestion>;
 
 // ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
 // the same node, an empty memfd after it. The called rank sizes that before it writes its Welcome.
@@ -118,7 +121,12 @@ struct CloseForkGate {
   Duration lease{};
 };
 
-using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate>;
+struct FreezeAnswer {
+  bool amid_freezes = false;  // some rank of the job is between its flush and its resume
+};
+
+using ToRank =
+    std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate, FreezeAnswer>;
 
 // What an MPI program has left unread in the socket must not reach the rank's next one.
 struct Addressed {

@@ -197,6 +197,18 @@ std::size_t Endpoint::poll(Lane lane, std::span<Completion> completions) {
   }
 }
 
+void Endpoint::keep_long_messages_eager() {
+  call_unlogged([&] { engine_.keep_long_messages_eager(); });
+}
+
+void Endpoint::note_kept(Rank sender, std::size_t bytes) {
+  call_unlogged([&] { engine_.note_kept(sender, bytes); });
+}
+
+void Endpoint::note_taken(Rank sender, std::size_t bytes) {
+  call_unlogged([&] { engine_.note_taken(sender, bytes); });
+}
+
 void Endpoint::finalize() {
   end_if_twin();
   engine_.linger();

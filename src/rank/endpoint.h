@@ -75,7 +75,8 @@ class Endpoint {
   Rank rank() const;
   std::uint32_t size() const;
 
-  // Never fails. The caller may use the buffer again after the completion.
+  // Never fails. The caller may use the buffer again after the completion. On Lane::tagged it waits
+  // while the peer is away and too many sends are open.
   void send(Lane lane, const Label& label, ByteView message, void* context);
 
   // Copies the message and gives no completion. Waits, making progress, while the limit on copies
@@ -97,6 +98,15 @@ class Endpoint {
   // Makes progress, and returns how many completions it stored. On a shared core, a caller that
   // keeps polling in one MPI call and finds nothing is put to sleep for short times.
   std::size_t poll(Lane lane, std::span<Completion> completions);
+
+  // For an MPI library whose programs may count on long messages being buffered. Otherwise those
+  // stay with their senders while this rank is crowded.
+  void keep_long_messages_eager();
+
+  // For an MPI library that does its own matching: it keeps a received message as unexpected, or
+  // the program has taken such a one. These messages then hold their senders back like any others.
+  void note_kept(Rank sender, std::size_t bytes);
+  void note_taken(Rank sender, std::size_t bytes);
 
   // Waits until every peer has all that was sent to it, then tells the agent.
   void finalize();

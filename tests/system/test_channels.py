@@ -55,6 +55,11 @@ def test_program(ferry, name, nodes):
     assert ferry.run("-n", 2, "--local", nodes, program(f"channels/{name}")).ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("size", [1000, 64000])
+def test_a_rank_takes_in_what_it_must_pass_over(ferry, size):
+    assert ferry.run("-n", 3, "--local", 2, program("channels/held_back"), size).ok().stdout == "ok\n"
+
+
 def test_every_size_to_oneself(ferry):
     assert ferry.run("-n", 1, "--local", 1, program("channels/sizes")).ok().stdout == "ok\n"
 

@@ -166,3 +166,9 @@ def test_mpi_abort_gives_its_code(ferry, mpi, mode):
     # This program checks that the ranks are even in number, and aborts with 1.
     run = ferry.run(*mode, "--local", 2, "-n", 3, mpi.program("defects/communicators"))
     assert run.status == 1 and "MPI_Abort" in run.stderr
+
+
+def test_a_rank_takes_in_what_it_must_pass_over(ferry, mpi):
+    largest_buffered = {"mpich": 4000, "intel": 256000, "openmpi5": 64000}[mpi.name]
+    run = ferry.run("--local", 2, "-n", 3, mpi.program("channels/held_back"), largest_buffered)
+    assert run.ok().stdout == "ok\n"

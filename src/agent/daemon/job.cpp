@@ -130,8 +130,15 @@ struct Job::Parts {
   void route(Rank rank, const protocol::FromRank& message) {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) link_broker.dial(rank, *dial);
     if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
+    if (std::holds_alternative<protocol::FreezeQuestion>(message)) tell_of_freezes(rank);
     moves.on_rank_message(rank, message);
     slow_node_watch.on_rank_message(rank, message);
+  }
+
+  void tell_of_freezes(Rank rank) {
+    tree.locate(rank, [this, rank](const Tree::RankPosition& position) {
+      ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes});
+    });
   }
 
   // All ranks of a node tend to meet the same fault.

@@ -15,6 +15,7 @@ struct Ranks::Hosted {
   std::shared_ptr<image::Process> process;
   std::optional<RankSocket> socket;
   std::optional<std::vector<int>> held_signals;
+  bool awaits_resume = false;  // it has been told to flush
 
   std::optional<net::Watch> exit_watch;  // of the first process
   Fd mpi_exit_notice;

@@ -269,7 +269,11 @@ void Ranks::forget(Rank rank) {
 
 void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors) {
   Hosted* hosted = alive(rank);
-  if (hosted != nullptr && hosted->report.stage != protocol::RankStage::mpi_ended)
+  if (hosted == nullptr) return;
+  if (hosted->awaits_resume && std::holds_alternative<protocol::FreezeAnswer>(message)) return;
+  if (std::holds_alternative<protocol::Flush>(message)) hosted->awaits_resume = true;
+  if (std::holds_alternative<protocol::Resume>(message)) hosted->awaits_resume = false;
+  if (hosted->report.stage != protocol::RankStage::mpi_ended)
     hosted->socket->send({message, hosted->report.program.pid}, std::move(descriptors));
 }
 

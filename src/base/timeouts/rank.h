@@ -86,10 +86,12 @@ constexpr Duration mutex_sleep = 5ms;
 constexpr Duration engine_lock_poll_interval = 1ms;
 // The interval between checks of the fork gate by a rank that waits to start a child.
 constexpr Duration fork_gate_poll_interval = 2ms;
-// How long MPI_Bsend waits for room. A buffered message keeps its room until it is acknowledged,
-// and the program may learn through other ranks that it was received before that. So a full buffer
-// is the program's error only if it stays full for longer than default_node_timeout.
-constexpr Duration bsend_buffer_full = 60s;
+// The interval between reliefs of the senders that a crowded rank holds back. A sender that waits
+// for a core pauses for less. A program that needs 1 GB buffered waits for 16 of them.
+constexpr Duration relief_interval = 250ms;
+// How long a rank believes that another is frozen, if no later answer comes. The tree repairs
+// itself sooner.
+constexpr Duration freeze_answer_holds = 10s;
 // How long a rank that has aborted waits for the agent to end it. Exiting first would look like a
 // crash.
 constexpr Duration abort_exit = 10s;

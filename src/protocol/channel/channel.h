@@ -2,7 +2,6 @@
 #pragma once
 
 #include <list>
-#include <map>
 
 #include "protocol/channel/outbox.h"
 
@@ -38,13 +37,6 @@ struct LinkState {
   bool holds_up_memory() const { return unannounced_bytes >= 64 * kibibyte; }
 };
 
-// A large message that waits in its sender's buffer for a request.
-struct Offer {
-  ByteView message;
-  std::uint8_t lane = 0;
-  void* context = nullptr;
-};
-
 // A large message that this rank has requested. The target's buffer shrinks as the chunks fill it.
 struct Pull {
   std::uint64_t offer = 0;
@@ -58,12 +50,12 @@ struct Channel {
       : peer(peer_rank),
         outbox(shared),
         received(shared.limits.first_sequence),
-        offers(&shared.memory),
         pulls(&shared.memory) {}
 
   bool is_open() const { return state == State::open; }
   bool needs_link() const { return !outbox.empty() || owes_greeting; }
   Stamp stamp() const { return {received, link.credit_granted}; }
+  bool withholds_credit() const { return link.credit_granted != link.credit_earned; }
 
   bool has_more_to_write() const {
     return !outbox.all_written() || link.signal_bytes_left > 0 || link.acknowledge_now ||
@@ -86,8 +78,7 @@ struct Channel {
   // Where the payload of frame `received` goes. It is kept if the link breaks in the middle of that
   // frame.
   std::optional<ReceiveTarget> receive_target;
-  LinkState link;                              // has its default value unless the state is open
-  std::pmr::map<std::uint64_t, Offer> offers;  // not yet requested, by sequence number
+  LinkState link;              // has its default value unless the state is open
   std::pmr::list<Pull> pulls;  // in the order of the requests, which is that of the chunks
 
   std::uint64_t generation = 0;      // the highest that was dialed or accepted; never falls
@@ -95,6 +86,7 @@ struct Channel {
   Duration backoff{};                // the delay after the next failure; 0 once a frame has arrived
   bool queued = false;               // true exactly if the channel is in Channels::dial_queue_
   bool owes_greeting = false;        // the peer may be holding its sends until this rank dials
+  bool peer_is_away = false;         // from the peer's flush until the next link
 
   bool live = false;  // true exactly if the channel is in Channels::live_
   bool used = false;  // since the last tick; a flag, so that a message needs no clock

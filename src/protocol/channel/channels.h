@@ -34,6 +34,10 @@ class Channels {
   // The caller must not change the buffer until Host::sent().
   void send(const Envelope& envelope, ByteView message, void* context);
 
+  // False while the peer has no link and too many sends are open. The caller should then wait: the
+  // link comes without any help from the peer's program.
+  bool may_send(Rank peer);
+
   // Sends a copy of the message. Returns false, and sends nothing, if the message is large or the
   // limit on copies is reached.
   [[nodiscard]] bool try_inject(const Envelope& envelope, ByteView message);
@@ -45,10 +49,13 @@ class Channels {
   // Does deferred work while the program waits. Returns whether there was any.
   bool use_idle_time();
 
-  // Grants the credit that was withheld. Call it when Host::crowded() ends, or when the program may
-  // be waiting for a message that lacks credit.
+  // Grants the credit that was withheld from senders that are no longer ahead. Call it when
+  // Host::crowded() or Host::is_ahead() ends.
   void release_credit();
   bool withholds_credit() const { return withholding_; }
+
+  // Whether some peer is being moved, or is yet to answer a dial. Either ends by itself.
+  bool awaits_a_peer() const;
 
   // Before the process ends: acknowledges every frame. Returns true once no peer needs this rank.
   bool settle();
@@ -146,6 +153,7 @@ class Channels {
   Instant now_;                           // the time of the last tick
   Instant next_tick_ = never;             // no later than any timer of a live channel
   std::size_t dials_ = 0;                 // the number of channels in State::dialing
+  bool crowded_ = false;                  // the last answer of Host::crowded()
   bool withholding_ = false;  // if false, every link has granted all the credit it has earned
   bool bulk_unacknowledged_ = false;  // some link may have holds_up_memory()
 

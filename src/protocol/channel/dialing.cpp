@@ -75,10 +75,9 @@ void Channels::on_dial_failed(const DialFailed& failure) {
   }
   set_state(channel, State::peer_exited);
   dial_while_there_is_room();
-  channel.owes_greeting = false;
+  channel.owes_greeting = channel.peer_is_away = false;
   channel.outbox.discard_all();
-  for (const auto& [sequence, offer] : channel.offers) shared_.host.sent(offer.lane, offer.context);
-  channel.offers.clear();
+  channel.outbox.give_back_offers();
   if (channel.receive_target || !channel.pulls.empty()) {
     stop_job(channel, "a message and exited before it was received");
   }
@@ -103,7 +102,7 @@ bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
   set_state(channel, State::open);
   channel.link.credit_earned = channel.link.credit_granted = limits.window_bytes;
   channel.link.announced = channel.stamp();
-  channel.owes_greeting = false;
+  channel.owes_greeting = channel.peer_is_away = false;
   channel.dial_at = Instant::min();
   channel.link.opened = now_;
   keep_live(channel);
@@ -112,8 +111,8 @@ bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
 }
 
 void Channels::close_link(Channel& channel) {
-  const bool peer_is_moving = channel.link.marker_read && !channel.owes_greeting;
-  if (peer_is_moving) channel.dial_at = now_ + shared_.limits.hold_for;
+  channel.peer_is_away = channel.link.marker_read && !channel.owes_greeting;
+  if (channel.peer_is_away) channel.dial_at = now_ + shared_.limits.hold_for;
   channel.link = {};
   channel.outbox.copy_out_of_link();
   set_state(channel, State::closed);

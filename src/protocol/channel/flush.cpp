@@ -4,6 +4,8 @@
 //
 // Delivery does not depend on the flush, because closing a link loses no message. The flush has two
 // benefits: nothing is sent twice, and no peer searches for a rank that has not yet arrived.
+#include <algorithm>
+
 #include "protocol/channel/channels.h"
 
 namespace ferry::protocol::channel {
@@ -40,6 +42,13 @@ void Channels::on_flush() {
 void Channels::on_marker(Channel& channel) {
   if (phase_ == Phase::flushing) ++flush_report_.control_messages;
   channel.link.marker_read = channel.link.marker_due = true;
+}
+
+// A dial to a frozen rank lasts until that rank runs again.
+bool Channels::awaits_a_peer() const {
+  return dials_ > 0 || std::ranges::any_of(by_peer_, [](const Channel* channel) {
+           return channel != nullptr && channel->peer_is_away;
+         });
 }
 
 void Channels::close_if_markers_met(Channel& channel) {

@@ -18,6 +18,8 @@ enum class FrameKind : std::uint8_t {
 
 constexpr std::uint8_t lane_count = 3;
 constexpr std::size_t eager_bytes_max = 256 * kibibyte;
+// A longer message is long: an MPI library would not send it before its receive is posted.
+constexpr std::size_t short_bytes_max = 64 * kibibyte;
 constexpr std::size_t chunk_bytes_max = 512 * kibibyte;
 
 constexpr std::uint32_t low_half(std::uint64_t count) {
@@ -29,8 +31,9 @@ constexpr std::uint32_t low_half(std::uint64_t count) {
 // can be in flight.
 struct FrameHeader {
   FrameKind kind : 8 = FrameKind::message;
-  std::uint64_t lane : 7 = 0;
-  std::uint64_t urgent : 1 = 0;  // the sender is waiting for the acknowledgement
+  std::uint64_t lane : 6 = 0;
+  std::uint64_t crowded : 1 = 0;  // the sender wants offers in place of long messages
+  std::uint64_t urgent : 1 = 0;   // the sender is waiting for the acknowledgement
   std::uint64_t bytes : 48 = 0;
   std::uint64_t tag = 0;
   std::uint32_t sequence = 0;

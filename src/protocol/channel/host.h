@@ -56,9 +56,11 @@ class Host {
   // The caller of send() may use its buffer again.
   virtual void sent(std::uint8_t lane, void* context) = 0;
 
-  // Whether so many unexpected messages wait for the program that senders should get no more
-  // credit.
+  // Whether so many unexpected messages wait for the program that long messages should stay with
+  // their senders.
   virtual bool crowded() const = 0;
+  // Whether this sender should get no more credit.
+  virtual bool is_ahead(Rank /*peer*/) const { return crowded(); }
 };
 
 // All ranks of a job have the same limits, except for `links` and `dials`.
@@ -66,6 +68,7 @@ struct Limits {
   std::uint32_t window_bytes = 1 * mebibyte;
   std::size_t channel_copies_bytes = 16 * mebibyte;
   std::size_t rank_copies_bytes = 32 * mebibyte;
+  std::size_t open_sends_bytes = 64 * mebibyte;
   std::size_t eager_bytes = 256 * kibibyte;  // at most eager_bytes_max
   std::size_t chunk_bytes = 512 * kibibyte;  // at most chunk_bytes_max
   std::size_t links = 256;                   // calls from peers may exceed this by half
@@ -90,6 +93,7 @@ struct ChannelsShared {
   Limits limits;
   std::size_t copied_bytes = 0;
   std::size_t lent_messages = 0;  // those that may be copied but are still in the sender's buffer
+  std::size_t open_sends_bytes = 0;  // an estimate of what MPI keeps for lent and offered messages
 };
 
 }  // namespace ferry::protocol::channel

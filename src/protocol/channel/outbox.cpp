@@ -6,16 +6,27 @@
 
 namespace ferry::protocol::channel {
 
+namespace {
+
+// MPI keeps a request for each open send, and perhaps a copy of its message.
+std::size_t open_send_bytes(std::size_t message_bytes) {
+  return 2 * kibibyte + message_bytes;
+}
+
+}  // namespace
+
 struct Outbox::Frame {
   FrameHeader header;
   const std::byte* payload = nullptr;
   std::optional<void*> context;
   Frame* next = nullptr;
+  bool begun = false;  // on any link
   bool copied = false;
   bool in_link = false;              // implies copied; the open link owns the payload
   std::uint32_t trailing_bytes = 0;  // a copy that is made at once follows in the same block
 
   bool lent() const { return header.kind == FrameKind::message && !copied; }
+  bool may_become_offer() const { return header.bytes > short_bytes_max && lent() && !begun; }
   std::size_t wire_bytes() const { return sizeof header + header.payload_bytes(); }
   std::size_t memory_bytes() const { return 2 * sizeof(Frame) + header.payload_bytes(); }
 
@@ -31,6 +42,7 @@ struct Outbox::Frame {
 
 Outbox::Outbox(ChannelsShared& shared)
     : shared_(shared),
+      offers_(&shared.memory),
       acknowledged_(shared.limits.first_sequence),
       written_(acknowledged_),
       written_ever_(acknowledged_),
@@ -46,7 +58,38 @@ void Outbox::push(const FrameHeader& header, ByteView payload, std::optional<voi
       Frame{.header = header, .payload = payload.data(), .context = context};
   append(*frame);
   if (lent_from_ == nullptr) lent_from_ = frame;
-  if (frame->lent()) ++shared_.lent_messages;
+  if (!frame->lent()) return;
+  ++shared_.lent_messages;
+  shared_.open_sends_bytes += open_send_bytes(payload.size());
+}
+
+void Outbox::push_offer(const FrameHeader& header, ByteView message, void* context) {
+  push(header, message, context);
+  turn_into_offer(*newest_, pushed_ - 1);
+}
+
+void Outbox::turn_into_offer(Frame& frame, std::uint64_t sequence) {
+  offers_.emplace(sequence, Offer{{frame.payload, frame.header.bytes},
+                                  static_cast<std::uint8_t>(frame.header.lane),
+                                  std::exchange(frame.context, std::nullopt).value_or(nullptr)});
+  frame.header.kind = FrameKind::offer;
+  frame.header.urgent = 0;
+  --shared_.lent_messages;
+}
+
+std::optional<Offer> Outbox::take_offer(std::uint64_t sequence) {
+  const auto entry = offers_.extract(sequence);
+  if (!entry) return std::nullopt;
+  shared_.open_sends_bytes -= open_send_bytes(entry.mapped().message.size());
+  return entry.mapped();
+}
+
+void Outbox::give_back_offers() {
+  for (const auto& [sequence, offer] : offers_) {
+    shared_.open_sends_bytes -= open_send_bytes(offer.message.size());
+    shared_.host.sent(offer.lane, offer.context);
+  }
+  offers_.clear();
 }
 
 void Outbox::push_copy(const FrameHeader& header, ByteView payload) {
@@ -86,9 +129,16 @@ bool Outbox::has_room_for_copy() const {
                                 shared_.copied_bytes < shared_.limits.rank_copies_bytes);
 }
 
+// A copy can no longer become an offer, so few long messages are copied before they are written.
+bool Outbox::may_copy(const Frame& frame) const {
+  return has_room_for_copy() &&
+         (!frame.may_become_offer() ||
+          (!peer_is_crowded_ && copied_bytes_ < shared_.limits.window_bytes));
+}
+
 bool Outbox::copy_oldest_lent() {
   while (lent_from_ != nullptr && !lent_from_->lent()) lent_from_ = lent_from_->next;
-  if (lent_from_ == nullptr || !has_room_for_copy()) return false;
+  if (lent_from_ == nullptr || !may_copy(*lent_from_)) return false;
   copy_payload(*lent_from_);
   give_back(*lent_from_);
   count_copy(*lent_from_);
@@ -109,7 +159,10 @@ void Outbox::count_copy(Frame& frame) {
 }
 
 void Outbox::give_back(Frame& frame) {
-  if (frame.lent()) --shared_.lent_messages;
+  if (frame.lent()) {
+    --shared_.lent_messages;
+    shared_.open_sends_bytes -= open_send_bytes(frame.header.bytes);
+  }
   if (frame.context) shared_.host.sent(frame.header.lane, *frame.context);
 }
 
@@ -129,6 +182,7 @@ void Outbox::drop_oldest() {
 }
 
 bool Outbox::acknowledge(const FrameHeader& header) {
+  peer_is_crowded_ = header.crowded;
   return acknowledge_stamp(
       {acknowledged_ + low_half(header.received - acknowledged_), header.credit});
 }
@@ -160,16 +214,19 @@ std::size_t Outbox::gather_rest_of_frame(std::span<ByteView> pieces) const {
   return inside_frame() ? cursor_->list_from(cursor_offset_, pieces) : 0;
 }
 
-std::size_t Outbox::gather(Stamp stamp, std::span<ByteView> pieces) {
+std::size_t Outbox::gather(Stamp stamp, bool crowded, std::span<ByteView> pieces) {
   std::size_t count = gather_rest_of_frame(pieces);
   std::int64_t credit_left = credit();
   Frame* frame = inside_frame() ? cursor_->next : cursor_;
   for (; frame != nullptr && count + 2 <= pieces.size(); frame = frame->next) {
+    if (peer_is_crowded_ && frame->may_become_offer())
+      turn_into_offer(*frame, written_ + low_half(frame->header.sequence - written_));
     // The last frame may exceed the credit, so that no message is too large for the window.
     if (credit_left <= 0 && frame->header.credit_cost() > 0) break;
     credit_left -= frame->header.credit_cost();
     frame->header.received = low_half(stamp.received);
     frame->header.credit = stamp.credit;
+    frame->header.crowded = crowded;
     count += frame->list_from(0, pieces.subspan(count));
   }
   return count;
@@ -179,7 +236,7 @@ bool Outbox::advance(std::size_t bytes_written) {
   bool begun = false;
   while (bytes_written > 0) {
     if (!inside_frame()) {
-      begun = true;
+      begun = cursor_->begun = true;
       credit_spent_ += cursor_->header.credit_cost();
     }
     const std::size_t step = std::min(bytes_written, cursor_->wire_bytes() - cursor_offset_);

@@ -4,6 +4,7 @@
 // given back when the payload has been copied or acknowledged, whichever comes first.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "protocol/channel/frame.h"
@@ -16,6 +17,13 @@ struct Stamp {
   std::uint64_t received = 0;
   std::uint32_t credit = 0;
   bool operator==(const Stamp&) const = default;
+};
+
+// A large message that waits in its sender's buffer for a request.
+struct Offer {
+  ByteView message;
+  std::uint8_t lane = 0;
+  void* context = nullptr;
 };
 
 class Outbox {
@@ -42,6 +50,10 @@ class Outbox {
   void push_in_link(const FrameHeader& header, ByteView payload);
   void copy_out_of_link();
 
+  void push_offer(const FrameHeader& header, ByteView message, void* context);
+  std::optional<Offer> take_offer(std::uint64_t sequence);
+  void give_back_offers();
+
   bool has_room_for_copy() const;
   bool copy_oldest_lent();
 
@@ -51,8 +63,9 @@ class Outbox {
   [[nodiscard]] bool restart_link(std::uint64_t received);
   void discard_all();
 
-  // Lists what to write next, as far as the credit goes, and returns the number of pieces.
-  std::size_t gather(Stamp stamp, std::span<ByteView> pieces);
+  // Lists what to write next, as far as the credit goes, and returns the number of pieces. For a
+  // crowded peer, long messages become offers.
+  std::size_t gather(Stamp stamp, bool crowded, std::span<ByteView> pieces);
   std::size_t gather_rest_of_frame(std::span<ByteView> pieces) const;
 
   // Returns whether a frame was begun, so that the peer will see the stamp.
@@ -63,12 +76,15 @@ class Outbox {
   std::int32_t credit() const { return static_cast<std::int32_t>(credit_granted_ - credit_spent_); }
   bool acknowledge_stamp(Stamp stamp);
   void append(Frame& frame);
+  void turn_into_offer(Frame& frame, std::uint64_t sequence);
+  bool may_copy(const Frame& frame) const;
   void copy_payload(Frame& frame);
   void count_copy(Frame& frame);
   void give_back(Frame& frame);
   void drop_oldest();
 
   ChannelsShared& shared_;
+  std::pmr::map<std::uint64_t, Offer> offers_;  // not yet requested, by sequence number
   Frame* oldest_ = nullptr;     // has the sequence number acknowledged_; null if there is no frame
   Frame* newest_ = nullptr;     // valid unless the outbox is empty
   Frame* lent_from_ = nullptr;  // no message before this one is still in its sender's buffer
@@ -83,6 +99,7 @@ class Outbox {
   std::uint64_t pushed_;
   std::uint32_t credit_granted_ = 0;  // by the peer on the current link, modulo 2^32
   std::uint32_t credit_spent_ = 0;    // exceeds credit_granted_ by less than one frame
+  bool peer_is_crowded_ = false;      // as its last header said, on whichever link
 };
 
 }  // namespace ferry::protocol::channel

@@ -135,7 +135,8 @@ void Channels::count_frame(Channel& channel) {
   channel.used = true;
 
   link.credit_earned += link.incoming.credit_cost();
-  if (shared_.host.crowded()) {
+  crowded_ = shared_.host.crowded();
+  if (shared_.host.is_ahead(channel.peer)) {
     withholding_ = true;
   } else {
     link.credit_granted = link.credit_earned;
@@ -157,12 +158,16 @@ void Channels::acknowledge(Channel& channel) {
 }
 
 void Channels::release_credit() {
+  crowded_ = shared_.host.crowded();
   if (!std::exchange(withholding_, false)) return;
   for (Channel* channel : live_) {
-    LinkState& link = channel->link;
-    if (!channel->is_open() || link.credit_granted == link.credit_earned) continue;
-    link.credit_granted = link.credit_earned;
-    acknowledge(*channel);
+    if (!channel->withholds_credit()) continue;
+    if (shared_.host.is_ahead(channel->peer)) {
+      withholding_ = true;
+    } else {
+      channel->link.credit_granted = channel->link.credit_earned;
+      acknowledge(*channel);
+    }
   }
 }
 

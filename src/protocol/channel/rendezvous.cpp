@@ -5,10 +5,7 @@
 namespace ferry::protocol::channel {
 
 void Channels::offer(Channel& channel, FrameHeader header, ByteView message, void* context) {
-  header.kind = FrameKind::offer;
-  const std::uint64_t sequence = channel.outbox.next_sequence();
-  channel.outbox.push(header, {}, std::nullopt);
-  channel.offers.emplace(sequence, Offer{message, static_cast<std::uint8_t>(header.lane), context});
+  channel.outbox.push_offer(header, message, context);
   post(channel);
 }
 
@@ -25,9 +22,9 @@ void Channels::accept(Rank peer, std::uint64_t offer, ReceiveTarget receive_targ
 }
 
 bool Channels::serve_request(Channel& channel, const FrameHeader& request) {
-  const auto entry = channel.offers.extract(request.tag);
-  if (!entry || request.bytes > entry.mapped().message.size()) return false;
-  const Offer& offer = entry.mapped();
+  const std::optional<Offer> entry = channel.outbox.take_offer(request.tag);
+  if (!entry || request.bytes > entry->message.size()) return false;
+  const Offer& offer = *entry;
   ByteView rest = offer.message.first(request.bytes);
   do {
     const ByteView chunk = rest.first(std::min(rest.size(), shared_.limits.chunk_bytes));

@@ -46,6 +46,12 @@ void Channels::send(const Envelope& envelope, ByteView message, void* context) {
   post(channel);
 }
 
+bool Channels::may_send(Rank peer) {
+  if (shared_.open_sends_bytes < shared_.limits.open_sends_bytes) return true;
+  const Channel& channel = channel_to(peer);
+  return channel.is_open() || channel.outbox.empty();
+}
+
 bool Channels::try_inject(const Envelope& envelope, ByteView message) {
   if (message.size() > shared_.limits.eager_bytes) return false;
   Channel& channel = channel_to(envelope.peer);
@@ -68,6 +74,7 @@ void Channels::send_and_copy(Channel& channel, FrameHeader& header, ByteView mes
   header.sequence = low_half(outbox.next_sequence());
   header.credit = channel.link.credit_granted;
   header.received = low_half(channel.received);
+  header.crowded = crowded_;
   const std::array pieces{bytes_of(header), message};
   const std::size_t written = shared_.host.write(channel.peer, pieces);
   const ByteView in_link = shared_.host.last_write(channel.peer);
@@ -130,8 +137,9 @@ void Channels::pump(Channel& channel) {
 // Returns whether there was anything to write.
 bool Channels::write_frames(Channel& channel) {
   Outbox& outbox = channel.outbox;
-  const std::size_t count = channel.link.marker_due ? outbox.gather_rest_of_frame(pieces_)
-                                                    : outbox.gather(channel.stamp(), pieces_);
+  const std::size_t count = channel.link.marker_due
+                                ? outbox.gather_rest_of_frame(pieces_)
+                                : outbox.gather(channel.stamp(), crowded_, pieces_);
   if (count == 0) return false;
   const auto pieces = std::span(pieces_).first(count);
   note_written(channel, shared_.host.write(channel.peer, pieces), total_bytes(pieces));
@@ -142,6 +150,7 @@ bool Channels::begin_signal(Channel& channel) {
   LinkState& link = channel.link;
   if (!link.marker_due && !link.acknowledge_now) return false;
   link.signal = {.kind = link.marker_due ? FrameKind::marker : FrameKind::acknowledgement,
+                 .crowded = crowded_,
                  .credit = link.credit_granted,
                  .received = low_half(channel.received)};
   link.signal_bytes_left = sizeof link.signal;

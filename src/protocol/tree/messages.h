@@ -146,8 +146,9 @@ struct RankView {
   std::int32_t pid = 0;
   RankStage stage = RankStage::started;
   bool exited = false;
-  bool accounted = false;   // the rank has exited, or its host is in touch and not in doubt
-  bool amid_moves = false;  // in answer to a Locate: some rank of the job is moving
+  bool accounted = false;     // the rank has exited, or its host is in touch and not in doubt
+  bool amid_moves = false;    // in answer to a Locate: some rank of the job is moving
+  bool amid_freezes = false;  // likewise: some move has come to its flush
 };
 
 struct Overview {

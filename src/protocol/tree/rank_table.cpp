@@ -26,6 +26,8 @@ void RankTable::update(const NodeTable& table, Instant now) {
   accounted_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.accounted; });
   exited_ = std::ranges::count_if(entries_, [](const Entry& e) { return e.view.exited; });
   has_moves_ = std::ranges::any_of(entries_, &Entry::moving);
+  has_freezes_ = std::ranges::any_of(
+      entries_, [](const Entry& e) { return e.moving && e.move->phase >= MovePhase::flush; });
   draining_nodes_.clear();
   for (const auto& [identity, row] : table.rows()) {
     if (present(row) && row.record.report.drain_under_way)

@@ -30,6 +30,7 @@ class RankTable {
   std::uint32_t accounted() const { return accounted_; }
   std::uint32_t exited() const { return exited_; }
   bool has_moves() const { return has_moves_; }
+  bool has_freezes() const { return has_freezes_; }
   using DrainingNodes = std::map<NodeId, std::uint32_t>;  // with NodeReport::stalls_ready
   const DrainingNodes& draining_nodes() const { return draining_nodes_; }
   bool complete() const { return accounted_ == entries_.size(); }
@@ -50,6 +51,7 @@ class RankTable {
   std::uint32_t accounted_ = 0;   // the entries with view.accounted
   std::uint32_t exited_ = 0;      // the entries with view.exited; at most accounted_
   bool has_moves_ = false;        // some entry is moving
+  bool has_freezes_ = false;      // and has come to its flush
   DrainingNodes draining_nodes_;  // those in touch that have a drain under way
   std::uint64_t sequence_ = 0;    // that of the NodeTable at the last update()
 };

@@ -195,6 +195,7 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) const {
       return std::nullopt;
     RankView view = rank_table.entries()[asked.rank].view;
     view.amid_moves = rank_table.has_moves();
+    view.amid_freezes = rank_table.has_freezes();
     return view;
   };
   const auto confirm = [&](const Confirm& asked) -> Content {

@@ -22,7 +22,8 @@ Engine::Engine(Rank rank, std::uint32_t size, Fd agent_socket,
     : rank_(rank),
       size_(size),
       channels_(rank, size, *this, limits, heap_),
-      mailbox_(channels_, heap_),
+      backlog_(size),
+      mailbox_(channels_, backlog_, heap_),
       links_(channels_, size, std::move(rdma)),
       agent_(std::move(agent_socket)) {
   channels_.tick(Clock::now());
@@ -41,10 +42,14 @@ Engine::~Engine() {
 }
 
 void Engine::send(Lane lane, const Label& label, ByteView message, void* context) {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   if (label.peer == rank_) {
     mailbox_.send_to_self(lane, label, message, context);
   } else {
+    // The other lanes bound their own sends.
+    const auto may_send = [&] { return lane != Lane::tagged || channels_.may_send(label.peer); };
+    if (!may_send()) [[unlikely]]
+      wait_until(lock, may_send);
     links_.begin_message(label.peer, message.size());
     channels_.send(envelope_of(lane, label), message, context);
     links_.end_message(label.peer);
@@ -100,6 +105,25 @@ void Engine::receive_claimed(void* claim, MutableByteView buffer, void* context)
   const Lock lock(mutex_);
   mailbox_.receive_claimed(claim, buffer, context);
   end_busy_call();
+}
+
+void Engine::keep_long_messages_eager() {
+  const Lock lock(mutex_);
+  wants_offers_ = false;
+}
+
+void Engine::note_kept(Rank sender, std::size_t bytes) {
+  const Lock lock(mutex_);
+  backlog_.add(sender, bytes);
+  backlog_.count_received(-1);
+}
+
+void Engine::note_taken(Rank sender, std::size_t bytes) {
+  const Lock lock(mutex_);
+  backlog_.remove(sender, bytes);
+  backlog_.count_received(1);
+  if (backlog_.take_news()) channels_.release_credit();
+  end_call();
 }
 
 void Engine::linger() {

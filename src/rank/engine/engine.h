@@ -34,6 +34,9 @@ class Engine final : protocol::channel::Host {
   std::optional<ProbeResult> peek(Lane lane, const Pattern& pattern, bool claim);
   void receive_claimed(void* claim, MutableByteView buffer, void* context);
   std::size_t poll(Lane lane, std::span<Completion> completions);
+  void keep_long_messages_eager();
+  void note_kept(Rank sender, std::size_t bytes);
+  void note_taken(Rank sender, std::size_t bytes);
 
   // Waits until no peer needs anything from this rank.
   void linger();
@@ -61,7 +64,8 @@ class Engine final : protocol::channel::Host {
   void landed(void* token) override { mailbox_.landed(token); }
   void arrived_whole(const Envelope& envelope, ByteView message) override;
   void sent(std::uint8_t lane, void* context) override;
-  bool crowded() const override { return mailbox_.crowded(); }
+  bool crowded() const override { return wants_offers_ && backlog_.crowded(); }
+  bool is_ahead(Rank peer) const override { return backlog_.is_ahead(peer); }
   bool copy_out(Lane lane, const Label& label, ByteView message);
   void carry_out();
 
@@ -72,6 +76,7 @@ class Engine final : protocol::channel::Host {
   void end_busy_call();
   void wait_a_little(Lock& lock);
   void rest(Lock& lock);
+  void relieve_senders(Instant now);
   template <class Condition>
   void wait_until(Lock& lock, Condition is_over) {
     while (!is_over()) progress() ? end_busy_call() : wait_a_little(lock);
@@ -85,7 +90,6 @@ class Engine final : protocol::channel::Host {
   void flush_once_loans_have_ended();
   void resume();
   void send_counter_addresses();
-  void relieve_senders();
   Instant next_housekeeping() const {
     return std::min(channels_.next_tick(), links_.batching().release_by());
   }
@@ -101,6 +105,7 @@ class Engine final : protocol::channel::Host {
   Mutex mutex_;
   Heap heap_;
   protocol::channel::Channels channels_;
+  Backlog backlog_;
   Mailbox mailbox_;
   Links links_;
   AgentLine agent_;
@@ -109,6 +114,7 @@ class Engine final : protocol::channel::Host {
   Wakeup program_wakeup_;
   unsigned calls_since_progress_ = 0;
   bool core_is_shared_ = false;
+  bool wants_offers_ = true;
 
   Wakeup service_wakeup_;
   Instant service_wakes_at_ = Instant::min();
@@ -120,7 +126,6 @@ class Engine final : protocol::channel::Host {
   bool program_was_busy_ = false;  // likewise
   bool program_polled_ = false;    // likewise, and on the lane that takes orders
   bool service_sleeps_ = false;    // until the program's long wait is over
-  std::size_t unexpected_bytes_seen_ = 0;
   // Of windows' memory. They end before the channels are flushed.
   enum class Loans : std::uint8_t { allowed, ending, ended } loans_ = Loans::allowed;
   bool stopping_ = false;

@@ -28,8 +28,10 @@ void fill(const Mailbox::ReceiveTarget& receive_target, const std::byte* source)
 
 }  // namespace
 
-Mailbox::Mailbox(protocol::channel::Channels& channels, std::pmr::memory_resource& memory)
+Mailbox::Mailbox(protocol::channel::Channels& channels, Backlog& backlog,
+                 std::pmr::memory_resource& memory)
     : channels_(channels),
+      backlog_(backlog),
       memory_(memory),
       lanes_{Queues(memory), Queues(memory), Queues(memory)} {}
 
@@ -144,7 +146,7 @@ Receive& Mailbox::new_receive(Lane lane, const Pattern& pattern, MutableByteView
 }
 
 Unexpected& Mailbox::new_unexpected(Lane lane, const Label& label, std::size_t bytes, Body body) {
-  unexpected_bytes_ += memory_bytes(body, bytes);
+  backlog_.add(label.peer, memory_bytes(body, bytes));
   return *new (memory_.allocate(memory_bytes(body, bytes)))
       Unexpected{{.lane = lane, .label = label, .message_bytes = bytes}, body};
 }
@@ -166,11 +168,12 @@ void Mailbox::deliver(Unexpected& message, Receive& receive) {
   }
   if (message.body == Body::at_own_sender) sent(message.lane, message.own_context);
   const std::size_t bytes = memory_bytes(message.body, message.message_bytes);
-  unexpected_bytes_ -= bytes;
+  backlog_.remove(message.label.peer, bytes);
   memory_.deallocate(&message, bytes);
 }
 
 void Mailbox::complete(Receive& receive, Completion::Kind kind) {
+  backlog_.count_received(1);
   completions_of(receive.lane)
       .emplace_back(receive.context, kind, receive.label, receive.message_bytes, receive.buffer,
                     receive.lane);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "protocol/channel/channels.h"
+#include "rank/engine/backlog.h"
 #include "rank/engine/matching.h"
 
 namespace ferry::rank {
@@ -12,10 +13,8 @@ class Mailbox {
  public:
   using ReceiveTarget = protocol::channel::ReceiveTarget;
 
-  // With more than this in unexpected messages, senders get credit only while the program waits.
-  static constexpr std::size_t crowded_bytes = 32 * mebibyte;
-
-  Mailbox(protocol::channel::Channels& channels, std::pmr::memory_resource& memory);
+  Mailbox(protocol::channel::Channels& channels, Backlog& backlog,
+          std::pmr::memory_resource& memory);
 
   // ---- From the program, as in Endpoint.
   void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
@@ -35,9 +34,6 @@ class Mailbox {
   void landed(void* token);
   void offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer);
   void sent(Lane lane, void* context);
-
-  std::size_t unexpected_bytes() const { return unexpected_bytes_; }
-  bool crowded() const { return unexpected_bytes_ > crowded_bytes; }
 
  private:
   struct Queues {
@@ -60,9 +56,9 @@ class Mailbox {
   void complete(Receive& receive, Completion::Kind kind);
 
   protocol::channel::Channels& channels_;
+  Backlog& backlog_;
   std::pmr::memory_resource& memory_;
   std::array<Queues, protocol::channel::lane_count> lanes_;
-  std::size_t unexpected_bytes_ = 0;
   std::size_t passed_over_ = 0;  // so many of the first tagged completions are no target's
 };
 

@@ -24,7 +24,7 @@ void Engine::serve() {
     channels_.tick(Clock::now());
     links_.tick(Clock::now());
     const bool program_is_here = std::exchange(program_called_, false);
-    if (program_is_here) relieve_senders();
+    if (program_is_here) relieve_senders(Clock::now());
     const bool called = answer_agent();
     links_.look_at_all_sockets_next();
     if (progress() || called) program_wakeup_.wake();
@@ -53,6 +53,9 @@ bool Engine::answer_agent() {
     std::visit(Overloaded{on_incoming, on_connected,
                           [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
                           [](CloseForkGate close) { fork_gate::close_for(close.lease); },
+                          [&](FreezeAnswer answer) {
+                            backlog_.note_freezes(Clock::now(), answer.amid_freezes);
+                          },
                           [&](Flush) { loans_ = Loans::ending; }, [&](Resume) { resume(); }},
                call->message);
     flush_once_loans_have_ended();
@@ -82,13 +85,6 @@ void Engine::resume() {
 void Engine::send_counter_addresses() {
   tell_agent(protocol::CounterAddresses{reinterpret_cast<std::uintptr_t>(&waiting_clock_),
                                         reinterpret_cast<std::uintptr_t>(&replay_control)});
-}
-
-// If a program keeps calling MPI but takes none of its unexpected messages, it needs a later
-// message. So senders get credit, even if the program is too busy ever to have an empty poll.
-void Engine::relieve_senders() {
-  const std::size_t before = std::exchange(unexpected_bytes_seen_, mailbox_.unexpected_bytes());
-  if (before == unexpected_bytes_seen_) channels_.release_credit();
 }
 
 Duration Engine::pause_in_service(Instant now) const {

@@ -17,7 +17,6 @@ constexpr unsigned calls_without_progress_max = 64;
 
 // MPI polls once more after each completion. Only beyond that is the program really waiting.
 constexpr std::uint64_t empty_polls_until_idle = 2;
-constexpr std::uint64_t empty_polls_until_stuck = 16;
 
 // The library is preloaded, so its thread-local data can be reached without a call.
 [[gnu::tls_model("initial-exec")]] constinit thread_local PollBackoff backoff;
@@ -70,7 +69,7 @@ std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
 
 bool Engine::progress() {
   calls_since_progress_ = 0;
-  if (channels_.withholds_credit() && !mailbox_.crowded()) channels_.release_credit();
+  if (backlog_.take_news()) channels_.release_credit();
   return links_.progress();
 }
 
@@ -111,15 +110,22 @@ void Engine::wait_a_little(Lock& lock) {
     program_wakeup_.wake();
     return end_call();
   }
-  // The message that the program waits for may be queued behind messages that it has not asked for
-  // yet.
-  if (empty_polls >= empty_polls_until_stuck) channels_.release_credit();
   end_call();
   if (backoff.round_is_over()) rest(lock);
 }
 
+void Engine::relieve_senders(Instant now) {
+  if (!backlog_.interval_is_over(now, channels_.withholds_credit())) return;
+  backlog_.end_interval(now, channels_.awaits_a_peer());
+  channels_.release_credit();
+  channels_.tell_agent(protocol::FreezeQuestion{});
+  carry_out();
+}
+
 void Engine::rest(Lock& lock) {
-  const PollBackoff::Advice advice = backoff.advise(Clock::now());
+  const Instant now = Clock::now();
+  relieve_senders(now);
+  const PollBackoff::Advice advice = backoff.advise(now);
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();
   if (advice == PollBackoff::Advice::spin) return;

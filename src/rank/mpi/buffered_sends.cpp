@@ -1,147 +1,223 @@
-// MPI_Bsend. A message keeps its room until it is acknowledged, and the program may learn through
-// other ranks that it was received before that. Most libraries fail at once on a full buffer, so
-// they are given a larger buffer in place of the program's. Only the pages that they use take
-// memory.
+// MPI_Bsend and its kin. A message keeps its room until it is acknowledged, which a move can delay
+// for any time, and most libraries fail at once on a full buffer. So ferry sends a copy of its own.
+// The program's request, if it gets one, is that of an empty send that ends at once.
 #include "rank/mpi/buffered_sends.h"
 
-#include <sys/mman.h>
+#include <atomic>
+#include <cstring>
 
-#include <algorithm>
-#include <climits>
-#include <cstdint>
-#include <list>
-#include <mutex>
-
-#include "base/bytes.h"
-#include "rank/export.h"
-#include "rank/symbols.h"
+#include "rank/mpi/one_sided/windows.h"
+#include "rank/mpi/send_copies.h"
 
 namespace ferry::rank::mpi {
 namespace {
 
-// Each peer whose acknowledgement is late can occupy as much as the program's whole buffer.
-constexpr std::int64_t bufferfuls = 8;
-constexpr std::int64_t added_bytes = 256 * mebibyte;
+using one_sided::find_in_library;
+using one_sided::find_tool;
 
-struct Buffer {
-  void* address = nullptr;
-  std::int64_t bytes = 0;
+struct Constants {
+  std::size_t handle_bytes = sizeof(Handle);
+  int null_rank = 0;  // MPI_PROC_NULL
+  Handle packed_type = 0;
+  Handle self_communicator = 0;  // 0 where it is not needed
 };
 
-class StandIn {
- public:
-  explicit StandIn(Buffer replaced) : programs(replaced) {
-    // MPI_Buffer_detach must be able to tell its size in an int.
-    const std::int64_t bytes_max = replaced.bytes <= INT_MAX ? INT_MAX : INT64_MAX;
-    own.bytes = std::min(bufferfuls * replaced.bytes + added_bytes, bytes_max);
-    own.address = mmap(nullptr, own.bytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  }
-  StandIn(const StandIn&) = delete;
-  StandIn& operator=(const StandIn&) = delete;
-  ~StandIn() {
-    if (own.address != MAP_FAILED) munmap(own.address, own.bytes);
-  }
+Constants find_constants() {
+  if (one_sided::has_standard_abi())
+    return {.null_rank = -3, .packed_type = 0x207, .self_communicator = 0x102};
+  if (find_next_symbol("ompi_mpi_comm_world") == nullptr)
+    return {sizeof(int), -1, 0x4c00'010f, 0x4400'0001};
+  return {.null_rank = -2, .packed_type = find_next<Handle(int)>("PMPI_Type_f2c")(2)};
+}
 
-  Buffer programs;
-  Buffer own;
+struct PersistentSend {
+  Message message;
+  // Never started. It keeps the message's datatype and communicator alive.
+  Handle own_request = 0;
 };
 
-bool enlarging = false;
-std::mutex mutex;
+struct BufferedSends {
+  const Constants constants = find_constants();
+  SendCopies copies{constants.packed_type};
+  std::mutex mutex;
+  std::map<Handle, PersistentSend> persistent;  // by the program's request
+  std::atomic<bool> has_persistent = false;
 
-// Never destroyed: the program may call MPI_Finalize from an exit handler.
-std::list<StandIn>& stand_ins() {
-  static auto& list = *new std::list<StandIn>;
-  return list;
-}
-
-auto stand_in_at(void* address) {
-  return std::ranges::find(stand_ins(), address, [](auto& each) { return each.own.address; });
-}
-
-// Not null, nor either spelling of MPI_BUFFER_AUTOMATIC.
-bool is_memory(Buffer buffer) {
-  return buffer.bytes > 0 && reinterpret_cast<std::intptr_t>(buffer.address) > 2;
-}
-
-// A profiling tool's MPI_ call leads to a PMPI_ call, whose buffer is then already a stand-in.
-Buffer enlarged(Buffer buffer) {
-  const std::scoped_lock lock(mutex);
-  if (!enlarging || !is_memory(buffer) || stand_in_at(buffer.address) != stand_ins().end()) {
-    return buffer;
+  Handle handle_at(const void* place) const {
+    Handle handle = 0;
+    std::memcpy(&handle, place, constants.handle_bytes);
+    return handle;
   }
-  const Buffer own = stand_ins().emplace_back(buffer).own;
-  if (own.address != MAP_FAILED) return own;
-  stand_ins().pop_back();
-  return buffer;
+};
+
+bool is_taken_over = false;
+
+// Null until a buffer is attached, or a persistent send is made. Never destroyed: the program may
+// call MPI_Finalize from an exit handler.
+std::atomic<BufferedSends*> in_use = nullptr;
+
+BufferedSends& sends() {
+  static BufferedSends& all = *(in_use = new BufferedSends);
+  return all;
 }
 
-Buffer given_back(Buffer buffer) {
-  const std::scoped_lock lock(mutex);
-  const auto found = stand_in_at(buffer.address);
-  if (found == stand_ins().end()) return buffer;
-  const Buffer programs = found->programs;
-  stand_ins().erase(found);
-  return programs;
-}
-
-// A buffer is detached without a call when its communicator or session is freed. That shows only
-// when the buffer is attached again.
-void drop_earlier_stand_ins(void* programs, void* own) {
-  const std::scoped_lock lock(mutex);
-  stand_ins().remove_if([&](const StandIn& each) {
-    return each.programs.address == programs && each.own.address != own;
-  });
-}
-
-template <class Count, class... Owner>
-int attach(const char* name, void* address, Count bytes, Owner... owner) {
-  const Buffer buffer = enlarged({address, bytes});
-  const int status = find_next<int(Owner..., void*, Count)>(name)(owner..., buffer.address,
-                                                                  static_cast<Count>(buffer.bytes));
-  if (buffer.address == address) return status;
-  if (status == 0) drop_earlier_stand_ins(address, buffer.address);
-  if (status != 0) given_back(buffer);
+int note_attached(int status, const void* buffer, std::int64_t bytes) {
+  if (status == 0 && is_taken_over) sends().copies.attach(buffer, bytes);
   return status;
 }
 
-template <class Count, class... Owner>
-int detach(const char* name, void** address, Count* bytes, Owner... owner) {
-  const int status = find_next<int(Owner..., void**, Count*)>(name)(owner..., address, bytes);
+int note_detached(int status, void* const* buffer) {
+  if (status == 0 && in_use != nullptr) sends().copies.detach(*buffer);
+  return status;
+}
+
+std::optional<int> send_copy(const Message& message) {
+  if (in_use == nullptr || message.peer == sends().constants.null_rank) return std::nullopt;
+  return sends().copies.send(message);
+}
+
+std::optional<int> begin_copy(const Message& message, void* request) {
+  const std::optional<int> status = send_copy(message);
   if (status != 0) return status;
-  const Buffer buffer = given_back({*address, *bytes});
-  *address = buffer.address;
-  *bytes = static_cast<Count>(buffer.bytes);
+  const Constants& constants = sends().constants;
+  return FERRY_MPI(_Isend, message.buffer, 0, constants.packed_type, constants.null_rank,
+                   message.tag, message.communicator, request);
+}
+
+// MPICH takes a persistent send to MPI_PROC_NULL for inactive even when it is started. So there the
+// request sends an empty message to this rank, on this communicator. 0 if there is none.
+Handle own_communicator() {
+  static const Handle communicator = [] {
+    const Handle self = sends().constants.self_communicator;
+    int has_self = 0;  // a program that uses only sessions has none
+    Handle made = 0;
+    FERRY_MPI(_Initialized, &has_self);
+    if (self != 0 && has_self != 0) FERRY_MPI(_Comm_split, self, 0, 0, &made);
+    return made;
+  }();
+  return communicator;
+}
+
+// The library has just made its own request.
+int replace_persistent(int status, const Message& message, void* request) {
+  if (status != 0 || !is_taken_over) return status;
+  BufferedSends& all = sends();
+  const PersistentSend send{message, all.handle_at(request)};
+  const Handle type = all.constants.packed_type;
+  status = own_communicator() != 0
+               ? FERRY_MPI(_Send_init, message.buffer, 0, type, 0, 0, own_communicator(), request)
+               : FERRY_MPI(_Send_init, message.buffer, 0, type, all.constants.null_rank, 0,
+                           message.communicator, request);
+  const std::scoped_lock lock(all.mutex);
+  if (status == 0) all.persistent[all.handle_at(request)] = send;
+  all.has_persistent = true;
   return status;
+}
+
+bool may_be_persistent(const void* requests) {
+  return in_use != nullptr && sends().has_persistent && requests != nullptr;
+}
+
+std::optional<PersistentSend> find_persistent(const void* request, bool forget) {
+  if (!may_be_persistent(request)) return std::nullopt;
+  BufferedSends& all = sends();
+  const std::scoped_lock lock(all.mutex);
+  const auto found = all.persistent.find(all.handle_at(request));
+  if (found == all.persistent.end()) return std::nullopt;
+  const PersistentSend send = found->second;
+  if (forget) all.persistent.erase(found);
+  return send;
+}
+
+int send_buffered(const Message& message) {
+  if (const std::optional<int> status = send_copy(message)) return *status;
+  using Call = int(const void*, std::int64_t, Handle, int, int, Handle);
+  static auto* const by_library = reinterpret_cast<Call*>(find_in_library("PMPI_Bsend_c"));
+  const auto& [buffer, count, type, peer, tag, communicator] = message;
+  return by_library(buffer, count, type, peer, tag, communicator);
+}
+
+int start(void* request) {
+  const std::optional<PersistentSend> send = find_persistent(request, false);
+  if (const int error = send ? send_buffered(send->message) : 0) return error;
+  const int status = FERRY_MPI(_Start, request);
+  if (!send || status != 0 || own_communicator() == 0) return status;
+  Status unused{};
+  return FERRY_MPI(_Recv, &unused, 0, sends().constants.packed_type, 0, 0, own_communicator(),
+                   &unused);
+}
+
+int start_each(int count, void* requests) {
+  int status = 0;
+  for (int index = 0; index < count && status == 0; ++index)
+    status = start(static_cast<std::byte*>(requests) + index * sends().constants.handle_bytes);
+  return status;
+}
+
+void forget_persistent(const void* request) {
+  if (std::optional<PersistentSend> send = find_persistent(request, true))
+    FERRY_MPI(_Request_free, &send->own_request);
 }
 
 }  // namespace
 
-void enlarge_attached_buffers() {
-  enlarging = true;
+void take_over_buffered_sends() {
+  is_taken_over = true;
 }
 
-// A handle is an int in some libraries and a pointer in others; a register holds either.
-#define FERRY_WRAP(prefix, verb, suffix, Address, Count)                                          \
-  FERRY_EXPORT int prefix##_Buffer_##verb##suffix(Address address, Count bytes) {                 \
-    return verb(__func__, address, bytes);                                                        \
-  }                                                                                               \
-  FERRY_EXPORT int prefix##_Comm_##verb##_buffer##suffix(std::intptr_t owner, Address address,    \
-                                                         Count bytes) {                           \
-    return verb(__func__, address, bytes, owner);                                                 \
-  }                                                                                               \
-  FERRY_EXPORT int prefix##_Session_##verb##_buffer##suffix(std::intptr_t owner, Address address, \
-                                                            Count bytes) {                        \
-    return verb(__func__, address, bytes, owner);                                                 \
-  }
-#define FERRY_WRAP_ALL(prefix)                        \
-  FERRY_WRAP(prefix, attach, , void*, int)            \
-  FERRY_WRAP(prefix, attach, _c, void*, std::int64_t) \
-  FERRY_WRAP(prefix, detach, , void**, int*)          \
-  FERRY_WRAP(prefix, detach, _c, void**, std::int64_t*)
+void await_buffered_sends(const void* communicator) {
+  if (in_use == nullptr) return;
+  sends().copies.await_sends(
+      communicator != nullptr ? std::optional(sends().handle_at(communicator)) : std::nullopt);
+}
 
-FERRY_WRAP_ALL(MPI)
-FERRY_WRAP_ALL(PMPI)
+void end_buffered_sends() {
+  if (in_use != nullptr) sends().copies.detach_all();
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses): Count is a type
+
+// With `_c`, the calls take large counts.
+#define FERRY_WRAP_BUFFER(Owner, suffix, Count)                                          \
+  FERRY_WRAP(Owner##_attach_buffer##suffix, (Handle owner, void* buffer, Count bytes),   \
+             (owner, buffer, bytes),                                                     \
+             return note_attached(next(owner, buffer, bytes), buffer, bytes))            \
+  FERRY_WRAP(Owner##_detach_buffer##suffix, (Handle owner, void** buffer, Count* bytes), \
+             (owner, buffer, bytes), return note_detached(next(owner, buffer, bytes), buffer))
+
+#define FERRY_MESSAGE buffer, count, type, peer, tag, communicator
+#define FERRY_MESSAGE_WITH(Count) \
+  const void *buffer, Count count, Handle type, int peer, int tag, Handle communicator
+
+#define FERRY_WRAP_ALL(suffix, Count)                                                              \
+  FERRY_WRAP(Buffer_attach##suffix, (void* buffer, Count bytes), (buffer, bytes),                  \
+             return note_attached(next(buffer, bytes), buffer, bytes))                             \
+  FERRY_WRAP(Buffer_detach##suffix, (void** buffer, Count* bytes), (buffer, bytes),                \
+             return note_detached(next(buffer, bytes), buffer))                                    \
+  FERRY_WRAP_BUFFER(Comm, suffix, Count)                                                           \
+  FERRY_WRAP_BUFFER(Session, suffix, Count)                                                        \
+  FERRY_WRAP(Bsend##suffix, (FERRY_MESSAGE_WITH(Count)), (FERRY_MESSAGE),                          \
+             const auto status = send_copy({FERRY_MESSAGE});                                       \
+             return status ? *status : next(FERRY_MESSAGE))                                        \
+  FERRY_WRAP(Ibsend##suffix, (FERRY_MESSAGE_WITH(Count), void* request), (FERRY_MESSAGE, request), \
+             const auto status = begin_copy({FERRY_MESSAGE}, request);                             \
+             return status ? *status : next(FERRY_MESSAGE, request))                               \
+  FERRY_WRAP(Bsend_init##suffix, (FERRY_MESSAGE_WITH(Count), void* request),                       \
+             (FERRY_MESSAGE, request),                                                             \
+             return replace_persistent(next(FERRY_MESSAGE, request), {FERRY_MESSAGE}, request))
+
+// NOLINTEND(bugprone-macro-parentheses)
+
+FERRY_WRAP_ALL(, int)
+FERRY_WRAP_ALL(_c, std::int64_t)
+
+FERRY_WRAP(Session_finalize, (void* session), (session), await_buffered_sends(nullptr);
+           return next(session))
+
+FERRY_WRAP(Start, (void* request), (request), return start(request))
+FERRY_WRAP(Startall, (int count, void* requests), (count, requests),
+           return may_be_persistent(requests) ? start_each(count, requests) : next(count, requests))
+FERRY_WRAP(Request_free, (void* request), (request), forget_persistent(request);
+           return next(request))
 
 }  // namespace ferry::rank::mpi

@@ -1,9 +1,15 @@
-// Room for buffered sends whose acknowledgements are late.
+// Buffered sends that wait for room, where the library's own would fail.
 #pragma once
 
 namespace ferry::rank::mpi {
 
-// From now on, the library gets a larger buffer than the program attaches.
-void enlarge_attached_buffers();
+// From now on, buffered sends do not use the buffer that the program attaches.
+void take_over_buffered_sends();
+
+// Before a call that waits until no request uses a communicator. Null stands for all of them.
+void await_buffered_sends(const void* communicator);
+
+// Before MPI_Finalize: waits until they have all ended.
+void end_buffered_sends();
 
 }  // namespace ferry::rank::mpi

@@ -10,7 +10,9 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/hidden_placement.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/mpich_waits.h"
@@ -99,6 +101,9 @@ int start_library(const char* name, Arguments... arguments) {
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
   const int status = original(arguments...);
   pmi::end_start_up();
+  // Under its own launcher, Intel MPI buffers messages of 256 KiB without limit.
+  if (!version.starts_with("Open MPI") && !version.starts_with("MPICH"))
+    Endpoint::instance().keep_long_messages_eager();
   let_malloc_keep_some_memory();
   return status;
 }
@@ -111,6 +116,7 @@ int initialize(const char* name, Arguments... arguments) {
 }
 
 int finalize(const char* name) {
+  end_buffered_sends();
   const int status = find_next<int()>(name)();
   if (!has_sessions) pmi::leave_job_together();
   return status;

@@ -30,7 +30,7 @@ void refuse_other_devices(std::string_view version) {
 void prepare_mpich(std::string_view version) {
   if (pmi::job_is_native()) return;
   refuse_other_devices(version);
-  enlarge_attached_buffers();
+  take_over_buffered_sends();
   // Without remote reads, MPICH cuts its long messages into pieces, and sometimes crashes on them.
   // Intel MPI always uses remote reads.
   if (version.starts_with("MPICH")) setenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "1", 1);

@@ -37,8 +37,10 @@ void prepare_open_mpi_5() {
   if (!open_mpi_5::add_component()) {
     pmi::refuse_library("has other structs than a release build; use one without --enable-debug");
   }
-  enlarge_attached_buffers();
+  take_over_buffered_sends();
   setenv("OMPI_MCA_pml", "ob1", 1);
+  setenv("OMPI_MCA_pml_ob1_allocator", protocol::provider_name, 1);
+  setenv("OMPI_MCA_pml_ob1_unexpected_limit", "0", 1);  // or short messages would bypass it
   setenv("OMPI_MCA_btl", fmt::format("self,{}", protocol::provider_name).c_str(), 1);
   setenv("OMPI_MCA_osc", "sm,rdma", 1);
 }

@@ -10,6 +10,7 @@
 
 #include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/provider/port.h"
 
@@ -105,19 +106,19 @@ void prepare_end(const int* communicator) {
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
-#define FERRY_PRECEDE_END(name) \
-  FERRY_PRECEDE(name, (int* communicator), (communicator), prepare_end(communicator))
-
 // Only MPII_Comm_set_attr, which Fortran calls, has the last argument.
 #define FERRY_PRECEDE_ATTRIBUTE(name)                                        \
   FERRY_PRECEDE(name, (Handle communicator, int key, void* value, int kind), \
                 (communicator, key, value, kind),                            \
                 precede_attribute(static_cast<int>(communicator), key))
 
-#define FERRY_WRAP_ALL(prefix)                    \
-  FERRY_PRECEDE_END(prefix##_Comm_free)           \
-  FERRY_PRECEDE_END(prefix##_Comm_disconnect)     \
-  FERRY_PRECEDE_ATTRIBUTE(prefix##_Comm_set_attr) \
+#define FERRY_WRAP_ALL(prefix)                                                 \
+  FERRY_PRECEDE(prefix##_Comm_free, (int* communicator), (communicator),       \
+                prepare_end(communicator))                                     \
+  FERRY_PRECEDE(prefix##_Comm_disconnect, (int* communicator), (communicator), \
+                await_buffered_sends(communicator);                            \
+                prepare_end(communicator))                                     \
+  FERRY_PRECEDE_ATTRIBUTE(prefix##_Comm_set_attr)                              \
   FERRY_PRECEDE_ATTRIBUTE(prefix##_Attr_put)
 
 FERRY_WRAP_ALL(MPI)

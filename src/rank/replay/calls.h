@@ -49,6 +49,14 @@ template <class Run>
   return result;
 }
 
+// For a call that tells the program nothing. A twin leaves it out.
+template <class Run>
+void call_unlogged(Run run) {
+  if (enter_call()) return;
+  run();
+  leave_call();
+}
+
 template <class Run>
 [[gnu::always_inline]] inline std::optional<ProbeResult> call_peek(Run run) {
   if (enter_call()) return play_peek();

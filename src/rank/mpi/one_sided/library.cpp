@@ -104,14 +104,6 @@ void describe_mpich() {
             operations[static_cast<int>(Operation::min_location)]);
 }
 
-// The standard ABI of MPI 5 has other constants than either family.
-bool has_standard_abi() {
-  int major = -1;
-  int minor = -1;
-  if (auto* const get = find_next<int(int*, int*)>("PMPI_Abi_get_version")) get(&major, &minor);
-  return major > 0;
-}
-
 bool describe_library() {
   if (pmi::job_is_native() || has_standard_abi()) return false;
   if (find_next_symbol("ompi_mpi_comm_world") != nullptr) {
@@ -135,6 +127,13 @@ Handle Library::load(const void* place) const {
 
 void Library::store(Handle value, void* place) const {
   std::memcpy(place, &value, handle_bytes());
+}
+
+bool has_standard_abi() {
+  int major = -1;
+  int minor = -1;
+  if (auto* const get = find_next<int(int*, int*)>("PMPI_Abi_get_version")) get(&major, &minor);
+  return major > 0;
 }
 
 bool take_over_windows() {

@@ -54,6 +54,9 @@ struct Library {
   void store(Handle value, void* place) const;
 };
 
+// The standard ABI of MPI 5 has other constants than either family.
+bool has_standard_abi();
+
 // Call this before any window is used. Returns false if ferry leaves windows to the library.
 bool take_over_windows();
 inline Library library;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "protocol/mpi_variables.h"
 #include "rank/mpi/open_mpi_5/transport.h"
+#include "rank/mpi/open_mpi_5/unexpected.h"
 #include "rank/pmi/start_up.h"
 #include "rank/symbols.h"
 
@@ -14,7 +15,8 @@ namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
 
 Library library;
-Component component;
+Component component{.header = {.framework = {{"btl"}, {3, 3, 0}}}};
+AllocatorComponent allocator_component{.header = {.framework = {{"allocator"}, {2, 0, 0}}}};
 Transport* transport = nullptr;  // stays, as sessions may start MPI again
 
 // Open MPI's own way for a rank to reach itself would not wake a thread that sleeps in ferry.
@@ -50,8 +52,8 @@ int read(Module*, Peer peer, void* address, std::uint64_t remote_address, void* 
 void set_limits(Module& module) {
   module.exclusivity = carries_own_messages ? above_open_mpis_own : 0;
   module.flags = Module::can_send | Module::can_read;
-  module.eager_bytes_max = module.fragment_bytes_max = Transport::fragment_bytes;
-  module.rendezvous_first_bytes = Transport::fragment_bytes;
+  module.eager_bytes_max = module.rendezvous_first_bytes = 64 * kibibyte;  // as on its own TCP
+  module.fragment_bytes_max = Transport::fragment_bytes;
   module.read_bytes_max = 1024 * mebibyte;
   module.write_pipeline_bytes.fill(PTRDIFF_MAX);  // never
 }
@@ -100,13 +102,12 @@ bool has_size_of(const char* class_name) {
   return found != nullptr && found->instance_bytes == sizeof(Struct);
 }
 
-void add_to(Framework& framework) {
+// The list stays for the life of the process.
+void add_to(Framework& framework, ComponentHeader& header, std::vector<ComponentHeader*>& all) {
   std::string_view(protocol::provider_name)
-      .copy(component.component.name.data(), component.component.name.size() - 1);
-  component.start = start;
-  component.progress = [] { return transport->progress(); };
-  static auto& all = *new std::vector{&component};
-  for (Component** each = framework.built_in_components; all.back() != nullptr; ++each) {
+      .copy(header.component.name.data(), header.component.name.size() - 1);
+  all.push_back(&header);
+  for (ComponentHeader** each = framework.built_in_components; all.back() != nullptr; ++each) {
     all.push_back(each != nullptr ? *each : nullptr);
   }
   framework.built_in_components = all.data();
@@ -116,14 +117,21 @@ void add_to(Framework& framework) {
 
 bool add_component() {
   auto* const framework = find_next<Framework>("opal_btl_base_framework");
-  if (framework == nullptr || !has_size_of<ListItem>("opal_list_item_t_class") ||
+  auto* const allocators = find_next<Framework>("opal_allocator_base_framework");
+  if (framework == nullptr || allocators == nullptr ||
+      !has_size_of<ListItem>("opal_list_item_t_class") ||
       !has_size_of<Descriptor>("mca_btl_base_descriptor_t_class")) {
     return false;
   }
   library.handlers = find_next<Handler>("mca_btl_base_active_message_trigger");
   library.pack = find_next<std::remove_pointer_t<decltype(library.pack)>>("opal_convertor_pack");
   library.set_bit = find_next<int(void*, int)>("opal_bitmap_set_bit");
-  add_to(*framework);
+  component.start = start;
+  component.progress = [] { return transport->progress(); };
+  allocator_component.start = [](bool, void*, void*, void*) { return &unexpected_allocator(); };
+  static auto& lists = *new std::array<std::vector<ComponentHeader*>, 2>;
+  add_to(*framework, component.header, lists[0]);
+  add_to(*allocators, allocator_component.header, lists[1]);
   return true;
 }
 

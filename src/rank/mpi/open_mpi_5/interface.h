@@ -74,15 +74,35 @@ struct Versioned {
   std::array<int, 3> version;
 };
 
-struct Component {
+// What every kind of component begins with.
+struct ComponentHeader {
   std::array<int, 3> version{2, 1, 0};
   Versioned<16> project{{"opal"}, {5, 0, 0}};
-  Versioned<32> framework{{"btl"}, {3, 3, 0}};
+  Versioned<32> framework{};
   Versioned<64> component{};
   std::array<void*, 4> optional_calls{};
   std::array<std::uint32_t, 17> flags_and_reserve{};
+};
+
+struct Component {
+  ComponentHeader header;
   Module** (*start)(int* module_count, bool progress_thread, bool threads) = nullptr;
   int (*progress)() = nullptr;
+};
+
+// Gives ob1 the memory for its unexpected messages.
+struct Allocator {
+  void* (*allocate)(Allocator*, std::size_t bytes, std::size_t alignment) = nullptr;
+  void* reallocate = nullptr;
+  void (*release)(Allocator*, void* memory) = nullptr;
+  int (*compact)(Allocator*) = nullptr;
+  int (*finalize)(Allocator*) = nullptr;
+  void* context = nullptr;
+};
+
+struct AllocatorComponent {
+  ComponentHeader header;
+  Allocator* (*start)(bool threads, void* get_segment, void* free_segment, void* context) = nullptr;
 };
 
 struct Module {
@@ -128,7 +148,7 @@ struct Module {
 
 struct Framework {
   std::array<void*, 7> unused;
-  Component** built_in_components;  // null ends the list
+  ComponentHeader** built_in_components;  // null ends the list
 };
 
 // The library's own symbols.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "rank/mpi/open_mpi_5/unexpected.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
@@ -178,7 +179,9 @@ void Transport::hand_over(const Completion& completion) {
     const Handler& handler = library_.handlers[kind];
     const Segment segment{completion.buffer.data(), completion.message_bytes};
     const Arrival arrival{peer_of(completion.label.peer), &segment, 1, kind, handler.own};
+    const Rank outer_sender = std::exchange(current_sender, completion.label.peer);
     handler.handle(this, &arrival);
+    current_sender = outer_sender;
   }
   receive_into(emptied_buffer_.exchange(completion.buffer.data()));
 }

@@ -58,6 +58,7 @@ class Desk final : public Host {
   }
 
   void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) override {
+    ++offers;
     channels.accept(envelope.peer, offer, arriving(envelope, bytes));
   }
 
@@ -68,6 +69,7 @@ class Desk final : public Host {
   std::size_t wire_bytes_max = SIZE_MAX;
   std::vector<std::string> inbox;
   std::size_t completed_sends = 0;
+  std::size_t offers = 0;
   bool is_crowded = false;
   bool discards = false;
   Channels channels;

@@ -27,6 +27,9 @@ TEST(ChannelReceiving, ACrowdedRankTakesOneWindowAtATime) {
   b.wait(1s);
   carry_all(a, b);
   EXPECT_EQ(b.inbox.size(), 10U);
+  b.channels.release_credit();
+  carry_all(a, b);
+  EXPECT_EQ(b.inbox.size(), 10U);
   b.is_crowded = false;
   b.channels.release_credit();
   b.is_crowded = true;
@@ -37,6 +40,28 @@ TEST(ChannelReceiving, ACrowdedRankTakesOneWindowAtATime) {
   b.channels.release_credit();
   carry_all(a, b);
   EXPECT_EQ(b.inbox.size(), 100U);
+}
+
+TEST(ChannelReceiving, ACrowdedRankGetsOffersOfTheLongMessagesThatAreNotYetWritten) {
+  Desk a(0), b(1);
+  acquaint(a, b);
+  a.wire_bytes_max = 1000;
+  Texts texts{"short"};
+  for (const char letter : {'a', 'b', 'c'}) texts.emplace_back(short_bytes_max + 1, letter);
+  b.is_crowded = true;
+  for (const std::string& text : texts) a.send(1, text);
+  carry(a, b);
+  b.channels.settle();
+  break_link(a, b);  // within the first long message, which must be sent again as it was
+  connect(a, b);
+  b.send(0, "crowded");
+  carry(b, a);
+  carry_all(a, b);
+  b.wait(1s);
+  carry_all(a, b);
+  EXPECT_EQ(b.inbox, texts);
+  EXPECT_EQ(b.offers, 2U);
+  EXPECT_EQ(a.completed_sends, texts.size());
 }
 
 TEST(ChannelReceiving, CreditOutlastsItsThirtyTwoBits) {

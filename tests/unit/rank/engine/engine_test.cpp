@@ -96,7 +96,7 @@ TEST_P(EngineTest, AReceiverThatWaitsTakesMoreThanItsCredit) {
       engine.receive(lane, {.tag = 1}, {}, nullptr);
       return await(engine, 1);
     }
-    for (std::size_t sent = 0; sent < 3 * Mailbox::crowded_bytes; sent += out.size()) {
+    for (std::size_t sent = 0; sent < 3 * Backlog::crowded_bytes; sent += out.size()) {
       engine.inject(lane, {.peer = 1}, out);
     }
     engine.inject(lane, {.peer = 1, .tag = 1}, {});

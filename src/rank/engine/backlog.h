@@ -1,0 +1,66 @@
+// Counts the unexpected messages, and decides which senders get no more credit. It is given the
+// time.
+//
+// Up to `crowded_bytes` any sender may run ahead. Beyond that, a sender gets credit as the program
+// takes its messages. But the program may need a message that waits behind those, or one whose
+// sender waits for a rank that is held back. No rank can know that, so senders are relieved as time
+// passes: quickly if the program receives nothing at all, and otherwise slowly. None is
+// relieved while any rank is frozen: a wait that a move has caused ends by itself.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "protocol/ids.h"
+
+namespace ferry::rank {
+
+class Backlog {
+ public:
+  static constexpr std::size_t crowded_bytes = 32 * mebibyte;
+
+  explicit Backlog(std::uint32_t size) : senders_(size) {}
+
+  void add(Rank sender, std::size_t bytes);
+  void remove(Rank sender, std::size_t bytes);
+  void count_received(int messages) { received_ += messages; }
+
+  bool crowded() const { return bytes_ > crowded_bytes; }
+  bool is_ahead(Rank sender) const { return crowded() && senders_[sender].is_ahead(); }
+
+  // Whether crowded() or some is_ahead() has ended since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+
+  // Call this while the program calls MPI. Whenever it returns true, ask the agent about freezes
+  // and call end_interval().
+  bool interval_is_over(Instant now, bool withholds_credit);
+  void end_interval(Instant now, bool awaits_a_peer);
+  void note_freezes(Instant now, bool any);
+
+ private:
+  struct Sender {
+    bool is_ahead() const { return lead_bytes > std::int64_t{64 * kibibyte}; }
+
+    // What it has added to a crowded backlog, less what the program has taken since. Below 0 after
+    // a relief.
+    std::int64_t lead_bytes = 0;
+    bool was_taken_from = false;  // since its last turn
+  };
+
+  Sender* next_ahead();
+  void relieve_many();
+  void relieve_one();
+
+  std::vector<Sender> senders_;
+  std::size_t bytes_ = 0;
+  std::int64_t received_ = 0;  // messages, in this interval
+  Rank turn_ = 0;
+  Instant interval_ends_at_ = Instant::min();
+  Instant frozen_until_ = Instant::min();
+  bool withheld_throughout_ = false;  // in this interval
+  bool has_news_ = false;
+};
+
+}  // namespace ferry::rank
