@@ -14,8 +14,9 @@ void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   if (cancelled()) return complete(node);
   obstacle_ = find_obstacle(node, now);
   if (!obstacle_.empty()) return;
-  const bool hands_over = is_drain() || (!ranks_ && node.has_exited_ranks);
-  if (!hands_over || !find_failure(node).empty()) return complete(node);
+  const bool tries_handover =
+      options_.dry_run && !ranks_ && node.has_exited_ranks && find_failure(node).empty();
+  if (!tries_handover && (!is_drain() || !find_failure(node).empty())) return complete(node);
   actions_.emplace_back(AdvanceHandover{options_.accepted});
 }
 
