@@ -11,12 +11,12 @@ from .base import Checks, attempts, named_nodes, option
 EXCUSES = re.compile(
     "drained|called off|timed out|silent|room|exited|job is ending|connection|stream|is it stopped|"
     "no node has confirmed|clocks would go back|has stopped|cannot reach|no answer|already|still busy|"
-    "the network of .* has failed"
+    "the network of .* has failed|the source withdrew"
 )
 SHARING = "--accept local-sharing"
 JOINS = re.compile(rf"it would share {DISK}/\S+ with a rank of the destination")
 PARTS = re.compile(rf"it and rank (\d+) share {DISK}/\S+, on their node's own disk")
-FOLLOWS = re.compile(r"it moves together with rank (\d+), which stays")
+FOLLOWS = re.compile(r"it (?:moves together|shares files on its node's own disk) with rank (\d+), which stays")
 
 
 class Refusals(Checks):
@@ -24,7 +24,7 @@ class Refusals(Checks):
         what = self.describe(order)
         if order["time"] <= self.started:
             return
-        if order["status"] and not self.record.of("rot") and "reaper" not in self.plan["actors"]:
+        if order["status"] and not self.record.of("rot"):
             for move in (order["answer"] or {}).get("moves", []):
                 if move["reason"]:
                     holds = self.may_refuse(order, move, alone)
@@ -40,8 +40,12 @@ class Refusals(Checks):
         if SHARING in move["reason"]:
             joins = JOINS.search(move["reason"]) and (not alone or self.would_meet(order, move))
             return self.works_locally and (joins or PARTS.search(move["reason"]))
+        reaped = [event for event in self.record.of("power-off") if event.get("only_arrival")]
+        if "--accept local-files" in move["reason"]:  # the program leaves no difference between disks
+            return False
         return (
             EXCUSES.search(move["reason"])
+            or any(order["time"] < event["time"] < order["end"] for event in reaped)
             or self.plan["memory_limit"]
             and "memory" in move["reason"]
             or any(
