@@ -1,4 +1,4 @@
-"""Nodes that must stay on, destinations that are silent, and networks that come back."""
+"""Nodes that must stay on, destinations that are silent or replaced, and networks that come back."""
 
 from .base import NEVER, Checks, attempts, named_nodes
 
@@ -36,6 +36,15 @@ class Launchers(Checks):
                 seconds = order["end"] - order["time"]
                 allowed = SILENCE_ALLOWED[order["silent"]] * len(attempts(order)) + SLACK
                 self.hold(43, seconds < allowed, f"{self.describe(order)} waited {seconds:.0f} s for a silent node")
+
+    def check_successors(self):
+        for event in self.record.of("successor"):
+            self.hold(
+                58,
+                event["state"] == "active" and not event["old"] and not event["errors"],
+                f"the new {event['node']} is {event['state']} {self.at(event['time'])}, and the old one has the "
+                f"processes {event['old']}: {event['errors'][:300]}",
+            )
 
     def check_recoveries(self):
         for event in self.record.of("recovery"):

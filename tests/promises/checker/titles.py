@@ -51,6 +51,7 @@ PROMISES = {
     55: "a node returns under Slurm",
     56: "ranks spread out",
     57: "ranks at home do not spread",
+    58: "a replaced agent is refused",
     60: "sums do not depend on placement",
     61: "one-sided results",
     62: "one-sided calls are atomic",

@@ -54,6 +54,11 @@ def no_second_allocation(record):
     next(event for event in record.of("return") if event["end"] < record.time_of("stop") - 6)["back"] = False
 
 
+@breaks(58)
+def rank_with_the_old_agent(record):
+    record.of("successor")[0]["old"] = [1]
+
+
 @breaks(61)
 def letter_changed(record):
     spoil_value(record, "window-letter")

@@ -4,8 +4,8 @@ import contextlib
 import signal
 import time
 
-from ..lab import ROOT, send
-from .common import attach, between, node_state, restart, switch_off
+from ..lab import ROOT, Host, send, shell
+from .common import attach, await_return, between, node_state, restart, switch_off, switch_on
 
 
 @contextlib.contextmanager
@@ -135,3 +135,27 @@ def recluse(job, rng):
         restart(job, rng, [name])
     else:
         job.command("undrain", name)
+
+
+def impostor(job, rng):
+    """Another machine takes an empty node's address. The old one, whose agent lives, is back with another."""
+    name = rng.choice([node for node in job.nodes if node not in job.occupied()] or job.nodes)
+    if (name in job.occupied() or rng.random() < 0.5) and job.command("drain", name, owned=True)["status"] != 0:
+        job.command("undrain", name)
+        return
+    old = job.hosts[name]
+    port, inside = f"{name}.0.{old.boots}", f"nsenter -t {old.init} -n"
+    with job.fault("replacement", node=name):
+        job.note("power-off", node=name, why="drained")
+        shell(f"ip link set {port} nomaster")
+        job.hosts[name] = Host(job.lab, name, old.number)
+        job.hosts[name].boots = old.boots
+        switch_on(job, rng, name, empty=True)
+        await_return(job, rng, name)
+        shell(f"""{inside} ip address flush dev eth0; {inside} ip link set eth0 address 02:00:00:00:ff:{old.number:02x}
+                  {inside} ip address add 10.90.0.{100 + old.number}/24 dev eth0; ip link set {port} master lan0""")
+        time.sleep(rng.choice([0, 3, 12]))
+        order = job.command("move", rng.randrange(job.plan["ranks"]), "--to", name)
+        time.sleep(job.plan["node_timeout"] + 3)
+        job.note("successor", node=name, errors=order["errors"], state=node_state(job, name), old=old.having("rank"))
+        old.power_off()

@@ -1,6 +1,6 @@
 """Launchers that are away or on a node, nodes that are silent, and Slurm."""
 
-from .common import scenario, some
+from .common import SCENARIOS, scenario, some
 
 _LIGHT = dict(per_node=2, traffic=1, big=50000, pace=30000, ragged=False, racy=False, bandwidths=[None, 100])
 
@@ -27,6 +27,12 @@ def recluses(rng):
     """A node is silent while it is drained, or for long afterwards, and later loses power"""
     return dict(_LIGHT, active=2, spares=1, node_timeout=rng.choice([12, 12, 30]), own_directories=False, seconds=20,
                 actors=["recluse"])
+
+
+@scenario
+def impostors(rng):
+    """Another machine takes a node's address, while the old agent lives"""
+    return dict(SCENARIOS["recluses"](rng), node_timeout=12, own_kernels=True, actors=["impostor"])
 
 
 def _under_slurm(rng, **plan):
