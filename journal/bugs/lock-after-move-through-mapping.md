@@ -6,12 +6,10 @@ the lock already was [refused](lock-through-mapping.md). That barred every progr
 **Cause.** The destination made each mapping from a descriptor of its own. Neither `smaps`, `fdinfo` nor `kcmp` shows which one the source had used.
 
 **Fix.** The kernel joins two mappings only if they have the same open file. So the frozen process copies a page of the mapping with `mremap`, maps the following page
-from the descriptor beside it, and asks `mremap` whether the two are one. The destination makes the mapping again from that descriptor.
+from the descriptor beside it, and asks `mremap` whether the two are one. The destination makes the mapping from that descriptor.
 
-**Still open.** The question cannot be asked if two pages from one descriptor stay apart, which a file system decides, or if the mapping has `mlock`, a seal, guards or a NUMA policy. A
-private mapping with a written page would have to move that page at the source, and the destination would have to fill it twice. A lock on such a file still refuses the move, and one that is first taken later
-ends with its descriptor. To refuse all of them would bar programs that never lock.
+**Still open.** The question cannot be asked if two pages from one descriptor stay apart, which a file system decides, and of [some other mappings](lock-through-written-mapping.md).
 
 **Cost.** Seven system calls in the freeze for each pair of a mapping and an open descriptor of one file; not measured. One of them is an `mmap`, which may wait for a file server. The image has a new field.
 
-**Test.** `limits/lock-after-move-through-mapping` and `limits/locked-and-mapped`. `limits/lock-through-written-mapping` is expected to fail.
+**Test.** `limits/lock-after-move-through-mapping` and `limits/locked-and-mapped`.

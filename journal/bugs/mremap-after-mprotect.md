@@ -8,6 +8,6 @@ At the source, dirty tracking marked only the writable parts.
 **Fix.** `memory/joinable.h` finds the neighbours that may have been one mapping. The destination maps them as one, writes to it, and then gives each part its advice and protection.
 The tracker registers a mapping together with all that adjoins it.
 
-**Cost.** A few more system calls for each such mapping; not measured. Not covered: parts of a private mapping of a file, and a mapping that takes the place of several others during the pre-copy and is then divided.
+**Cost.** A few more system calls for each such mapping; not measured. Not covered: a mapping that takes the place of several others during the pre-copy and is then divided.
 
-**Test.** `limits/mremap-after-mprotect` and `limits/mremap-after-pre-copy`. The differential fuzzer now grows mappings that were divided. `limits/mremap-of-divided-file` is expected to fail.
+**Test.** `limits/mremap-after-mprotect` and `limits/mremap-after-pre-copy`. The differential fuzzer now grows mappings that were divided.

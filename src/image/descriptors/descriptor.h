@@ -60,6 +60,8 @@ struct SocketEnd {
   std::vector<Bytes> unread;
   std::string name;          // of a connection: the path of the listener that accepted it
   bool is_accepted = false;  // that name is this end's, and not its peer's
+  std::int32_t peer_pid =
+      0;  // from SO_PEERCRED, as the rank sees it; zero if it is not in the tree
 };
 
 // A Unix socket in the rank's TMPDIR, where only the tree can reach it. No connection waits.

@@ -5,9 +5,15 @@
 
 namespace ferry::image {
 
-// Returns the connecting end and the accepted one. The restore target listens on `path` for a
-// moment. Whatever has that name now has it again afterwards.
+// A restore target that makes one end of a connection.
+struct SocketOwner {
+  Tracee& tracee;
+  FdPasser& fd_passer;
+};
+
+// Returns the connecting end and the accepted one. The server listens on `path` for a moment.
+// Whatever has that name now has it again afterwards.
 Result<std::pair<Fd, Fd>> make_named_connection(const std::string& path, int type,
-                                                Tracee& restore_target, FdPasser& fd_passer);
+                                                SocketOwner server, SocketOwner client);
 
 }  // namespace ferry::image

@@ -11,16 +11,10 @@
 #include "image/descriptors/pipes.h"
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
-#include "image/files/exclusive_mark.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
-
-// These have had their effect when the file was first opened, but F_GETFL shows them.
-constexpr int opening_flags = O_NOFOLLOW | O_TMPFILE;  // the second includes O_DIRECTORY
-constexpr int lasting_flags =
-    O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DSYNC | O_DIRECT | O_NOATIME | O_PATH;
 
 Result<Fd> at_offset(Fd file, std::int64_t offset) {
   if (offset != 0 && lseek(file.get(), offset, SEEK_SET) != offset)
@@ -30,10 +24,11 @@ Result<Fd> at_offset(Fd file, std::int64_t offset) {
 
 class Opener {
  public:
-  Opener(int pid, const DescriptorSources& sources)
-      : pid_(pid), sources_(sources), tree_(sources.tree) {}
+  Opener(int pid, std::int32_t own_pid, const DescriptorSources& sources)
+      : pid_(pid), own_pid_(own_pid), sources_(sources), tree_(sources.tree) {}
 
   Result<Fd> open(const Descriptor& descriptor) {
+    number_ = descriptor.number;
     flags_ = descriptor.flags & lasting_flags;
     all_flags_ = descriptor.flags & (lasting_flags | opening_flags);
     Fd opened = FERRY_TRY(std::visit(
@@ -66,11 +61,8 @@ class Opener {
   }
 
   Result<Fd> open_target(const OpenFile& file) const {
-    const bool is_first_writer =
-        (flags_ & O_ACCMODE) == O_RDWR && tree_.opened_for_update.insert(file.file).second;
-    Fd opened = FERRY_TRY(sources_.files.open_descriptor(file.file, all_flags_, is_first_writer));
-    if (sources_.files.is_exclusive(file.file)) mark_exclusive(opened.get());
-    return at_offset(std::move(opened), file.offset);
+    return at_offset(FERRY_TRY(tree_.open_files.take({own_pid_, number_}, sources_.files)),
+                     file.offset);
   }
 
   Result<Fd> open_target(const OpenDirectory& directory) const {
@@ -98,23 +90,21 @@ class Opener {
   static Result<Fd> open_target(const auto& source) { return make_event_source(source); }
 
   int pid_;
-
+  std::int32_t own_pid_;
   const DescriptorSources& sources_;
   TreeDescriptors& tree_;
+  std::int32_t number_ = 0;
   int flags_ = 0;
   int all_flags_ = 0;
 };
 
 }  // namespace
 
-Result<> restore_descriptors(Tracee& restore_target, const std::vector<Descriptor>& descriptors,
+Result<> restore_descriptors(Tracee& restore_target, std::int32_t own_pid,
+                             const std::vector<Descriptor>& descriptors,
                              const DescriptorSources& sources, FdPasser& fd_passer) {
   Calls calls(restore_target);
-  Opener opener(restore_target.pid(), sources);
-  for (const Descriptor& descriptor : descriptors) {
-    if (const auto* end = std::get_if<SocketEnd>(&descriptor.target))
-      FERRY_TRY(sources.tree.sockets.connect(*end, restore_target, fd_passer));
-  }
+  Opener opener(restore_target.pid(), own_pid, sources);
   for (const Descriptor& descriptor : descriptors) {
     if (const auto* duplicate = std::get_if<Duplicate>(&descriptor.target)) {
       fd_passer.duplicate(calls, duplicate->original, descriptor.number);

@@ -15,7 +15,6 @@
 
 #include "base/transient.h"
 #include "image/borrow.h"
-#include "image/descriptors/named_connection.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/process.h"
@@ -203,6 +202,20 @@ void finish(const SocketEnd& end, int socket) {
   if (end.shut_down != 0) shutdown(socket, end.shut_down - 1);
 }
 
+Result<std::pair<Fd, Fd>> make_pair_in(Tracee& restore_target, int type) {
+  Calls calls(restore_target);
+  const Address room = calls.place(std::array<int, 2>{});
+  calls.add("make a socket pair", SYS_socketpair, AF_UNIX, type, 0, room);
+  FERRY_TRY(calls.run());
+  const auto numbers = calls.fetch<std::array<int, 2>>(room);
+  const Fd pidfd = FERRY_TRY(open_pidfd(restore_target.pid()));
+  Fd first = FERRY_TRY(borrow(pidfd.get(), numbers[0]));
+  Fd second = FERRY_TRY(borrow(pidfd.get(), numbers[1]));
+  for (const int number : numbers) calls.add("close a descriptor", SYS_close, number);
+  FERRY_TRY(calls.run());
+  return std::pair(std::move(first), std::move(second));
+}
+
 const SocketEnd* find_end(const std::vector<Descriptor>& all, std::uint64_t inode) {
   for (const Descriptor& descriptor : all) {
     const auto* end = std::get_if<SocketEnd>(&descriptor.target);
@@ -241,6 +254,9 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
                 .is_reset = has_pending_error(socket.get()),
                 .name = name.empty() ? unix_name(socket.get(), getpeername).value_or("") : name,
                 .is_accepted = !name.empty()};
+  const auto maker =
+      std::ranges::find(all, option_of<ucred>(socket.get(), SO_PEERCRED).pid, &FdInfo::pid);
+  if (maker != all.end()) end.peer_pid = maker->own_pid;
   const auto peer = std::ranges::find(all, fmt::format("socket:[{}]", end.peer), &FdInfo::name);
   if (frozen && end.peer != 0 && peer == all.end()) return foreign();
   if (leading_number(value_after(seen.info, "scm_fds")) > 0) {
@@ -272,11 +288,19 @@ Result<> restore_listening(Calls& calls, int number, const ListeningSocket& list
   return {};
 }
 
-Result<> SocketMaker::connect(const SocketEnd& end, Tracee& restore_target, FdPasser& fd_passer) {
-  if (end.name.empty() || connections_.contains(end.peer) || second_ends_.contains(end.self))
+Result<> SocketMaker::connect(const SocketEnd& end, const std::vector<Descriptor>& all,
+                              const std::function<SocketOwner(std::int32_t)>& process) {
+  if (connections_.contains(end.peer)) return {};
+  const SocketOwner other = process(end.peer_pid);
+  if (end.name.empty()) {
+    connections_[end.self] = FERRY_TRY(make_pair_in(other.tracee, end.type));
     return {};
+  }
   if (!is_in_scratch(end.name)) return fail("the image's sockets are malformed");
-  auto ends = FERRY_TRY(make_named_connection(end.name, end.type, restore_target, fd_passer));
+  const SocketEnd* const peer = find_end(all, end.peer);
+  const SocketOwner own = process(peer != nullptr ? peer->peer_pid : 0);
+  auto ends = FERRY_TRY(end.is_accepted ? make_named_connection(end.name, end.type, own, other)
+                                        : make_named_connection(end.name, end.type, other, own));
   if (end.is_accepted) std::swap(ends.first, ends.second);
   connections_[end.self] = std::move(ends);
   return {};
@@ -285,7 +309,8 @@ Result<> SocketMaker::connect(const SocketEnd& end, Tracee& restore_target, FdPa
 Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>& all) {
   if (auto waiting = second_ends_.extract(end.self)) return std::move(waiting.mapped());
   auto made = connections_.extract(end.self);
-  auto [first, second] = made ? std::move(made.mapped()) : FERRY_TRY(make_socket_pair(end.type));
+  if (!made) return fail("the image's sockets are malformed");
+  auto [first, second] = std::move(made.mapped());
   for (const Fd* socket : {&first, &second})
     set_option(socket->get(), SO_SNDBUF, int{64 * mebibyte});
   FERRY_TRY(fill(end, second.get()));

@@ -1,11 +1,12 @@
 // Unix sockets within one process tree, with what waits in them.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "image/descriptors/descriptor.h"
+#include "image/descriptors/named_connection.h"
 #include "image/trace/calls.h"
-#include "image/trace/fd_passer.h"
 
 namespace ferry::image {
 
@@ -21,8 +22,10 @@ Result<> restore_listening(Calls& calls, int number, const ListeningSocket& list
 
 class SocketMaker {
  public:
-  // Call this before open(). A connection with a name is made by the process, which has that path.
-  Result<> connect(const SocketEnd& end, Tracee& restore_target, FdPasser& fd_passer);
+  // Call this for all ends before open(), in the same order. SO_PEERCRED shows who has made a
+  // connection, so the same processes make it again. `process` gives one by its pid, or for zero.
+  Result<> connect(const SocketEnd& end, const std::vector<Descriptor>& all,
+                   const std::function<SocketOwner(std::int32_t)>& process);
   Result<Fd> open(const SocketEnd& end, const std::vector<Descriptor>& all);
 
  private:

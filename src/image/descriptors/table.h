@@ -2,6 +2,7 @@
 #pragma once
 
 #include "image/descriptors/descriptor.h"
+#include "image/descriptors/open_files.h"
 #include "image/descriptors/pipes.h"
 #include "image/descriptors/sockets.h"
 #include "image/files/file_restorer.h"
@@ -35,7 +36,7 @@ struct TreeDescriptors {
   PipeMaker pipes;
   SocketMaker sockets;
   std::map<std::pair<int, int>, Fd> opened_external_fds;  // by their numbers and flags
-  std::set<FileIndex> opened_for_update;
+  OpenFiles open_files;
 };
 
 struct DescriptorSources {
@@ -47,7 +48,8 @@ struct DescriptorSources {
 
 // Restores everything but the locks. `fd_passer` must already have moved its own descriptor out of
 // the way, and cannot be used afterwards.
-Result<> restore_descriptors(Tracee& restore_target, const std::vector<Descriptor>& descriptors,
+Result<> restore_descriptors(Tracee& restore_target, std::int32_t own_pid,
+                             const std::vector<Descriptor>& descriptors,
                              const DescriptorSources& sources, FdPasser& fd_passer);
 
 // An error names a difference between the table of the process `pid` and the frozen one.

@@ -88,16 +88,20 @@ Result<RestoreTarget> RestoreTarget::fork(const TreeNode& node) {
 
 Result<> RestoreTarget::make_early_room(Layout early, const FileRestorer& files) {
   early_ = std::move(early);
-  FERRY_TRY(lay_out(tracee_, early_, {}, opener_of(files), fd_passer_));
+  FERRY_TRY(lay_out(tracee_, early_, {}, {opener_of(files)}, fd_passer_));
   smaps_.prepare(tracee_.pid(), early_);
   return {};
 }
 
-Result<> RestoreTarget::make_room(const Image& image, const FileRestorer& files) {
+Result<> RestoreTarget::make_room(const Image& image, const FileRestorer& files,
+                                  OpenFiles& open_files) {
   FERRY_TRY(check_protections(protections_in(image.resources.layout), process_.accepted));
   FERRY_TRY(restore_attributes(tracee_, image.attributes));
   const Ranges kept = early_part_kept_in(image.resources.layout);
-  FERRY_TRY(change_layout(image.resources.layout, kept, opener_of(files)));
+  const auto open_descriptor = [&](std::int32_t number) {
+    return open_files.open_early({image.pid, number}, files);
+  };
+  FERRY_TRY(change_layout(image.resources.layout, kept, {opener_of(files), open_descriptor}));
   if (kept.empty()) smaps_.prepare(tracee_.pid(), image.resources.layout);
   return {};
 }
@@ -107,12 +111,12 @@ Ranges RestoreTarget::early_part_kept_in(const Layout& layout) const {
 }
 
 Result<> RestoreTarget::change_layout(const Layout& layout, const Ranges& kept,
-                                      const OpenMappedFile& open) {
+                                      const MappedFiles& files) {
   Calls calls(tracee_);
   for (const auto [start, size] : difference(ranges_of(early_), kept))
     calls.add("unmap memory", SYS_munmap, start, size);
   FERRY_TRY(calls.run());
-  return lay_out(tracee_, layout, kept, open, fd_passer_);
+  return lay_out(tracee_, layout, kept, files, fd_passer_);
 }
 
 // While SIGCHLD is ignored, the kernel reaps the twin and adds nothing to this process's usage.
@@ -188,8 +192,7 @@ Result<> RestoreTarget::finish(const Image& image, const NodeMap& node_map,
   FERRY_TRY(restore_numa_policies(image, node_map));
   FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
   sources.elapsed = now() - image.frozen_at.monotonic;
-  FERRY_TRY(restore_descriptors(tracee_, image.resources.descriptors, sources, fd_passer_));
-  return map_from_descriptors(tracee_, image.resources.layout);
+  return restore_descriptors(tracee_, image.pid, image.resources.descriptors, sources, fd_passer_);
 }
 
 Result<> RestoreTarget::restore_numa_policies(const Image& image, const NodeMap& node_map) {

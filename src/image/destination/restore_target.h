@@ -20,15 +20,16 @@ class RestoreTarget {
   // this one, or of this one's parent if the node's parent is the keeper.
   Result<RestoreTarget> fork(const TreeNode& node);
   Tracee& tracee() { return tracee_; }
+  SocketOwner as_socket_owner() { return {tracee_, fd_passer_}; }  // until finish()
   Result<> make_early_room(Layout early, const FileRestorer& files);
 
   // For a replay: these lay out the snapshot, start its twin, and clear what the twin has left.
   Ranges early_part_kept_in(const Layout& layout) const;
-  Result<> change_layout(const Layout& layout, const Ranges& kept, const OpenMappedFile& open);
+  Result<> change_layout(const Layout& layout, const Ranges& kept, const MappedFiles& files);
   Result<int> fork_twin(const Image& snapshot, int fd_socket);  // as Twin::start() takes it
   Result<> take_over_from_twin(Layout kept);                    // which becomes the early layout
 
-  Result<> make_room(const Image& image, const FileRestorer& files);
+  Result<> make_room(const Image& image, const FileRestorer& files, OpenFiles& open_files);
   Result<> keep_pages_small(const Ranges& sparse_blocks);
 
   // The pages are written here.

@@ -152,7 +152,7 @@ struct Restorer::State {
     return for_each(frozen, [&](RestoreTarget& restore_target, const Image& each) -> Result<> {
       FERRY_TRY(
           raise_limits(restore_target.tracee().pid(), each.attributes.limits, process->accepted));
-      return restore_target.make_room(each, *files);
+      return restore_target.make_room(each, *files, tree.open_files());
     });
   }
 

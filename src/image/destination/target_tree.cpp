@@ -128,6 +128,7 @@ Result<> TargetTree::complete(const TreeImage& image) {
   }
   FERRY_TRY(form_groups(image.nodes));
   FERRY_TRY(make_zombies(image.nodes));
+  for (const Image& each : image.processes) open_files_.add(each.pid, each.resources.descriptors);
   return compare(image.nodes);
 }
 
@@ -203,10 +204,25 @@ Result<> TargetTree::for_each(const TreeImage& image,
   return {};
 }
 
+// A process that holds an end stands in for one that has made the connection and has ended.
+Result<> TargetTree::connect_sockets(const Image& holder, TreeDescriptors& descriptors) {
+  const auto maker = [&](std::int32_t pid) {
+    return processes_.at(processes_.contains(pid) ? pid : holder.pid).as_socket_owner();
+  };
+  for (const Descriptor& descriptor : holder.resources.descriptors) {
+    if (const auto* end = std::get_if<SocketEnd>(&descriptor.target))
+      FERRY_TRY(descriptors.sockets.connect(*end, descriptors.all, maker));
+  }
+  return {};
+}
+
 Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
                             const std::vector<ExternalFd>& external_fds, const NodeMap& node_map) {
-  TreeDescriptors descriptors;
+  TreeDescriptors descriptors{.open_files = std::exchange(open_files_, {})};
   std::ranges::copy(all_descriptors(image), std::back_inserter(descriptors.all));
+  FERRY_TRY(for_each(image, [&](RestoreTarget&, const Image& each) {
+    return connect_sockets(each, descriptors);
+  }));
   std::vector<const RemoteMemory*> memories;
   FERRY_TRY(for_each(image, [&](RestoreTarget& restore_target, const Image& each) {
     descriptors.host_pids[each.pid] = restore_target.tracee().pid();

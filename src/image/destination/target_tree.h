@@ -22,6 +22,7 @@ class TargetTree {
   Result<> complete(const TreeImage& image);
   RestoreTarget& process(const Image& image) { return processes_.at(image.pid); }
   std::vector<int> host_pids();
+  OpenFiles& open_files() { return open_files_; }  // until finish()
 
   // Runs `step` for each of the image's processes. An error says which one has failed.
   Result<> for_each(const TreeImage& image,
@@ -36,11 +37,13 @@ class TargetTree {
   Result<> add(const TreeNode& node, const TreeNodes& all);
   Result<> form_groups(const TreeNodes& nodes);
   Result<> make_zombies(const TreeNodes& nodes);
+  Result<> connect_sockets(const Image& holder, TreeDescriptors& descriptors);
   Result<> compare(const TreeNodes& nodes) const;
 
   Process::State& rank_;
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
+  OpenFiles open_files_;
 };
 
 }  // namespace ferry::image

@@ -49,7 +49,7 @@ Result<> TwinHost::make_room() {
     mapping = private_form_of(mapping, mapping.file && has_file[*mapping.file]);
   }
   const Ranges kept = target_.early_part_kept_in(snapshot_.image.resources.layout);
-  return tracer_.run([&] { return target_.change_layout(layout, kept, open); });
+  return tracer_.run([&] { return target_.change_layout(layout, kept, {open}); });
 }
 
 Result<TwinStatus> TwinHost::start() {

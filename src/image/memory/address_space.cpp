@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "image/memory/guards.h"
 #include "image/memory/joinable.h"
@@ -105,18 +106,19 @@ int protection_of_whole(const Mapping& part) {
 }
 
 // A write gives the first page an ancestry, and the rest joins that page.
-void map_whole(Calls& calls, Range whole, const Mapping& part) {
-  const int protection = protection_of_whole(part);
-  const Range rest{whole.start + page_bytes, whole.size - page_bytes};
-  map(calls, {{whole.start, page_bytes}, PROT_READ | PROT_WRITE, part.flags}, -1);
+void map_whole(Calls& calls, Range whole, const Mapping& first, int descriptor) {
+  const int protection = protection_of_whole(first);
+  const Range page{whole.start, page_bytes};
+  const Range rest{page.end(), whole.size - page_bytes};
+  map(calls, {page, PROT_READ | PROT_WRITE, first.flags, first.file, first.offset}, descriptor);
   calls.attempt(SYS_time, whole.start);
   calls.add("drop a page", SYS_madvise, whole.start, page_bytes, MADV_DONTNEED);
   calls.add("protect memory", SYS_mprotect, whole.start, page_bytes, protection);
-  map(calls, {rest, protection, part.flags}, -1);
+  map(calls, {rest, protection, first.flags, first.file, first.offset + page_bytes}, descriptor);
 }
 
-void map_from_whole(Calls& calls, Range whole, std::span<const Mapping> parts) {
-  map_whole(calls, whole, parts.front());
+void map_from_whole(Calls& calls, Range whole, std::span<const Mapping> parts, int descriptor) {
+  map_whole(calls, whole, parts.front(), descriptor);
   Ranges wanted;
   for (const Mapping& part : parts) {
     append(wanted, part.range);
@@ -131,23 +133,59 @@ bool overlaps(Range range, const Ranges& others) {
   return !intersection({range}, others).empty();
 }
 
+// Gives the restore target the descriptor to make a mapping from. A library's mappings follow one
+// another, and share one.
+class FileLender {
+ public:
+  FileLender(Calls& calls, const MappedFiles& files, FdPasser& fd_passer)
+      : calls_(calls), files_(files), fd_passer_(fd_passer) {}
+
+  Result<int> lend(const Mapping& mapping) {
+    if (!mapping.file) return -1;
+    const int mode = mapping.file_writable || fills_its_file(mapping) ? O_RDWR : O_RDONLY;
+    const Key key{*mapping.file, mode, mapping.descriptor};
+    if (number_ >= 0 && key == key_) return number_;
+    take_back();
+    key_ = key;
+    const Fd file = FERRY_TRY(mapping.descriptor && files_.open_descriptor
+                                  ? files_.open_descriptor(*mapping.descriptor)
+                                  : files_.open(*mapping.file, mode));
+    return number_ = FERRY_TRY(fd_passer_.pass(calls_, file.get()));
+  }
+
+  void take_back() {
+    if (number_ >= 0) fd_passer_.close(calls_, std::exchange(number_, -1));
+  }
+
+ private:
+  using Key = std::tuple<FileIndex, int, std::optional<std::int32_t>>;
+
+  Calls& calls_;
+  const MappedFiles& files_;
+  FdPasser& fd_passer_;
+  Key key_;
+  int number_ = -1;
+};
+
 // A part beside kept memory joins that for a moment, and so gets its ancestry.
-void map_joinable(Calls& calls, Range whole, const Layout& layout, const Ranges& kept) {
+Result<> map_joinable(Calls& calls, Range whole, const Layout& layout, const Ranges& kept,
+                      FileLender& lender) {
   const auto start_of = [](const Mapping& mapping) { return mapping.range.start; };
   std::vector<Mapping> parts(std::ranges::lower_bound(layout.mappings, whole.start, {}, start_of),
                              std::ranges::lower_bound(layout.mappings, whole.end(), {}, start_of));
   std::erase_if(parts, [&](const Mapping& part) { return overlaps(part.range, kept); });
-  if (parts.empty()) return;
+  if (parts.empty()) return {};
   if (overlaps(whole, kept)) {
     for (Mapping part : parts) {
       part.protection = protection_of_whole(part);
       map(calls, part, -1);
     }
   } else {
-    map_from_whole(calls, whole, parts);
+    map_from_whole(calls, whole, parts, FERRY_TRY(lender.lend(parts.front())));
   }
   for (const Mapping& part : parts)
     calls.add("protect memory", SYS_mprotect, part.range.start, part.range.size, part.protection);
+  return {};
 }
 
 Result<> end_filling(Calls& calls, const Mapping& mapping, const FileRestorer& files,
@@ -204,8 +242,9 @@ Result<std::vector<Range>> clear_address_space(Tracee& restore_target, const Ran
 }
 
 Result<> lay_out(Tracee& restore_target, const Layout& layout, const Ranges& kept,
-                 const OpenMappedFile& open, FdPasser& fd_passer) {
+                 const MappedFiles& files, FdPasser& fd_passer) {
   Calls calls(restore_target);
+  FileLender lender(calls, files, fd_passer);
   // Map these first, so that the new parts merge with the kept parts and not with some other
   // neighbour.
   for (const Mapping& mapping : layout.mappings) {
@@ -219,37 +258,14 @@ Result<> lay_out(Tracee& restore_target, const Layout& layout, const Ranges& kep
   Ranges mapped;
   for (const Range& whole :
        layout.joinable.empty() ? find_joinable(layout.mappings) : layout.joinable) {
-    map_joinable(calls, whole, layout, kept);
+    FERRY_TRY(map_joinable(calls, whole, layout, kept, lender));
     append(mapped, whole);
   }
-  // A library's mappings follow one another, and share a descriptor.
-  std::pair<FileIndex, int> lent;
-  int descriptor = -1;
   for (const Mapping& mapping : layout.mappings) {
     if (overlaps(mapping.range, kept) || overlaps(mapping.range, mapped)) continue;
-    const int mode = mapping.file_writable || fills_its_file(mapping) ? O_RDWR : O_RDONLY;
-    if (mapping.file && (descriptor < 0 || lent != std::pair(*mapping.file, mode))) {
-      if (descriptor >= 0) fd_passer.close(calls, descriptor);
-      lent = {*mapping.file, mode};
-      const Fd file = FERRY_TRY(open(*mapping.file, mode));
-      descriptor = FERRY_TRY(fd_passer.pass(calls, file.get()));
-    }
-    map(calls, opened_for_filling(mapping), mapping.file ? descriptor : -1);
+    map(calls, opened_for_filling(mapping), FERRY_TRY(lender.lend(mapping)));
   }
-  if (descriptor >= 0) fd_passer.close(calls, descriptor);
-  FERRY_TRY(calls.run());
-  return {};
-}
-
-Result<> map_from_descriptors(Tracee& restore_target, const Layout& layout) {
-  const auto has_descriptor = [](const Mapping& mapping) { return mapping.descriptor.has_value(); };
-  if (std::ranges::none_of(layout.mappings, has_descriptor)) return {};
-  Calls calls(restore_target);
-  for (const Mapping& mapping : layout.mappings) {
-    if (!mapping.descriptor) continue;
-    calls.add("unmap memory", SYS_munmap, mapping.range.start, mapping.range.size);
-    map(calls, mapping, *mapping.descriptor);
-  }
+  lender.take_back();
   FERRY_TRY(calls.run());
   return {};
 }

@@ -20,13 +20,19 @@ Result<MmFields> capture_mm_fields(Tracee& tracee, const FileTable& files);
 
 using OpenMappedFile = std::function<Result<Fd>(FileIndex index, int flags)>;
 
+struct MappedFiles {
+  OpenMappedFile open;
+  // The very open file that the descriptor of this number will have. A twin needs none.
+  std::function<Result<Fd>(std::int32_t number)> open_descriptor;
+};
+
 // Unmaps all but the stub and what is `kept`, and parks the vDSO beside that. Returns where its
 // parts now are.
 Result<std::vector<Range>> clear_address_space(Tracee& restore_target, const Ranges& kept = {});
 
 // Maps the layout, before the pages arrive. The ranges in `kept` are already mapped.
 Result<> lay_out(Tracee& restore_target, const Layout& layout, const Ranges& kept,
-                 const OpenMappedFile& open, FdPasser& fd_passer);
+                 const MappedFiles& files, FdPasser& fd_passer);
 
 // These three follow after the pages have arrived.
 Result<> place_vdso(Tracee& restore_target, const Layout& layout, const FirstVdso& first,
@@ -35,8 +41,5 @@ Result<> seal_layout(Calls& calls, const Layout& layout, const FileRestorer& fil
                      FdPasser& fd_passer, const AcceptedLosses& accepted);
 Result<> restore_mm_fields(Calls& calls, const MmFields& mm_fields, const OpenMappedFile& open,
                            FdPasser& fd_passer);
-
-// Once the descriptors are back: makes each mapping again from its own, if that is still open.
-Result<> map_from_descriptors(Tracee& restore_target, const Layout& layout);
 
 }  // namespace ferry::image

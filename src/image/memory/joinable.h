@@ -1,4 +1,4 @@
-// The kernel joins two anonymous mappings only if their pages have one ancestry (an anon_vma), and
+// The kernel joins two private mappings only if their pages have one ancestry (an anon_vma), and
 // mremap cannot span two mappings. So parts that mprotect, madvise or mlock may have set apart are
 // rebuilt from one mapping.
 #pragma once

@@ -16,41 +16,99 @@ struct Candidate {
   DescriptorId first;
 };
 
-// Only such a mapping joins a new one, and loses nothing if it is made again.
+// Only such a mapping joins a new one.
 bool is_plain(const Mapping& mapping, const Layout& layout, const File& file) {
   const auto has = [&](std::string_view flag) { return has_flag(mapping.vm_flags, flag); };
   return (file.kind == FileKind::named || file.kind == FileKind::scratch ||
           file.kind == FileKind::unlinked) &&
-         mapping.contents == Contents::none && mapping.numa_policy.mode == 0 &&
+         mapping.contents != Contents::all_pages && mapping.numa_policy.mode == 0 &&
          !layout.locks_future_mappings && mapping.guards.empty() &&
-         has("ac") == (has("wr") && !has("ms")) &&
+         (has("ac") || has("nr") || has("ms") || !has("wr")) &&
          std::ranges::none_of(std::array{"lo", "lf", "sl", "de", "ht", "gu", "mg", "uw"}, has);
 }
 
-// Puts a page of the mapping beside the following page from the descriptor. mremap refuses to span
-// two mappings with EFAULT, and finds no room to grow one. Nothing if even two pages from the
-// descriptor stay apart, as on some file systems.
-Result<std::optional<bool>> is_made_from(Tracee& tracee, const Mapping& mapping, int number) {
+// mremap refuses to span two mappings with EFAULT, and finds no room to grow one.
+void ask_whether_joined(Calls& calls, Address place) {
+  calls.attempt(SYS_mremap, place, 2 * page_bytes, 3 * page_bytes, 0);
+}
+
+// Maps two pages from the descriptor. Nothing if even they stay apart, as on some file systems.
+Result<std::optional<bool>> map_two_pages(Tracee& tracee, const Mapping& mapping, int number,
+                                          Address place) {
+  // A mapping that has once been writable stays counted as committed.
+  const int protection = mapping.protection | (has_flag(mapping.vm_flags, "ac") ? PROT_WRITE : 0);
   Calls calls(tracee);
-  calls.add("map memory", SYS_mmap, 0, 3 * page_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1,
-            0);
-  const Address place = FERRY_TRY(calls.run());
   for (const std::uint64_t offset : {std::uint64_t{0}, page_bytes}) {
-    calls.attempt(SYS_mmap, place + offset, page_bytes, mapping.protection,
-                  mapping.flags | MAP_FIXED, number, mapping.offset + offset);
+    calls.attempt(SYS_mmap, place + offset, page_bytes, protection, mapping.flags | MAP_FIXED,
+                  number, mapping.offset + offset);
   }
-  calls.attempt(SYS_mremap, place, 2 * page_bytes, 3 * page_bytes, 0);
-  const bool is_shared = (mapping.flags & MAP_SHARED) != 0;
-  calls.attempt(SYS_mremap, mapping.range.start, is_shared ? 0 : page_bytes, page_bytes,
-                MREMAP_MAYMOVE | MREMAP_FIXED | (is_shared ? 0 : MREMAP_DONTUNMAP), place);
-  for (const int advice : mapping.advice)
-    calls.attempt(SYS_madvise, place + page_bytes, page_bytes, advice);
-  calls.attempt(SYS_mremap, place, 2 * page_bytes, 3 * page_bytes, 0);
-  calls.add("unmap memory", SYS_munmap, place, 3 * page_bytes);
+  ask_whether_joined(calls, place);
+  calls.attempt(SYS_mprotect, place, 2 * page_bytes, mapping.protection);
+  for (const int advice : mapping.advice) calls.attempt(SYS_madvise, place, 2 * page_bytes, advice);
   FERRY_TRY(calls.run());
   if (calls.result(0) == -EACCES || calls.result(0) == -EBADF) return false;
-  if (calls.result(1) < 0 || calls.result(2) != -ENOMEM || calls.result(3) < 0) return std::nullopt;
-  return calls.result(4 + mapping.advice.size()) == -ENOMEM;
+  if (calls.result(1) < 0 || calls.result(2) != -ENOMEM) return std::nullopt;
+  return true;
+}
+
+constexpr int moving = MREMAP_MAYMOVE | MREMAP_FIXED;
+
+// False if the page cannot move. Its mapping stays behind, empty.
+Result<bool> move_page(Tracee& tracee, Address from, Address to) {
+  Calls calls(tracee);
+  calls.attempt(SYS_mremap, from, page_bytes, page_bytes, moving | MREMAP_DONTUNMAP, to);
+  return FERRY_TRY(calls.run()) == to;
+}
+
+// If the page cannot move back, as near vm.max_map_count, its bytes do.
+Result<> put_page_back(Tracee& tracee, Address place, Address home) {
+  Calls calls(tracee);
+  calls.attempt(SYS_mremap, place, page_bytes, page_bytes, moving, home);
+  if (FERRY_TRY(calls.run()) == home) return {};
+  using Page = std::array<std::byte, page_bytes>;
+  return tracee.memory().store(home, FERRY_TRY(tracee.memory().load<Page>(place)));
+}
+
+// Leaves a page at `copy` that has the mapping's open file and was never written. A written page
+// goes along with a copy, and would keep it from joining. So that moves on, and then home.
+Result<bool> copy_first_page(Tracee& tracee, const Mapping& mapping, Address copy, Address spare) {
+  const Address home = mapping.range.start;
+  if ((mapping.flags & MAP_SHARED) != 0) {
+    Calls calls(tracee);
+    calls.attempt(SYS_mremap, home, 0, page_bytes, moving, copy);
+    return FERRY_TRY(calls.run()) == copy;
+  }
+  if (!FERRY_TRY(move_page(tracee, home, copy))) return false;
+  const bool has_moved_on = FERRY_TRY(move_page(tracee, copy, spare));
+  FERRY_TRY(put_page_back(tracee, has_moved_on ? spare : copy, home));
+  return has_moved_on;
+}
+
+// Puts a page of the mapping in place of the first of the two.
+Result<std::optional<bool>> joins_second_page(Tracee& tracee, const Mapping& mapping,
+                                              Address place) {
+  const Address copy = place + 3 * page_bytes;
+  if (!FERRY_TRY(copy_first_page(tracee, mapping, copy, copy + 2 * page_bytes)))
+    return std::nullopt;
+  Calls calls(tracee);
+  calls.attempt(SYS_mremap, copy, page_bytes, page_bytes, moving, place);
+  ask_whether_joined(calls, place);
+  FERRY_TRY(calls.run());
+  if (calls.result(0) < 0) return std::nullopt;
+  return calls.result(1) == -ENOMEM;
+}
+
+// Nothing if that cannot be found out.
+Result<std::optional<bool>> is_made_from(Tracee& tracee, const Mapping& mapping, int number) {
+  constexpr std::uint64_t room_bytes = 7 * page_bytes;  // with a gap after each use
+  Calls calls(tracee);
+  calls.add("map memory", SYS_mmap, 0, room_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const Address place = FERRY_TRY(calls.run());
+  std::optional<bool> answer = FERRY_TRY(map_two_pages(tracee, mapping, number, place));
+  if (answer == true) answer = FERRY_TRY(joins_second_page(tracee, mapping, place));
+  calls.add("unmap memory", SYS_munmap, place, room_bytes);
+  FERRY_TRY(calls.run());
+  return answer;
 }
 
 class Finder {

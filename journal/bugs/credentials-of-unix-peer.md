@@ -1,0 +1,13 @@
+# `SO_PEERCRED` showed another process after a move
+
+**Symptom.** The pid at the other end of a rank's own socket pair was 0.
+
+**Cause.** The kernel records who makes a connection, and that was the destination's agent.
+
+**Fix.** The source records the pid, and the same process of the rebuilt tree makes the pair, listens or connects.
+
+**Still open.** If that process has ended, the first that holds an end stands in. A refusal would bar every program that has outlived the wrapper that made its sockets, though few ever ask.
+
+**Cost.** Two more batches of system calls for each connection; not measured. The image has a new field.
+
+**Test.** `limits/credentials-of-unix-peer` and `limits/credentials-in-process-tree`. `limits/credentials-of-ended-peer` is expected to fail.
