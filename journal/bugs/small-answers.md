@@ -8,10 +8,9 @@ had no names.
 **Fix.** A file with `O_NOFOLLOW` is opened by its name, and checked to be the same. A descriptor from `O_TMPFILE` is the one that makes the copy. The wrappers of `open` and `tmpfile` mark
 `O_EXCL` on the open file with `F_SETSIG`, and the copy of such a file, or of a deleted one, is made with `O_EXCL`. For a connection, the new process listens on the old path for a moment and connects to itself.
 
-**Still open.** A deleted file cannot be opened with `O_NOFOLLOW`, nor a named one with `O_TMPFILE`. A wrapper of `fcntl` could add the flags, but has only `F_SETSIG` to keep them in, and any other value
-there changes the signal of a later lease. `O_EXCL` is unknown without the marked descriptor, and so is a name that a file from `O_TMPFILE` has had. `SO_PEERCRED` shows who has rebuilt the connection. The kernel does not let that be set, and
-the process that it showed may have ended. A refusal would bar SQLite's temporary files and every socket pair.
+**Still open.** `O_EXCL` is unknown without the marked descriptor, and so is a name that a file from `O_TMPFILE` has had. See also [deleted files](flags-of-deleted-file.md) and
+[`SO_PEERCRED`](credentials-of-unix-peer.md).
 
 **Cost.** `F_GETSIG` of a marked file gives `SIGIO` in place of 0, which means the same signal. The image has new fields for nameless files and sockets.
 
-**Test.** `limits/flags-of-open-file`, `limits/exclusive-nameless-file`, `limits/name-of-unix-peer` and `limits/kinds-of-descriptors`. `limits/flags-of-deleted-file` and `limits/credentials-of-unix-peer` are expected to fail.
+**Test.** `limits/flags-of-open-file`, `limits/exclusive-nameless-file`, `limits/name-of-unix-peer` and `limits/kinds-of-descriptors`.

@@ -60,7 +60,7 @@ struct NamelessNeeds {
   std::uint64_t spare_bytes = 0;  // room to grow
   bool executable = false;
   bool may_get_a_name = true;  // by linkat, unless it has had one
-  std::int32_t flags = 0;      // of its descriptor from O_TMPFILE, if that is still open
+  std::int32_t flags = 0;      // of its descriptor from O_TMPFILE, or else of one with O_NOFOLLOW
 };
 
 struct File {

@@ -217,7 +217,7 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
         policy_.accepted));
   NamelessFile created = FERRY_TRY(create_nameless(file, place.directory.get()));
   place.entry = std::move(created.entry);
-  place.from_tmpfile = std::move(created.from_tmpfile);
+  place.first_opened = std::move(created.first_opened);
   return place;
 }
 
@@ -268,7 +268,8 @@ Result<Fd> FileRestorer::open_descriptor(FileIndex index, int flags, bool is_fir
   if (index >= places_.size()) return fail("the image refers to a file that it does not list");
   const Place& place = places_[index];
   const FileKind kind = place.file.kind;
-  if (is_from_tmpfile(flags) && place.from_tmpfile) return duplicate(place.from_tmpfile);
+  if (place.first_opened && is_opened_first(place.file, flags))
+    return std::move(place.first_opened);
   if (kind == FileKind::memfd && is_first_writer && (flags & O_SYNC) == 0)
     return duplicate(place.entry.descriptor);
   flags &= ~O_TMPFILE;

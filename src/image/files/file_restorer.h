@@ -63,7 +63,7 @@ class FileRestorer {
     DirectoryEntry entry;    // without a descriptor if the process neither has it open nor mapped
     DirectoryPtr directory;  // where it is created, unless it is a memfd
     std::shared_ptr<StagedFile> staged;
-    Fd from_tmpfile;  // see NamelessFile
+    mutable Fd first_opened;  // see NamelessFile; until a descriptor takes it
   };
 
   Result<DirectoryPtr> create_directory(const std::string& path);

@@ -134,7 +134,9 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   files_[index].open_write_only |= write_only;
   files_[index].held = true;
   if (is_exclusive) files_[index].nameless.may_get_a_name = false;
-  if (is_from_tmpfile(flags)) files_[index].nameless.flags = flags;
+  const bool needs_a_name =
+      kind == FileKind::unlinked && (flags & O_NOFOLLOW) != 0 && files_[index].nameless.flags == 0;
+  if (is_from_tmpfile(flags) || needs_a_name) files_[index].nameless.flags = flags;
   if (kind == FileKind::memfd) {
     files_[index].seals =
         std::max(0, fcntl(FERRY_TRY(open_file(source, O_RDONLY)).get(), F_GET_SEALS));

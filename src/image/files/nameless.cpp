@@ -9,11 +9,13 @@
 
 #include "base/bytes.h"
 #include "image/files/notes.h"
+#include "image/files/staged_file.h"
 
 namespace ferry::image {
 namespace {
 
 constexpr std::uint64_t spare_bytes_max = 1024 * mebibyte;
+constexpr int unchangeable_flags = O_ACCMODE | O_SYNC | O_NOFOLLOW | O_PATH;
 
 std::string memfd_name(std::string_view path) {
   if (path.starts_with("/memfd:")) path.remove_prefix(path.find(':') + 1);
@@ -22,6 +24,19 @@ std::string memfd_name(std::string_view path) {
 
 Fd open_nameless(const Directory& directory, int flags = O_RDWR) {
   return Fd(openat(directory.get(), ".", O_TMPFILE | O_CLOEXEC | flags, S_IRUSR | S_IWUSR));
+}
+
+// O_NOFOLLOW bars the way through /proc, so the file has a name for a moment. Like the one at the
+// source, it can never get another.
+Result<NamelessFile> create_deleted(const Directory& directory, int flags) {
+  const std::string name = staging_name();
+  NamelessFile created;
+  created.entry.descriptor.reset(openat(directory.get(), name.c_str(),
+                                        O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!created.entry.descriptor) return fail_errno("cannot make a file in {}", directory.path);
+  created.first_opened.reset(openat(directory.get(), name.c_str(), flags | O_CLOEXEC));
+  if (unlinkat(directory.get(), name.c_str(), 0) == 0 && created.first_opened) return created;
+  return fail_errno("cannot make a deleted file in {}", directory.path);
 }
 
 Result<> check_suits(const Directory& directory, const File& file, const FileList& list) {
@@ -84,18 +99,24 @@ Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList&
   return choose_substitute(file, list, tree, scratch);
 }
 
+bool is_opened_first(const File& file, int flags) {
+  return ((flags ^ file.nameless.flags) & (unchangeable_flags | O_TMPFILE)) == 0;
+}
+
 // A scratch directory on NFS has no O_TMPFILE.
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory) {
-  constexpr int unchangeable_flags = O_ACCMODE | O_SYNC | O_NOFOLLOW;
   const int flags = file.nameless.flags != 0 ? file.nameless.flags & unchangeable_flags : O_RDWR;
   NamelessFile created;
   DirectoryEntry& entry = created.entry;
   Fd& made = entry.descriptor;
   if (directory != nullptr)
-    made = open_nameless(*directory, flags | (is_linkable(file) ? 0 : O_EXCL));
-  if (made && file.nameless.flags != 0) {
-    created.from_tmpfile = std::move(made);
-    made = FERRY_TRY(open_file(path_to(created.from_tmpfile.get()), O_RDWR));
+    made = open_nameless(*directory, (is_from_tmpfile(file.nameless.flags) ? flags : O_RDWR) |
+                                         (is_linkable(file) ? 0 : O_EXCL));
+  if (made && is_from_tmpfile(file.nameless.flags)) {
+    created.first_opened = std::move(made);
+    made = FERRY_TRY(open_file(path_to(created.first_opened.get()), O_RDWR));
+  } else if (made && file.nameless.flags != 0 && !is_linkable(file)) {
+    created = FERRY_TRY(create_deleted(*directory, flags));
   }
   if (directory == nullptr || (!made && errno == EOPNOTSUPP))
     made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));

@@ -31,8 +31,11 @@ bool is_linkable(const File& file);
 
 struct NamelessFile {
   DirectoryEntry entry;
-  Fd from_tmpfile;  // with NamelessNeeds::flags, if it has any
+  Fd first_opened;  // with NamelessNeeds::flags, if it has any
 };
+
+// Whether a descriptor with these flags can be NamelessFile::first_opened.
+bool is_opened_first(const File& file, int flags);
 
 // An empty file of the right size. Without a directory it is a memfd.
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory);

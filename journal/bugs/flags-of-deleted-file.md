@@ -1,0 +1,13 @@
+# `F_GETFL` of a deleted file lacked `O_NOFOLLOW` after a move
+
+**Symptom.** As the title says. SQLite opens its temporary files so.
+
+**Cause.** The copy had no name, and a path through `/proc` cannot be opened with that flag.
+
+**Fix.** The destination makes the copy under a hidden name, opens it with the descriptor's flags, and removes the name at once.
+
+**Still open.** Only one descriptor of a file is opened so. The image lists the flags with the file, and has room for one set.
+
+**Cost.** Three more system calls for such a file.
+
+**Test.** `limits/flags-of-deleted-file`. `limits/flags-of-second-descriptor` is expected to fail.
