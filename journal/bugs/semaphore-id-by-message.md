@@ -6,7 +6,6 @@
 
 **Fix.** `semop`, `semtimedop`, `semctl`, `msgsnd`, `msgrcv`, `shmat` and `mq_open` do too. An object of any rank on the node refuses the move, under `ipc-objects`, since an id may not have been used yet.
 
-**Cost.** Ranks beside one that has such an object are refused; their node could not be drained before either. An object of a process outside the job counts only from its first use.
+**Cost.** Ranks beside one that has such an object are refused; their node could not be drained before either. An object of a process [outside the job](outsiders-semaphore-id.md) counts from its first use, or sooner.
 
-**Test.** `limits/semaphore-id-by-message`, `limits/semaphore-id-used-later`, `limits/closed-message-queue` and `test_ipc_objects.py`. `limits/outsiders-semaphore-id` is expected to fail: an id
-that has not been used is only a number in memory, and to refuse for every object of the node would bar jobs beside a database.
+**Test.** `limits/semaphore-id-by-message`, `limits/semaphore-id-used-later`, `limits/closed-message-queue` and `test_ipc_objects.py`.

@@ -8,11 +8,9 @@
 #include <set>
 
 namespace ferry::image {
-namespace {
-
-constexpr std::size_t libraries_max = 16384;
 
 Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address first) {
+  constexpr std::size_t libraries_max = 16384;
   std::vector<Address> maps;
   for (Address map = first; map != 0 && maps.size() < libraries_max;) {
     maps.push_back(map);
@@ -20,6 +18,8 @@ Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address 
   }
   return maps;
 }
+
+namespace {
 
 // The field is private, and its offset differs between versions of the C library. So this finds the
 // offset at which most of the first libraries have the id of an executable file. Other ids, such as

@@ -6,7 +6,8 @@
 
 namespace ferry::image {
 
-// Fails if an object still exists that the process or its children have made or looked up.
+// Fails if an object still exists that the process or its children have made or looked up, or one
+// whose id it may have been given.
 Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted);
 
 // A rank may have an id or a name from a neighbour, and not have used it yet.

@@ -1,0 +1,12 @@
+// The id of a System V object is only a number until it is used. But code that uses ids of one kind
+// and has no call to get one must have them from elsewhere, such as a file or its environment.
+#pragma once
+
+#include <string>
+
+namespace ferry::image {
+
+// Names an object of the node that the process has such code for, and may use. Empty if none.
+std::string find_object_for_borrowed_id(int pid);
+
+}  // namespace ferry::image
