@@ -21,7 +21,7 @@ The pids that the ranks themselves leave free are cut into equal ranges, a power
 
 Ranks take the ranges in bit-reversed order. Neighbours, which start on one node, are then far apart: 128 consecutive
 ranks keep 125 pids between them even in the last case. A limit between the two usual ones follows the number of CPUs, and may differ
-between the hosts of a job, so it counts as 32,768.
+between the hosts of a job, so it counts as 32,768. Where a range would have under 1,000 pids, they are now [cut otherwise](bugs/pid-ranges-overlap.md).
 
 The kernel has no lower bound for a namespace. So the preloaded library looks at the counter before it starts a child, and has
 the keeper [set it back](bugs/pid-range-used-up.md) once it has left the range.

@@ -46,6 +46,17 @@ bool has_left_pid_range() {
          std::strcmp(rest + 1, target_of("/proc/self/ns/pid").data()) == 0;
 }
 
+// The pipe is opened only if need be, since a rank cannot move while it has that open.
+bool ask_keeper() {
+  if (kill(1, SIGCHLD) == 0) return true;
+  const long pipe =
+      syscall(SYS_openat, AT_FDCWD, keeper::pid_request_path, O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+  if (pipe < 0) return false;
+  syscall(SYS_write, pipe, "", 1);
+  syscall(SYS_close, pipe);
+  return true;
+}
+
 }  // namespace
 
 void before_child() {
@@ -53,7 +64,7 @@ void before_child() {
   const KeptErrno kept;
   constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
   for (int look = 0; look < looks_max && has_left_pid_range(); ++look) {
-    if (kill(1, SIGCHLD) != 0) return;  // the process has become another user's
+    if (!ask_keeper()) return;
     // Unlike the C library's sleep, this is no cancellation point.
     const timespec pause = to_timespec(timeouts::fork_gate_poll_interval);
     syscall(SYS_nanosleep, &pause, nullptr);

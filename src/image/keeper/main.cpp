@@ -131,18 +131,22 @@ class Keeper {
     FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.scratch_directory));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
+    pid_requests_ = FERRY_TRY(open_pid_requests());
     return orders_.arguments.empty() ? Result<>() : start_pid_counter(*pid_range_);
   }
 
   void serve(const Fd& deaths) {
-    std::array<pollfd, 2> events{{{host_socket, POLLIN}, {deaths.get(), POLLIN}}};
+    std::array<pollfd, 3> events{
+        {{host_socket, POLLIN}, {deaths.get(), POLLIN}, {pid_requests_.get(), POLLIN}}};
     for (;;) {
       if (poll(events.data(), events.size(), -1) < 0) continue;
       if (events[0].revents != 0 && !execute()) return;
       signalfd_siginfo death{};
-      if (read(deaths.get(), &death, sizeof death) <= 0) continue;
+      if (read(deaths.get(), &death, sizeof death) <= 0 &&
+          (events[2].revents == 0 || read(pid_requests_.get(), &death, sizeof death) <= 0))
+        continue;
       reap();
-      // The preloaded library asks for this by SIGCHLD.
+      // The preloaded library asks for this by SIGCHLD, or by a request.
       if (pid_range_) std::ignore = keep_pid_counter_in(*pid_range_);
     }
   }
@@ -204,6 +208,7 @@ class Keeper {
   int child_ = 0;  // until it has ended
   int group_ = 0;
   std::optional<PidRange> pid_range_;
+  Fd pid_requests_;
   std::vector<RemoveAtExit> remove_at_exit_;
 };
 

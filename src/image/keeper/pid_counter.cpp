@@ -1,6 +1,7 @@
 #include "image/keeper/pid_counter.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -40,13 +41,21 @@ Result<PidRange> publish_pid_range(const Identity& identity) {
   return range;
 }
 
+Result<Fd> open_pid_requests() {
+  if (mkfifo(pid_request_path, 0) != 0 ||
+      chmod(pid_request_path, S_IRUSR | S_IWUSR | S_IWGRP | S_IWOTH) != 0)
+    return fail_errno("cannot make {}", pid_request_path);
+  return open_file(pid_request_path, O_RDWR | O_NONBLOCK);
+}
+
 Result<> keep_pid_counter_in(const PidRange& range) {
-  return range.contains(FERRY_TRY(read_number(last_pid_path)) + 1) ? Result<>()
-                                                                   : start_pid_counter(range);
+  return range.contains(FERRY_TRY(read_number(last_pid_path)) + 1)
+             ? Result<>()
+             : write_last_pid(range.first - 1);
 }
 
 Result<> start_pid_counter(const PidRange& range) {
-  return write_last_pid(range.first - 1);
+  return write_last_pid(range.start - 1);
 }
 
 Result<PidCounter> access_pid_counter(const AccessPidCounter& request) {

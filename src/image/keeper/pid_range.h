@@ -52,23 +52,40 @@ struct PidRange {
   std::int32_t first = 0;
   std::int32_t count = 0;
   std::int32_t pid_max = 0;
+  std::int32_t start = first;  // where a new rank begins
 
   bool contains(std::int32_t pid) const {
     return pid >= first ? pid - first < count : pid + pid_max - pid_after_wrap - first < count;
   }
 };
 
-// In a smaller range, a rank's own children would soon have each other's pids.
+// In a small range a rank's children soon have the pids of its earlier ones, so a large job has
+// fewer ranges than ranks. Neighbours never share one, since they start on one node. Ranks that do
+// begin at different places in it.
 inline PidRange pid_range_of(JobPids job, std::uint32_t index, std::int32_t pid_max) {
-  constexpr std::int64_t count_min = 1000;
-  const std::int64_t share = free_pids(job, pid_max) / std::bit_ceil(job.count);
-  return {first_pid_of_range(job, index, pid_max),
-          static_cast<std::int32_t>(std::max(share, count_min)), pid_max};
+  constexpr std::int64_t ample_pids = 1000;
+  constexpr std::int64_t neighbours = 128;
+  const std::int64_t free = free_pids(job, pid_max);
+  if (const std::int64_t share = free / std::bit_ceil(job.count); share >= ample_pids)
+    return {first_pid_of_range(job, index, pid_max), static_cast<std::int32_t>(share), pid_max};
+  const std::int64_t ranges =
+      std::min<std::int64_t>(job.count, std::max(neighbours, free / ample_pids));
+  const std::int64_t count = free / ranges;
+  const std::int64_t sharers = (job.count + ranges - 1) / ranges;
+  const auto pid_at = [&](std::int64_t offset) {
+    return wrap_pid(job.first + job.count + count * (index % ranges) + offset,
+                    common_pid_max(pid_max));
+  };
+  return {pid_at(0), static_cast<std::int32_t>(count), pid_max,
+          pid_at(count * (index / ranges) / sharers)};
 }
 
 // A symbolic link in `guest_mount`. Its target has the fields of the PidRange, and the name of the
 // pid namespace.
 constexpr const char* pid_range_path = "/var/local/ferry-guest/pids";
+// A named pipe there. A byte in it asks the keeper to look at the counter, as SIGCHLD does. It is
+// for a process that has become another user's, and may not signal the keeper.
+constexpr const char* pid_request_path = "/var/local/ferry-guest/pid-requests";
 constexpr const char* last_pid_path = "/proc/sys/kernel/ns_last_pid";
 
 }  // namespace ferry::image::keeper

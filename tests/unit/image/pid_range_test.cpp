@@ -49,6 +49,29 @@ TEST(PidRange, NeighboursStayApartWhenThereAreTooFewPidsForAll) {
   expect_outside_of_job(first_pids(job, job.count, 32'768, 1), job, 32'768);
 }
 
+TEST(PidRange, NeighboursNeverShareARange) {
+  for (const std::uint32_t count : {33U, 100U, 129U, 2048U}) {
+    const JobPids job{15'999, count};
+    const std::uint32_t first = (count - std::min(count, 128U)) / 2;
+    std::set<std::int32_t> pids;
+    for (std::uint32_t index = first; index < std::min(count, first + 128); ++index) {
+      const PidRange range = pid_range_of(job, index, 32'768);
+      EXPECT_GE(range.count, 230);
+      EXPECT_TRUE(range.contains(range.start));
+      for (int step = 0; step < range.count; ++step)
+        ASSERT_TRUE(pids.insert(wrap_pid(range.first + step, 32'768)).second) << count;
+    }
+    expect_outside_of_job(pids, job, 32'768);
+  }
+}
+
+TEST(PidRange, RanksThatShareARangeBeginApart) {
+  std::set<std::int32_t> starts;
+  for (std::uint32_t index = 0; index < 2048; ++index)
+    starts.insert(pid_range_of({1000, 2048}, index, 32'768).start);
+  EXPECT_EQ(starts.size(), 2048);
+}
+
 TEST(PidRange, HostsWhoseLimitsFollowTheirCpusAgree) {
   EXPECT_EQ(first_pid_of_range({1000, 8}, 3, 49'152), first_pid_of_range({1000, 8}, 3, 131'072));
 }
