@@ -4,8 +4,8 @@
 
 **Cause.** A stop by ptrace makes the kernel send `FUSE_INTERRUPT`. Only 16 calls were restarted.
 
-**Fix.** Every call that has ended with `EINTR` at the stop is restarted, unless a handler runs first. `close` cannot be: its descriptor is gone, so it still reports a flush that the server gave up.
+**Fix.** Every call that has ended with `EINTR` at the stop is restarted, unless a handler runs first. `close` cannot be, so the freeze [waits for it](fuse-close-interrupted.md).
 
 **Cost.** None.
 
-**Test.** `process/fuse-call-interrupted`. `process/fuse-close-interrupted` is expected to fail.
+**Test.** `process/fuse-call-interrupted`.

@@ -1,4 +1,5 @@
 // Stopping every thread of a running process, and letting them go again.
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -40,6 +41,25 @@ Result<> wait_a_little(int thread, Instant began) {
   return {};
 }
 
+// A stop would make a FUSE server give its flush up, and close() cannot be made again.
+bool may_be_interrupted_in_close(int thread) {
+  return read_proc(thread, "syscall").value_or("").starts_with(fmt::format("{} ", SYS_close)) &&
+         state_of(thread) == 'S';
+}
+
+Result<> await_end_of_close(int thread, Instant began) {
+  while (may_be_interrupted_in_close(thread)) {
+    if (Clock::now() - began > timeouts::blocked_thread_stop) {
+      return fail(
+          "thread {} did not stop within {} s; it waits for a disk or a file server to close a "
+          "file",
+          thread, timeouts::blocked_thread_stop / 1s);
+    }
+    FERRY_TRY(wait_a_little(thread, began));
+  }
+  return {};
+}
+
 Result<Context> context_of(int thread) {
   Context context;
   FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &context.registers));
@@ -70,7 +90,7 @@ Result<> Tracee::stop() {
   const Instant began = Clock::now();
 
   // A thread that still runs may start another.
-  for (std::vector<int> fresh; !(fresh = FERRY_TRY(seize_new_threads())).empty();) {
+  for (std::vector<int> fresh; !(fresh = FERRY_TRY(seize_new_threads(began))).empty();) {
     FERRY_TRY(await_stops(fresh, began));
     if (threads_.empty()) continue;
     memory_ = FERRY_TRY(RemoteMemory::open(pid_));  // it may just have executed a program
@@ -86,10 +106,13 @@ Result<> Tracee::stop() {
   return {};
 }
 
-Result<std::vector<int>> Tracee::seize_new_threads() const {
+Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
   std::vector<int> seized;
   for (const int thread : FERRY_TRY(list_proc(pid_, "task"))) {
     if (threads_.contains(thread)) continue;
+    // Threads that are seized must be awaited first.
+    if (seized.empty()) FERRY_TRY(await_end_of_close(thread, began));
+    if (!seized.empty() && may_be_interrupted_in_close(thread)) continue;
     if (const auto attached = trace(PTRACE_SEIZE, thread)) {
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
       seized.push_back(thread);

@@ -74,7 +74,7 @@ class Tracee {
   Result<> end_with(int wait_status);
 
  private:
-  Result<std::vector<int>> seize_new_threads() const;
+  Result<std::vector<int>> seize_new_threads(Instant began) const;
   Result<> await_stops(std::vector<int> threads, Instant began);
   Result<> leave_vdso(int thread, Range vdso, Instant began);
   Result<> resume(int thread, int request, int awaited_signal, long delivered_signal = 0);
