@@ -1,11 +1,14 @@
-# Open: with `--common-cpu`, a library built by `-march=native` moves to a CPU that lacks its instructions
+# With `--common-cpu`, a library built by `-march=native` moved to a CPU that lacks its instructions
 
 **Symptom.** As in [built-for-newer-cpu](built-for-newer-cpu.md): the job may end with `SIGILL` after the move. It gives no wrong result.
 
-**Cause.** Only the program itself is decoded.
+**Cause.** Only the program itself was decoded, since many libraries hold code for several CPUs.
 
-**Fix.** None. The C library, libgfortran and OpenBLAS hold code for many CPUs, so decoding libraries too would refuse every such move, and a library may have another one choose for it. Without `--common-cpu` the move is refused.
+**Fix.** A library is decoded too, unless it can choose its code: it has a `CPUID` instruction or an indirect function. Those below `/lib` and `/usr/lib` are left out, since they run on all of the system's CPUs.
+Of 269 libraries of four MPIs, numerical code and the system, none was taken for one that needs more than SSE2.
 
-**Cost.** None.
+**Still open.** A library that runs `CPUID` may have been built by `-march=native` all the same. Its code looks like that of OpenBLAS, and a refusal would bar every such move.
 
-**Test.** `limits/library-built-for-newer-cpu` is expected to fail.
+**Cost.** Such libraries are decoded at each start, on nodes that have more than the common features. One that lets another library choose for it needs `--accept cpu`.
+
+**Test.** `limits/library-built-for-newer-cpu`. `limits/library-that-asks-its-cpu` is expected to fail.

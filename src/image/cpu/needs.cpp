@@ -106,10 +106,11 @@ Result<> check_cpu(const CpuNeeds& needs, const AcceptedLosses& accepted) {
     return fail("the destination's CPU lacks {}, which it may use; {}", missing, advice);
   if (!needs.limit || !needs.limit_gap.empty()) FERRY_TRY(check_same_features(needs, accepted));
   if (const std::string missing = missing_here(needs.built_in); !missing.empty()) {
-    FERRY_TRY(accepted.check(Loss::cpu,
-                             "its program was compiled for {}, which the destination's CPU lacks; "
-                             "compile it for the oldest CPU",
-                             missing));
+    FERRY_TRY(accepted.check(
+        Loss::cpu,
+        "its program or a library was compiled for {}, which the destination's CPU lacks; "
+        "compile it for the oldest CPU",
+        missing));
   }
   if (needs.vendor == host_cpu_vendor()) return {};
   return accepted.check(Loss::cpu,

@@ -15,7 +15,8 @@ struct CpuNeeds {
   CpuFeatures features;              // of all the hosts that it has run on
   std::optional<CpuFeatures> limit;  // with --common-cpu
   std::string limit_gap;  // why the process may use more than `limit`; empty if it cannot
-  CpuFeatures built_in;   // those beyond `limit` that its programs have instructions of
+  CpuFeatures
+      built_in;  // those beyond `limit` that its programs and libraries have instructions of
 };
 
 // For a process that starts on this host.

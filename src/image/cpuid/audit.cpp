@@ -40,8 +40,8 @@ std::string_view feature_of(std::string_view set) {
   return set;
 }
 
-// What -march has built in asks no CPUID. Libraries are left out: most hold code for many CPUs.
-void report_features_of_program(ByteView code, const std::byte* unwind_table) {
+// What -march has built in asks no CPUID.
+void report_built_in_features(ByteView code, const std::byte* unwind_table) {
   static_assert(known_features.size() <= 64);
   for (const std::string_view set : find_instruction_sets(code, unwind_table)) {
     const auto* const feature =
@@ -74,8 +74,37 @@ std::span<const Elf64_Phdr> segments_of(const Elf64_Ehdr& header) {
   return {reinterpret_cast<const Elf64_Phdr*>(table), header.e_phnum};
 }
 
+// The file has the loader choose among its functions, as by GCC's target_clones.
+bool has_indirect_functions(const link_map& file) {
+  const auto value_of = [&](Elf64_Sxword tag) -> Elf64_Xword {
+    const Elf64_Dyn* entry = file.l_ld;
+    while (entry->d_tag != DT_NULL && entry->d_tag != tag) ++entry;
+    return entry->d_tag == tag ? entry->d_un.d_val : 0;
+  };
+  const auto address_of = [&](Elf64_Sxword tag) {
+    const Elf64_Addr address = value_of(tag);
+    return address != 0 && address < file.l_addr ? address + file.l_addr : address;
+  };
+  const auto has_relocation = [&](Elf64_Sxword table, Elf64_Sxword size) {
+    return std::ranges::any_of(
+        std::span(reinterpret_cast<const Elf64_Rela*>(address_of(table)),
+                  value_of(size) / sizeof(Elf64_Rela)),
+        [](const Elf64_Rela& entry) { return ELF64_R_TYPE(entry.r_info) == R_X86_64_IRELATIVE; });
+  };
+  return has_relocation(DT_RELA, DT_RELASZ) || has_relocation(DT_JMPREL, DT_PLTRELSZ);
+}
+
+// The system's libraries run on all its CPUs. So does one that chooses its code by the CPU.
+bool may_be_built_for_this_cpu(const link_map& file) {
+  const std::string_view path = file.l_name;
+  const bool is_vdso = path.find('/') == path.npos;
+  return !is_vdso && !path.starts_with("/lib") && !path.starts_with("/usr/lib") &&
+         !has_indirect_functions(file);
+}
+
+// Counts the CPUID instructions in `sites_found`.
 bool mask_segment(ByteView code, const std::byte* unwind_table, Elf64_Word flags,
-                  std::span<const ByteView> readable) {
+                  std::span<const ByteView> readable, std::size_t& sites_found) {
   if ((flags & PF_R) == 0) return false;
   bool complete = true;
   std::vector<Site> sites;
@@ -84,6 +113,7 @@ bool mask_segment(ByteView code, const std::byte* unwind_table, Elf64_Word flags
     complete = complete && found;
     if (found) sites.insert(sites.end(), found->begin(), found->end());
   }
+  sites_found = sites.size();
   return redirect(sites, PROT_READ | PROT_EXEC | ((flags & PF_W) != 0 ? PROT_WRITE : 0)) &&
          complete;
 }
@@ -107,9 +137,12 @@ bool mask_file(const link_map& file) {
   return std::ranges::all_of(segments, [&](const Elf64_Phdr& segment) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) return true;
     const ByteView code(start_of(segment), segment.p_filesz);
-    if (hides_features && *file.l_name == '\0' && (segment.p_flags & PF_R) != 0)
-      report_features_of_program(code, unwind_table);
-    return mask_segment(code, unwind_table, segment.p_flags, readable);
+    std::size_t sites = 0;
+    const bool is_masked = mask_segment(code, unwind_table, segment.p_flags, readable, sites);
+    if (hides_features && (segment.p_flags & PF_R) != 0 &&
+        (*file.l_name == '\0' || (sites == 0 && may_be_built_for_this_cpu(file))))
+      report_built_in_features(code, unwind_table);
+    return is_masked;
   });
 }
 
