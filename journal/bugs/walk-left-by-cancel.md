@@ -1,10 +1,13 @@
-# A rank can never move once a thread was cancelled in nftw
+# A rank could never move once a thread was cancelled in nftw
 
-**Symptom.** Every drain failed with "it is walking a directory tree". A C++ exception from the callback does the same.
+**Symptom.** Every drain failed with "it is walking a directory tree". A C++ exception from the callback did the same. If that left a walk within another walk, the outer one went on with the inner one's callback.
 
-**Cause.** The wrappers count the walks under way, and run no clean-up when the stack is unwound through them.
+**Cause.** The wrappers count the walks under way, and ran no clean-up when the stack was unwound through them. The library's private unwinder cannot work with the system's.
 
-**Fix.** None yet. The library's private unwinder cannot work with the system's, so the count would have to be checked against
-the threads' stacks.
+**Fix.** The walk runs below a frame with a personality routine of its own, which the system's unwinder calls and which needs no unwinder. Each callback's wrapper puts its own function back.
 
-**Test.** `process/walk-left-by-cancel`, which is expected to fail.
+**Still open.** `longjmp` calls nothing on its way. The C library's own hook for it is a list on the stack, which an exception would leave dangling.
+
+**Cost.** None.
+
+**Test.** `process/walk-left-by-cancel` and `process/walk-left-by-exception`. `process/walk-left-by-longjmp` is expected to fail.

@@ -16,6 +16,7 @@
 #include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
+#include "image/guest/tree_walk.h"
 
 using namespace ferry::image;
 
@@ -58,16 +59,8 @@ void note_walk(const char* root) {
   if (*root != '\0') note_listing(AT_FDCWD, root);
 }
 
-class TreeWalk {
- public:
-  TreeWalk() { begin_tree_walk(); }
-  TreeWalk(const TreeWalk&) = delete;
-  ~TreeWalk() { end_tree_walk(); }
-};
-
 template <class Entry, class Scan>
 int scan_translated(int directory, const char* name, Entry*** entries, Scan scan) {
-  const TreeWalk walk;
   const FreshPath fresh(directory, name);
   const int count = scan();
   if (count >= 0) record_listed({directory, name});
@@ -95,7 +88,10 @@ struct Visitor {
     const FileId id = to_virtual({status.st_dev, status.st_ino});
     status.st_dev = id.device;
     status.st_ino = id.inode;
-    return current(path, &status, rest...);
+    const Function own = current;
+    const int result = own(path, &status, rest...);
+    current = own;  // an exception may have ended an inner walk
+    return result;
   }
 };
 
@@ -103,11 +99,12 @@ template <class Status, class... Rest, class Walk>
 int walk_translated(const char* root, int (*visit)(const char*, const Status*, Rest...),
                     Walk walk) {
   using Translator = Visitor<Status, Rest...>;
-  const TreeWalk guard;
-  const FreshPath fresh(root);
-  note_walk(root);
   const auto outer = std::exchange(Translator::current, visit);
-  const int result = walk(&Translator::visit);
+  const int result = in_tree_walk([&] {
+    const FreshPath fresh(root);
+    note_walk(root);
+    return walk(&Translator::visit);
+  });
   Translator::current = outer;
   return result;
 }
@@ -156,8 +153,10 @@ Entry* with_virtual_id(int options, Entry* entry) {
   int scandirat##size(int directory, const char* name, dirent##size*** entries,                    \
                       int (*filter)(const dirent##size*),                                          \
                       int (*order)(const dirent##size**, const dirent##size**)) {                  \
-    return scan_translated(directory, name, entries, [&] {                                         \
-      return FERRY_NEXT(scandirat##size)(directory, name, entries, filter, order);                 \
+    return in_tree_walk([&] {                                                                      \
+      return scan_translated(directory, name, entries, [&] {                                       \
+        return FERRY_NEXT(scandirat##size)(directory, name, entries, filter, order);               \
+      });                                                                                          \
     });                                                                                            \
   }                                                                                                \
   int scandir##size(const char* name, dirent##size*** entries, int (*filter)(const dirent##size*), \
