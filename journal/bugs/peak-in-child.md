@@ -5,10 +5,9 @@
 **Cause.** `NodeMemory` reads `VmHWM` of the processes that exist. The mark of one that has ended, or has called `exec`, is gone, and `/proc` does
 not show what its parent has learnt of it.
 
-**Fix.** In part. The agent reads the sizes of each rank's processes twice a second. A process counts from its second sample on, so that a
-`fork` before an `exec` is not taken for a doubling of the rank. A helper that lasts under a second can therefore still be missed. The exact
-figure is the parent's `getrusage(RUSAGE_CHILDREN)`, which only that process can call.
+**Fix.** The agent reads the sizes of each rank's processes twice a second. A process counts from its second sample on, so that a
+`fork` before an `exec` is not taken for a doubling of the rank. A helper that lasts under a second [leaves a note](peak-in-brief-child.md).
 
 **Cost.** A few reads in `/proc` for each rank and second. A forked child that lasts counts with the pages that it shares.
 
-**Test.** `memory/peak-in-child`. `memory/peak-in-brief-child` is expected to fail.
+**Test.** `memory/peak-in-child`.

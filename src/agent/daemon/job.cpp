@@ -15,8 +15,8 @@
 #include "agent/health/slow_node.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
-#include "agent/moves/memory.h"
 #include "agent/moves/moves.h"
+#include "agent/moves/node_memory.h"
 #include "agent/moves/spreading.h"
 #include "agent/request.h"
 #include "agent/tree/tree.h"
@@ -52,7 +52,7 @@ struct Job::Parts {
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
         context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
-        output(context, tree, SpoolLimit([] { return available_memory_bytes(); })),
+        output(context, tree, SpoolLimit(memory_gauge(context))),
         ranks(context, output, rank_handlers()),
         link_broker(context, ranks, tree),
         moves(context, ranks, output, tree, link_broker, commands),

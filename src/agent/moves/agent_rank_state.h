@@ -15,6 +15,7 @@ struct AgentRankState {
   std::vector<protocol::fence::Fence> fences;       // that the rank is behind
   std::vector<std::string> written_by_other_ranks;  // of the files that it has locked
   protocol::MpiProgram program;
+  std::uint64_t peak_memory_bytes = 0;  // it may have risen since the booking
 };
 
 // All that is left of a rank that has exited.

@@ -221,7 +221,7 @@ void Incoming::adopt() {
   bookings_.release(rank());
   const auto missed_signals = move_context_.tree.catch_up(agent_state.signals_seen);
   move_context_.ranks.adopt(report, std::move(worker_state_->process), std::move(host_ends_));
-  move_context_.memory.adopt(rank(), request_.memory.peak_bytes);
+  move_context_.memory.adopt(rank(), agent_state.peak_memory_bytes);
   move_context_.fences.adopt(rank(), agent_state.fences);
   const bool has_mpi = has_mpi_process(report.stage);
   if (has_mpi) move_context_.resume(rank());

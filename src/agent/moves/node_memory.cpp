@@ -2,9 +2,13 @@
 
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "agent/moves/memory.h"
 #include "base/random.h"
 #include "base/timeouts/memory.h"
+#include "image/files/notes.h"
+#include "image/peak_notes.h"
 #include "image/proc.h"
 
 namespace ferry::agent {
@@ -31,22 +35,54 @@ std::uint64_t resident_bytes_of_step() {
   return bytes;
 }
 
+// The peaks of the programs that have ended since the last call, by the pids that the rank saw.
+std::map<std::uint64_t, std::uint64_t> take_peak_notes(int keeper_pid) {
+  std::map<std::uint64_t, std::uint64_t> peaks;
+  std::error_code error;
+  std::filesystem::directory_iterator note(image::seen_by(keeper_pid, image::guest_mount), error);
+  for (; !error && note != decltype(note)(); note.increment(error)) {
+    const std::string name = note->path().filename();
+    if (!name.starts_with(image::peak_note_prefix)) continue;
+    peaks[image::leading_number(name.substr(image::peak_note_prefix.size()))] =
+        image::leading_number(image::read_link(note->path()).value_or("")) * kibibyte;
+    unlink(note->path().c_str());
+  }
+  return peaks;
+}
+
+bool is_known_as(int pid, std::uint64_t own_pid) {
+  const std::string status = image::read_proc(pid, "status").value_or("");
+  const auto pids = image::words_of(image::value_after(status, "NSpid"));
+  return !pids.empty() && image::leading_number(pids.back()) == own_pid;
+}
+
+std::optional<std::uint64_t> polled_limit_of(const Context& context) {
+  const auto limit = context.spec.slurm_polls_memory ? slurm_memory_limit_bytes() : std::nullopt;
+  if (!limit || !context.spec.nodes[context.self].runs_batch_script) return limit;
+  return less(*limit, script_bytes);
+}
+
+std::function<std::uint64_t()> gauge_under(std::optional<std::uint64_t> polled_limit) {
+  return [polled_limit] {
+    const std::uint64_t left = available_memory_bytes();
+    return polled_limit ? std::min(left, less(*polled_limit, resident_bytes_of_step())) : left;
+  };
+}
+
 }  // namespace
 
+std::function<std::uint64_t()> memory_gauge(const Context& context) {
+  return gauge_under(polled_limit_of(context));
+}
+
 NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
-    : ranks_(ranks), sampler_(context.loop) {
-  if (context.spec.slurm_polls_memory) polled_limit_ = slurm_memory_limit_bytes();
-  if (polled_limit_ && context.spec.nodes[context.self].runs_batch_script)
-    polled_limit_ = less(*polled_limit_, script_bytes);
+    : ranks_(ranks), polled_limit_(polled_limit_of(context)), sampler_(context.loop) {
   if (!context.spec.native)
     sampler_.every(timeouts::peak_memory_sample_interval, [this] { sample(); });
 }
 
 std::function<std::uint64_t()> NodeMemory::gauge() const {
-  return [limit = polled_limit_] {
-    const std::uint64_t left = available_memory_bytes();
-    return limit ? std::min(left, less(*limit, resident_bytes_of_step())) : left;
-  };
+  return gauge_under(polled_limit_);
 }
 
 // A rank may grow or shrink between the readings, so the worse of two counts.
@@ -76,6 +112,7 @@ void NodeMemory::begin_order() {
 protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {
   const Use use = measure(rank);
   update_peak(rank, use);
+  add_ended_programs(rank, peaks_[rank].sampled_pids);
   return {bytes, peaks_[rank].bytes, std::min(bytes, use.shared_bytes), room_};
 }
 
@@ -104,6 +141,19 @@ void NodeMemory::sample() {
     const std::vector<int> earlier = std::exchange(peaks_[report.rank].sampled_pids, pids);
     std::erase_if(pids, [&](int pid) { return std::ranges::count(earlier, pid) == 0; });
     update_peak(report.rank, measure(pids));
+    add_ended_programs(report.rank, pids);
+  }
+}
+
+// Each ran beside the processes that were sampled before it ended. It may itself still be exiting.
+void NodeMemory::add_ended_programs(Rank rank, const std::vector<int>& sampled_pids) {
+  const auto process = ranks_.process(rank);
+  Peak& peak = peaks_[rank];
+  if (!process || peak.is_replaying) return;
+  for (const auto& note : take_peak_notes(process->keeper_pid())) {
+    std::vector<int> others = sampled_pids;
+    std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });
+    peak.bytes = std::max(peak.bytes, measure(others).bytes + note.second);
   }
 }
 
@@ -139,7 +189,9 @@ std::uint64_t NodeMemory::update_peak(Rank rank, const Use& use) {
 std::uint64_t NodeMemory::growth_bytes() {
   std::uint64_t bytes = 0;
   for (const protocol::RankReport& report : ranks_.reports()) {
-    if (!report.exited) bytes += update_peak(report.rank, measure(report.rank));
+    if (report.exited) continue;
+    add_ended_programs(report.rank, peaks_[report.rank].sampled_pids);
+    bytes += update_peak(report.rank, measure(report.rank));
   }
   return bytes;
 }

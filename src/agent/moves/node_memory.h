@@ -10,6 +10,9 @@
 
 namespace ferry::agent {
 
+// NodeMemory::gauge(), for those who have no ranks.
+std::function<std::uint64_t()> memory_gauge(const Context& context);
+
 class NodeMemory {
  public:
   NodeMemory(const Context& context, Ranks& ranks);
@@ -57,6 +60,7 @@ class NodeMemory {
   Use measure(const std::vector<int>& pids) const;
   std::uint64_t update_peak(Rank rank, const Use& use);  // returns how far the rank is below it
   void sample();
+  void add_ended_programs(Rank rank, const std::vector<int>& sampled_pids);
   std::uint64_t growth_bytes();
 
   Ranks& ranks_;

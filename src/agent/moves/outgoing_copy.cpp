@@ -90,6 +90,7 @@ void Outgoing::act(Source::Copy) {
   agent_state_ = {move_context_.ranks.find(rank())->stage, move_context_.output.pack(rank()),
                   move_context_.link_broker.known_peers(rank()), signals_seen_};
   agent_state_.program = move_context_.ranks.find(rank())->program;
+  agent_state_.peak_memory_bytes = move_context_.memory.needs_of(rank(), 0).peak_bytes;
   watch_copy();
   worker_.run(
       [worker_state = worker_state_] {

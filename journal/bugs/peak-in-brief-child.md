@@ -1,0 +1,13 @@
+# The peak of a helper that lasted under a second got the job killed after a drain
+
+**Symptom.** As in [peak-in-child](peak-in-child.md), but the agent's samples never saw the helper.
+
+**Cause.** The kernel's mark goes with the process. Its parent's `getrusage` has it, but mixed with the size of the fork before its `exec`.
+
+**Fix.** As a program of 16 MiB or more exits, the preloaded library leaves a note of its own mark. The agent adds that to the processes that ran beside it.
+
+**Still open.** A static program, a fork without `exec`, and a process that ends by `_exit` or a signal leave no note. Brief helpers that run at once count as the largest of them.
+
+**Cost.** One read in `/proc` at each program's exit, and a listing of a small directory with each sample.
+
+**Test.** `memory/peak-in-brief-child`. `memory/peak-in-brief-fork` is expected to fail.
