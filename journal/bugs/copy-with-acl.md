@@ -8,7 +8,6 @@ read there.
 **Fix.** If the copy has inherited entries of the same kinds and rights, the wrapper of `setxattr` only sets its mode, and
 succeeds. Any other such ACL still gives `EINVAL`.
 
-**Cost.** The library cannot tell unmapped groups apart. A copy keeps the groups of its directory's default ACL, even if the
-original names as many others with the same rights.
+**Cost.** The library [cannot tell unmapped groups apart](copy-with-other-acl.md).
 
 **Test.** `process/copy-with-acl`.

@@ -1,12 +1,17 @@
-# `cp -p` succeeds although the copy has another group's ACL
+# `cp -p` succeeded although the copy had another group's ACL
 
 **Symptom.** An ordinary user's rank copied a file between two directories whose default ACLs had the same shape and named
 different groups. `cp -p` succeeded, and the copy kept the entry that it had inherited. Under `mpirun` it gets the original's.
 
-**Cause.** In the rank's user namespace all other users and groups have one id. So the wrapper of `setxattr` takes the two ACLs
-for equal, and reports success.
+**Cause.** In the rank's user namespace all other users and groups have one id. So the wrapper of `setxattr` took the two ACLs
+for equal, and reported success.
 
-**Fix.** None yet. Only a process outside the namespace can tell them apart. Without the wrapper `cp -p` fails under every such
-ACL, and the copy has the same inherited entries.
+**Fix.** A wrapper of `getxattr` notes where an ACL with such ids was read. The wrapper of `setxattr` reports success only if both files lie
+below one directory, from which every directory on the way has a default ACL of that shape. Otherwise the kernel's `EINVAL` stands, and `cp` says so.
 
-**Test.** `process/copy-with-other-acl`, which is expected to fail.
+**Still open.** A directory within such a tree may name another group with the same rights. Only a process outside the namespace could tell,
+and the rank's children have no way to ask one.
+
+**Cost.** `cp -p` between two such trees now fails even if they name the same group. Reading or setting such an ACL costs a call for each directory above the file that has one.
+
+**Test.** `process/copy-with-other-acl`. `process/copy-with-nested-acl` is expected to fail.

@@ -1,4 +1,4 @@
-// Preloaded into the program: the C library's ways to set an ACL. In an ordinary user's namespace
+// Preloaded into the program: the C library's ways to copy an ACL. In an ordinary user's namespace
 // the other users and groups of an ACL have no ids, so `cp -p` cannot write back what it has read.
 // But the copy has usually inherited those very entries from its directory, and lacks only a mode.
 #include <fcntl.h>
@@ -12,6 +12,7 @@
 #include <optional>
 #include <string_view>
 
+#include "image/guest/acl_origin.h"
 #include "image/guest/next.h"
 #include "image/guest/path_buffer.h"
 
@@ -46,6 +47,24 @@ std::optional<mode_t> mode_to_match(const char* present, const char* wanted, std
   return mode;
 }
 
+// Of the last ACL with unmapped ids that this thread has read.
+thread_local std::uint64_t last_origin = 0;
+
+template <class Target>
+ssize_t noting_origin(Target target, const char* name, const void* value, size_t room,
+                      ssize_t size) {
+  if (size <= 0 || room == 0 || (name != access_acl && name != default_acl)) return size;
+  const std::string_view acl(static_cast<const char*>(value), size);
+  if (ferry::image::has_unmapped_ids(acl)) last_origin = ferry::image::origin_of_acl(target, acl);
+  return size;
+}
+
+template <class Target>
+bool has_last_origin(Target target, const void* value, size_t size) {
+  return last_origin != 0 && ferry::image::origin_of_acl(
+                                 target, {static_cast<const char*>(value), size}) == last_origin;
+}
+
 // After the call has failed with EINVAL. `get` is its getxattr, and `set_mode` sets permissions.
 template <class Get, class SetMode>
 int keep_inherited(std::string_view name, const void* value, std::size_t size, Get get,
@@ -64,25 +83,32 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
 
 }  // namespace
 
-#define FERRY_SET_ACL(prefix, Target, mode_prefix)                                              \
-  int prefix##setxattr(Target target, const char* name, const void* value, size_t size,         \
-                       int flags) noexcept {                                                    \
-    const int result = FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags);          \
-    if (result == 0 || errno != EINVAL || flags != 0) return result;                            \
-    return keep_inherited(                                                                      \
-        name, value, size,                                                                      \
-        [&](char* room, size_t bytes) { return prefix##getxattr(target, name, room, bytes); },  \
-        [&](mode_t mode) {                                                                      \
-          struct stat status{};                                                                 \
-          if (mode_prefix##stat(target, &status) != 0) return -1;                               \
-          return mode_prefix##chmod(target, (status.st_mode & ALLPERMS & ~ACCESSPERMS) | mode); \
-        });                                                                                     \
+#define FERRY_ACL_CALLS(prefix, Target, mode_prefix)                                             \
+  ssize_t prefix##getxattr(Target target, const char* name, void* value, size_t room) noexcept { \
+    return noting_origin(target, name, value, room,                                              \
+                         FERRY_NEXT(prefix##getxattr)(target, name, value, room));               \
+  }                                                                                              \
+  int prefix##setxattr(Target target, const char* name, const void* value, size_t size,          \
+                       int flags) noexcept {                                                     \
+    const int result = FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags);           \
+    if (result == 0 || errno != EINVAL || flags != 0 || !has_last_origin(target, value, size))   \
+      return result;                                                                             \
+    return keep_inherited(                                                                       \
+        name, value, size,                                                                       \
+        [&](char* room, size_t bytes) {                                                          \
+          return FERRY_NEXT(prefix##getxattr)(target, name, room, bytes);                        \
+        },                                                                                       \
+        [&](mode_t mode) {                                                                       \
+          struct stat status{};                                                                  \
+          if (mode_prefix##stat(target, &status) != 0) return -1;                                \
+          return mode_prefix##chmod(target, (status.st_mode & ALLPERMS & ~ACCESSPERMS) | mode);  \
+        });                                                                                      \
   }
 
 #pragma GCC visibility push(default)
 
-FERRY_SET_ACL(, const char*, )
-FERRY_SET_ACL(l, const char*, )
-FERRY_SET_ACL(f, int, f)
+FERRY_ACL_CALLS(, const char*, )
+FERRY_ACL_CALLS(l, const char*, )
+FERRY_ACL_CALLS(f, int, f)
 
 #pragma GCC visibility pop
