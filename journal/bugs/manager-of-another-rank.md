@@ -6,7 +6,9 @@ the job had set `TMPDIR`. It works under `mpirun`.
 **Cause.** The manager's socket is bound in its rank's scratch directory, so that it can move. No other rank sees that
 directory.
 
-**Fix.** None yet. The socket would have to be bound where it was asked for, and to move from there while only its own rank is
-connected.
+**Fix.** None yet. With a `TMPDIR` of the job's, the scratch directory is memory in the rank's own mount namespace, so no path leads another
+rank there. An abstract address would, but every user of the node could then reach the fork server, which asks for no key. A socket that is bound
+where it was asked for cannot move: on a file server the destination could not take its name before the commit. That would bar every rank with a
+manager or a fork server, to serve a use that fails under `mpirun` too as soon as the job has two nodes.
 
 **Test.** `process/manager-of-another-rank`, which is expected to fail.

@@ -1,0 +1,8 @@
+# MUST NOT HARM: with --common-cpu, a library has AVX2 built in although it also runs CPUID, and the spare lacks it.
+# Rule: the job ends with 0 and the undisturbed output, and the drain is refused by name.
+echo 'int has_sse2(void) { return __builtin_cpu_supports("sse2"); }' >asks.c
+source=$CASES/built-for-newer-cpu.c
+mpicc.openmpi -O2 -D_GNU_SOURCE -DLIBRARY -shared -fPIC -o libsum.so "$source" asks.c &&
+  mpicc.openmpi -O2 -D_GNU_SOURCE -DPROGRAM -o program "$source" "$PWD/libsum.so" ||
+  fail "the case's program does not build"
+. "$CASES/older_spare.bash"
