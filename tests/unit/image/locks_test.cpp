@@ -2,6 +2,7 @@
 #include "image/descriptors/locks.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "image/proc.h"
 #include "unit/image/moving.h"
@@ -46,13 +47,16 @@ ctypes.CDLL(None).mmap(None, 4096, 1, 2, file.fileno(), None)
 )",
                                            path, lock);
     // One at a time, since the kernel does not show whose an F_OFD_SETLK lock is.
-    const auto error_after = [&](const char* step) {
+    const auto error_after = [&](const std::string& step) {
       Hosted hosted = python(script + step + "; ready(); input()");
       return error_of(Move(hosted).copy(Route()));
     };
     EXPECT_THAT(error_after("file.close()"), HasSubstr("through a mapping alone"));
-    EXPECT_THAT(error_after("import mmap; m = mmap.mmap(file.fileno(), 0, 2); m[0] = 1"),
-                HasSubstr("both locked and mapped"));
+    constexpr int map_private_locked = MAP_PRIVATE | MAP_LOCKED;
+    EXPECT_THAT(
+        error_after(fmt::format("import mmap; m = mmap.mmap(file.fileno(), 0, {}); m[0] = 1",
+                                map_private_locked)),
+        HasSubstr("both locked and mapped"));
     Hosted still_open = python(script + "ready(); input()");
     move(still_open);
   }
