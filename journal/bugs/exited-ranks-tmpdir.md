@@ -9,6 +9,6 @@ directory, where nobody looked for them.
 **Fix.** The keeper notes each tree that it puts there, and a drain waits for the keeper before it reads an exited rank's notes.
 
 **Cost.** Such a drain needs `--accept exited-files`, also for files that the rank has only forgotten to remove. A keeper that
-has not ended after 20 s is not waited for, and what it has not noted by then is missed.
+has not ended after 20 s [fails the drain](exited-ranks-tmpdir-hangs.md).
 
 **Test.** `limits/exited-ranks-tmpdir`.

@@ -5,7 +5,7 @@ import hashlib
 import pytest
 
 from faults.moments import VOTE
-from harness import FERRY, HoldPoints
+from harness import FERRY, HoldPoints, wait_until
 from harness.scripted_ranks import ScriptedRanks
 
 WRITE = """
@@ -154,3 +154,24 @@ def test_a_node_stays_on_for_the_files_of_an_exited_rank(ferry, cluster, cure):
     site.nodes.power_off("host1")
     assert cure == "remove" or site.shell("host1", "md5sum result").startswith(digest(b"end"))
     site.ranks.finish()
+
+
+def test_a_node_stays_on_while_the_tmpdir_of_an_exited_rank_hangs(ferry, cluster):
+    nodes = cluster(3, disk_directory=ferry.temporary)
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *words: nodes.start("-n", 2, "--spares", 1, *words))
+    ranks.must(1, "open(os.environ['TMPDIR'] + '/result', 'w').write('end')")
+    ranks.begin(1, "MPI.Finalize()")
+    ranks.must(0, "MPI.Finalize()")
+    ranks.must(1, "pass")
+    nodes.disks["host1"].hang()
+    ranks.begin(1, "os._exit(0)")
+    ranks.job.wait_for(lambda: ranks.job.rank(1)["state"] == "exited", "rank 1 to exit")
+    drain = ranks.job.ferry("drain", "host1")
+    nodes.disks["host1"].thaw()
+    assert drain.status == 1 and "the disk of its TMPDIR hangs" in drain.stderr
+    wait_until(lambda: f"only copy of {ferry.temporary}/result" in ranks.job.ferry("drain", "host1").stderr,
+               "a drain to find the file")
+    nodes.network.hosts["host1"].shell(f"rm {ferry.temporary}/result")
+    ranks.job.ferry("drain", "host1").ok()
+    ranks.finish()

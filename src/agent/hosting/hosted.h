@@ -40,6 +40,7 @@ struct Ranks::Cleanup {
   Fd keeper;
   net::Watch watch;
   net::Timer deadline;
+  bool is_overdue = false;
 };
 
 }  // namespace ferry::agent

@@ -114,12 +114,25 @@ void Ranks::await_cleanup(Rank rank, int keeper_pid) {
   if (!keeper) return;
   Cleanup& cleanup =
       *(cleanups_[rank] = std::make_unique<Cleanup>(context_.loop, std::move(*keeper)));
-  const auto on_over = [this, rank] {
+  cleanup.watch.when_readable([this, rank] {
     const auto over = cleanups_.extract(rank);
     handlers_.on_change(rank);
-  };
-  cleanup.watch.when_readable(on_over);
-  cleanup.deadline.after(timeouts::file_system_hang, on_over);
+  });
+  cleanup.deadline.after(timeouts::file_system_hang, [this, rank] {
+    cleanups_.at(rank)->is_overdue = true;
+    handlers_.on_change(rank);
+  });
+}
+
+bool Ranks::is_cleaning_up() const {
+  return std::ranges::any_of(cleanups_, [](const auto& each) { return !each.second->is_overdue; });
+}
+
+std::optional<Rank> Ranks::rank_with_hung_cleanup() const {
+  for (const auto& [rank, cleanup] : cleanups_) {
+    if (cleanup->is_overdue) return rank;
+  }
+  return std::nullopt;
 }
 
 }  // namespace ferry::agent

@@ -60,11 +60,12 @@ class Ranks {
   std::shared_ptr<image::Process> process(Rank rank);
 
   // Of the ranks that have exited here, also after forget(). See image::hold_notes(). They are
-  // complete once no keeper is cleaning up.
+  // complete once no keeper is cleaning up, and none hangs.
   const std::map<Rank, std::shared_ptr<const Fd>>& notes_of_exited() const {
     return notes_of_exited_;
   }
-  bool is_cleaning_up() const { return !cleanups_.empty(); }
+  bool is_cleaning_up() const;
+  std::optional<Rank> rank_with_hung_cleanup() const;
 
   // For a leaving rank. Signals for a held rank are queued and not sent, until take_held_signals().
   void hold_signals(Rank rank);

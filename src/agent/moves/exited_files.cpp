@@ -10,6 +10,7 @@ bool ExitedFiles::sync() {
   std::vector<std::pair<std::shared_ptr<const Fd>, std::string>> ranks;
   for (const auto& [rank, notes] : move_context_.ranks.notes_of_exited())
     ranks.emplace_back(notes, move_context_.context.spec.part_of(rank).working_directory);
+  hung_rank_ = move_context_.ranks.rank_with_hung_cleanup();
   if (ranks.empty()) return true;
   step_ = Step::syncing;
   worker_.run(
@@ -34,6 +35,12 @@ std::string ExitedFiles::failure(const AcceptedLosses& accepted) const {
   if (accepted.has(Loss::exited_files)) return "";
   const std::string node = move_context_.name_of(move_context_.context.self);
   const std::string cure = fmt::format("give --accept {}", name_of(Loss::exited_files));
+  if (hung_rank_) {
+    return fmt::format(
+        "rank {} has exited on {}, and the disk of its TMPDIR hangs, so ferry cannot tell what it "
+        "has left there; mend that, or {}",
+        *hung_rank_, node, cure);
+  }
   if (!synced_.failure.empty())
     return fmt::format("a rank has exited on {}: {}; mend that, or {}", node, synced_.failure,
                        cure);

@@ -39,6 +39,7 @@ class ExitedFiles {
   Step step_ = Step::idle;
   std::uint32_t syncs_ = 0;  // only the latest counts
   Synced synced_;
+  std::optional<Rank> hung_rank_;  // whose notes were incomplete when the sync began
   std::set<std::uint64_t> seen_devices_;
   net::FileWorker worker_;
 };
