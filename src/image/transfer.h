@@ -122,6 +122,10 @@ class Checkpointer {
   // Stops the process for a moment. An error says why a pre-copy would have no dirty tracking.
   Result<> try_dirty_tracking();
 
+  // While the process runs, to a Restorer that is receiving: has both hosts read the input that
+  // send() compares, which would otherwise do that in the freeze.
+  Result<> digest_input(Stream& stream);
+
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
   // and is not cut short. Without dirty tracking, which older kernels lack, the freeze has to read
   // all those pages once more.

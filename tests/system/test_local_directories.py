@@ -1,10 +1,12 @@
 """A rank moves only if the local directories in which it works will look the same afterwards."""
 
 import os
+import time
+from pathlib import Path
 
 import pytest
 
-from harness import program
+from harness import FERRY, program, wait_until
 from harness.own_disks import hosts  # noqa: F401
 from harness.steps import Steps
 
@@ -195,7 +197,6 @@ def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferr
     assert "--accept local-files" in moved.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="beyond 64 MiB an equal size and time stand for the contents")
 def test_large_input_of_equal_size_and_time_is_compared(ferry, hosts):
     for name in hosts.names:
         hosts.stage([name], f"echo {name} >grid; truncate -s 65M grid; touch -d @1 grid")
@@ -203,6 +204,24 @@ def test_large_input_of_equal_size_and_time_is_compared(ferry, hosts):
     moved = steps.job.ferry("move", 0, "--to", "host1")
     steps.finish()
     assert f"different file at {ferry.directory}/grid," in moved.stderr
+
+
+@pytest.mark.parametrize("use", ["pass", "file = open('grid')"], ids=["unused", "open"])
+def test_large_input_is_read_before_the_freeze(ferry, hosts, use):
+    for name, text in zip(hosts.names, "aba"):
+        hosts.stage([name], f"truncate -s 200M grid; echo {text} >>grid; touch -d @1 grid")
+    settled = time.time() + 2.1  # the digest of a file that has just changed is not kept
+    steps = Steps(ferry, hosts, use, "pass")
+    wait_until(lambda: time.time() > settled, "the files to age")
+    assert f"different file at {ferry.directory}/grid," in steps.job.ferry("move", 0, "--to", "host1").stderr
+    hosts.holds.arm("source.freeze")
+    move = ferry.spawn(FERRY, "move", 0, "--to", "host2", inside=steps.job.inside)
+    hosts.holds.wait("source.freeze")
+    agents = [Path(f"/proc/{steps.job.node(name)['pid']}/io") for name in ("host0", "host2")]
+    assert all(int(agent.read_text().split()[1]) > 200 << 20 for agent in agents)
+    hosts.holds.release("source.freeze")
+    move.wait().ok()
+    steps.finish()
 
 
 def test_the_file_that_mpich_makes_and_removes_ties_no_ranks(ferry, hosts):

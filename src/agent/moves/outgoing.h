@@ -116,6 +116,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void wait_for_group(GroupStep step);
   void await_companions_if_sent();
   void open_state_streams(const net::Paths& paths, std::size_t count_max);
+  void digest_input();
   void watch_paths(const net::Paths& paths);
   void open_stream(StreamPlace place, const net::Path& path,
                    std::function<void(std::unique_ptr<Stream>)> use);

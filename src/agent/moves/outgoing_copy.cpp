@@ -16,6 +16,17 @@ RetryPolicy policy_after(const Error& copy_error, RetryPolicy if_lasting) {
 
 }  // namespace
 
+void Outgoing::digest_input() {
+  worker_.run(
+      [worker_state = worker_state_] {
+        return worker_state->checkpointer->digest_input(*worker_state->streams.front());
+      },
+      [this](const Result<>& read) {
+        if (!read) return fail_copy(read.error());
+        feed([](Source& source, Instant now) { source.on_streams_open(now); });
+      });
+}
+
 void Outgoing::act(Source::Precopy) {
   using Tracking = image::Checkpointer::Tracking;
   meter_->yielding = true;

@@ -88,7 +88,7 @@ void Outgoing::open_state_streams(const net::Paths& paths, std::size_t count_max
               metered(std::move(stream), meter_, move_context_.throttle);
           if (std::count(worker_state_->streams.begin(), worker_state_->streams.end(), nullptr) > 0)
             return;
-          feed([](Source& source, Instant now) { source.on_streams_open(now); });
+          digest_input();
         });
   }
 }

@@ -9,6 +9,7 @@
 #include "image/destination/twin_host.h"
 #include "image/files/client_cache.h"
 #include "image/files/conditional_notes.h"
+#include "image/files/input_digests.h"
 #include "image/files/local_sharing.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
@@ -89,6 +90,11 @@ struct Restorer::State {
   Result<> receive_ahead(Layout& early, Streams streams, const NearMemory&) {
     FERRY_TRY(tracer.run([&] { return tree.main().make_early_room(std::move(early), *files); }));
     return receive_sparse_blocks(*streams.front(), tree.main());
+  }
+
+  Result<> receive_ahead(const InputFiles& input, Streams streams, const NearMemory&) {
+    FERRY_TRY(send_message(*streams.front(), files->arrival().unshared_areas()));
+    return digest_files(process->kept->pid(), input.paths);
   }
 
   Result<> receive_ahead(PrecopyRound, Streams streams, const NearMemory& near) {

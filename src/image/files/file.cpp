@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/fd.h"
+#include "base/hang_watch.h"
 #include "base/timeouts/image.h"
 #include "image/files/contents.h"
 #include "image/files/notes.h"
@@ -35,7 +36,7 @@ class DigestCache {
   }
 
  private:
-  static constexpr std::size_t entries_max = 256 * 1024;
+  static constexpr std::size_t entries_max = 1024 * 1024;  // as many as a move can compare
   using Key = std::tuple<dev_t, ino_t, off_t, Duration>;
 
   static Key key_of(const struct stat& status) {
@@ -57,6 +58,7 @@ Result<std::uint64_t> read_digest(const std::string& path, std::uint64_t size) {
   Bytes buffer(std::min(size, block_bytes_max));
   std::uint64_t digest = 0;
   for (std::uint64_t done = 0; done < size; done += buffer.size()) {
+    FERRY_TRY(check_not_abandoned());
     buffer.resize(std::min(buffer.size(), size - done));
     if (!read_exactly(file.get(), buffer)) return fail("{} changed while it was read", path);
     digest = digest_of(buffer, digest);
@@ -128,7 +130,8 @@ bool is_equal_copy(const File& file, const File& other) {
   if (file.link || other.link)
     return file.link && other.link && file.link->target == other.link->target;
   if (file.written || other.written || file.stamp.size != other.stamp.size) return false;
-  return file.digest ? file.digest == other.digest : file.stamp.modified == other.stamp.modified;
+  if (file.digest) return file.digest == other.digest;
+  return file.networked && file.stamp.modified == other.stamp.modified;
 }
 
 Result<std::uint64_t> file_digest(const std::string& path) {

@@ -69,8 +69,11 @@ Result<> check_not_listing(const HeldDirectory& held) {
 Result<FileDecision> decide_on_other_file(const File& file, const FileList& list,
                                           const DirectoryEntry& here) {
   if (FERRY_TRY(has_equal_contents(file, here))) return FileDecision::equal_copy;
-  if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here.status)}) > 0)
-    return FileDecision::left_copy;
+  if (std::ranges::count(list.left_copies, LeftCopy{file.path, stamp_of(here.status)}) > 0) {
+    const bool is_unchanged = !file.digest && has_equal_size(file, here) &&
+                              stamp_of(here.status).modified == file.stamp.modified;
+    return is_unchanged ? FileDecision::equal_copy : FileDecision::left_copy;
+  }
   if (has_equal_size(file, here) && !file.digest) return FileDecision::unverified_copy;
   return different_file(file);
 }

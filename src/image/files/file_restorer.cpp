@@ -185,7 +185,8 @@ Result<> FileRestorer::receive_named(Stream& stream, Place& place) {
   // Another rank may have brought an equal file meanwhile, or another process may have taken the
   // name.
   auto [decision, entry] = FERRY_TRY(decide_by_name(file, list_, *tree_));
-  if (decision == FileDecision::unverified_copy) return different_file(file);
+  if (decision == FileDecision::unverified_copy)
+    return fail_transient("{} has appeared at the destination during the move", file.path);
   if (decision == FileDecision::equal_copy) place = {file, decision, std::move(entry)};
   return {};
 }

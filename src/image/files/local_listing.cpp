@@ -235,8 +235,7 @@ class Comparison {
                             const LocalEntry& ours) {
     if (ours.stamp.size != theirs.stamp.size) return refuse_different(path);
     if (theirs.digest && file_digest(path) != *theirs.digest) return refuse_different(path);
-    if (!theirs.digest && ours.stamp.size > 0 && ours.stamp.modified != theirs.stamp.modified)
-      uncompared_.push_back(path);
+    if (!theirs.digest && ours.stamp.size > 0) uncompared_.push_back(path);
     return {};
   }
 
@@ -329,9 +328,8 @@ Result<> settle_listing(int pid, LocalListing& listing) {
   return {};
 }
 
-Result<> send_listing(Stream& stream, int pid, const LocalView& view,
-                      const std::vector<std::uint32_t>& indexes) {
-  if (indexes.empty()) return {};
+Result<LocalListing> walk_unshared(int pid, const LocalView& view,
+                                   const std::vector<std::uint32_t>& indexes) {
   std::vector<LocalArea> areas;
   for (const std::uint32_t index : indexes) {
     if (index >= view.areas.size()) return fail("the destination names an area that is not listed");
@@ -345,6 +343,13 @@ Result<> send_listing(Stream& stream, int pid, const LocalView& view,
                               areas.front().directory.path, listed_entries_max),
                   "use a shared file system");
   }
+  return listing;
+}
+
+Result<> send_listing(Stream& stream, int pid, const LocalView& view,
+                      const std::vector<std::uint32_t>& indexes) {
+  if (indexes.empty()) return {};
+  LocalListing listing = FERRY_TRY(walk_unshared(pid, view, indexes));
   FERRY_TRY(settle_listing(pid, listing));
   FERRY_TRY(send_message(stream, listing));
   for (const auto& [path, digest] :

@@ -15,12 +15,16 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
 // Takes out what is exempt or has changed since the walk, and digests the first of the other files.
 Result<> settle_listing(int pid, LocalListing& listing);
 
+// Those of the view's areas, whole.
+Result<LocalListing> walk_unshared(int pid, const LocalView& view,
+                                   const std::vector<std::uint32_t>& indexes);
+
 // In the freeze: lists those of the view's areas, for check_listing(). Does nothing if there is
 // none.
 Result<> send_listing(Stream& stream, int pid, const LocalView& view,
                       const std::vector<std::uint32_t>& indexes);
 
-// A file whose copies have different times, and its digest at the destination.
+// A file that has no digest in the listing, and its digest at the destination.
 struct UncomparedFile {
   std::string path;
   std::uint64_t digest = 0;

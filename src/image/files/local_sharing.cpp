@@ -186,6 +186,7 @@ Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
   for (std::uint32_t index = 0; index < list.local.areas.size(); ++index) {
     if (!is_seen_here(list.local.areas[index].directory, list)) areas.push_back(index);
   }
+  unshared_areas_ = areas;
   if (areas.empty()) return areas;
   const LocalUse use = use_of(list, areas);
   const auto meet = [&](const LocalUse& other) {

@@ -26,9 +26,12 @@ class LocalArrival {
   Result<> check_forecast(const FileList& list) const;
   Result<> check_listing(Stream& stream, const FileList& list) const;
 
+  const std::vector<std::uint32_t>& unshared_areas() const { return unshared_areas_; }
+
  private:
   Inode notes_;
-  std::set<std::string> written_by_others_;  // whom the user has let it join
+  std::vector<std::uint32_t> unshared_areas_;  // as join() has last returned them
+  std::set<std::string> written_by_others_;    // whom the user has let it join
 };
 
 }  // namespace ferry::image

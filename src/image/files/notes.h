@@ -119,7 +119,7 @@ inline bool is_original_note(std::string_view name) {
   return name.ends_with(original_note_suffix) || name.ends_with(removed_note_suffix);
 }
 
-// Reading a larger data file would take too long, so its size and time stand for its contents.
+// What an inspection reads, or a process before it changes a file. See input_digests.h for more.
 constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
 // A small file system of the process's own, which starts empty on each host and does not travel.

@@ -48,7 +48,10 @@ struct Prediction {
 
 // What the first stream says is next.
 struct PrecopyRound {};
-using Stage =
-    std::variant<Layout, PrecopyRound, TreeImage, ReplayRequest, Snapshot, LogChunk, DigestRequest>;
+struct InputFiles {  // see files/input_digests.h
+  std::vector<std::string> paths;
+};
+using Stage = std::variant<Layout, PrecopyRound, TreeImage, ReplayRequest, Snapshot, LogChunk,
+                           DigestRequest, InputFiles>;
 
 }  // namespace ferry::image

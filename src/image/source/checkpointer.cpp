@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/timeouts/image.h"
 #include "image/descriptors/locks.h"
+#include "image/files/input_digests.h"
 #include "image/files/local_directories.h"
 #include "image/files/local_listing.h"
 #include "image/files/nameless_sharing.h"
@@ -69,6 +70,7 @@ struct Checkpointer::State {
   std::vector<LocalSharing> local_sharing;  // as of the last inspection
   std::set<std::string> file_systems;       // likewise; synced ahead, so that the freeze is short
   std::map<std::string, std::string> nameless;  // as of inspect()
+  std::optional<FileList> with_unread_input;    // likewise
 
   std::optional<TreeImage> image;
   Freezer freezer{process};
@@ -277,6 +279,7 @@ Result<Manifest> Checkpointer::inspect() {
   state_->nameless = nameless_network_files(found.files.files);
   FERRY_TRY(state_->sync_file_systems_of(found.files));
   state_->local_sharing = found.files.local.sharing;
+  if (has_unread_input(found.files)) state_->with_unread_input = found.files;
   state_->early = early_part_of(found.processes.front().resources.layout);
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
   state_->observe();
@@ -303,6 +306,16 @@ Result<> Checkpointer::try_dirty_tracking() {
   for (const Range& mapping : memory) FERRY_TRY(tracker.protect(mapping));
   if (tracker.unwritten(memory).empty()) return fail("the kernel reports every page as dirty");
   return {};
+}
+
+Result<> Checkpointer::digest_input(Stream& stream) {
+  const std::optional<FileList> forecast = std::exchange(state_->with_unread_input, {});
+  if (!forecast) return {};
+  return digest_all_input(state_->process.kept->pid(), *forecast, [&](auto paths) {
+    return send_message(stream, Stage(InputFiles{std::move(paths)})).and_then([&] {
+      return receive_message<std::vector<std::uint32_t>>(stream);
+    });
+  });
 }
 
 Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_progress,
