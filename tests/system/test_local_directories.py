@@ -90,8 +90,7 @@ def test_a_script_that_cannot_be_run_is_a_difference(ferry, hosts):
     steps.finish()
 
 
-@pytest.mark.parametrize("opening", [
-    "7<>tides", pytest.param("7>>tides", marks=pytest.mark.xfail(strict=True, reason="it is taken for a log"))])
+@pytest.mark.parametrize("opening", ["7<>tides", "7>>tides"])
 def test_input_that_a_process_outside_the_job_writes_is_compared(ferry, hosts, opening):
     hosts.stage(["host0"], "echo 1 >tides")
     ferry.spawn("sh", "-c", f"exec {opening}; echo open; exec sleep 1000",
@@ -100,6 +99,17 @@ def test_input_that_a_process_outside_the_job_writes_is_compared(ferry, hosts, o
     moved = steps.job.ferry("move", 0, "--to", "host1")
     steps.finish()
     assert f"lacks {ferry.directory}/tides," in moved.stderr
+
+
+@pytest.mark.parametrize("limit", ["", "ulimit -f 0; "], ids=["filter", "note"])
+def test_input_that_a_child_has_read_on_an_earlier_node_is_no_log(ferry, hosts, limit):
+    hosts.stage(hosts.names[:2], "echo 1 >tides")
+    steps = Steps(ferry, hosts, f"assert os.system('{limit}cat tides') == 0", "pass")
+    steps.move("host1")
+    ferry.spawn("sh", "-c", "exec 7>>tides; echo open; exec sleep 1000",
+                inside=hosts.network.inside("host1")).wait_for_output("open")
+    assert f"lacks {ferry.directory}/tides," in steps.job.refusal(0, "host2")
+    steps.finish()
 
 
 @pytest.mark.parametrize("mode", ["711", pytest.param("1777", marks=pytest.mark.privileged)])

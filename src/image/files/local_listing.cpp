@@ -11,6 +11,7 @@
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
 #include "image/files/closed.h"
+#include "image/files/lock_gate.h"
 #include "image/files/sharers.h"
 #include "image/files/stale_copy.h"
 #include "image/proc.h"
@@ -162,8 +163,8 @@ std::optional<LocalArea> area_behind(int pid, const ListedDirectory& from, const
   return area;
 }
 
-// Such as the launcher's log. No result can depend on how far it has got. A file that is open for
-// reading too, as a database is, does not count.
+// Such as the launcher's log, unless the rank reads it. A file that is open for reading too, as a
+// database is, does not count.
 std::set<Inode> written_by_outsiders() {
   std::set<Inode> inodes;
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
@@ -308,12 +309,13 @@ Result<> settle_listing(int pid, LocalListing& listing) {
     const std::string source = seen_by(pid, directory.path);
     std::vector<LocalEntry> kept;
     for (struct stat status{}; LocalEntry & entry : directory.entries) {
-      const std::uint64_t hash = note_hash(joined(directory.path, entry.name));
-      if (exempt.contains(hash)) continue;
+      const std::string path = joined(directory.path, entry.name);
+      if (exempt.contains(note_hash(path))) continue;
       const LocalEntry now = FERRY_TRY(read_entry(source, entry.name, status));
-      if (now.type != entry.type || now.stamp != entry.stamp ||
-          (directory.is_whole && S_ISREG(now.type) && outsiders.contains(inode_of(status)))) {
-        exempt.insert(hash);
+      const bool is_outsiders = S_ISREG(now.type) && outsiders.contains(inode_of(status));
+      if (is_outsiders ? directory.is_whole && !may_have_read(pid, path)
+                       : now.type != entry.type || now.stamp != entry.stamp) {
+        exempt.insert(note_hash(path));
         continue;
       }
       if (S_ISREG(entry.type) && entry.stamp.size > 0 && entry.stamp.size <= bytes_left) {

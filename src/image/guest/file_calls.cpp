@@ -22,6 +22,7 @@
 #include "image/guest/new_names.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
+#include "image/guest/read_files.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
@@ -31,6 +32,7 @@ namespace {
 
 void note_opened(int descriptor, int flags, Duration before) {
   drop_outdated_pages(descriptor);
+  if ((flags & (O_WRONLY | O_TRUNC | O_EXCL | O_PATH)) == 0) note_open_for_read(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
   if ((flags & (O_TMPFILE | O_EXCL)) == (O_TMPFILE | O_EXCL)) mark_exclusive(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {

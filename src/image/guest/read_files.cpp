@@ -1,0 +1,57 @@
+#include "image/guest/read_files.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <atomic>
+
+#include "image/files/lock_gate_file.h"
+#include "image/guest/kept_errno.h"
+#include "image/guest/locate.h"
+#include "image/guest/state.h"
+
+// System calls are made directly wherever this library has taken the C library's name.
+namespace ferry::image {
+namespace {
+
+// Forgetting a file costs only a few system calls. A new name changes its time of change.
+bool is_first_sight(const struct statx& status) {
+  static std::array<std::atomic<std::uint64_t>, 4096> slots;
+  const std::uint64_t key =
+      hash_of({hash_of(id_of(status)) + move_count(), status.stx_ctime.tv_nsec});
+  return slots[key % slots.size()].exchange(key) != key;
+}
+
+// A write beyond the limit on the size of files would kill the program.
+bool add_to_filter(std::string_view path) {
+  rlimit size{};
+  if (getrlimit(RLIMIT_FSIZE, &size) != 0 || size.rlim_cur < read_filter_begin + read_filter_bytes)
+    return false;
+  const long filter = syscall(SYS_openat, AT_FDCWD, lock_gate_path, O_RDWR | O_CLOEXEC);
+  if (filter < 0) return false;
+  const bool added = std::ranges::all_of(read_filter_offsets(note_hash(path)), [&](off_t offset) {
+    return syscall(SYS_pwrite64, filter, "r", 1, offset) == 1;
+  });
+  syscall(SYS_close, filter);
+  return added;
+}
+
+}  // namespace
+
+void note_open_for_read(int descriptor) {
+  const KeptErrno kept;
+  struct statx status{};
+  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+              STATX_TYPE | STATX_INO | STATX_UID | STATX_CTIME, &status) != 0 ||
+      !S_ISREG(status.stx_mode) || !is_first_sight(status))
+    return;
+  Path path;
+  if (!locate(descriptor, path) || is_system_path(path.view(), status.stx_uid != 0)) return;
+  if (!add_to_filter(path.view())) {
+    write_note(
+        ShortPath().append("{}/{:x}{}", notes_directory, note_hash(path.view()), read_note_suffix),
+        path);
+  }
+}
+
+}  // namespace ferry::image
