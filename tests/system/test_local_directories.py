@@ -121,7 +121,6 @@ def test_input_that_no_listing_shows_is_compared(ferry, hosts, mode):
     steps.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="only names that it has looked up count there")
 def test_a_home_directory_that_the_rank_has_listed_is_compared(ferry, hosts):
     hosts.stage(hosts.names, "mkdir user")
     hosts.stage(["host0"], "touch user/day2")
@@ -129,6 +128,16 @@ def test_a_home_directory_that_the_rank_has_listed_is_compared(ferry, hosts):
     moved = steps.job.ferry("move", 0, "--to", "host1")
     steps.finish()
     assert f"lacks {ferry.directory}/user/day2," in moved.stderr
+
+
+def test_what_is_below_the_names_in_a_listed_home_directory_bars_no_move(ferry, hosts):
+    for name in hosts.names:
+        hosts.stage([name], f"mkdir -p user/old far; touch user/old/{name} far/{name}; ln -s ../far user")
+    steps = start_beside(ferry, hosts, "os.environ['HOME'] = f'{disk}/user'; os.listdir(f'{disk}/user')")
+    hosts.stage(["host1"], "touch user/day2")
+    assert f"only the destination has {ferry.directory}/user/day2," in steps.job.refusal(0, "host1")
+    steps.move("host2")
+    steps.finish()
 
 
 IN_TMPDIR = "import tempfile; os.environ['TMPDIR'] = f'{disk}/tmp'; "

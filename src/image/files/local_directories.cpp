@@ -58,7 +58,7 @@ std::vector<LocalArea> areas_of(int pid, const LocalUse& use) {
   for (const std::string& path : names) {
     File directory = nearest_directory(pid, parent_of(path));
     const std::size_t begin = directory.path == "/" ? 1 : directory.path.size() + 1;
-    LocalArea& area = by_directory[directory.path];
+    LocalArea& area = by_directory[path.size() == begin ? path : directory.path];
     area.names.push_back(path.substr(begin, path.find('/', begin) - begin));
     area.directory = std::move(directory);
   }

@@ -134,7 +134,8 @@ bool is_mount_point(const std::string& path) {
 
 // Where a symbolic link in that directory leads, as far as the next link. A directory counts with
 // all in it only for a link in a tree. No other file system is entered, since it may hang.
-std::optional<LocalArea> area_behind(int pid, const ListedDirectory& from, const fs::path& target) {
+std::optional<LocalArea> area_behind(int pid, const LocalArea& origin, const fs::path& target) {
+  const File& from = origin.directory;
   const auto directory_at = [&](const std::string& path) {
     struct stat status{};
     look_at(seen_by(pid, path).c_str(), &status);
@@ -156,7 +157,7 @@ std::optional<LocalArea> area_behind(int pid, const ListedDirectory& from, const
     area.directory = std::move(next);
   }
   const std::string& path = area.directory.path;
-  const bool is_too_wide = !from.is_whole || is_common_directory(path) || is_home(path);
+  const bool is_too_wide = !origin.names.empty() || is_common_directory(path) || is_home(path);
   if (area.directory.device != from.device || is_system_path(path, false) ||
       (area.names.empty() && is_too_wide))
     return std::nullopt;
@@ -278,18 +279,19 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
     const auto& [directory, names] = pending.front();
     if (names.empty() && !walked.insert(directory.path).second) continue;
     const std::string source = seen_by(pid, directory.path);
-    ListedDirectory found{directory.path, directory.device, directory.stamp.inode, names.empty()};
+    ListedDirectory found{directory.path, directory.device, directory.stamp.inode,
+                          names.empty() || names.front().empty()};
     for (struct stat status{};
          std::string & name :
          found.is_whole ? FERRY_TRY(names_in(directory.path, source)) : std::vector(names)) {
       if (is_stale_name(name)) continue;
       const std::string path = joined(directory.path, name);
       found.entries.push_back(FERRY_TRY(read_entry(source, std::move(name), status)));
-      if (found.is_whole && S_ISDIR(found.entries.back().type) && status.st_dev == found.device &&
+      if (names.empty() && S_ISDIR(found.entries.back().type) && status.st_dev == found.device &&
           !is_mount_point(seen_by(pid, path)))
         pending.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
       if (!S_ISLNK(found.entries.back().type) || !followed.insert(path).second) continue;
-      if (auto area = area_behind(pid, found, found.entries.back().link_target))
+      if (auto area = area_behind(pid, pending.front(), found.entries.back().link_target))
         pending.push_back(std::move(*area));
     }
     count += found.entries.size();

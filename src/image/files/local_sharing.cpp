@@ -36,7 +36,9 @@ bool has_any_below(const std::set<std::string>& paths, const std::string& direct
   return next != paths.end() && is_at_or_below(*next, directory);
 }
 
+// Or in a directory of which all names count.
 bool is_in_tree(const LocalUse& use, std::string path) {
+  if (use.names.contains(parent_of(path) + '/')) return true;
   while (path.size() > 1 && !use.trees.contains(path)) path = parent_of(path);
   return path.size() > 1;
 }
@@ -105,7 +107,8 @@ bool is_arriving(Inode notes) {
 std::map<Inode, LocalUse> list_residents(const FileList& list,
                                          const std::vector<std::uint32_t>& areas) {
   LocalUse own = use_of(list, areas);
-  own.trees.merge(own.names);
+  for (const std::string& name : own.names)
+    own.trees.insert(name.ends_with('/') ? parent_of(name) : name);
   std::map<Inode, LocalUse> residents;
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
     const Inode notes = inode_at(seen_by(pid, notes_directory));

@@ -11,7 +11,7 @@ namespace ferry::image {
 // A directory with all that is below it on its file system, or only some names in it.
 struct LocalArea {
   File directory;
-  std::vector<std::string> names;  // empty for a tree
+  std::vector<std::string> names;  // empty for a tree; one empty name stands for all names
 };
 
 // A file that the process has used on a kind of file system that several hosts may see.

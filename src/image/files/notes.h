@@ -73,7 +73,8 @@ inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
 }
 
-// For local_directories.h. Each target is a path.
+// For local_directories.h. Each target is a path. A name that ends in a slash stands for all names
+// in that directory, without what is below them.
 constexpr std::string_view tree_note_suffix = ".tree";  // it has used a file there, or listed it
 constexpr std::string_view name_note_suffix = ".name";  // it has looked that up, outside its trees
 constexpr std::string_view served_note_suffix = ".served";  // a file of each other file system

@@ -139,7 +139,8 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
       if (!listing_omits_names(descriptor, parent)) return true;
       if (!is_omitted(descriptor, parent, last)) return false;
     }
-    if (!last.empty() && !is_system_path(path.view(), is_users))
+    const bool lists_home = is_named_by("HOME", directory) && !is_common_directory(directory);
+    if (last.empty() ? lists_home : !is_system_path(path.view(), is_users))
       add_note(path.view(), name_note_suffix);
     return false;
   }
