@@ -202,7 +202,6 @@ def test_a_node_that_ranks_have_left_takes_other_ranks(ferry, hosts, directory):
     steps.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="a busy directory is known only by a later time of change")
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
 def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferry, hosts):
     for name in hosts.names:
@@ -214,6 +213,15 @@ def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferr
     moved = steps.job.ferry("move", 0, "--to", "host1")
     steps.finish()
     assert "--accept local-files" in moved.stderr
+
+
+def test_a_shared_directory_on_fuse_that_changes_all_the_time_bars_no_move(ferry, served):
+    ferry.make_directory(served.server / "out")
+    ferry.spawn("/usr/bin/python3", "-c", "import os\nlog = open('log', 'wb', 0); print('open', flush=True)\n"
+                "while True: os.utime('.'); os.utime('log')", cwd=served.server / "out").wait_for_output("open")
+    steps = Steps(ferry, served.hosts, f"open('{served.directory}/out/log').close()", "pass")
+    steps.move("host1", "host0", "host1")
+    steps.finish()
 
 
 def test_large_input_of_equal_size_and_time_is_compared(ferry, hosts):

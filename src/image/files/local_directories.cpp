@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
 #include <map>
 
 #include "base/random.h"
@@ -68,11 +69,42 @@ std::vector<LocalArea> areas_of(int pid, const LocalUse& use) {
   return areas;
 }
 
+// In and above the directory. What is older than the boot may come from a disk image, and so be
+// equal on two disks.
+std::vector<ChangeTime> quietest_near(int pid, const File& directory) {
+  constexpr std::size_t candidates_max = 32;
+  constexpr std::size_t chosen_max = 4;
+  std::vector<std::string> paths;
+  for (std::string above = directory.path; (above = parent_of(above)).size() > 1;)
+    paths.push_back(above);
+  std::error_code error;
+  std::filesystem::directory_iterator entry(seen_by(pid, directory.path), error);
+  for (; !error && entry != decltype(entry)() && paths.size() < candidates_max;
+       entry.increment(error))
+    paths.push_back(directory.path / entry->path().filename());
+  const Duration boot = unix_time() - read_clock(CLOCK_BOOTTIME);
+  std::vector<ChangeTime> found;
+  for (struct stat status{}; const std::string& path : paths) {
+    const std::string source = seen_by(pid, path);
+    if (look_at(source.c_str(), &status) != 0 || status.st_dev != directory.device ||
+        S_ISLNK(status.st_mode))
+      continue;
+    if (const Duration time = time_of_change(source); time > boot) found.push_back({time, path});
+  }
+  std::ranges::sort(found, {}, &ChangeTime::time);
+  found.resize(std::min(found.size(), chosen_max));
+  return found;
+}
+
 ServedFile describe_served(int pid, const std::string& path) {
-  ServedFile served{path, nearest_directory(pid, path), time_of_change(seen_by(pid, path))};
+  ServedFile served{path, nearest_directory(pid, path)};
   served.directory.networked = is_networked(seen_by(pid, served.directory.path));
   served.directory_changed = time_of_change(seen_by(pid, served.directory.path));
-  served.is_busy = served.directory_changed + timeouts::busy_directory_age_max > unix_time();
+  if (served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
+      is_on_fuse(seen_by(pid, served.directory.path)))
+    served.others = quietest_near(pid, served.directory);
+  if (const Duration time = time_of_change(seen_by(pid, path)); time != Duration())
+    served.others.push_back({time, path});
   return served;
 }
 

@@ -51,20 +51,6 @@ bool is_nodes_own(const std::string& directory, const std::string& name) {
          (name.starts_with('.') && is_home(directory));
 }
 
-// As lstat, for what a listing needs. The name may be a mount point, whose file server may hang.
-int look_at(const char* path, struct stat* status) {
-  struct statx found{};
-  const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
-  if (statx(AT_FDCWD, path, flags, STATX_BASIC_STATS, &found) != 0) return -1;
-  status->st_dev = makedev(found.stx_dev_major, found.stx_dev_minor);
-  status->st_ino = found.stx_ino;
-  status->st_mode = found.stx_mode;
-  status->st_uid = found.stx_uid;
-  status->st_size = static_cast<off_t>(found.stx_size);
-  status->st_mtim = {found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec};
-  return 0;
-}
-
 // Keeps the directory's time of access, if that is allowed.
 Result<std::vector<std::string>> read_directory(const std::string& path) {
   const Fd directory = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
@@ -367,6 +353,19 @@ Result<> send_listing(Stream& stream, int pid, const LocalView& view,
 Result<std::vector<std::string>> compare_listing(const LocalListing& listing, const FileList& list,
                                                  const std::set<std::string>& ignored) {
   return Comparison(listing, list, ignored).run();
+}
+
+int look_at(const char* path, struct stat* status) {
+  struct statx found{};
+  const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
+  if (statx(AT_FDCWD, path, flags, STATX_BASIC_STATS, &found) != 0) return -1;
+  status->st_dev = makedev(found.stx_dev_major, found.stx_dev_minor);
+  status->st_ino = found.stx_ino;
+  status->st_mode = found.stx_mode;
+  status->st_uid = found.stx_uid;
+  status->st_size = static_cast<off_t>(found.stx_size);
+  status->st_mtim = {found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec};
+  return 0;
 }
 
 Duration time_of_change(const std::string& path) {

@@ -35,6 +35,9 @@ struct UncomparedFile {
 Result<std::vector<std::string>> compare_listing(const LocalListing& listing, const FileList& list,
                                                  const std::set<std::string>& ignored);
 
+// As lstat, for what a listing needs. The name may be a mount point, whose file server may hang.
+int look_at(const char* path, struct stat* status);
+
 // Asks the file server. Zero if nothing is there.
 Duration time_of_change(const std::string& path);
 

@@ -127,10 +127,10 @@ bool is_served_here(const ServedFile& served, const FileList& list) {
   const std::string& directory = served.directory.path;
   if (!served.directory.networked) return true;  // it has been unmounted
   if (!is_on_fuse(directory) && is_seen_here(served.directory, list)) return true;
-  const Duration changed = time_of_change(directory);
-  return changed == served.directory_changed ||
-         (served.is_busy && changed > served.directory_changed) ||
-         (served.file_changed != Duration() && time_of_change(served.path) == served.file_changed);
+  return time_of_change(directory) == served.directory_changed ||
+         std::ranges::any_of(served.others, [](const ChangeTime& other) {
+           return time_of_change(other.path) == other.time;
+         });
 }
 
 // The directory may have changed between the two looks, so the error is transient.

@@ -14,13 +14,17 @@ struct LocalArea {
   std::vector<std::string> names;  // empty for a tree; one empty name stands for all names
 };
 
+struct ChangeTime {
+  Duration time{};
+  std::string path;
+};
+
 // A file that the process has used on a kind of file system that several hosts may see.
 struct ServedFile {
   std::string path;
   File directory;  // the nearest above it that exists
-  Duration file_changed{};
   Duration directory_changed{};
-  bool is_busy = false;  // the directory has changed lately
+  std::vector<ChangeTime> others;  // of the file, and of quiet files near a busy directory
 };
 
 struct LocalEntry {

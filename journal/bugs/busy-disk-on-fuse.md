@@ -1,0 +1,12 @@
+# A node's own FUSE disk passed for a shared one while it was busy
+
+**Symptom.** Closed files stayed behind in silence, if their directory had changed within 10 s at the source and later at the destination.
+
+**Cause.** A shared directory that is in use changes between the two looks, so any later time of change was accepted.
+
+**Fix.** Only an equal time of change counts. For a busy directory the source also offers the four quietest files in and above it that have changed since its boot. Older ones
+may come from a disk image.
+
+**Cost.** Up to 32 more requests to the server in each inspection. If none of those files stays unchanged between the two looks, the move is tried again. The manifest has changed.
+
+**Test.** `tests/system/test_local_directories.py -k on_fuse`.
