@@ -82,6 +82,25 @@ def test_what_a_link_leads_to_is_compared_before_it_is_opened(ferry, hosts, link
     steps.finish()
 
 
+RUNS = {
+    "exec": "import subprocess; subprocess.run(f'{disk}/bin/tool', check=True)",
+    "search": "os.environ['PATH'] = f'{disk}/none:{disk}/bin'; os.waitpid(os.posix_spawnp('tool', ['tool'], {}), 0)",
+    "dlopen": "import _ctypes; _ctypes.dlclose(_ctypes.dlopen(f'{disk}/bin/tool'))",
+}
+
+
+@pytest.mark.parametrize("use", RUNS)
+def test_a_program_that_the_rank_has_run_is_compared_but_not_its_directory(ferry, hosts, use):
+    original = "/lib/x86_64-linux-gnu/libanl.so.1" if use == "dlopen" else "/bin/true"
+    for name in hosts.names:
+        hosts.stage([name], f"mkdir bin; cp {original} bin/tool; touch bin/{name}")
+    hosts.stage(["host1"], "echo >>bin/tool")
+    steps = start_beside(ferry, hosts, RUNS[use])
+    assert f"different file at {ferry.directory}/bin/tool," in steps.job.refusal(0, "host1")
+    steps.move("host2")
+    steps.finish()
+
+
 def test_a_script_that_cannot_be_run_is_a_difference(ferry, hosts):
     hosts.stage(hosts.names, "echo true >tidy")
     hosts.stage(["host0"], "chmod +x tidy")

@@ -14,6 +14,7 @@
 
 #include "base/shell_quoting.h"
 #include "image/guest/before_child.h"
+#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
@@ -35,6 +36,7 @@ const char* const own_path = find_own_path();
 template <class Start>
 int preloaded(const char* path, Words environment, Start start) {
   ferry::image::revalidate_if_needed(AT_FDCWD, path);
+  ferry::image::note_program(path);
   std::size_t count = 0;
   const char* libraries = "";
   for (; environment != nullptr && environment[count] != nullptr; ++count) {
@@ -100,7 +102,7 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name, directories)                                              \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
-    ferry::image::revalidate_search(path, directories);                             \
+    ferry::image::before_search(path, directories);                                 \
     ferry::image::before_child();                                                   \
     return preloaded(path, environment, [&](Words mended) {                         \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
@@ -115,7 +117,7 @@ int execve(const char* path, Words words, Words environment) noexcept {
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
-  ferry::image::revalidate_search(path, std::getenv("PATH"));
+  ferry::image::before_search(path, std::getenv("PATH"));
   return preloaded(path, environment,
                    [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
 }

@@ -14,6 +14,9 @@
 namespace ferry::image {
 namespace {
 
+// A program is no sign that the job works in its directory.
+enum class Use : bool { data, program };
+
 // The lookups that have their notes. Forgetting one costs only a few system calls.
 std::atomic<std::uint64_t>& slot_of(std::uint64_t key) {
   static std::array<std::atomic<std::uint64_t>, 4096> slots;
@@ -126,7 +129,7 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
 
 // Returns whether all later lookups in that directory are covered too.
 [[gnu::noinline]] bool note_name_in(int descriptor, const struct statx& parent,
-                                    std::string_view last, bool is_file) {
+                                    std::string_view last, bool is_file, Use use) {
   Path path;
   struct stat status{};
   const Storage storage = find_path(descriptor, path, status);
@@ -135,7 +138,7 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
   if (storage == Storage::none || is_system_path(directory, is_users)) return true;
   path.append("{}{}", directory == "/" ? "" : "/", last);
   if (storage == Storage::local) {
-    if (note_directory(directory, parent, path.view(), is_file)) {
+    if (note_directory(directory, parent, path.view(), is_file && use == Use::data)) {
       if (!listing_omits_names(descriptor, parent)) return true;
       if (!is_omitted(descriptor, parent, last)) return false;
     }
@@ -152,7 +155,7 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
 
 // Notes the last name on the path whose directory exists. An empty one stands for a listing.
 // Returns false if that was known.
-bool note_last_name(int directory, std::string_view name) {
+bool note_last_name(int directory, std::string_view name, Use use = Use::data) {
   struct statx parent{};
   std::string_view above;
   while (above = name.substr(0, name.rfind('/') + 1), !look(directory, above, parent)) {
@@ -165,20 +168,21 @@ bool note_last_name(int directory, std::string_view name) {
   if (last == "." || last == "..") return true;
   struct statx status{};
   const bool is_file = last.empty() || (look(directory, name, status) && S_ISREG(status.stx_mode));
-  const std::uint64_t name_key = hash_of({key + (is_file ? 1 : 0), note_hash(last)});
+  const std::uint64_t name_key =
+      hash_of({key + (is_file ? 1 + static_cast<int>(use) : 0), note_hash(last)});
   if (slot_of(name_key) == name_key) return false;
   const auto descriptor = static_cast<int>(
       syscall(SYS_openat, directory, Path().append("{}.", above).c_str(), O_PATH | O_CLOEXEC));
   if (descriptor < 0) return false;
-  const std::uint64_t known = note_name_in(descriptor, parent, last, is_file) ? key : name_key;
+  const std::uint64_t known = note_name_in(descriptor, parent, last, is_file, use) ? key : name_key;
   syscall(SYS_close, descriptor);
   slot_of(known) = known;
   return true;
 }
 
 // Notes have resolved paths, so each symbolic link on the way must be the same on the next host.
-void note_path_and_links(int directory, std::string_view name) {
-  if (!note_last_name(directory, name)) return;
+void note_path_and_links(int directory, std::string_view name, Use use) {
+  if (!note_last_name(directory, name, use)) return;
   for (std::size_t end = name.find('/', 1); end != name.npos; end = name.find('/', end + 1)) {
     struct statx status{};
     if (!look(directory, name.substr(0, end), status, AT_SYMLINK_NOFOLLOW)) return;
@@ -186,26 +190,34 @@ void note_path_and_links(int directory, std::string_view name) {
   }
 }
 
-[[gnu::noinline]] void note_link_target(int directory, const char* name) {
+[[gnu::noinline]] void note_link_target(int directory, const char* name, Use use) {
   const auto target = static_cast<int>(syscall(SYS_openat, directory, name, O_PATH | O_CLOEXEC));
   if (target < 0) return;
   Path path;
   struct stat status{};
   const Storage storage = find_path(target, path, status);
   syscall(SYS_close, target);
-  if (storage != Storage::none) note_last_name(AT_FDCWD, path.view());
+  if (storage != Storage::none) note_last_name(AT_FDCWD, path.view(), use);
 }
 
-}  // namespace
-
 // The first call keeps a bad address from raising a signal.
-void note_lookup(int directory, const char* name) {
+void note_use(int directory, const char* name, Use use) {
   const KeptErrno kept;
   struct statx status{};
   const bool exists = look(directory, name, status, AT_SYMLINK_NOFOLLOW);
   if ((!exists && errno != ENOENT && errno != ENOTDIR) || *name == '\0') return;
-  note_path_and_links(directory, without_last_slashes(name));
-  if (exists && S_ISLNK(status.stx_mode)) note_link_target(directory, name);
+  note_path_and_links(directory, without_last_slashes(name), use);
+  if (exists && S_ISLNK(status.stx_mode)) note_link_target(directory, name, use);
+}
+
+}  // namespace
+
+void note_lookup(int directory, const char* name) {
+  note_use(directory, name, Use::data);
+}
+
+void note_program(const char* name) {
+  note_use(AT_FDCWD, name, Use::program);
 }
 
 void note_listing(int directory, const char* name) {

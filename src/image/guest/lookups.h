@@ -9,6 +9,9 @@ namespace ferry::image {
 // Before any call that takes the name, and again after one that has created a file.
 void note_lookup(int directory, const char* name);
 
+// Before a call that runs a program or loads a library of that name.
+void note_program(const char* name);
+
 // After the process has listed that directory, or the descriptor itself if there is no name.
 void note_listing(int directory, const char* name);
 

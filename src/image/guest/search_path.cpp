@@ -4,6 +4,9 @@
 
 #include <alloca.h>
 #include <dlfcn.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -13,20 +16,27 @@
 #include <vector>
 
 #include "image/guest/kept_errno.h"
+#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 
 namespace ferry::image {
 namespace {
 
-void revalidate_in(std::string_view directory, const char* name) {
+// Calls `visit` with the name's path in that directory.
+template <class Visit>
+void visit_in(std::string_view directory, const char* name, Visit visit) {
   const std::size_t bytes = directory.size() + std::strlen(name) + 2;
   if (bytes > PATH_MAX) return;
   auto* const path = static_cast<char*>(alloca(bytes));
   char* end = std::ranges::copy(directory, path).out;
   if (!directory.empty()) *end++ = '/';
   stpcpy(end, name);
-  revalidate_if_needed(AT_FDCWD, path);
+  visit(path);
+}
+
+void revalidate_in(std::string_view directory, const char* name) {
+  visit_in(directory, name, [](const char* path) { revalidate_if_needed(AT_FDCWD, path); });
 }
 
 // The loader tells where it searches for that caller: by its run path and LD_LIBRARY_PATH too.
@@ -47,12 +57,19 @@ void revalidate_library(const char* name, void* caller) {
 
 }  // namespace
 
-void revalidate_search(const char* name, const char* directories) {
-  if (!cache_may_be_outdated() || directories == nullptr || std::strchr(name, '/') != nullptr)
-    return;
-  for (const char* next = directories;; ++next) {
+void before_search(const char* name, const char* directories) {
+  if (directories == nullptr || std::strchr(name, '/') != nullptr) return;
+  const KeptErrno kept;
+  bool is_found = false;
+  for (const char* next = directories; !is_found; ++next) {
     const std::string_view directory(next, std::strcspn(next, ":"));
-    revalidate_in(directory, name);
+    visit_in(directory, name, [&](const char* path) {
+      revalidate_if_needed(AT_FDCWD, path);
+      note_program(path);
+      struct stat status{};
+      is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
+                 syscall(SYS_access, path, X_OK) == 0;
+    });
     next += directory.size();
     if (*next == '\0') return;
   }
@@ -63,6 +80,7 @@ void revalidate_search(const char* name, const char* directories) {
 extern "C" [[gnu::used]] void* ferry_before_dlopen(const char* name, void* caller) {
   if (name != nullptr && ferry::image::cache_may_be_outdated())
     ferry::image::revalidate_library(name, caller);
+  if (name != nullptr && std::strchr(name, '/') != nullptr) ferry::image::note_program(name);
   return reinterpret_cast<void*>(FERRY_NEXT(dlopen));
 }
 
