@@ -82,6 +82,18 @@ def test_what_a_link_leads_to_is_compared_before_it_is_opened(ferry, hosts, link
     steps.finish()
 
 
+@pytest.mark.parametrize("target", ["", "/day2"], ids=["directory", "file"])
+def test_what_a_link_leads_to_on_another_local_disk_is_compared(ferry, hosts, target):
+    other = ferry.make_directory(ferry.root / "other")
+    for name, text in zip(hosts.names, ["new", "old", "new"]):
+        hosts.network.make_private(name, other)
+        hosts.stage([name], f"echo {text} >{other}/day2; ln -s {other}{target} input")
+    steps = Steps(ferry, hosts, "pass", "pass")
+    assert f"different file at {other}/day2," in steps.job.refusal(0, "host1")
+    steps.move("host2")
+    steps.finish()
+
+
 RUNS = {
     "exec": "import subprocess; subprocess.run(f'{disk}/bin/tool', check=True)",
     "search": "os.environ['PATH'] = f'{disk}/none:{disk}/bin'; os.waitpid(os.posix_spawnp('tool', ['tool'], {}), 0)",

@@ -12,6 +12,7 @@
 #include "base/kernel_time.h"
 #include "image/files/closed.h"
 #include "image/files/lock_gate.h"
+#include "image/files/mounts.h"
 #include "image/files/sharers.h"
 #include "image/files/stale_copy.h"
 #include "image/proc.h"
@@ -119,9 +120,13 @@ bool is_mount_point(const std::string& path) {
 }
 
 // Where a symbolic link in that directory leads, as far as the next link. A directory counts with
-// all in it only for a link in a tree. No other file system is entered, since it may hang.
-std::optional<LocalArea> area_behind(int pid, const LocalArea& origin, const fs::path& target) {
+// all in it only for a link in a tree. No file server is entered, since it may hang.
+std::optional<LocalArea> area_behind(int pid, const LocalArea& origin, const fs::path& target,
+                                     const Mounts& mounts) {
   const File& from = origin.directory;
+  const auto is_local = [&](const File& each) {
+    return each.device == from.device || is_on_local_disk(each.path, mounts);
+  };
   const auto directory_at = [&](const std::string& path) {
     struct stat status{};
     look_at(seen_by(pid, path).c_str(), &status);
@@ -132,7 +137,7 @@ std::optional<LocalArea> area_behind(int pid, const LocalArea& origin, const fs:
   LocalArea area{directory_at(target.is_absolute() ? "/" : from.path)};
   for (const std::string name : target.relative_path()) {
     const std::string& path = area.directory.path;
-    if (area.directory.device != from.device && !is_at_or_below(from.path, path) && path != "/")
+    if (!is_local(area.directory) && !is_at_or_below(from.path, path) && path != "/")
       return std::nullopt;
     if (name.empty() || name == ".") continue;
     File next = directory_at(name == ".." ? parent_of(path) : joined(path, name));
@@ -144,7 +149,7 @@ std::optional<LocalArea> area_behind(int pid, const LocalArea& origin, const fs:
   }
   const std::string& path = area.directory.path;
   const bool is_too_wide = !origin.names.empty() || is_common_directory(path) || is_home(path);
-  if (area.directory.device != from.device || is_system_path(path, false) ||
+  if (!is_local(area.directory) || is_system_path(path, false) ||
       (area.names.empty() && is_too_wide))
     return std::nullopt;
   return area;
@@ -259,6 +264,7 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
   std::deque<LocalArea> pending(areas.begin(), areas.end());
   std::set<std::string> walked;
   std::set<std::string> followed;
+  const Mounts mounts = areas.empty() ? Mounts() : FERRY_TRY(read_mounts(pid));
   LocalListing listing;
   std::size_t count = 0;
   for (; !pending.empty() && count < entries_max; pending.pop_front()) {
@@ -277,7 +283,7 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
           !is_mount_point(seen_by(pid, path)))
         pending.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
       if (!S_ISLNK(found.entries.back().type) || !followed.insert(path).second) continue;
-      if (auto area = area_behind(pid, pending.front(), found.entries.back().link_target))
+      if (auto area = area_behind(pid, pending.front(), found.entries.back().link_target, mounts))
         pending.push_back(std::move(*area));
     }
     count += found.entries.size();

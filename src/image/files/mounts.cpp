@@ -16,6 +16,11 @@ constexpr std::array<std::string_view, 16> network_types = {
     "nfs",       "nfs4",          "panfs",  "smb3", "wekafs", "virtiofs", "fuse.glusterfs",
     "fuse.daos", "fuse.ceph-fuse"};
 
+// As in is_local_file_system().
+constexpr std::array<std::string_view, 13> local_types = {
+    "bcachefs", "btrfs", "erofs",    "ext2",  "ext3", "ext4", "f2fs",
+    "overlay",  "ramfs", "squashfs", "tmpfs", "xfs",  "zfs"};
+
 // The kernel writes spaces and backslashes as a backslash and three octal digits.
 std::string unescape(std::string_view text) {
   std::string plain;
@@ -84,6 +89,16 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
         accepted.check(Loss::mounts, "it has mounted {}, which a move cannot keep", mount.point));
   }
   return {};
+}
+
+bool is_on_local_disk(const std::string& path, const Mounts& mounts) {
+  const Mount* nearest = nullptr;
+  for (const Mount& mount : mounts) {
+    if (is_within(path, mount.point) &&
+        (nearest == nullptr || mount.point.size() >= nearest->point.size()))
+      nearest = &mount;
+  }
+  return nearest != nullptr && std::ranges::count(local_types, nearest->type) > 0;
 }
 
 Mounts network_mounts(Mounts mounts) {

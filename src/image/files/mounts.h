@@ -24,6 +24,9 @@ Result<Mounts> read_mounts(int pid);
 // unmounted some since.
 Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const AcceptedLosses& accepted);
 
+// Goes by the type of the mount, and so asks no file server.
+bool is_on_local_disk(const std::string& path, const Mounts& mounts);
+
 // The mounts that other machines can mount as well.
 Mounts network_mounts(Mounts mounts);
 
