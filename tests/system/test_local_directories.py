@@ -171,6 +171,17 @@ def test_what_is_below_the_names_in_a_listed_home_directory_bars_no_move(ferry, 
     steps.finish()
 
 
+def test_older_files_in_a_cache_bar_no_drain_and_those_that_the_ranks_have_read_travel(ferry, hosts):
+    hosts.stage(["host0"], "mkdir -p .cache/plot; cd .cache/plot; echo 1 >fonts; touch older")
+    hosts.stage(["host1"], "mkdir -p .cache/plot; cd .cache/plot; echo 2 >fonts")
+    use = "cache = f'{disk}/.cache/plot'; os.makedirs(cache, exist_ok=True); assert open(f'{cache}/fonts').read() == '1\\n'"
+    steps = start_beside(ferry, hosts, use + "; open(f'{cache}/new{rank}', 'w').close()", use, ranks=2)
+    assert "different file" in steps.job.ferry("drain", "host0", "--to", "host1").stderr
+    steps.job.drain("host0", "--to", "host2")
+    assert hosts.shell("host2", "ls .cache/plot").split() == ["fonts", "new0", "new1"]
+    steps.finish()
+
+
 IN_TMPDIR = "import tempfile; os.environ['TMPDIR'] = f'{disk}/tmp'; "
 WORK_FILES = {
     "private file": "file = tempfile.NamedTemporaryFile()",

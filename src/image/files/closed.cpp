@@ -153,14 +153,6 @@ Result<NotedPaths> read_notes_in(const std::string& notes, int pid, NotesExtent 
 
 }  // namespace
 
-bool is_bytecode_cache(std::string_view path) {
-  return path.find("/__pycache__") != path.npos;
-}
-
-bool is_cache(std::string_view path) {
-  return is_bytecode_cache(path) || path.find("/.cache/") != path.npos;
-}
-
 Result<std::vector<fs::path>> list_notes(int pid, NotesExtent extent) {
   std::vector<fs::path> notes;
   FERRY_TRY(visit_notes(seen_by(pid, notes_directory), [&](const fs::path& note) {

@@ -11,10 +11,6 @@
 
 namespace ferry::image {
 
-// Programs recreate cache files, and every node has its own under the same names.
-bool is_cache(std::string_view path);
-bool is_bytecode_cache(std::string_view path);  // no result can depend on these
-
 // Whether a look at a path that has failed with this error shows that nothing is there.
 inline bool means_removed(int error_number) {
   return error_number == ENOENT || error_number == ENOTDIR;

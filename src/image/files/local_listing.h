@@ -1,6 +1,8 @@
 // Compares what does not travel in a process's local directories with what the destination has.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <set>
 
 #include "base/stream.h"

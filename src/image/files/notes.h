@@ -94,6 +94,16 @@ inline bool is_common_directory(std::string_view path) {
          path == "/var/local";
 }
 
+// No result can depend on these.
+inline bool is_bytecode_cache(std::string_view path) {
+  return path.find("/__pycache__") != path.npos;
+}
+
+// Programs recreate cache files, and every node has its own under the same names.
+inline bool is_cache(std::string_view path) {
+  return is_bytecode_cache(path) || path.find("/.cache/") != path.npos;
+}
+
 // What describes the node, and its installed software, but for the user's own directories there.
 inline bool is_system_path(std::string_view path, bool is_users) {
   const auto holds_it = [&](std::string_view top) { return is_at_or_below(path, top); };

@@ -79,7 +79,7 @@ bool is_used_by_others(std::string_view path, const struct statx& status) {
 
 // Such a file is no sign that the job has input in its directory.
 bool is_work_file(std::string_view path) {
-  return has_note(path, temporary_note_suffix) ||
+  return has_note(path, temporary_note_suffix) || (is_cache(path) && !path.ends_with('/')) ||
          (is_named_by("TMPDIR", parent_of(path)) && has_note(path, ""));
 }
 
