@@ -32,7 +32,7 @@ class FileFit {
 
  private:
   Result<> check(Usage scratch_usage, LocalArrival& arrival) {
-    FERRY_TRY(arrival.join(list_, policy_.accepted));
+    FERRY_TRY(arrival.join(list_, policy_.accepted, LocalArrival::Look::forecast));
     const DirectoryPtr scratch = FERRY_TRY(tree_.open(scratch_mount));
     needs_.add(FERRY_TRY(tree_.open(identity_.scratch_path)), "", scratch_usage);
     add_copies_of_originals(list_, tree_, inode_of(scratch->status));

@@ -53,7 +53,8 @@ Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
   list_ = list;
   tree_.emplace(restore_target_.pid(), list.owners);
   const bool needs_neighbours = FERRY_TRY(check_local_sharing(list_, policy_.accepted));
-  auto unshared_areas = FERRY_TRY(arrival_.join(list_, policy_.accepted));
+  auto unshared_areas =
+      FERRY_TRY(arrival_.join(list_, policy_.accepted, LocalArrival::Look::frozen));
   FERRY_TRY(receive_scratch_directory(stream));
   add_copies_of_originals(list_, *tree_, scratch_inode_);
   FERRY_TRY(check_directories_and_links(list_, *tree_));

@@ -8,6 +8,8 @@
 #include <mutex>
 
 #include "base/hang_watch.h"
+#include "base/kernel_time.h"
+#include "base/timeouts/image.h"
 #include "image/files/local_listing.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -133,11 +135,19 @@ bool is_served_here(const ServedFile& served, const FileList& list) {
          });
 }
 
+// The running process may itself keep everything there changing. The freeze decides then.
+bool is_busy(const ServedFile& served) {
+  return served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
+         time_of_change(served.directory.path) > served.directory_changed;
+}
+
 // The directory may have changed between the two looks, so the error is transient.
-Result<> check_served(const FileList& list, const AcceptedLosses& accepted) {
+Result<> check_served(const FileList& list, const AcceptedLosses& accepted,
+                      LocalArrival::Look look) {
   for (const ServedFile& served : list.local.served) {
     if (accepted.has(Loss::mounts) || accepted.has(Loss::local_files)) break;
-    if (is_served_here(served, list)) continue;
+    if (is_served_here(served, list) || (look == LocalArrival::Look::forecast && is_busy(served)))
+      continue;
     Result<> refusal = accepted.check(
         Loss::local_files,
         "it uses {}, which is another directory at the destination, on a kind of file system whose "
@@ -183,8 +193,8 @@ LocalArrival::~LocalArrival() {
 
 // The other arrivals come first, since one of them may become a resident meanwhile.
 Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
-                                                      const AcceptedLosses& accepted) {
-  FERRY_TRY(check_served(list, accepted));
+                                                      const AcceptedLosses& accepted, Look look) {
+  FERRY_TRY(check_served(list, accepted, look));
   std::vector<std::uint32_t> areas;
   for (std::uint32_t index = 0; index < list.local.areas.size(); ++index) {
     if (!is_seen_here(list.local.areas[index].directory, list)) areas.push_back(index);

@@ -20,7 +20,9 @@ class LocalArrival {
 
   // An error if the process would meet a rank in a directory that they did not share before.
   // Returns the areas that are other directories here.
-  Result<std::vector<std::uint32_t>> join(const FileList& list, const AcceptedLosses& accepted);
+  enum class Look : bool { forecast, frozen };
+  Result<std::vector<std::uint32_t>> join(const FileList& list, const AcceptedLosses& accepted,
+                                          Look look);
 
   // After join(): compare the listing in the manifest, or that from send_listing().
   Result<> check_forecast(const FileList& list) const;
