@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from harness import FERRY, program, wait_until
-from harness.own_disks import PARTED, OwnDisks
+from harness.own_disks import PARTED, WITHOUT_OLD_COPIES, OwnDisks
 from harness.steps import Steps
 
 LOGGER = program("moves/reopened_log")
@@ -69,7 +69,7 @@ def refusal(job, node, *options):
 def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry, hosts):
     job = start(ferry, hosts, "echo ready > prepared.$FERRY_RANK")
     job.move([0], "host1")
-    job.drain("host0", "--to", "host2")
+    job.drain("host0", "--to", "host2", *WITHOUT_OLD_COPIES)
     hosts.power_off("host0")
     assert files_on(ferry, hosts, "host1") == ["log.0", "prepared.0"]
     assert files_on(ferry, hosts, "host2") == ["log.1", "prepared.1"]
@@ -120,15 +120,15 @@ def test_nothing_is_refused_in_a_directory_that_both_nodes_see(ferry, hosts):
 def test_what_would_stay_behind_in_the_working_directory_is_named(ferry, hosts):
     hosts.shell("host0", "touch everywhere tides.nc")
     hosts.shell("host1", "touch everywhere")
-    job = start(ferry, hosts, accept=("--accept", "local-sharing"))
+    job = start(ferry, hosts)
     assert f"the destination lacks {ferry.directory}/tides.nc," in refusal(job, "host1")
     hosts.shell("host1", "touch tides.nc")
     job.move([0], "host1")
     finish(ferry, job)
 
 
-def start_consumer(ferry, hosts, script, removal, accept=PARTED):
-    job = hosts.start(*accept, "-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
+def start_consumer(ferry, hosts, script, removal):
+    job = hosts.start(*PARTED, "-n", 2, "--spares", 3, "sh", "-ec", f'{script}; exec "$@"', "sh",
                       "/usr/bin/python3", "-c", CONSUMER, ferry.root, removal)
     job.wait_for_output("started", 2)
     return job.wait_running()
@@ -149,8 +149,7 @@ def consume_and_return(ferry, job, node="host0", *options):
 
 def test_an_input_whose_copy_is_gone_stays_on_its_node_and_is_named(ferry, hosts):
     hosts.network.hosts["host0"].shell(f"cd {ferry.directory}; echo data > input; chown --reference={ferry.root} input")
-    job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')",
-                         accept=("--accept", "local-sharing"))
+    job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')")
     job.move([0], "host1")
     assert job.move([0], "host0")["moves"][0]["warning"] == ""
     job.move([0], "host1")

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import FERRY, wait_until
-from harness.own_disks import PARTED, hosts  # noqa: F401
+from harness.own_disks import PARTED, WITHOUT_OLD_COPIES, hosts  # noqa: F401
 from harness.steps import Steps
 
 
@@ -92,7 +92,7 @@ def test_ranks_that_use_only_their_own_files_and_staged_input_move_one_by_one_if
     steps = Steps(ferry, hosts, in_turn("os.mkdir('out')", "pass") + "\n" + own, own, ranks=2)
     assert "--accept local-sharing" in steps.job.refusal(1, "host1")
     steps.job.move([1], "host1", *PARTED)
-    steps.job.move([0], "host2", *PARTED)
+    steps.job.move([0], "host2", *WITHOUT_OLD_COPIES)
     steps.finish()
 
 

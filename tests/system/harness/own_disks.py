@@ -4,8 +4,10 @@ import pytest
 
 from . import Cluster, HoldPoints
 
-# For jobs whose ranks work in one local directory, and are moved one by one. Each then finds the others' files come and go.
-PARTED = "--accept", "local-sharing,local-files"
+# For jobs whose ranks work in one local directory, and are moved one by one. The directories are still compared.
+PARTED = "--accept", "local-sharing"
+# For a later move of one of them, which would miss the old copies that the others have left.
+WITHOUT_OLD_COPIES = "--accept", "local-files"
 
 
 class OwnDisks(Cluster):
