@@ -128,6 +128,22 @@ class TestSsh:
         hosts.stop_servers()
         ferry.check_nothing_left()
 
+    @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+    def test_a_rank_that_works_on_a_file_server_returns_to_a_rebooted_node_with_default_options(self, ferry, hosts):
+        server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+        mount = lambda name: hosts.network.hosts[name].shell(f"bindfs {server} {directory} >/dev/null")
+        for name in hosts.names:
+            mount(name)
+        job = hosts.start("-n", 3, "--host", "host[0-2]", CHATTER, cwd=directory).wait_running()
+        job.drain("host1")
+        hosts.power_off("host1")
+        hosts.network.hosts["host1"].shell(f"umount --lazy {directory}")
+        mount("host1")
+        hosts.power_on("host1")
+        wait_until(lambda: job.rank(1)["node"] == "host1", "rank 1 to be back")
+        (server / "stop").touch()
+        expect_all_chatter(job.wait().ok().stdout, 3)
+
     def test_an_agent_that_the_owner_has_ended_returns_only_at_undrain(self, ferry, hosts):
         trial = Trial(ferry, "-n 2 --host host[0-3] --spares 2", start=hosts.start)
         job = trial.job
