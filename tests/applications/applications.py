@@ -51,6 +51,10 @@ def phonon_results(output, files):
     return {**digests(files, r"silicon\.dyn\d"), "log": lines(output, "ddv_scf|freq ")}
 
 
+def lammps_results(output, files):
+    return {**digests(files, r"atoms\.\d\.dump|.*\.restart|liquid\.data"), "log": lines(output, "^step ")}
+
+
 class Energies(list):
     """NWChem hands out work to whichever rank asks first. Native runs differ by up to 5e-9."""
 
@@ -98,6 +102,8 @@ APPLICATIONS = {
     "espresso-pools": Application(
         f"{PSEUDOPOTENTIAL}; pw.x -in scf.in", "ph.x -nk 2 -in phonons.in", phonon_results,
         shared_file="out/_ph0/silicon.save/charge-density.dat"),
+    # Each rank appends to a dump of its own, and rank 0 writes two restart files in turn.
+    "lammps": Application("lmp -in prepare.in -log none", "lmp -in melt.in", lammps_results),
     # One-sided communication throughout, and integrals in a file for each rank.
     "nwchem": Application(
         "true", "nwchem.openmpi water.nw", nwchem_results,
