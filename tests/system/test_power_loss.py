@@ -99,6 +99,32 @@ def test_a_blackout_in_a_move_leaves_the_synced_file_whole_under_its_name(site, 
     assert set(copies) - {None} == {digest(b"one")}
 
 
+@pytest.mark.parametrize("change", ["shutil.rmtree('run')", "shutil.rmtree('run/out')", "pass"])
+def test_what_a_loss_of_power_within_the_commit_has_left_bars_no_later_move(ferry, cluster, change):
+    holds = HoldPoints(ferry)
+    nodes = cluster(3, disk_directory=ferry.directory, agent_env=holds.environment)
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *words: nodes.start("-n", 1, "--spares", 2, *words))
+    ranks.must(0, WRITE.format(b"one"))
+    holds.arm("destination.request")
+    move = ferry.spawn(FERRY, "move", 0, "--to", "host1", inside=ranks.job.inside)
+    holds.wait("destination.request")
+    nodes.power_off("host1")
+    holds.release("destination.request")
+    move.wait()
+    assert "run/out/" in nodes.network.hosts["host1"].shell(f"find {ferry.directory}")
+    ranks.must(0, f"import shutil; {change}")
+    modes = "result = [(path, os.stat(path).st_mode, names) for path, _, names in os.walk('.') if path != '.']"
+    before = ranks.run(0, modes)
+    nodes.network.reconnect("host1")
+    nodes.start_agent("host1")
+    wait_until(lambda: ranks.job.ferry("undrain", "host1").status == 0 and ranks.job.node("host1")["state"] == "spare",
+               "host1 to be back")
+    ranks.job.move([0], "host1")
+    assert ranks.run(0, modes) == before
+    ranks.finish()
+
+
 @pytest.mark.parametrize("fault, point", [("die", "source.copy"), ("fail_writes", "source.copy"),
                                           ("die", "destination.commit")])
 def test_a_disk_that_fails_at_the_destination_costs_only_the_move(site, fault, point):

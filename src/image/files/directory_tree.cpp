@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "image/files/shared_registry.h"
+#include "image/files/unfinished_directories.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -67,7 +68,7 @@ Result<std::shared_ptr<CreatedDirectory>> create_in(const DirectoryPtr& parent,
                                                     const std::string& path) {
   const std::string name = base_name(path);
   const std::lock_guard lock(creation_mutex);
-  if (mkdirat(parent->get(), name.c_str(), S_IRWXU) == 0) {
+  if (mkdirat(parent->get(), name.c_str(), unfinished_mode) == 0) {
     return created_directories.find_or_add({inode_of(parent->status), name},
                                            std::make_shared<CreatedDirectory>(parent, name));
   }
@@ -143,6 +144,8 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
   Fd found = open_name(parent, name, O_DIRECTORY);  // this also triggers an automounter
   if (!found && errno == ENOTDIR) found = open_name(parent, name, 0);
   DirectoryEntry entry = FERRY_TRY(with_status(std::move(found), path));
+  if (remove_if_unfinished(path_to(parent.get()) + "/" + name, entry.status))
+    return open_child(parent, path, links_followed);
   Result<> trusted = parent.trusted ? check_owner(path, entry.status) : parent.trusted;
   if (!S_ISDIR(entry.status.st_mode)) {
     errno = ENOTDIR;
@@ -210,6 +213,7 @@ std::set<std::string> DirectoryTree::created_paths() const {
 }
 
 void DirectoryTree::keep(const std::string& path) {
+  finish_directory(opened_.at(path)->get());
   opened_.at(path)->created->kept = true;
 }
 

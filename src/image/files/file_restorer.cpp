@@ -13,6 +13,7 @@
 #include "image/files/originals.h"
 #include "image/files/sharers.h"
 #include "image/files/sync.h"
+#include "image/files/unfinished_directories.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -325,6 +326,8 @@ Result<> FileRestorer::publish() {
   }
   FERRY_TRY(check_names());
   FERRY_TRY(directories_->remove_outdated());
+  for (const std::string& path : tree_->created_paths())
+    finish_directory(FERRY_TRY(tree_->open(path))->get());
   FERRY_TRY(directories_->restore(directories_to_restore_, *tree_, policy_));
   FERRY_TRY(sync_names());
   published_ = true;

@@ -15,6 +15,7 @@
 #include "image/files/mounts.h"
 #include "image/files/sharers.h"
 #include "image/files/stale_copy.h"
+#include "image/files/unfinished_directories.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -215,7 +216,9 @@ class Comparison {
         stat(path.c_str(), &status) == 0)
       ours = {ours.name, type_of(status), stamp_of(status)};
     if (theirs.type == 0) {
-      if (ours.type == 0 || is_removed_by_arrival(path, status) || is_outsiders(status)) return {};
+      if (ours.type == 0 || is_removed_by_arrival(path, status) ||
+          remove_if_unfinished(path, status) || is_outsiders(status))
+        return {};
       return refuse("only the destination has " + path, "remove it there");
     }
     if (ours.type == 0) return refuse("the destination lacks " + path, "copy it there");
