@@ -8,12 +8,10 @@ process outside the job had open, or lay where no listing shows it. A script cou
 could write was taken for a log. A tree was thought to cover all names in it, even others' in a sticky directory.
 
 **Fix.** Those calls leave a note. The listing follows links within their file system. Only a file that is open for writing alone
-counts as a log. A name that the listing omits gets a note of its own. Four things are still open. Input that an outsider
-appends to cannot be told from the job's log, which must not refuse a drain. A listing of the home directory or of `/tmp` is
-not compared, since Python lists its script's directory. Beyond 64 MiB an equal size and time stand for the contents, since
-both nodes would otherwise read all input in the freeze. A node's own FUSE disk passes for a shared one if its directory has
-changed within 10 s at the source and later at the destination, as a shared one in use would.
+counts as a log. A name that the listing omits gets a note of its own. Four more cases have files of their own:
+[appended input](appended-input-taken-for-log.md), [a listed home directory](listed-home-directory.md), [large input](large-input-not-read.md) and
+[a busy FUSE disk](busy-disk-on-fuse.md).
 
 **Cost.** Moves with these differences need `--accept local-files`.
 
-**Test.** `tests/system/test_local_directories.py -k 'compared or difference or busy'`. The open parts are expected to fail.
+**Test.** `tests/system/test_local_directories.py -k 'compared or difference or busy'`.

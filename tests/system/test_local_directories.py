@@ -259,10 +259,12 @@ def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferr
 
 def test_a_shared_directory_on_fuse_that_changes_all_the_time_bars_no_move(ferry, served):
     ferry.make_directory(served.server / "out")
-    ferry.spawn("/usr/bin/python3", "-c", "import os\nlog = open('log', 'wb', 0); print('open', flush=True)\n"
-                "while True: os.utime('.'); os.utime('log')", cwd=served.server / "out").wait_for_output("open")
+    touching = "import os, time; open('log', 'w'); print('open', flush=True)\nwhile True: os.utime('.'); os.utime('log'); time.sleep(0.001)"
+    writer = ferry.spawn("/usr/bin/python3", "-c", touching, cwd=served.server / "out")
+    writer.wait_for_output("open")
     steps = Steps(ferry, served.hosts, f"open('{served.directory}/out/log').close()", "pass")
     steps.move("host1", "host0", "host1")
+    writer.process.kill()
     steps.finish()
 
 
@@ -300,3 +302,18 @@ def test_the_file_that_mpich_makes_and_removes_ties_no_ranks(ferry, hosts):
     steps = start_beside(ferry, hosts, f"if rank == 0: {use}", ranks=2)
     steps.move("host1")
     steps.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="input-not-yet-used: nothing shows that the file is input")
+@pytest.mark.parametrize("kind", ["directory", "log"])
+def test_input_that_no_rank_has_used_yet_is_the_same_after_a_move(ferry, hosts, kind):
+    hosts.stage(hosts.names, "mkdir in")
+    hosts.stage(["host0"], "echo 1 >in/tides")
+    if kind == "log":
+        ferry.spawn("sh", "-c", "exec 7>>in/tides; echo open; exec sleep 1000",
+                    inside=hosts.network.inside("host0")).wait_for_output("open")
+    steps = start_beside(ferry, hosts, "os.chdir(f'{disk}/in')" if kind == "log" else "pass",
+                         "print('found', os.path.exists(f'{disk}/in/tides'))")
+    steps.job.ferry("move", 0, "--to", "host1")
+    steps.finish()
+    assert "found True" in steps.job.stdout

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness import FERRY, program, wait_until
+from harness.own_disks import WITHOUT_OLD_COPIES
 from harness.steps import Steps
 from test_local_files import (consume, consume_and_return, files_on, finish, hosts, refusal, start,
                               start_consumer)
@@ -87,7 +88,7 @@ def test_a_link_is_replaced_on_a_return_and_must_not_lose_its_target(ferry, host
     job = start_consumer(ferry, hosts, "ln -s tides forcing$FERRY_RANK",
                          "os.remove('forcing0'); os.symlink('winds', 'forcing0')")
     assert f"leads to {ferry.directory}/tides" in refusal(job, "host1")
-    second.shell(f"touch {ferry.directory}/tides")
+    second.shell(f"touch {ferry.directory}/tides {ferry.directory}/winds")
     job.move([0], "host1")
     consume_and_return(ferry, job)
     assert first.shell(f"readlink {ferry.directory}/forcing0") == "winds\n"
@@ -157,7 +158,7 @@ def test_old_copies_lose_their_names_and_go_when_the_rank_returns(ferry, hosts):
     job.move([0], "host1")
     left = visible_on(ferry, hosts, "host0")
     assert "stream0" not in left and "staged0" in left  # rank 1 may yet read that
-    job.drain("host0", "--to", "host2")
+    job.drain("host0", "--to", "host2", *WITHOUT_OLD_COPIES)
     assert visible_on(ferry, hosts, "host0") == [] and len(files_on(ferry, hosts, "host0")) == 6
     job.move([0], "host2")
     job.move([0], "host1")
@@ -289,3 +290,13 @@ def test_a_removed_directory_does_not_come_back(ferry, cluster, case):
         steps.move(node)
         steps.advance()
     steps.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exclusive-file-by-raw-call: no call shows O_EXCL")
+def test_a_file_that_a_raw_call_has_made_with_o_tmpfile_and_o_excl_gets_no_name(ferry, cluster):
+    steps = Steps(ferry, cluster(2, private_directory=ferry.directory),
+                  "libc = ctypes.CDLL(None); file = libc.syscall(2, b'.', os.O_TMPFILE | os.O_EXCL | os.O_RDWR, 0o600)",
+                  "print('linkat', libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, b'name', 0x400))")
+    steps.job.ferry("move", 0, "--to", "host1")
+    steps.finish()
+    assert "linkat -1" in steps.job.stdout
