@@ -12,6 +12,9 @@ link, and is left out for 5 minutes if it fails both before and after an answer 
 silent links, where the MTU was blamed before. A copy is aborted when its streams on another network have lost packets and
 delivered under 300 kB/s for 5 s, and the node's moves then take the listed address for 5 minutes.
 
+The first version of this fix hung in one run of five. Only one node had left the stranger's address. Its calls arrived, lost to
+the other rank's ever newer dials, and kept that rank's agent from doubting its own path. Closed calls now count by themselves.
+
 **Cost.** A new request between agents, `TryPath`. A second network without jumbo frames is left, where it was used with small
 packets. A link that was made on a slower network stays there. The first case takes 36 s and the second 12 s.
 

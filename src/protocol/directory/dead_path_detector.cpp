@@ -34,6 +34,12 @@ void DeadPathDetector::on_waiting(Rank caller, const RankLocation& callee, Insta
   try_if_due(node, doubt, now);
 }
 
+bool DeadPathDetector::on_call_closed(NodeId node, Instant now) {
+  Closures& closures = closures_.try_emplace(node, Closures{now, now}).first->second;
+  if (now - std::exchange(closures.last, now) > timeouts::dead_path_gap_max) closures.first = now;
+  return node != self_ && now - closures.first >= timeouts::link_path_trial_delay;
+}
+
 void DeadPathDetector::on_path_tried(NodeId node, bool is_reached, Instant now) {
   Doubt& doubt = doubts_.at(node);
   doubt.is_trying = false;

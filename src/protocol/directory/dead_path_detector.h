@@ -23,6 +23,11 @@ class DeadPathDetector {
   // works.
   void on_waiting(Rank caller, const RankLocation& callee, Instant now);
 
+  // Returns whether calls to that node keep being closed without an answer. One closure is usual,
+  // when two dials cross. Calls from that node mean nothing here: they may take another path.
+  bool on_call_closed(NodeId node, Instant now);
+  void on_welcome(NodeId node) { closures_.erase(node); }
+
   void on_path_tried(NodeId node, bool is_reached, Instant now);
 
  private:
@@ -37,13 +42,19 @@ class DeadPathDetector {
     bool warned = false;              // a Note was issued; a trial that passes then issues another
   };
 
+  struct Closures {
+    Instant first;
+    Instant last;
+  };
+
   void try_if_due(NodeId node, Doubt& doubt, Instant now);
   void warn_or_stop(NodeId node, Doubt& doubt);
 
   const JobSpec& spec_;
   NodeId self_;
   Actions& actions_;
-  std::map<NodeId, Doubt> doubts_;  // never this node
+  std::map<NodeId, Doubt> doubts_;       // never this node
+  std::map<NodeId, Closures> closures_;  // since the last welcome from that node
 };
 
 }  // namespace ferry::protocol::directory

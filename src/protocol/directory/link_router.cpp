@@ -91,11 +91,23 @@ void LinkRouter::on_connected(Attempt attempt, Instant now) {
 void LinkRouter::on_welcome(Attempt attempt, std::uint64_t received, Instant now,
                             bool path_has_fallback) {
   const std::optional<Call> call = dialer_.call_of(attempt);
-  if (call && mtu_detector_.on_welcome(*call, received, now, path_has_fallback)) {
-    silent_links_[call->callee.rank] = call->caller.rank;
-    directory_.ask_root(call->callee.rank, timeouts::lookup_interval_max, now);
-  }
+  if (!call) return;
+  dead_path_detector_.on_welcome(call->callee.location.node);
+  if (mtu_detector_.on_welcome(*call, received, now, path_has_fallback)) doubt_path(*call, now);
   dialer_.on_welcome(attempt, received, now);
+}
+
+void LinkRouter::on_closed(Attempt attempt, Instant now) {
+  const std::optional<Call> call = dialer_.call_of(attempt);
+  if (call && dead_path_detector_.on_call_closed(call->callee.location.node, now))
+    doubt_path(*call, now);
+  dialer_.on_closed(attempt, now);
+}
+
+// The dial has ended, so it will not ask the root itself.
+void LinkRouter::doubt_path(const Call& call, Instant now) {
+  silent_links_[call.callee.rank] = call.caller.rank;
+  directory_.ask_root(call.callee.rank, timeouts::lookup_interval_max, now);
 }
 
 void LinkRouter::on_refusal(Attempt attempt, const Refusal& refusal, Instant now) {

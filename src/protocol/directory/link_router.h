@@ -43,7 +43,7 @@ class LinkRouter {
   void on_welcome(Attempt attempt, std::uint64_t received, Instant now,
                   bool path_has_fallback = false);
   void on_refusal(Attempt attempt, const Refusal& refusal, Instant now);
-  void on_closed(Attempt attempt, Instant now) { dialer_.on_closed(attempt, now); }
+  void on_closed(Attempt attempt, Instant now);
   // The connection failed, or the answer came from a process without the job's key.
   void on_miss(Attempt attempt, Instant now) { dialer_.on_miss(attempt, now); }
 
@@ -63,6 +63,7 @@ class LinkRouter {
 
  private:
   void learn(const RankLocation& rank_location, Instant now);
+  void doubt_path(const Call& call, Instant now);
 
   const JobSpec& spec_;
   NodeId self_;
@@ -74,7 +75,8 @@ class LinkRouter {
   PartitionDetector partition_detector_{spec_, self_, actions_};
   MtuBlackholeDetector mtu_detector_{spec_, self_, actions_};
   DeadPathDetector dead_path_detector_{spec_, self_, actions_};
-  // The caller of a link that has carried nothing, by its callee, until the root has answered.
+  // The caller of a link or call that has carried nothing, by its callee, until the root has
+  // answered.
   std::map<Rank, Rank> silent_links_;
   // Each rank's peers since it came here; erased when it leaves.
   std::map<Rank, std::set<Rank>> peers_;

@@ -60,6 +60,21 @@ TEST_F(DeadPath, ASuspendedAgentCountsAnew) {
   EXPECT_FALSE(stops_within(60));
 }
 
+// The rank's own dials outbid the peer's calls, which come over a path that works.
+TEST_F(DeadPath, CallsThatAreClosedAgainAndAgainStartATrialAlthoughThePeerCallsBack) {
+  Call back{{remote_rank, view.location}, {local_rank, {}}};
+  std::size_t trials = 0;
+  for (int round = 0; round < 20; ++round, now += 500ms) {
+    ++back.serial;
+    router.on_call(back.serial, back, now);
+    router.on_closed(dial().serial, now);
+    if (!only<AskRoot>(router.take_actions()).empty())
+      router.on_root_answer(remote_rank, view, now);
+    trials += only<TryPath>(router.take_actions()).size();
+  }
+  EXPECT_EQ(trials, 1U);
+}
+
 TEST_F(DeadPath, SilentLinksLeaveAPathThatHasAFallbackAndDoNotBlameItsMtu) {
   for (int link = 0; link < 4; ++link, now += 5s) router.on_welcome(dial().serial, 7, now, true);
   const Actions actions = router.take_actions();
