@@ -29,6 +29,37 @@ TEST_P(EngineTest, TalksToMorePeersThanItMayHaveLinks) {
   exchange_for(job, 7);
 }
 
+// Counts the orders that come in sequence, as a window's target would take them.
+struct CountingTarget final : Listener {
+  explicit CountingTarget(Engine& own_engine) : engine(own_engine) { await_order(); }
+  void await_order() {
+    engine.receive(Lane::window, {}, std::as_writable_bytes(std::span(&order, 1)), context());
+  }
+  bool is_target() const override { return true; }
+  void handle(const Completion& /*completion*/) override {
+    EXPECT_EQ(order, taken.load());
+    ++taken;
+    await_order();
+  }
+
+  Engine& engine;
+  int order = 0;
+  std::atomic<int> taken = 0;
+};
+
+TEST_P(EngineTest, TakesOrdersWithoutAPollAndLeavesOtherCompletionsToTheProgram) {
+  constexpr int orders = 200;
+  std::optional<CountingTarget> target;  // outlasts the service thread
+  SmallJob job(2, GetParam());
+  target.emplace(job[1]);
+  job[1].receive(lane, {.tag = 5}, {}, nullptr);
+  job[0].inject(lane, {.peer = 1, .tag = 5}, {});
+  for (int order = 0; order < orders; ++order)
+    job[0].inject(Lane::window, {.peer = 1}, std::as_bytes(std::span(&order, 1)));
+  while (target->taken < orders) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(await_one(job[1]).label.tag, 5U);
+}
+
 TEST_P(EngineTest, TruncatesAndSaysHowLongTheMessageWas) {
   SmallJob job(2, GetParam());
   for (const std::size_t size : {100, 100'000, 1'000'000}) {
