@@ -91,6 +91,10 @@ def test_a_target_that_never_calls_mpi_is_served_through_moves_by_every_method(f
     finish(ferry, job)
 
 
+def test_an_order_gets_past_messages_that_a_computing_target_holds_back(ferry):
+    assert ferry.run("--local", 2, "-n", 2, program("windows/behind_backlog")).ok().stdout == "ok\n"
+
+
 @pytest.mark.parametrize("habits", [[], ["threads"]], ids=["plain", "threads"])
 def test_every_answer_is_right_while_ranks_meet_and_part(ferry, build, habits):
     job = start_stress(ferry, build("windows/stress"), *habits)

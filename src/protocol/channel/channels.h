@@ -54,6 +54,9 @@ class Channels {
   void release_credit();
   bool withholds_credit() const { return withholding_; }
 
+  // Whether, since the last call, some peer has said that it cannot send its one-sided calls.
+  bool take_call_for_credit() { return std::exchange(orders_await_credit_, false); }
+
   // Whether some peer is being moved, or is yet to answer a dial. Either ends by itself.
   bool awaits_a_peer() const;
 
@@ -154,6 +157,7 @@ class Channels {
   Instant next_tick_ = never;             // no later than any timer of a live channel
   std::size_t dials_ = 0;                 // the number of channels in State::dialing
   bool crowded_ = false;                  // the last answer of Host::crowded()
+  bool orders_await_credit_ = false;
   bool withholding_ = false;  // if false, every link has granted all the credit it has earned
   bool bulk_unacknowledged_ = false;  // some link may have holds_up_memory()
 

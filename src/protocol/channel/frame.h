@@ -17,6 +17,9 @@ enum class FrameKind : std::uint8_t {
 };
 
 constexpr std::uint8_t lane_count = 3;
+// The lane of one-sided calls. An acknowledgement names it while frames of that lane wait
+// unwritten.
+constexpr std::uint8_t order_lane = 2;
 constexpr std::size_t eager_bytes_max = 256 * kibibyte;
 // A longer message is long: an MPI library would not send it before its receive is posted.
 constexpr std::size_t short_bytes_max = 64 * kibibyte;

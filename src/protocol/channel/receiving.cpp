@@ -108,6 +108,8 @@ bool Channels::begin_frame(Channel& channel) {
     case FrameKind::chunk:
       return begin_chunk(channel, header);
     case FrameKind::acknowledgement:
+      orders_await_credit_ |= header.lane == order_lane;
+      return true;
     case FrameKind::marker:
       return true;
   }

@@ -150,6 +150,7 @@ bool Channels::begin_signal(Channel& channel) {
   LinkState& link = channel.link;
   if (!link.marker_due && !link.acknowledge_now) return false;
   link.signal = {.kind = link.marker_due ? FrameKind::marker : FrameKind::acknowledgement,
+                 .lane = channel.outbox.holds_orders() ? order_lane : 0U,
                  .crowded = crowded_,
                  .credit = link.credit_granted,
                  .received = low_half(channel.received)};

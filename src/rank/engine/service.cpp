@@ -28,6 +28,7 @@ void Engine::serve() {
     const bool called = answer_agent();
     links_.look_at_all_sockets_next();
     if (progress() || called) program_wakeup_.wake();
+    if (channels_.take_call_for_credit()) relieve_senders(Clock::now());
     serve_unpolled_orders(lock);
     if (loans_ == Loans::allowed) links_.exchange_loans();
     flush_once_loans_have_ended();

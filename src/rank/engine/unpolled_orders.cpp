@@ -7,6 +7,8 @@
 namespace ferry::rank {
 namespace {
 
+static_assert(static_cast<std::uint8_t>(Lane::window) == protocol::channel::order_lane);
+
 // The agent must not wait for long.
 constexpr int orders_per_turn_max = 64;
 
