@@ -31,6 +31,7 @@ std::string to_text(const Contact& contact) {
                      {"port", node.address.port},
                      {"slots", node.slots},
                      {"runs_batch_script", node.runs_batch_script},
+                     {"runs_launcher", node.runs_launcher},
                      {"may_lack_no_kill", node.may_lack_no_kill}});
   }
   const Json json = {{"job", contact.name},
@@ -101,6 +102,7 @@ Result<Contact> parse_contact(std::string_view text) try {
                              *slots,
                              node.value("runs_batch_script", false),
                              node.value("may_lack_no_kill", false)});
+    contact.nodes.back().runs_launcher = node.value("runs_launcher", false);
   }
   return contact;
 } catch (const Json::exception& error) {

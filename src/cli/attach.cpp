@@ -2,7 +2,11 @@
 // launcher.
 #include "cli/attach.h"
 
+#include <algorithm>
+#include <csignal>
+
 #include "cli/foreground.h"
+#include "cli/launch/own_host.h"
 #include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
 
@@ -12,6 +16,17 @@ namespace {
 struct Options : AttachOptions {
   std::string job;
 };
+
+// A shutdown sends SIGTERM to every process, and a drain may have allowed it.
+bool may_be_shut_down(const Contact& contact) {
+  std::vector<NodeId> nodes = nodes_on_this_host(contact.nodes);
+  std::erase_if(nodes, [&](NodeId id) { return !contact.nodes[id].why_it_must_stay_on().empty(); });
+  if (nodes.empty()) return false;
+  const auto overview = inquire(contact);
+  return !overview || std::ranges::any_of(nodes, [&](NodeId node) {
+    return overview->nodes[node].report.cordon == protocol::Cordon::drained;
+  });
+}
 
 }  // namespace
 
@@ -25,8 +40,12 @@ Result<int> attach(const Contact& contact, const AttachOptions& options) {
   net::Loop loop;
   Foreground foreground(loop, spec, contact.credentials, std::move(log), predecessor);
   if (options.rest_of_input) foreground.console().declare_rest_of_input();
-  const net::Signals signals =
-      Foreground::catch_signals(loop, [&](int number) { foreground.take_signal(number); });
+  const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {
+    if (number != SIGTERM || !may_be_shut_down(contact)) return foreground.take_signal(number);
+    foreground.leave(
+        {128 + SIGTERM,
+         "this node may lose power, so SIGTERM ends only this launcher; the job goes on"});
+  });
   return foreground.follow();
 }
 

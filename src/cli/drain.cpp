@@ -33,14 +33,14 @@ bool all_ranks_are_elsewhere(const move::ClusterView& known, NodeId node) {
   return found.size() == known.rank_count;
 }
 
-// A node that was drained, or never had a rank, may well have lost power already.
-bool is_gone_and_not_missed(const Contact& contact, NodeId node, Instant limit) {
+// A node that was drained may well have lost power already. Any other has not heard the order.
+bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Error& silence) {
   const auto known = fetch_cluster_view(contact, limit);
   if (!known || !all_ranks_are_elsewhere(*known, node)) return false;
-  const auto& [report, in_touch] = known->nodes.at(node);
-  const bool empty = report.ranks.empty();  // a rank that has exited may have left output there
-  const bool was_heard = report.incarnation != 0;
-  return report.cordon == protocol::Cordon::drained || (was_heard && empty && !in_touch);
+  const protocol::NodeReport& report = known->nodes.at(node).report;
+  if (report.cordon == protocol::Cordon::open && report.ranks.empty())
+    silence.message += "; it has no ranks, but takes some if it comes back: drain it again then";
+  return report.cordon == protocol::Cordon::drained;
 }
 
 void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order, Summary& summary) {
@@ -64,7 +64,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
                                 ? dispatch_dry_run(contact, nodes, order, limit)
                                 : dispatch(contact, to_each(nodes, order), limit);
   for (auto& [node, completion] : completions) {
-    if (!completion && is_gone_and_not_missed(contact, node, limit)) {
+    if (!completion && is_drained_already(contact, node, limit, completion.error())) {
       summary.add_if_unanswered(contact.nodes[node].name, completion.error());
       completion = move::Completion{};
     }
@@ -122,7 +122,7 @@ Action declare_drain(Syntax& syntax) {
   syntax.flag("--no-wait", options->no_wait,
               "Return once the drain has begun; `ferry status` shows when the node is drained");
   syntax.flag("--stay-on", options->stay_on,
-              "The nodes will keep their power, so succeed even if Slurm needs them");
+              "The nodes will keep their power, so succeed even if the job needs them");
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

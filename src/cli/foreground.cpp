@@ -59,6 +59,13 @@ void Foreground::take_signal(int number) {
   if (number == SIGCONT) suspension_.cancel();
 }
 
+void Foreground::leave(protocol::JobExit job_exit) {
+  if (job_exit_) return;
+  job_exit_ = std::move(job_exit);
+  detach_outcome_ = Console::DetachOutcome::job_goes_on;
+  loop_.stop();
+}
+
 void Foreground::interrupt(int number) {
   if (!interrupted_) {
     interrupted_ = Clock::now();

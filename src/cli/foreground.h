@@ -19,6 +19,9 @@ class Foreground {
   static net::Signals catch_signals(net::Loop& loop, std::function<void(int)> handle);
   void take_signal(int number);
 
+  // Ends follow(), and not the job.
+  void leave(protocol::JobExit job_exit);
+
   Console::DetachOutcome detach_outcome() const { return detach_outcome_; }
   Console& console() { return console_; }
 

@@ -10,6 +10,7 @@
 #include "cli/console/standard_input.h"
 #include "cli/foreground.h"
 #include "cli/launch/launch.h"
+#include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch_line/dialects.h"
@@ -59,7 +60,7 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
   syntax.option("--slots", "N", job.slots,
                 "Slots of each node that states none (default no limit)");
   syntax.flag("--assume-no-kill", job.assume_no_kill,
-              "Slurm was given --no-kill on its command line, where ferry cannot see it");
+              "The job has Slurm's --no-kill, though ferry cannot see that");
   syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
                 "How long a node with ranks may be silent before the job stops (default 60)");
 }
@@ -224,6 +225,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log) {
     return give_up(failure_status, started.error());
   }
   slurm::warn_of_needed_nodes(launch.spec().nodes);
+  warn_of_launchers_host(launch.spec());
   launch.start_watch();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",

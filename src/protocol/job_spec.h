@@ -25,10 +25,12 @@ struct NodeSpec {
   bool runs_batch_script = false;
   bool may_lack_no_kill = false;  // the node is in a Slurm allocation
   std::string user;               // for ssh; empty for the user's own name
+  bool runs_launcher = false;     // `ferry run` was started on its host
 
   // Why the node's loss would end the job even after a drain. Empty if it would not.
   std::string why_it_must_stay_on() const {
     if (runs_batch_script) return "it runs the job's script, and Slurm ends a job that loses that";
+    if (runs_launcher) return "`ferry run` was started there, and a shutdown would stop the job";
     if (!may_lack_no_kill) return "";
     return "without --no-kill, Slurm ends a job that loses any node of its allocation";
   }
@@ -67,6 +69,7 @@ struct AgentOptions {
   std::string ssh;                        // the program and its options
   std::string allocation;                 // Slurm's id of the job
   std::vector<std::string> step_options;  // for srun
+  std::string step_name;                  // of every step that carries agents of this job
 };
 
 // How nodes leave the job and return to it without a command.

@@ -310,6 +310,7 @@ void Daemon::serve(protocol::Offer offer) {
   job_ = std::make_unique<Job>(loop_, std::move(offer), credentials,
                                [this] { idle_after_.after(0s, [this] { become_idle(); }); });
   job_->start();
+  if (left_closed_.erase(job_->spec().id) > 0) job_->drain_again();
 }
 
 void Daemon::become_idle() {
@@ -319,6 +320,7 @@ void Daemon::become_idle() {
     log_info("job {}: over on this node", job_->spec().name);
     last_job_ = job_->spec().id;
     last_job_ended_ = Clock::now();
+    if (job_->has_left_closed()) left_closed_.insert(last_job_);
     job_.reset();
   }
   if (lifetime_ == Lifetime::one_job) loop_.stop();

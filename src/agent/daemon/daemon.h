@@ -2,6 +2,8 @@
 // then reserved by an offer, then serving.
 #pragma once
 
+#include <set>
+
 #include "agent/daemon/job.h"
 #include "agent/daemon/offering.h"
 #include "net/listener.h"
@@ -64,6 +66,7 @@ class Daemon {
   std::unique_ptr<Job> job_;
   JobId last_job_ = 0;
   Instant last_job_ended_;
+  std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained
   net::Timer idle_after_;
   net::Listener listener_;
 };

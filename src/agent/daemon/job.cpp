@@ -304,6 +304,14 @@ bool Job::ending() const {
   return parts_->ending;
 }
 
+bool Job::has_left_closed() const {
+  return parts_->tree.has_given_up() && !parts_->moves.is_open();
+}
+
+void Job::drain_again() {
+  parts_->moves.drain_unasked({.cause = "it was drained before it lost touch"}, [](const auto&) {});
+}
+
 void Job::start() {
   if (parts_->rejoins) return parts_->tree.record(Note{Note::Kind::rejoined});
   parts_->ranks.start_first_ranks();

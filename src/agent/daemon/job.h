@@ -18,7 +18,11 @@ class Job {
   NodeId self() const;
   bool ending() const;
 
+  // Whether the node has given up a job that may still run, after it was closed to its ranks.
+  bool has_left_closed() const;
+
   void start();  // the node's first ranks, unless the job already runs
+  void drain_again();
 
   // Called when the agent is told to exit. SIGTERM drains the node first. Any other signal stops
   // the job if the job has ranks here.

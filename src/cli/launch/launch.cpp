@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "cli/launch/common_cpu.h"
 #include "cli/launch/node_addresses.h"
+#include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
 
 namespace ferry::cli {
@@ -31,6 +32,7 @@ Result<> Launch::start() {
 Result<> Launch::start_agents_and_ranks() {
   const NodeAddresses addresses(loop_, spec_.nodes, on_step_done());
   FERRY_TRY(await_step());
+  mark_launchers_host(spec_.nodes);
   const Reminders reminders(loop_, spec_.nodes, credentials_);
   agents_.start(on_step_done());
   FERRY_TRY(await_step());

@@ -37,12 +37,21 @@ std::string find_batch_host() {
   return std::string(words.size() >= 2 && words[0] == "1" ? words[1] : "");
 }
 
-// As in sbatch, the environment takes precedence over the script.
+// The command line takes precedence over the environment, and that over the script. A script is
+// shared among jobs, so it counts only if Slurm's accounting shows the command line of this one.
 bool finds_no_kill(bool is_batch_job) {
-  if (const char* value = std::getenv(is_batch_job ? "SBATCH_NO_KILL" : "SALLOC_NO_KILL"))
-    return is_on(value);
-  return is_batch_job && script_has_no_kill(query(
-                             {"scontrol", "write", "batch_script", variable("SLURM_JOB_ID"), "-"}));
+  const std::string job = variable("SLURM_JOB_ID");
+  const char* value = std::getenv(is_batch_job ? "SBATCH_NO_KILL" : "SALLOC_NO_KILL");
+  const bool is_asked_for =
+      value != nullptr
+          ? is_on(value)
+          : is_batch_job &&
+                script_has_no_kill(query({"scontrol", "write", "batch_script", job, "-"}));
+  if (!is_asked_for) return false;
+  const std::string line = query({"sacct", "--noheader", "--parsable2", "--allocations",
+                                  "--format=SubmitLine", "--jobs=" + job});
+  return !may_turn_off_no_kill(line) &&
+         (value != nullptr || line.find("sbatch") != std::string::npos);
 }
 
 std::string without_domain(const std::string& name) {
@@ -61,6 +70,17 @@ bool script_has_no_kill(std::string_view script) {
     if (word == "--no-kill") on = true;
   }
   return on;
+}
+
+// Options may be abbreviated or joined, as in --no-k=off and -Qkoff.
+bool may_turn_off_no_kill(std::string_view command_line) {
+  return std::ranges::any_of(split(command_line, " \n"), [](std::string_view word) {
+    if (word.starts_with("--no-k"))
+      return word.find('=') != word.npos && !is_on(word.substr(word.find('=') + 1));
+    const std::size_t letter = word.find_first_not_of("HOQsvW", 1);
+    return word.starts_with('-') && letter != word.npos && word[letter] == 'k' &&
+           !is_on(word.substr(letter + 1));
+  });
 }
 
 void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill) {
@@ -82,8 +102,8 @@ void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes) {
   if (nodes.size() < 2) return;
   if (nodes.front().may_lack_no_kill) {
     return say(
-        "no node may lose power, even when drained: Slurm would end the job, as ferry finds no "
-        "`#SBATCH --no-kill`; if the job has that option, give --assume-no-kill");
+        "no node may lose power, even when drained: Slurm would end the job, as ferry cannot tell "
+        "that it has --no-kill; if the job has that option, give --assume-no-kill");
   }
   for (const protocol::NodeSpec& node : nodes) {
     if (node.runs_batch_script)

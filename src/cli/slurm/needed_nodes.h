@@ -8,12 +8,14 @@
 namespace ferry::cli::slurm {
 
 // Slurm does not report whether a job has --no-kill. Unless the user says so, ferry must find the
-// option in the batch script or the environment.
+// option in the environment, or in the batch script of a job whose command line is on record.
 void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill);
 
 void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes);
 
 // Whether the #SBATCH lines that sbatch reads leave --no-kill on.
 bool script_has_no_kill(std::string_view script);
+
+bool may_turn_off_no_kill(std::string_view command_line);
 
 }  // namespace ferry::cli::slurm

@@ -65,6 +65,10 @@ void SlurmWatch::react(const std::map<std::string, std::string>& states) {
     const NodeActions& actions = nodes_[id].actions;
     if (nodes_[id].in_service && Clock::now() >= actions.next_undrain) resumed.push_back(id);
     if (!is_wanted_back(state->second) || Clock::now() < actions.next_drain) continue;
+    if (returns_.is_absent(id)) {
+      give_up_absent(id);
+      continue;
+    }
     // After a failure, each node is drained separately. Otherwise one node that cannot be emptied
     // would block the others.
     actions.tried ? drain({id}) : wanted.push_back(id);
@@ -87,6 +91,14 @@ void SlurmWatch::note_state(NodeId id, std::string_view state) {
   // `ferry undrain` cannot start an agent outside the allocation, and must not race with Returns.
   const bool returns = spec_.rejoin_config.automatic && returns_.is_absent(id);
   if (allocations_.take_handed_back(id) || returns) node.actions = {};
+}
+
+// A node without an agent cannot be drained. It is, should the agent come back.
+void SlurmWatch::give_up_absent(NodeId id) {
+  NodeActions& actions = nodes_[id].actions;
+  if (std::exchange(actions.found_absent, true)) return;
+  actions.next_undrain = Clock::now();
+  if (spec_.rejoin_config.hand_back) allocations_.hand_back(id);
 }
 
 void SlurmWatch::drain(const Nodes& nodes) {

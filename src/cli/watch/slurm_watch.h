@@ -23,6 +23,7 @@ class SlurmWatch {
     bool tried = false;
     Instant next_drain;
     Instant next_undrain = never;
+    bool found_absent = false;  // when Slurm wanted the node back
   };
 
   struct Node {
@@ -34,6 +35,7 @@ class SlurmWatch {
   void poll();
   void react(const std::map<std::string, std::string>& states);
   void note_state(NodeId id, std::string_view state);
+  void give_up_absent(NodeId id);
   void drain(const Nodes& nodes);
   void undrain(const Nodes& nodes);
   std::vector<std::string> names_of(const Nodes& nodes) const;

@@ -22,5 +22,15 @@ TEST(NoKill, DoesNotCountWhereSbatchIgnoresOrRevokesIt) {
   }
 }
 
+TEST(NoKill, ACommandLineMayTurnNoKillOff) {
+  for (const char* line :
+       {"sbatch --no-kill=off job", "sbatch -N2 --no-k=no job", "sbatch -Qkoff job"})
+    EXPECT_TRUE(may_turn_off_no_kill(line)) << line;
+  for (const char* line :
+       {"", "sbatch job",
+        "sbatch --no-kill -k --no-kill=set -Jkraken --kill-on-invalid-dep=no job"})
+    EXPECT_FALSE(may_turn_off_no_kill(line)) << line;
+}
+
 }  // namespace
 }  // namespace ferry::cli::slurm

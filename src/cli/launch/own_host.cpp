@@ -1,0 +1,64 @@
+#include "cli/launch/own_host.h"
+
+#include <ifaddrs.h>
+#include <netdb.h>
+
+#include <array>
+#include <memory>
+#include <set>
+
+#include "base/log.h"
+#include "cli/launch/launchers.h"
+
+namespace ferry::cli {
+namespace {
+
+std::set<std::string> own_ips() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return {};
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
+  std::set<std::string> ips;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    std::array<char, NI_MAXHOST> ip{};
+    if (entry->ifa_addr != nullptr && getnameinfo(entry->ifa_addr, sizeof(sockaddr_in6), ip.data(),
+                                                  ip.size(), nullptr, 0, NI_NUMERICHOST) == 0)
+      ips.insert(ip.data());
+  }
+  return ips;
+}
+
+std::string without_domain(const std::string& name) {
+  return name.substr(0, name.find('.'));
+}
+
+}  // namespace
+
+// The names count too, since a host may be listed by an address that is translated on the way.
+std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes) {
+  const std::set<std::string> ips = own_ips();
+  const std::string name = without_domain(own_host_name());
+  std::vector<NodeId> found;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    const protocol::Address& address = nodes[node].address;
+    if (ips.contains(address.ip_at_launch) || address.ip_at_launch.starts_with("127.") ||
+        without_domain(address.host) == name || without_domain(nodes[node].name) == name)
+      found.push_back(node);
+  }
+  if (found.size() == nodes.size()) found.clear();
+  return found;
+}
+
+void mark_launchers_host(std::span<protocol::NodeSpec> nodes) {
+  for (const NodeId node : nodes_on_this_host(nodes)) nodes[node].runs_launcher = true;
+}
+
+// A job without spares may never be drained, and mpirun would say nothing.
+void warn_of_launchers_host(const protocol::JobSpec& spec) {
+  if (spec.native || !spec.first_ranks_on(spec.node_count() - 1).empty()) return;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (!node.runs_launcher || node.runs_batch_script || node.may_lack_no_kill) continue;
+    say("{} must stay on, even when drained: {}", node.name, node.why_it_must_stay_on());
+  }
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,18 @@
+// Which of a job's nodes are the host that this command runs on.
+#pragma once
+
+#include <span>
+
+#include "protocol/job_spec.h"
+
+namespace ferry::cli {
+
+// Empty if all are, because they then only stand in for machines.
+std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes);
+
+// Once the nodes' addresses are known.
+void mark_launchers_host(std::span<protocol::NodeSpec> nodes);
+
+void warn_of_launchers_host(const protocol::JobSpec& spec);
+
+}  // namespace ferry::cli
