@@ -26,6 +26,11 @@ class NameCache {
   // Gives the answer to the lookup that find() did not wait for. Null if none is under way.
   [[nodiscard]] Pending await_late_answer(const std::string& host, OnFound done);
 
+  std::string last_answer(const std::string& host) const {
+    const auto name = names_.find(host);
+    return name != names_.end() ? name->second.ip : "";
+  }
+
  private:
   struct Question;
   struct Name {

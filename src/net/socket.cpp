@@ -165,6 +165,11 @@ Pending find_ip(Loop& loop, const Address& address, std::function<void(Result<st
   return soon;
 }
 
+std::string last_found_ip(Loop& loop, const Address& address) {
+  return make_endpoint(address.host, 0) ? address.host
+                                        : loop.state().names.last_answer(address.host);
+}
+
 // Connecting a datagram socket chooses a route, and sends nothing.
 std::string own_ip_towards(const std::string& ip) {
   Result<Endpoint> endpoint = make_endpoint(ip, 1);

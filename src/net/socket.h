@@ -29,6 +29,8 @@ std::string to_string(const Address& address);
 // The IP address that a dial to this address would take. See name_cache.h.
 [[nodiscard]] Pending find_ip(Loop& loop, const Address& address,
                               std::function<void(Result<std::string>)> done);
+// The name server's last answer to this process. Empty if there was none.
+std::string last_found_ip(Loop& loop, const Address& address);
 // The address from which this host would call that one. Empty if it has no route.
 std::string own_ip_towards(const std::string& ip);
 

@@ -45,6 +45,7 @@ struct AskCpu {};   // answered by Cpu
 struct AskInterfaces {
   NodeId asker = 0;
 };
+struct AskAddresses {};  // answered by Addresses
 
 // Answered by PathTried, which returns the padding.
 struct TryPath {
@@ -56,6 +57,10 @@ struct Accepted {};
 struct PathTried {
   std::string ends;  // of the connection, as the called agent sees them
   Bytes padding;
+};
+
+struct Addresses {
+  std::vector<std::string> ips;  // by node: the name server's last answer, if there was one
 };
 
 struct Cpu {
@@ -71,9 +76,9 @@ struct Serving {
   bool this_job = false;
 };
 
-using LaunchRequest =
-    std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay, AskInterfaces, TryPath>;
-using LaunchReply =
-    std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>, PathTried>;
+using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
+                                   AskInterfaces, TryPath, AskAddresses>;
+using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
+                                 PathTried, Addresses>;
 
 }  // namespace ferry::protocol

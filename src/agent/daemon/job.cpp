@@ -164,11 +164,19 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
     if (std::holds_alternative<protocol::Ping>(request)) return protocol::Serving{true};
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
+    if (std::holds_alternative<protocol::AskAddresses>(request)) return tell_addresses();
     if (const auto* question = std::get_if<protocol::AskInterfaces>(&request))
       return link_broker.paths().tell_interfaces(question->asker);
     if (const auto* trial = std::get_if<protocol::TryPath>(&request))
       return protocol::PathTried{net::ends_at_callee(connection.socket()), trial->padding};
     return protocol::Declined{"its agent already serves this job"};
+  }
+
+  protocol::Addresses tell_addresses() const {
+    protocol::Addresses known;
+    for (const protocol::NodeSpec& node : spec.nodes)
+      known.ips.push_back(net::last_found_ip(context.loop, node.address));
+    return known;
   }
 
   protocol::LaunchReply dismiss() const {
@@ -229,6 +237,7 @@ struct Job::Parts {
   void quit(int signal_number) {
     if (ending) return finish_soon();
     if (signal_number == SIGTERM && !spec.native) return start_drain_on_sigterm();
+    if (spec.agents.launcher == protocol::Launcher::slurm) return;  // the ranks have it too
     if (ranks.reports().empty()) return on_over();
     finish_soon();
     tree.stop_job({protocol::exit_stopped_by_ferry,

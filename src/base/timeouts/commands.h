@@ -17,6 +17,9 @@ constexpr Duration attach = 30s;
 constexpr Duration status_from_root = 500ms;
 // After this, a command takes the best answer that it has. It is longer than status_from_root.
 constexpr Duration status_complete = 750ms;
+// How long an agent puts off an answer that would call nodes lost of which it has never heard. The
+// tree forms anew in that time.
+constexpr Duration status_of_unknown_nodes = 10s;
 // How long to wait for any answer at all, before the job counts as out of reach.
 constexpr Duration status_any = 15s;
 // How long to wait for a node to confirm its cordon. A slower node is cordoned a little later, by
@@ -38,6 +41,11 @@ constexpr Duration local_agent_drain = 10min;
 constexpr Duration stop = 60s;
 // How long to wait for one of Slurm's commands. A controller that hangs must not hold up a launch.
 constexpr Duration slurm_query = 20s;
+// How long a command asks the job for addresses that no name server gives, before it dials the old.
+constexpr Duration addresses_from_job = 3s;
+// The interval between checks of whether a launcher under Slurm is in touch with its job. While it
+// is not, each asks Slurm's controller.
+constexpr Duration slurm_step_poll_interval = 5s;
 // The delay before more agents are called, if the first is silent. A live agent answers sooner.
 constexpr Duration agent_call_head_start = 100ms;
 // The same delay for a status request.
@@ -64,5 +72,6 @@ constexpr Duration repeated_interrupt = 1s;
 constexpr Duration background_poll_interval = 200ms;
 
 static_assert(status_from_root < status_complete && status_complete < status_any);
+static_assert(status_of_unknown_nodes < status_any);
 
 }  // namespace ferry::timeouts

@@ -28,6 +28,8 @@ constexpr Duration watch_poll_interval = 5s;
 constexpr Duration watch_view = 15s;
 // How long to go on when no node answers. It may be this host that is cut off.
 constexpr Duration watch_unreachable = 1h;
+// How long before its time limit a second allocation is drained.
+constexpr Duration second_allocation_warning = 120s;
 
 // ---- Spreading out.
 

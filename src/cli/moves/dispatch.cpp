@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "base/timeouts/commands.h"
+#include "cli/moves/new_addresses.h"
 #include "cli/moves/progress_line.h"
 
 namespace ferry::cli {
@@ -87,9 +88,14 @@ class Conversation {
 
 }  // namespace
 
-Completions dispatch(const Contact& contact, const std::map<NodeId, move::Order>& orders,
+Completions dispatch(const Contact& listed, const std::map<NodeId, move::Order>& orders,
                      Instant limit) {
   net::Loop loop;
+  std::vector<NodeId> nodes;
+  for (const auto& [node, order] : orders) {
+    if (node != any_node) nodes.push_back(node);
+  }
+  const Contact contact = with_new_addresses(loop, listed, nodes);
   ProgressLine line;
   Completions completions;
   std::list<Conversation> conversations;

@@ -18,7 +18,7 @@ constexpr NodeId any_node = launcher_node;
 using Completions = std::map<NodeId, Result<move::Completion>>;
 
 // Shows the progress on a terminal. Stops waiting at `limit`; the agents continue regardless.
-Completions dispatch(const Contact& contact, const std::map<NodeId, move::Order>& orders,
+Completions dispatch(const Contact& listed, const std::map<NodeId, move::Order>& orders,
                      Instant limit);
 
 std::map<NodeId, move::Order> to_each(std::span<const NodeId> nodes, const move::Order& order);
