@@ -92,16 +92,42 @@ void Tree::locate(Rank rank, std::function<void(RankPosition)> done) {
 }
 
 void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done) {
-  const auto deadline = std::make_shared<net::Timer>(context_.loop);
-  const auto id =
-      ask(tree::ClusterViewQuery{true}, [done, deadline](const tree::Answer::Content& content) {
-        if (const auto* overview = std::get_if<tree::Overview>(&content)) done({*overview, true});
-      });
-  deadline->after(timeouts::status_from_root, [this, id, done] {
+  collect_status(std::move(done), Clock::now() + timeouts::status_in_doubt);
+}
+
+void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done, Instant limit) {
+  const auto timer = std::make_shared<net::Timer>(context_.loop);
+  const auto must_wait = [this, limit](const protocol::StatusReply& reply) {
+    return may_be_mistaken(reply) && Clock::now() < limit;
+  };
+  const auto hear = [=, this, timer = timer](const tree::Answer::Content& content) {
+    const auto* overview = std::get_if<tree::Overview>(&content);
+    if (overview == nullptr) return;
+    const protocol::StatusReply reply{*overview, true};
+    must_wait(reply) ? collect_status(done, limit) : done(reply);
+  };
+  const auto id = ask(tree::ClusterViewQuery{true}, hear);
+  timer->every(timeouts::status_from_root, [=, this] {
+    const protocol::StatusReply guess{membership_->guess_overview(), false};
+    if (must_wait(guess)) return;
     membership_.apply([id](Member& member, Instant) { member.withdraw(id); });
-    done({membership_->guess_overview(), false});
+    done(guess);
     questions_.erase(id);
   });
+}
+
+// Most nodes have no copy of the root's table, and a new root has yet to hear from the others.
+bool Tree::may_be_mistaken(const protocol::StatusReply& reply) const {
+  const tree::Overview& overview = reply.overview;
+  if (!overview.facts.launched || overview.facts.ending) return false;
+  if (!reply.from_root) {
+    return std::ranges::any_of(overview.nodes, [](const protocol::NodeView& node) {
+      return !node.in_touch && node.report.cordon != protocol::Cordon::drained;
+    });
+  }
+  const tree::Timing timing(context_.spec.node_timeout);
+  return Clock::now() < root_changed_at_ + timing.silence + 2 * timing.heartbeat &&
+         !std::ranges::all_of(overview.ranks, &tree::RankView::accounted);
 }
 
 void Tree::record(protocol::history::Event::Content content) {
@@ -177,6 +203,8 @@ void Tree::handle(const tree::Action& action) {
                    log_info("tree: the parent is {}, {} a way to a launcher",
                             describe_parent(context_.spec, membership_->parent()),
                             toward_launcher() ? "with" : "without");
+                   if (std::exchange(root_, membership_->root()) != membership_->root())
+                     root_changed_at_ = Clock::now();
                    call(output_.on_reroute);
                  },
                  [&](const tree::Answered& answered) {

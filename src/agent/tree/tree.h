@@ -71,7 +71,7 @@ class Tree {
   std::vector<int> catch_up(const SignalLog& seen);
 
   // For `ferry status`. Every node reports first. If the root does not answer in time, the reply
-  // has what this node knows.
+  // has what this node knows. A reply that may wrongly call nodes lost is put off for a while.
   void collect_status(std::function<void(const protocol::StatusReply&)> done);
 
   // Adds an event to the job's history. It reaches the other nodes with the next heartbeats.
@@ -96,6 +96,8 @@ class Tree {
   using OnAnswer = std::function<void(const protocol::tree::Answer::Content&)>;
 
   protocol::tree::Record sample() const;
+  void collect_status(std::function<void(const protocol::StatusReply&)> done, Instant limit);
+  bool may_be_mistaken(const protocol::StatusReply& reply) const;
   void handle(const protocol::tree::Action& action);
   std::uint64_t ask(const protocol::tree::Question::Subject& subject, OnAnswer on_answer);
 
@@ -105,6 +107,8 @@ class Tree {
   std::shared_ptr<net::Connection> refused_;  // the last one, kept open for its answer to be read
   OutputHooks output_;
   std::map<std::uint64_t, OnAnswer> questions_;
+  NodeId root_ = 0;  // as of the last change of route
+  Instant root_changed_at_;
   net::Task on_left_;
   std::vector<net::Task> on_retired_;
   net::Timer report_;

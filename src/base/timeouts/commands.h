@@ -17,9 +17,9 @@ constexpr Duration attach = 30s;
 constexpr Duration status_from_root = 500ms;
 // After this, a command takes the best answer that it has. It is longer than status_from_root.
 constexpr Duration status_complete = 750ms;
-// How long an agent puts off an answer that would call nodes lost of which it has never heard. The
-// tree forms anew in that time.
-constexpr Duration status_of_unknown_nodes = 10s;
+// How long an agent puts off an answer that may wrongly call nodes lost. The root answers in that
+// time, or the tree forms anew.
+constexpr Duration status_in_doubt = 10s;
 // How long to wait for any answer at all, before the job counts as out of reach.
 constexpr Duration status_any = 15s;
 // How long to wait for a node to confirm its cordon. A slower node is cordoned a little later, by
@@ -72,6 +72,6 @@ constexpr Duration repeated_interrupt = 1s;
 constexpr Duration background_poll_interval = 200ms;
 
 static_assert(status_from_root < status_complete && status_complete < status_any);
-static_assert(status_of_unknown_nodes < status_any);
+static_assert(status_in_doubt < status_any);
 
 }  // namespace ferry::timeouts

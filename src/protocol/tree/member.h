@@ -69,6 +69,7 @@ class Member {
   const health::JobExtremes& extremes() const { return state_.root_broadcast.extremes; }
   // The next hop on the way to the launcher, while there is one.
   std::optional<NodeId> toward_launcher() const;
+  NodeId root() const { return state_.root(); }
   std::optional<NodeId> parent() const { return state_.parent_node(); }
   bool is_attached_to(NodeId node) const { return parent() == node && state_.parent->incarnation; }
   std::size_t hops_to_root() const { return state_.root_broadcast.path.size() - 1; }
