@@ -9,6 +9,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
 #include "agent/hosting/scratch_directories.h"
+#include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
 #include "cli/logging/logging.h"
@@ -111,8 +112,7 @@ Result<int> serve(const Options& options) {
   agent::Daemon node(loop, std::move(socket), key,
                      options.one_job ? Lifetime::one_job : Lifetime::standing, name);
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
-  // Batch systems send these to every process of a job, and they are meant for the program.
-  const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2, SIGHUP}, [](int) {});
+  ignore_signals_meant_for_job();
   // Announce only now, because the process that started this agent may signal it as soon as it
   // reads the line.
   if (!options.background) FERRY_TRY(announce(options, *address));

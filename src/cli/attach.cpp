@@ -8,6 +8,7 @@
 #include "cli/foreground.h"
 #include "cli/launch/own_host.h"
 #include "cli/status/inquiry.h"
+#include "cli/status/suspension.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -33,12 +34,13 @@ bool may_be_shut_down(const Contact& contact) {
 Result<int> attach(const Contact& contact, const AttachOptions& options) {
   EventLog log = FERRY_TRY(EventLog::open(options.event_log));
   protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
-  const Incarnation predecessor = FERRY_TRY(inquire(contact)).facts.launcher;
+  const protocol::tree::Facts facts = FERRY_TRY(inquire(contact)).facts;
   if (options.tag_output) spec.label = protocol::LineLabel::open_mpi;
   if (options.prepend_rank) spec.label = protocol::LineLabel::hydra;
 
   net::Loop loop;
-  Foreground foreground(loop, spec, contact.credentials, std::move(log), predecessor);
+  Foreground foreground(loop, spec, contact.credentials, std::move(log), facts.launcher);
+  if (is_suspended(facts)) foreground.console().signal(SIGCONT);
   if (options.rest_of_input) foreground.console().declare_rest_of_input();
   const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {
     if (number != SIGTERM || !may_be_shut_down(contact)) return foreground.take_signal(number);

@@ -4,6 +4,7 @@
 #include "agent/moves/witness_post.h"
 #include "cli/console/console.h"
 #include "cli/history/event_log.h"
+#include "cli/step_poll.h"
 
 namespace ferry::cli {
 
@@ -34,6 +35,7 @@ class Foreground {
   net::Mesh mesh_;
   Console console_;
   agent::WitnessPost witness_;
+  std::optional<StepPoll> step_poll_;
   net::Timer suspension_;
   std::optional<Instant> interrupted_;
   std::optional<protocol::JobExit> job_exit_;

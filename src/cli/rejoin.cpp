@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "cli/job_signals.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/rejoin/agent_restart.h"
@@ -55,7 +56,7 @@ Result<int> wait_for_agent(pid_t pid) {
   if (!process) return fail_errno("cannot follow the agent");
   net::Loop loop;
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [pid](int number) { kill(pid, number); });
-  const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2, SIGHUP}, [](int) {});
+  ignore_signals_meant_for_job();
   net::Watch end(loop, process.get());
   end.when_readable([&] { loop.stop(); });
   loop.run();

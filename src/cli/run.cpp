@@ -202,7 +202,12 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
     });
   }
   const int exit_status = foreground.follow();
-  if (foreground.detach_outcome() == Console::DetachOutcome::job_goes_on) return exit_status;
+  // srun, `ferry watch` and an agent on this host serve a job that may go on. Nothing cuts a
+  // launcher off from stand-in nodes.
+  using enum Console::DetachOutcome;
+  const bool may_be_cut_off = launch.spec().agents.launcher != Launcher::stand_in;
+  const auto outcome = foreground.detach_outcome();
+  if (outcome == job_goes_on || (outcome == lost_touch && may_be_cut_off)) return exit_status;
   launch.await_agents();
   if (options.job.stand_ins) agent::remove_contact(launch.spec().id);
   return exit_status;

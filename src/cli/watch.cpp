@@ -1,17 +1,38 @@
 // ferry watch: drains the nodes that Slurm wants back, and brings back the nodes that have left. It
 // is a separate process, so that it outlives the launcher.
 #include <csignal>
+#include <thread>
 
+#include "base/timeouts/rejoin.h"
+#include "cli/job_signals.h"
 #include "cli/logging/logging.h"
+#include "cli/slurm/query.h"
+#include "cli/slurm/steps.h"
 #include "cli/subcommands.h"
 #include "cli/watch/slurm_watch.h"
 
 namespace ferry::cli {
 namespace {
 
+// Agents are silent for as long as the program's file server keeps them from starting the ranks.
+Result<protocol::JobSpec> await_spec(const Contact& contact) {
+  const Instant limit = Clock::now() + timeouts::watch_unreachable;
+  for (;; std::this_thread::sleep_for(timeouts::watch_poll_interval)) {
+    Result<protocol::JobSpec> spec = fetch_spec(contact);
+    if (spec || has_no_contact_file(contact) || Clock::now() > limit) return spec;
+  }
+}
+
+// Slurm may suspend a job for hours.
+bool is_listed_by_slurm(const protocol::JobSpec& spec) {
+  return spec.agents.launcher == protocol::Launcher::slurm &&
+         slurm::lists_agents(slurm::query(slurm::steps_arguments(spec.agents.allocation)), spec);
+}
+
 Result<int> watch(const std::string& job) {
+  ignore_signals_meant_for_job();
   const Result<Contact> contact = find_job(job);
-  const Result<protocol::JobSpec> spec = contact.and_then(fetch_spec);
+  const Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
   const Logging logging(FERRY_TRY(read_log_options(spec->agents.log_directory)), "watch");
   net::Loop loop;
@@ -27,14 +48,14 @@ Result<int> watch(const std::string& job) {
   const auto cancel_requests = [&](bool signalled = false) {
     if (slurm_watch) slurm_watch->cancel_requests(signalled);
   };
-  const ViewPoll poll(loop, *contact, {on_view, cancel_requests, [&] { loop.stop(); }});
+  const ViewPoll poll(
+      loop, *contact,
+      {on_view, cancel_requests, [&] { loop.stop(); }, [&] { return is_listed_by_slurm(*spec); }});
   bool signalled = false;
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int) {
     signalled = true;
     loop.stop();
   });
-  // Batch systems send these to every process of a job, and they are meant for the program.
-  const net::Signals unmeant(loop, {SIGUSR1, SIGUSR2}, [](int) {});
   loop.run();
   cancel_requests(signalled);
   return 0;

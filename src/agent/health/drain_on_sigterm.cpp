@@ -9,17 +9,19 @@ namespace ferry::agent {
 namespace {
 
 // A node that is out of touch may only be cut off. So it counts, unless it is known to have no
-// ranks.
-bool wants_to_go_on(const protocol::NodeView& node) {
+// ranks, and is closed or has had the node timeout to come back.
+bool wants_to_go_on(const protocol::NodeView& node, bool may_come_back) {
   if (node.report.quitting) return false;
-  return node.in_touch || node.report.incarnation == 0 || !node.report.ranks.empty();
+  return node.in_touch || node.report.incarnation == 0 || !node.report.ranks.empty() ||
+         (may_come_back && node.report.cordon == protocol::Cordon::open);
 }
 
 }  // namespace
 
 DrainOnSigterm::DrainOnSigterm(Context& context, Ranks& ranks, Tree& tree, Moves& moves,
                                net::Task on_free)
-    : ranks_(ranks),
+    : spec_(context.spec),
+      ranks_(ranks),
       tree_(tree),
       moves_(moves),
       on_free_(std::move(on_free)),
@@ -47,10 +49,16 @@ void DrainOnSigterm::check() {
   if (has_duties()) last_duty_ = Clock::now();
   if (Clock::now() > last_duty_ + timeouts::empty_node_exit) return on_free_();
   if (tree_.hops_to_root() > 0 || ranks_.reports().empty()) return;
-  tree_.request_cluster_view([&tree = tree_](const std::vector<protocol::NodeView>& nodes) {
-    if (std::ranges::any_of(nodes, wants_to_go_on)) return;
-    tree.stop_job({128 + SIGTERM, "the job was stopped by SIGTERM to all its agents"});
-  });
+  // Slurm signals the ranks too, perhaps only as a warning, and kills them when their time is up.
+  if (spec_.agents.launcher == protocol::Launcher::slurm) return;
+  const bool is_early = Clock::now() < signalled_at_ + spec_.node_timeout;
+  tree_.request_cluster_view(
+      [&tree = tree_, is_early](const std::vector<protocol::NodeView>& nodes) {
+        if (std::ranges::any_of(nodes,
+                                [=](const auto& node) { return wants_to_go_on(node, is_early); }))
+          return;
+        tree.stop_job({128 + SIGTERM, "the job was stopped by SIGTERM to all its agents"});
+      });
 }
 
 }  // namespace ferry::agent

@@ -182,6 +182,14 @@ void Console::on_event(std::function<void(const protocol::history::Event&)> hand
   state_->on_event = std::move(handle);
 }
 
+void Console::keep_waiting(bool waits) {
+  state_->membership.apply([=](tree::Member& member, Instant) { member.keep_waiting(waits); });
+}
+
+bool Console::sees_every_rank() const {
+  return state_->membership->sees_every_rank();
+}
+
 void Console::agent_died(NodeId node) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.agent_died(node, now); });

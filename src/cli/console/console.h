@@ -39,6 +39,10 @@ class Console {
   // The caller saw that agent's process end. The job then need not wait for the node timeout.
   void agent_died(NodeId node);
 
+  // While this is set, a launcher that cannot reach the job does not give up.
+  void keep_waiting(bool waits);
+  bool sees_every_rank() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

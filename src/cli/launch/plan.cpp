@@ -16,6 +16,7 @@
 #include "cli/seconds.h"
 #include "cli/slurm/needed_nodes.h"
 #include "cli/slurm/query.h"
+#include "cli/slurm/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -29,7 +30,7 @@ Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
   return entries;
 }
 
-Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher) {
+Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job) {
   AgentOptions agents{launcher, FERRY_TRY(split_shell_words(options.agent_prefix)),
                       options.log_directory, options.ssh};
   if (launcher == Launcher::none && !agents.prefix.empty()) {
@@ -40,6 +41,7 @@ Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launche
     agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";
   agents.allocation = slurm::variable("SLURM_JOB_ID");
   agents.step_options = options.step_options;
+  agents.step_name = slurm::step_name_of(job);
   return agents;
 }
 
@@ -74,8 +76,7 @@ std::vector<protocol::NodeSpec> describe_nodes(const RunOptions& options, const 
 Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mapping& mapping,
                       protocol::JobSpec& spec) {
   if (mapping.first_nodes.size() > ranks_max) return fail("a job has at most {} ranks", ranks_max);
-  spec = {.id = random_number(),
-          .name = options.job_name,
+  spec = {.name = options.job_name,
           .nodes = describe_nodes(options, nodes, mapping),
           .first_nodes = mapping.first_nodes,
           .native = options.native,
@@ -152,12 +153,14 @@ Result<Plan> make_plan(const RunOptions& options) {
   const Mapping mapping =
       FERRY_TRY(rank_file.empty() ? map_ranks(options, nodes, own_cpus)
                                   : map_by_rank_file(options, nodes, rank_file));
-  AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher));
+  const JobId job = random_number();
+  AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
   Plan plan{.launcher = nodes.launcher,
             .root_key = FERRY_TRY(choose_root_key(options, nodes.launcher)),
             .agent_commands = agent_commands(agents, nodes),
             .common_cpu = options.common_cpu};
   FERRY_TRY(describe_job(options, nodes, mapping, plan.spec));
+  plan.spec.id = job;
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {
     plan.notes.push_back(fmt::format(

@@ -108,7 +108,7 @@ std::vector<std::string> srun_arguments(std::span<const std::string> names,
   }
   arguments.insert(
       arguments.end(),
-      {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=ferry",
+      {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=" + agents.step_name,
        "--nodelist=" + compress_hostlist(names), fmt::format("--nodes={}", names.size()),
        fmt::format("--ntasks={}", names.size()), "--ntasks-per-node=1", "--cpu-bind=none",
        "--overlap", "--mpi=none", "--export=ALL", "--input=all", "--quiet",

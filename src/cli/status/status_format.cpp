@@ -6,6 +6,7 @@
 #include "base/hostlist.h"
 #include "base/json.h"
 #include "base/text.h"
+#include "cli/status/suspension.h"
 
 namespace ferry::cli {
 namespace {
@@ -79,6 +80,7 @@ std::string headline(const agent::Contact& job, const Overview& overview) {
   const auto exited = std::ranges::count_if(overview.ranks, &RankView::exited);
   if (exited > 0) text += fmt::format(" of which {} have exited", exited);
   if (!overview.attended) text += "; no launcher, so output waits for `ferry attach`";
+  if (is_suspended(overview.facts)) text += "\nCtrl-Z holds its ranks until `fg` or `ferry attach`";
   const auto& ending = overview.facts.ending;
   if (ending && !ending->job_exit.reason.empty()) text += "\n" + ending->job_exit.reason;
   return text + "\n";

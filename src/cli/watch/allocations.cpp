@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch/slurm_allocation.h"
 #include "cli/slurm/query.h"
@@ -46,10 +47,19 @@ std::map<std::string, std::uint32_t> cpus_of_this_allocation() {
   return cpus;
 }
 
-Instant find_time_limit(const std::string& allocation) {
-  const auto end = parse_number<std::int64_t>(
-      slurm::query({"env", "SLURM_TIME_FORMAT=%s", "squeue", "--noheader", "--format=%e",
-                    "--jobs=" + allocation}));
+std::vector<std::string> queue_arguments() {
+  return {"env",
+          "SLURM_TIME_FORMAT=%s",
+          "squeue",
+          "--all",
+          "--noheader",
+          "--format=%A %e %j %N",
+          "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED",
+          fmt::format("--user={}", getuid())};
+}
+
+Instant parse_time_limit(std::string_view unix_seconds) {
+  const auto end = parse_number<std::int64_t>(unix_seconds);
   return end ? Clock::now() + (std::chrono::seconds(*end) - unix_time()) : never;
 }
 
@@ -64,7 +74,9 @@ Allocations::Allocations(net::Loop& loop, const protocol::JobSpec& spec,
       options_(options_of_this_allocation()),
       cpus_(cpus_of_this_allocation()),
       programs_(loop) {
-  if (spec.rejoin_config.automatic) ends_at_ = find_time_limit(spec.agents.allocation);
+  // The first allocation may be gone by the time of the first request.
+  if (spec.rejoin_config.automatic)
+    ends_at_ = parse_queue(slurm::query(queue_arguments())).ends_at.value_or(never);
 }
 
 void Allocations::advance(std::vector<NodeId> wanted) {
@@ -73,15 +85,10 @@ void Allocations::advance(std::vector<NodeId> wanted) {
     return;
   const Guard guard = std::make_shared<bool>();
   advancing_ = guard;
-  const Names squeue = {"squeue",
-                        "--all",
-                        "--noheader",
-                        "--format=%A %j %N",
-                        "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED",
-                        fmt::format("--user={}", getuid())};
-  programs_.run(squeue, [=, this](const Result<std::string>& output) {
+  programs_.run(queue_arguments(), [=, this](const Result<std::string>& output) {
     if (!output) return log_warning("slurm: squeue failed: {}", output.error().message);
     const Queue queue = parse_queue(*output);
+    ends_at_ = queue.ends_at.value_or(ends_at_);
     give_up_nodes(queue, guard);
     for (const NodeId node : wanted) {
       if (queue.first.contains(spec_.nodes[node].name)) {
@@ -98,9 +105,11 @@ Allocations::Queue Allocations::parse_queue(std::string_view output) const {
   Queue queue;
   for (const std::string_view line : split(output, "\n")) {
     const std::vector<std::string_view> words = split(line, " ");
-    if (words.size() < 2) continue;
-    if (words[0] == spec_.agents.allocation) queue.first = slurm::parse_nodes(words.back());
-    queue.names.emplace(words[1]);
+    if (words.size() < 3) continue;
+    queue.names.emplace(words[2]);
+    if (words[0] != spec_.agents.allocation) continue;
+    queue.first = slurm::parse_nodes(words.back());
+    queue.ends_at = parse_time_limit(words[1]);
   }
   return queue;
 }
@@ -137,11 +146,26 @@ void Allocations::dismiss(NodeId node, const std::shared_ptr<Shrinking>& shrinki
     } else if (answer) {
       to_hand_back_.erase(node);  // it has been undrained
     }
-    if (dismissals_.size() == 1 && !shrinking->given.empty()) shrink(*shrinking);
+    if (dismissals_.size() == 1 && !shrinking->given.empty()) spare_other_steps(*shrinking);
     dismissals_.erase(node);
   };
   dismissals_[node] = agent::request(loop_, spec_.nodes[node].address, credentials_,
                                      protocol::Dismiss{}, timeouts::agent_dismissal, hear);
+}
+
+void Allocations::spare_other_steps(Shrinking shrinking) {
+  OtherSteps::Names names;
+  for (const NodeId node : shrinking.given) names.insert(spec_.nodes[node].name);
+  other_steps_.emplace(loop_, spec_, names, [this, shrinking](const auto& in_use) mutable {
+    std::erase_if(shrinking.given, [&](NodeId node) {
+      if (in_use && !in_use->contains(spec_.nodes[node].name)) return false;
+      shrinking.kept.insert(spec_.nodes[node].name);
+      note_failure(node,
+                   in_use ? "another step of the allocation runs there" : in_use.error().message);
+      return true;
+    });
+    if (!shrinking.given.empty()) shrink(shrinking);
+  });
 }
 
 // Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05
@@ -157,13 +181,14 @@ void Allocations::shrink(const Shrinking& shrinking) {
                           "NodeList=" + compress_hostlist(kept)};
   programs_.run(scontrol, [this, shrinking](const Result<std::string>& output) {
     if (output) return note_handed_back(shrinking.given);
-    for (const NodeId node : shrinking.given) {
-      const auto found = to_hand_back_.find(node);
-      if (found == to_hand_back_.end() || std::exchange(found->second.has_failed, true)) continue;
-      say("{} is empty, but cannot be handed back yet: {}", spec_.nodes[node].name,
-          output.error().message);
-    }
+    for (const NodeId node : shrinking.given) note_failure(node, output.error().message);
   });
+}
+
+void Allocations::note_failure(NodeId node, std::string_view why) {
+  const auto found = to_hand_back_.find(node);
+  if (found == to_hand_back_.end() || std::exchange(found->second.has_failed, true)) return;
+  say("{} is empty, but cannot be handed back yet: {}", spec_.nodes[node].name, why);
 }
 
 void Allocations::note_handed_back(const std::vector<NodeId>& nodes) {
@@ -177,7 +202,7 @@ void Allocations::note_handed_back(const std::vector<NodeId>& nodes) {
 }
 
 void Allocations::request(NodeId node, const Guard& guard) {
-  if (Clock::now() >= ends_at_) return;
+  if (Clock::now() + timeouts::second_allocation_warning >= ends_at_) return;
   requested_.insert(node);
   programs_.run(sbatch_arguments(node), [this, node, guard](const Result<std::string>& output) {
     const std::string& name = spec_.nodes[node].name;
@@ -205,6 +230,9 @@ Allocations::Names Allocations::sbatch_arguments(NodeId node) const {
     const auto left = std::chrono::ceil<std::chrono::minutes>(ends_at_ - Clock::now());
     arguments.push_back(fmt::format("--time={}", left.count()));
   }
+  // The first allocation may yet be extended, or the partition may set a limit of its own.
+  arguments.push_back(
+      fmt::format("--signal=B:TERM@{:g}", to_seconds(timeouts::second_allocation_warning)));
   for (const Names& more : {options_, spec_.rejoin_config.sbatch_options})
     arguments.insert(arguments.end(), more.begin(), more.end());
   arguments.push_back(fmt::format("--wrap=exec {} rejoin --job {} {}",

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cli/watch/other_steps.h"
 #include "cli/watch/programs.h"
 #include "cli/watch/returns.h"
 
@@ -38,8 +39,9 @@ class Allocations {
 
   // What squeue lists of the job.
   struct Queue {
-    std::set<std::string> first;  // the nodes of the first allocation
-    std::set<std::string> names;  // of the user's other jobs, pending or running
+    std::set<std::string> first;     // the nodes of the first allocation
+    std::set<std::string> names;     // of the user's other jobs, pending or running
+    std::optional<Instant> ends_at;  // the time limit of the first allocation, while that lasts
   };
 
   // One change of the first allocation.
@@ -57,7 +59,9 @@ class Allocations {
   Queue parse_queue(std::string_view output) const;
   void give_up_nodes(const Queue& queue, const Guard& guard);
   void dismiss(NodeId node, const std::shared_ptr<Shrinking>& shrinking);
+  void spare_other_steps(Shrinking shrinking);
   void shrink(const Shrinking& shrinking);
+  void note_failure(NodeId node, std::string_view why);
   void note_handed_back(const std::vector<NodeId>& nodes);
   void request(NodeId node, const Guard& guard);
   Names sbatch_arguments(NodeId node) const;
@@ -69,12 +73,13 @@ class Allocations {
   Returns& returns_;
   Names options_;                              // for sbatch, and the same for every node
   std::map<std::string, std::uint32_t> cpus_;  // of each node in the first allocation
-  Instant ends_at_ = never;                    // the time limit of the first allocation
+  Instant ends_at_ = never;                    // the first allocation's limit, as last read
   std::map<NodeId, HandBack> to_hand_back_;
   std::set<NodeId> handed_back_;
   std::set<NodeId> requested_;  // at any time
   std::string last_failure_;    // of sbatch, so that it is said once
   std::map<NodeId, net::Pending> dismissals_;
+  std::optional<OtherSteps> other_steps_;
   std::weak_ptr<void> advancing_;
   Programs programs_;
 };

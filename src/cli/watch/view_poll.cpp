@@ -9,6 +9,10 @@ namespace ferry::cli {
 
 namespace move = protocol::move;
 
+bool has_no_contact_file(const Contact& contact) {
+  return access(agent::contact_path(contact.credentials.job).c_str(), F_OK) != 0;
+}
+
 ViewPoll::ViewPoll(net::Loop& loop, const Contact& contact, Handlers handlers)
     : loop_(loop), contact_(contact), handlers_(std::move(handlers)), timer_(loop) {
   poll();
@@ -18,11 +22,11 @@ void ViewPoll::poll() {
   search_ = reach_any_agent(loop_, contact_, [this](auto reached) { ask(std::move(reached)); });
 }
 
-// A node without power cannot say that the job is over, but the missing contact file can.
 void ViewPoll::ask(Result<Reached> reached) {
   if (!reached) {
-    const bool is_over = access(agent::contact_path(contact_.credentials.job).c_str(), F_OK) != 0 ||
-                         Clock::now() > reached_at_ + timeouts::watch_unreachable;
+    const bool has_waited = Clock::now() > reached_at_ + timeouts::watch_unreachable;
+    const bool is_over =
+        has_no_contact_file(contact_) || (has_waited && !handlers_.is_known_to_run());
     return is_over ? handlers_.on_job_over() : end_poll();
   }
   reached_at_ = Clock::now();

@@ -8,6 +8,9 @@
 
 namespace ferry::cli {
 
+// A node without power cannot say that the job is over, but the missing contact file can.
+bool has_no_contact_file(const Contact& contact);
+
 class ViewPoll {
  public:
   struct Handlers {
@@ -16,6 +19,7 @@ class ViewPoll {
     net::Task
         on_job_ending;  // at each poll while the agents wait for a launcher, or for each other
     net::Task on_job_over;
+    std::function<bool()> is_known_to_run;  // though no node has answered for long
   };
 
   ViewPoll(net::Loop& loop, const Contact& contact, Handlers handlers);

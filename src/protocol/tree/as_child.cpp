@@ -71,8 +71,9 @@ void Member::handle(NodeId from, const Reply& reply) {
       !state_.is_sound(reply.history))
     return;
   const bool parent_gave_up = reply.facts.ending && !reply.facts.ending->binding;
-  const bool knows_better = state_.is_launcher() ? launcher_.since_complete() < state_.timing.loss
-                                                 : state_.table.hosts_ranks();
+  const bool knows_better =
+      state_.is_launcher() ? state_.keeps_waiting || launcher_.since_complete() < state_.timing.loss
+                           : state_.table.hosts_ranks();
   if (!state_.accepts_path(reply.root_broadcast.path) || (parent_gave_up && knows_better)) {
     state_.root_broadcast.path = reply.root_broadcast.path;  // the search tries these nodes
     return detach();

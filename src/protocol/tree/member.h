@@ -56,6 +56,8 @@ class Member {
   // For the launcher.
   void signal(int number, Instant now);
   void agent_died(NodeId node, Instant now);
+  // While this is set, the launcher never gives up on a job that it cannot reach.
+  void keep_waiting(bool waits) { state_.keeps_waiting = waits; }
 
   // Before any other event, with those that the offer names. A new agent may be the root at once,
   // and would believe the old table of such an agent.

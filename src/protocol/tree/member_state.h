@@ -68,8 +68,9 @@ struct MemberState {
   // The path leads from the root to this member, and is this member alone if it has no parent.
   RootBroadcast root_broadcast;
   std::optional<Parent> parent;
-  bool retired = false;   // from retire() to rejoin(); all its children are leaving
-  bool finished = false;  // never cleared
+  bool retired = false;        // from retire() to rejoin(); all its children are leaving
+  bool finished = false;       // never cleared
+  bool keeps_waiting = false;  // only a launcher; see Member::keep_waiting()
 
   // What the current event has to pass on. Only news_for_parent can stay set after the event.
   bool news_for_parent = false;

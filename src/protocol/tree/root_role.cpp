@@ -97,7 +97,7 @@ std::optional<Ending> RootRole::check_for_loss() {
   const bool waited = state_.root_broadcast.attended
                           ? state_.now - state_.launcher_came_at >= state_.timing.loss
                           : state_.is_launcher() || missing >= state_.timing.rejoin_timeout;
-  if (!waited) return std::nullopt;
+  if (!waited || state_.keeps_waiting) return std::nullopt;
   return Ending{job_monitor_->job_exit_on_loss(), false};
 }
 

@@ -1,0 +1,26 @@
+// Under Slurm the launcher's exit ends the script, and so the allocation and the job. A launcher
+// that is out of touch therefore waits until Slurm says that the job's agents are gone.
+#pragma once
+
+#include "cli/console/console.h"
+
+namespace ferry::cli {
+
+class StepPoll {
+ public:
+  StepPoll(net::Loop& loop, const protocol::JobSpec& spec, Console& console);
+
+ private:
+  void poll();
+  void hear(const Result<std::string>& steps);
+
+  net::Loop& loop_;
+  protocol::JobSpec spec_;
+  Console& console_;
+  Instant in_touch_at_ = Clock::now();
+  bool has_warned_ = false;  // since in_touch_at_
+  net::Pending squeue_;
+  net::Timer timer_;
+};
+
+}  // namespace ferry::cli
