@@ -98,8 +98,11 @@ def test_without_no_kill_a_drained_node_must_stay_on(slurm):
 
 
 def test_with_no_kill_only_the_node_of_the_script_must_stay_on(slurm):
+    accounting = slurm.ferry.make_directory(slurm.ferry.root / "bin") / "sacct"
+    accounting.write_text("#!/bin/sh\necho sbatch --wait script\n")
+    accounting.chmod(0o755)
     script = slurm.ferry.directory / "script"
-    script.write_text("#!/bin/sh\n#SBATCH --nodes=4 --no-kill\n"
+    script.write_text(f"#!/bin/sh\n#SBATCH --nodes=4 --no-kill\nPATH={accounting.parent}:$PATH\n"
                       f"ferry run -n 2 --spares 2 {' '.join(map(str, TRAFFIC))} --until stop\n")
     batch = Batch(slurm, script)
     batch.wait_for_state("n1", "active")
