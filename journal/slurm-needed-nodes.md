@@ -15,7 +15,8 @@ where accounting is on.
 | Never assume it | No drain under Slurm would succeed without a flag |
 | Read it from the script, which `scontrol write batch_script` gives to its owner, and from `SBATCH_NO_KILL` | Chosen. What it does not find counts as absent, and `--assume-no-kill` covers the command line |
 
-One case errs on the wrong side: `--no-kill=off` on the command line, over a script that has the option.
+One case erred on the wrong side: `--no-kill=off` on the command line, over a script that has the option. So the script now counts only
+where `sacct` shows that line ([the bug](bugs/no-kill-off-on-command-line.md)).
 
 ## Saying it
 

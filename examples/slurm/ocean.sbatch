@@ -9,7 +9,8 @@
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=2
 
-# Without this, Slurm ends the job when any of its nodes goes down, even an empty one.
+# Without this, Slurm ends the job when any of its nodes goes down, even an empty one. Where
+# sacct does not work, ferry needs --assume-no-kill to believe it.
 #SBATCH --no-kill
 
 exec ferry run --spares 1 --hand-back "$@"

@@ -4,9 +4,10 @@
 
 **Cause.** Each command starts with only the addresses of the launch. It dialed the old one after 200 ms, and ignored the answer that came at 5 s.
 
-**Fix.** In part. A dial that has not connected when the late answer comes starts again at the new address. With no name server at all the command
-still fails, since the contact file is never told of the new address. The job runs on.
+**Fix.** A dial that has not connected when the late answer comes starts again at the new address. A command that gets no prompt answer for a node
+also asks an agent for the addresses that it has last looked up, and takes one if the node's agent answers there.
 
-**Cost.** While a lookup is slow, "no route to host" is reported only when the lookup or the dial's own time has ended.
+**Cost.** While a lookup is slow, "no route to host" is reported only when the lookup or the dial's own time has ended. An order to such a node
+waits up to 3 s more. Agents answer one more request, `AskAddresses`.
 
-**Test.** `control/new-address-with-first-name-server-down`. `control/new-address-without-name-servers` is expected to fail.
+**Test.** `control/new-address-with-first-name-server-down`, `control/new-address-without-name-servers`.
