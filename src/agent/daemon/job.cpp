@@ -23,6 +23,7 @@
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/random.h"
+#include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
 #include "net/tunnels.h"
@@ -235,9 +236,12 @@ struct Job::Parts {
   }
 
   void quit(int signal_number) {
+    const bool is_under_slurm = spec.agents.launcher == protocol::Launcher::slurm;
+    if (is_under_slurm && signal_number == SIGTERM)
+      ranks.grant_grace(Clock::now() + timeouts::slurm_kill_wait);
     if (ending) return finish_soon();
     if (signal_number == SIGTERM && !spec.native) return start_drain_on_sigterm();
-    if (spec.agents.launcher == protocol::Launcher::slurm) return;  // the ranks have it too
+    if (is_under_slurm) return;  // the ranks have it too
     if (ranks.reports().empty()) return on_over();
     finish_soon();
     tree.stop_job({protocol::exit_stopped_by_ferry,
@@ -254,7 +258,9 @@ struct Job::Parts {
 
   // Without this deadline, output that no launcher takes would keep the agent alive for a day.
   void finish_soon() {
-    quit_deadline.after(timeouts::agent_quit, [this] { finish(); });
+    quit_deadline.after(timeouts::agent_quit, [this] {
+      ranks.is_in_grace() && ranks.any_alive() ? finish_soon() : finish();
+    });
   }
 
   void finish() {

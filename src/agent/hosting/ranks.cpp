@@ -212,19 +212,25 @@ void Ranks::end_job(protocol::JobExit job_exit) {
 
 void Ranks::end_all() {
   if (std::exchange(ending_, true)) return;
-  next_signal_.after(timeouts::rank_sigterm, [this] {
-    for (const auto& [rank, hosted] : hosted_) {
-      hosted->terminated = true;
-      if (!hosted->process) continue;
-      if (!hosted->is_spared()) hosted->process->send_signal(SIGTERM);
-      hosted->process->send_signal(SIGCONT);
-    }
-    next_signal_.after(timeouts::rank_sigkill, [this] {
-      for (const auto& [rank, hosted] : hosted_) {
-        if (!hosted->is_spared()) kill(*hosted);
-      }
-    });
-  });
+  next_signal_.after(timeouts::rank_sigterm, [this] { terminate_all(); });
+}
+
+void Ranks::terminate_all() {
+  if (is_in_grace()) return next_signal_.at(grace_ends_at_, [this] { terminate_all(); });
+  for (const auto& [rank, hosted] : hosted_) {
+    hosted->terminated = true;
+    if (!hosted->process) continue;
+    if (!hosted->is_spared()) hosted->process->send_signal(SIGTERM);
+    hosted->process->send_signal(SIGCONT);
+  }
+  next_signal_.after(timeouts::rank_sigkill, [this] { kill_all(); });
+}
+
+void Ranks::kill_all() {
+  if (is_in_grace()) return next_signal_.at(grace_ends_at_, [this] { kill_all(); });
+  for (const auto& [rank, hosted] : hosted_) {
+    if (!hosted->is_spared()) kill(*hosted);
+  }
 }
 
 // The end of the first process then ends the rank, and so all its other processes.

@@ -53,6 +53,9 @@ class Ranks {
   // When the job ends: gives the ranks a moment to end by themselves, then sends SIGTERM, then
   // SIGKILL.
   void end_all();
+  // Somebody else has sent the ranks SIGTERM. Until then end_all() leaves them to act on it.
+  void grant_grace(Instant until) { grace_ends_at_ = until; }
+  bool is_in_grace() const { return Clock::now() < grace_ends_at_; }
   bool any_alive() const;  // or still has its keeper, which puts its leftovers in place
 
   // Shared, so that a move's worker thread can finish with a rank that has just ended.
@@ -95,6 +98,8 @@ class Ranks {
   bool must_wait(Rank rank, Hosted& hosted) const;
   void end_if_over(Rank rank);
   void await_cleanup(Rank rank, int keeper_pid);
+  void terminate_all();
+  void kill_all();
   static void kill(Hosted& hosted);
   PreloadCheck::Pids unheard() const;
   void end_job(protocol::JobExit job_exit);
@@ -108,6 +113,7 @@ class Ranks {
   std::deque<Rank> unstarted_;
   CpuTopology topology_;
   net::Timer next_start_;
+  Instant grace_ends_at_;
   net::Timer next_signal_;
   PreloadCheck preload_check_;
   bool ending_ = false;

@@ -57,6 +57,8 @@ constexpr Duration status_watch_interval = 1s;
 constexpr Duration rank_search_retry = 50ms;
 // The interval between checks of whether a stopped job has ended. Each calls its agents.
 constexpr Duration stop_poll_interval = 200ms;
+// What Slurm gives a step between SIGTERM and SIGKILL, unless the site has changed KillWait.
+constexpr Duration slurm_kill_wait = 30s;
 // The delay after a failed drain or undrain that Slurm asked for. Each attempt may stall the job.
 constexpr Duration slurm_drain_retry = 60s;
 
