@@ -199,7 +199,8 @@ Result<> Process::deliver(ByteView late_signals) {
     const auto late = std::ranges::find(all, member.node.pid, &LateSignals::pid);
     if (late == all.end()) continue;
     const Fd pidfd = FERRY_TRY(open_pidfd(member.host_pid));
-    FERRY_TRY(send_signals(pidfd.get(), late->signals));
+    FERRY_TRY(send_signals(
+        pidfd.get(), without_repeats(late->signals, state_->signals_before_arrival[late->pid])));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "base/loss.h"
@@ -15,6 +16,7 @@
 #include "image/neighbour_rank.h"
 #include "image/process_tree.h"
 #include "image/properties/keyrings.h"
+#include "image/threads/signals.h"
 
 namespace ferry::image {
 
@@ -48,6 +50,8 @@ struct Process::State {
   AcceptedLosses accepted;                    // by the move that is under way
   std::vector<LocalNeighbour> neighbours;     // likewise
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
+  // By the pid that the rank sees. The source passes on these too, as late signals.
+  std::map<std::int32_t, PendingSignals> signals_before_arrival;
 
   // It must have an identity.
   Result<TreeMembers> list_tree() const {

@@ -228,10 +228,18 @@ Result<> RestoreTarget::restore_threads(const Image& image) {
     FERRY_TRY(restore_thread(tracee_, host_ids_.at(i), image.threads[i], own_pid, process_.cpus));
   }
   Calls calls(tracee_);
+  // The source's copy has had these too.
+  discard_signals(calls, from_outside(FERRY_TRY(capture_pending_signals(tracee_.pid(), true))));
   restore_pending_signals(calls, image.pending_signals, own_pid, std::nullopt);
   FERRY_TRY(create_timers(calls, image.timers));
   FERRY_TRY(calls.run());
+  restored_signals_ = FERRY_TRY(capture_pending_signals(tracee_.pid(), true));
   return {};
+}
+
+PendingSignals RestoreTarget::signals_from_outside() const {
+  const Result<PendingSignals> pending = capture_pending_signals(tracee_.pid(), true);
+  return pending ? from_outside(sent_since(restored_signals_, *pending)) : PendingSignals();
 }
 
 Result<> RestoreTarget::make_ready(const Image& image) {

@@ -51,6 +51,7 @@ class RestoreTarget {
   Result<std::string> take_remaining_locks(const LockNews& news) {
     return locks_.take_remaining(tracee_, news);
   }
+  PendingSignals signals_from_outside() const;  // that have come since finish()
 
  private:
   void advise_early_memory(Calls& calls, int advice) const;
@@ -70,6 +71,7 @@ class RestoreTarget {
   Layout early_;
   RebuiltSmaps smaps_;
   std::vector<int> host_ids_;
+  PendingSignals restored_signals_;
 };
 
 }  // namespace ferry::image

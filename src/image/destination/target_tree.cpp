@@ -239,6 +239,8 @@ Result<> TargetTree::let_go() {
   memories.reserve(processes_.size());
   for (auto& [pid, restore_target] : processes_) memories.push_back(&restore_target.memory());
   note_arrival(rank_, memories);
+  for (const auto& [pid, restore_target] : processes_)
+    rank_.signals_before_arrival[pid] = restore_target.signals_from_outside();
   for (auto& [pid, restore_target] : processes_)
     FERRY_TRY(restore_target.tracee().restore_contexts());
   for (auto& [pid, restore_target] : processes_) FERRY_TRY(restore_target.tracee().let_go());

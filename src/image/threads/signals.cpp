@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 namespace ferry::image {
 namespace {
@@ -78,6 +79,34 @@ PendingSignals sent_since(PendingSignals captured, const PendingSignals& pending
     }
   }
   return sent;
+}
+
+PendingSignals from_outside(PendingSignals signals) {
+  std::erase_if(signals, [](const auto& signal) {
+    const auto details = std::bit_cast<siginfo_t>(signal);
+    return details.si_code != SI_USER || details.si_pid != 0;
+  });
+  return signals;
+}
+
+void discard_signals(Calls& calls, const PendingSignals& signals) {
+  for (const auto& signal : signals) {
+    const std::uint64_t set = std::uint64_t{1} << (std::bit_cast<siginfo_t>(signal).si_signo - 1);
+    calls.attempt(SYS_rt_sigtimedwait, calls.place(set), 0, calls.place(timespec{}),
+                  signal_set_bytes);
+  }
+}
+
+PendingSignals without_repeats(PendingSignals signals, const PendingSignals& delivered) {
+  const auto kind = [](const auto& signal) {
+    const auto details = std::bit_cast<siginfo_t>(signal);
+    return std::tuple(details.si_signo, details.si_code, details.si_pid);
+  };
+  for (const auto& signal : delivered) {
+    const auto repeat = std::ranges::find(signals, kind(signal), kind);
+    if (repeat != signals.end()) signals.erase(repeat);
+  }
+  return signals;
 }
 
 Result<> send_signals(int pidfd, const PendingSignals& signals) {

@@ -27,6 +27,16 @@ void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pi
 // queue. Signals from timers are left out, because the timers keep running at the destination.
 PendingSignals sent_since(PendingSignals captured, const PendingSignals& pending);
 
+// Those of `signals` that kill(2) has sent from outside the rank's pid namespace. A batch system
+// signals every process of a job, and so both copies of a rank that moves.
+PendingSignals from_outside(PendingSignals signals);
+
+// Takes one blocked signal out of the queue for each of these.
+void discard_signals(Calls& calls, const PendingSignals& signals);
+
+// `signals`, less one of the same number and origin for each of `delivered`.
+PendingSignals without_repeats(PendingSignals signals, const PendingSignals& delivered);
+
 // What sent_since() has found for one process.
 struct LateSignals {
   std::int32_t pid = 0;  // as the rank sees it

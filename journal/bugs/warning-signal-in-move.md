@@ -1,0 +1,14 @@
+# A signal from Slurm reached a moving rank twice
+
+**Symptom.** Under `scancel --signal=USR1` during drains, ranks counted 21 of 19 signals.
+
+**Cause.** Slurm signals every process of the step, and so also the process that is being built at the destination. The signal stayed
+pending there, although the rank had already had it at the source, or the source passed it on after the commit.
+
+**Fix.** The destination discards the signals from outside the rank's namespace before it restores the rank's own. It notes those that come
+afterwards, and does not deliver them again when the source passes them on. A signal can still come twice in the moment between the rank's
+start at the destination and the end of its old copy: the two cannot be told from two signals.
+
+**Cost.** Three more looks at each process's signal queue in the freeze.
+
+**Test.** `control/warning-signal-in-move`.
