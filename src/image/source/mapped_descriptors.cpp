@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <csignal>
+
 #include "image/descriptors/locks.h"
 #include "image/memory/vm_flags.h"
 
@@ -53,35 +55,38 @@ Result<std::optional<bool>> map_two_pages(Tracee& tracee, const Mapping& mapping
 
 constexpr int moving = MREMAP_MAYMOVE | MREMAP_FIXED;
 
-// False if the page cannot move. Its mapping stays behind, empty.
-Result<bool> move_page(Tracee& tracee, Address from, Address to) {
-  Calls calls(tracee);
-  calls.attempt(SYS_mremap, from, page_bytes, page_bytes, moving | MREMAP_DONTUNMAP, to);
-  return FERRY_TRY(calls.run()) == to;
-}
+using Page = std::array<std::byte, page_bytes>;
 
-// If the page cannot move back, as near vm.max_map_count, its bytes do.
-Result<> put_page_back(Tracee& tracee, Address place, Address home) {
-  Calls calls(tracee);
-  calls.attempt(SYS_mremap, place, page_bytes, page_bytes, moving, home);
-  if (FERRY_TRY(calls.run()) == home) return {};
-  using Page = std::array<std::byte, page_bytes>;
-  return tracee.memory().store(home, FERRY_TRY(tracee.memory().load<Page>(place)));
+// A process that lacks a page must never run again.
+Result<> restore_page(Tracee& tracee, Address home, const Page& page) {
+  if (tracee.memory().load<Page>(home).value_or(Page{~page[0]}) == page ||
+      tracee.memory().store(home, page))
+    return {};
+  kill(tracee.pid(), SIGKILL);
+  return fail("its page at {:#x} could not be put back, so it was killed", home);
 }
 
 // Leaves a page at `copy` that has the mapping's open file and was never written. A written page
-// goes along with a copy, and would keep it from joining. So that moves on, and then home.
+// goes along with a copy, and would keep it from joining. So that moves on, and then home, all in
+// one batch. If the batch ends early, as near vm.max_map_count, the page's bytes are written back.
 Result<bool> copy_first_page(Tracee& tracee, const Mapping& mapping, Address copy, Address spare) {
   const Address home = mapping.range.start;
+  Calls calls(tracee);
   if ((mapping.flags & MAP_SHARED) != 0) {
-    Calls calls(tracee);
     calls.attempt(SYS_mremap, home, 0, page_bytes, moving, copy);
     return FERRY_TRY(calls.run()) == copy;
   }
-  if (!FERRY_TRY(move_page(tracee, home, copy))) return false;
-  const bool has_moved_on = FERRY_TRY(move_page(tracee, copy, spare));
-  FERRY_TRY(put_page_back(tracee, has_moved_on ? spare : copy, home));
-  return has_moved_on;
+  const bool is_written = mapping.contents != Contents::none;
+  const Result<Page> page = is_written ? tracee.memory().load<Page>(home) : Page();
+  if (!page) return false;
+  calls.add("move a page", SYS_mremap, home, page_bytes, page_bytes, moving | MREMAP_DONTUNMAP,
+            copy);
+  calls.add("move a page", SYS_mremap, copy, page_bytes, page_bytes, moving | MREMAP_DONTUNMAP,
+            spare);
+  calls.add("move a page", SYS_mremap, spare, page_bytes, page_bytes, moving, home);
+  if (calls.run()) return true;
+  if (is_written) FERRY_TRY(restore_page(tracee, home, *page));
+  return false;
 }
 
 // Puts a page of the mapping in place of the first of the two.

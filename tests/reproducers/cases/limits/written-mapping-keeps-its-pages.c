@@ -12,6 +12,7 @@ int main(void) {
   for (size_t i = 0; i < 3 * part; i++) copy[i] = i % 101;
   if (mprotect(copy + part, part, PROT_READ) != 0 || (rank == 1 && flock(table, LOCK_EX) != 0))
     return 1;
+  rewrite(64);
   ready();
   idle();
   if (rank != 1) return MPI_Finalize();
