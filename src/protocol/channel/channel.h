@@ -87,6 +87,7 @@ struct Channel {
   bool queued = false;               // true exactly if the channel is in Channels::dial_queue_
   bool owes_greeting = false;        // the peer may be holding its sends until this rank dials
   bool peer_is_away = false;         // from the peer's flush until the next link
+  bool declined = false;             // true exactly if the channel is in Channels::declined_
 
   bool live = false;  // true exactly if the channel is in Channels::live_
   bool used = false;  // since the last tick; a flag, so that a message needs no clock

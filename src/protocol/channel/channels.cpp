@@ -15,7 +15,8 @@ Channels::Channels(Rank self, std::uint32_t size, Host& host, const Limits& limi
       by_peer_(size, &memory),
       live_(&memory),
       open_(&memory),
-      dial_queue_(&memory) {
+      dial_queue_(&memory),
+      declined_(&memory) {
   FERRY_CHECK(limits.eager_bytes <= eager_bytes_max && limits.chunk_bytes <= chunk_bytes_max);
 }
 

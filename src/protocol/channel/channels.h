@@ -57,7 +57,7 @@ class Channels {
   // Whether, since the last call, some peer has said that it cannot send its one-sided calls.
   bool take_call_for_credit() { return std::exchange(orders_await_credit_, false); }
 
-  // Whether some peer is being moved, or is yet to answer a dial. Either ends by itself.
+  // Whether some peer is being moved. That ends by itself.
   bool awaits_a_peer() const;
 
   // Before the process ends: acknowledges every frame. Returns true once no peer needs this rank.
@@ -138,6 +138,8 @@ class Channels {
   void close_link(Channel& channel);
   void set_state(Channel& channel, Channel::State state);
   void back_off(Channel& channel);
+  bool declines_for_lead(Channel& channel);
+  void greet_declined();
   bool make_room_for_link(bool by_force);
 
   // flush.cpp
@@ -152,6 +154,7 @@ class Channels {
   std::pmr::vector<Channel*> live_;       // includes every channel that has or needs a link
   std::pmr::vector<Channel*> open_;       // exactly the open channels, oldest link first
   std::pmr::deque<Channel*> dial_queue_;  // waiting for a dial; each channel at most once
+  std::pmr::vector<Channel*> declined_;   // senders that were ahead when they called
   std::array<ByteView, 128> pieces_;      // scratch space for one write
   Instant now_;                           // the time of the last tick
   Instant next_tick_ = never;             // no later than any timer of a live channel

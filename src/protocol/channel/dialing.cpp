@@ -51,9 +51,35 @@ std::optional<Welcome> Channels::on_incoming(const Incoming& incoming) {
   if (channel.state == State::peer_exited) return std::nullopt;
   if (incoming.greeting.generation <= channel.generation) return std::nullopt;
   channel.generation = incoming.greeting.generation;
+  if (declines_for_lead(channel)) return std::nullopt;
   if (channel.is_open()) close_link(channel);
   if (!open_link(channel, incoming.greeting.received)) return std::nullopt;
   return Welcome{incoming.proof, channel.received};
+}
+
+// A new link brings a new window of credit. A rank that keeps closing links for lack of room could
+// thus hold nobody back.
+bool Channels::declines_for_lead(Channel& channel) {
+  const bool can_wait =
+      channel.state == State::closed && !channel.needs_link() && !channel.peer_is_away;
+  if (open_.size() < shared_.limits.links || !can_wait || !shared_.host.is_ahead(channel.peer))
+    return false;
+  if (!std::exchange(channel.declined, true)) declined_.push_back(&channel);
+  return withholding_ = true;
+}
+
+// Their own next dials would come only after a backoff.
+void Channels::greet_declined() {
+  std::erase_if(declined_, [this](Channel* channel) {
+    if (channel->state == State::closed && shared_.host.is_ahead(channel->peer)) return false;
+    channel->declined = false;
+    if (channel->state != State::closed) return true;
+    channel->owes_greeting = true;
+    keep_live(*channel);
+    consider_dialing(*channel);
+    return true;
+  });
+  withholding_ |= !declined_.empty();
 }
 
 bool Channels::on_connected(const Connected& connected) {

@@ -44,11 +44,9 @@ void Channels::on_marker(Channel& channel) {
   channel.link.marker_read = channel.link.marker_due = true;
 }
 
-// A dial to a frozen rank lasts until that rank runs again.
 bool Channels::awaits_a_peer() const {
-  return dials_ > 0 || std::ranges::any_of(by_peer_, [](const Channel* channel) {
-           return channel != nullptr && channel->peer_is_away;
-         });
+  return std::ranges::any_of(
+      by_peer_, [](const Channel* channel) { return channel != nullptr && channel->peer_is_away; });
 }
 
 void Channels::close_if_markers_met(Channel& channel) {

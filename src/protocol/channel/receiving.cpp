@@ -171,6 +171,7 @@ void Channels::release_credit() {
       acknowledge(*channel);
     }
   }
+  greet_declined();
 }
 
 }  // namespace ferry::protocol::channel
