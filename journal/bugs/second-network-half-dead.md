@@ -8,9 +8,10 @@ each time.
 held against it.
 
 **Fix.** A new path must carry 16 KiB each way between the two agents. A path in use gets the same trial while a rank waits for a
-link, and is left out for 5 minutes if it fails both before and after an answer at the listed address. It is also left after three
+link, and is left out if it fails both before and after an answer at the listed address. It is also left after three
 silent links, where the MTU was blamed before. A copy is aborted when its streams on another network have lost packets and
-delivered under 300 kB/s for 5 s, and the node's moves then take the listed address for 5 minutes.
+delivered under 300 kB/s for 5 s, and the node's moves then take the listed address for 20 s. A path returns when it passes the trial of a later survey.
+Leaving it out for 5 minutes broke the promise that a mended network is taken again within 30 s.
 
 The first version of this fix hung in one run of five. Only one node had left the stranger's address. Its calls arrived, lost to
 the other rank's ever newer dials, and kept that rank's agent from doubting its own path. Closed calls now count by themselves.

@@ -8,7 +8,7 @@ passed the spare over.
 **Fix.** If a state stream breaks or cannot be opened in a move that uses another network, the move is tried again over the listed
 address alone. Only a failure there counts against the destination. The destination's abort says whether a stream broke first.
 
-**Cost.** A field in `DestinationAborted`. After such a break, all moves from that node take the listed address for 5 minutes,
+**Cost.** A field in `DestinationAborted`. After such a break, all moves from that node take the listed address for 20 s,
 even if that is much slower.
 
 **Test.** `network/second-network-reset`.

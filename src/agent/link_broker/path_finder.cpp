@@ -66,17 +66,15 @@ void PathFinder::on_relayed(NodeId node, const LinkPath& path) {
 }
 
 void PathFinder::keep_state_on_listed_address() {
-  state_on_listed_until_ = Clock::now() + timeouts::failed_path_avoided;
+  state_on_listed_until_ = Clock::now() + timeouts::copy_path_avoided;
 }
 
-// A tunnel is tried again at once, because links have no other path.
+// Until it passes the trial of a later survey. One that is under way would only connect, so it
+// ends.
 void PathFinder::avoid(NodeId node, const std::string& ip) {
-  Peer& peer = peers_[node];
-  if (ip.empty()) return;
-  if (!context_.on_tunnel) peer.avoided_until[ip] = Clock::now() + timeouts::failed_path_avoided;
-  net::Paths working = peer.working;
-  std::erase_if(working, [&](const net::Path& path) { return path.ip == ip; });
-  update(node, peer, std::move(working));
+  net::Paths working = peers_[node].working;
+  const auto is_that = [&](const net::Path& path) { return path.ip == ip; };
+  if (!ip.empty() && std::erase_if(working, is_that) > 0) conclude(node, std::move(working));
 }
 
 std::optional<LinkPath> PathFinder::link_path(NodeId node) const {
@@ -157,9 +155,6 @@ void PathFinder::conclude(NodeId node, net::Paths working) {
   Peer& peer = peers_.at(node);
   peer.trials.reset();
   peer.check_due = Clock::now() + timeouts::path_check_interval;
-  std::erase_if(peer.avoided_until, [](const auto& entry) { return entry.second <= Clock::now(); });
-  std::erase_if(working,
-                [&](const net::Path& path) { return peer.avoided_until.contains(path.ip); });
   if (!working.empty()) update(node, peer, std::move(working));
   for (const std::weak_ptr<Use>& each : std::exchange(peer.waiting, {})) {
     if (const auto use = each.lock()) (*use)(chosen(peer));

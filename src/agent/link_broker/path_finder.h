@@ -61,8 +61,7 @@ class PathFinder {
     net::Pending trials;                      // a survey or a check
     std::vector<std::weak_ptr<Use>> waiting;  // for the trials; empty if there are none
     net::Pending link_path_trial;
-    std::map<std::string, Instant> avoided_until;  // by the path's ip
-    bool is_translated = false;                    // the listed address is
+    bool is_translated = false;  // the listed address is
   };
 
   const net::Interfaces& own_interfaces();

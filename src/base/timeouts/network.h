@@ -103,8 +103,9 @@ constexpr Duration last_path_trial = 8s;
 // The most that one gap between signs of a waiting rank adds to the time of a dead path. It spans
 // two silent links, since the two ranks may dial in turns.
 constexpr Duration dead_path_gap_max = 15s;
-// How long a path that connects and has failed is left out. Each new try may stall the job.
-constexpr Duration failed_path_avoided = 5min;
+// How long moves keep to the listed address after a copy has failed on another network. It outlasts
+// the pause before a retry, and ends before a survey would find that network mended.
+constexpr Duration copy_path_avoided = 20s;
 // How much longer a copy may stall on a path than it flows, before it is tried again on the listed
 // address. It is above known_path_connect, whose verdict also serves links.
 constexpr Duration copy_path_stall = 5s;
