@@ -23,7 +23,8 @@ class Audit:
     def __init__(self, ferry, hosts, *options, ranks=2, mpi=""):
         self.hosts = hosts
         self.record = Record(seed=19, ranks=ranks, megabytes=1, shares_a_file=False, mpi=mpi)
-        self.job = hosts.start("-n", ranks, *options, workload_program(ferry, self.record),
+        self.job = hosts.start("--accept", "local-sharing,local-files",  # its ranks leave old copies
+                               "-n", ranks, *options, workload_program(ferry, self.record),
                                *workload_arguments(self.record, steps=0), stdin=Keyboard(ferry, self.record).outlet)
         self.job.wait_for_output(" step 0 ", ranks)
         self.job.wait_running()

@@ -17,6 +17,7 @@ def _start_on_cluster(session, *options, count=5, shared=None, **how):
         for name in cluster.names:
             cluster.network.make_private(name, session.ferry.directory)
         # Ranks that have one local working directory are parted and joined at random.
+        # A rank would then be refused for the old copies that its departed neighbours have left.
         options = (*options, "--accept", "local-sharing,local-files")
     session.start("--spares", 1, *options, **how)
 

@@ -153,7 +153,7 @@ class Site:
         """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
         options["env"] = {"TMPDIR": "", **(env or {})}
         # The default working directory is on each guest's own disk, and tests move ranks one by one.
-        parted = () if "cwd" in options else ("--accept", "local-sharing,local-files")
+        parted = () if "cwd" in options else ("--accept", "local-sharing")
         return self.ferry.start(*self.run_options, *parted, *arguments, inside=self.hosts[on].inside, **options)
 
     def command(self, *arguments, on="head", **options):
