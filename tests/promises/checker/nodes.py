@@ -1,5 +1,7 @@
 """Nodes that are drained, closed or come back."""
 
+from recorder.driver import PATIENCE
+
 from .base import NEVER, Checks, attempts, is_spread, named_nodes
 
 
@@ -55,9 +57,12 @@ class Nodes(Checks):
                         f"{node} was drained {self.at(end)}, and is {state} {self.at(status['time'])}",
                     )
         for event in self.record.of("sigterm"):
+            is_late = self.launcher.get("end", NEVER) < event["time"] + PATIENCE - 1
+            is_tied = self.works_locally and not self.empty_nodes({**event, "nodes": [event["node"]], "words": []})
+            self.totals["drains refused for want of an empty node"] += is_tied and not event.get("left")
             self.hold(
                 26,
-                event.get("left") or event.get("end", NEVER) > self.launcher.get("end", NEVER) - 1,
+                event.get("left") or is_late or is_tied,
                 f"the agent of {event['node']} stayed after SIGTERM {self.at(event['time'])}",
             )
 

@@ -40,6 +40,14 @@ def _true_refusal(record):
     return checker, order, [move for move in order["answer"]["moves"] if move["outcome"] != "committed"]
 
 
+@breaks(26)
+def agent_stayed_until_the_end(record):
+    if Checker(record).works_locally:
+        raise LookupError
+    event, end = record.of("sigterm")[0], record.of("launcher")[-1]["end"]
+    event.update(left=False, time=end - 200, end=end)
+
+
 @breaks(13)
 def empty_node_passed_over(record):
     checker = Checker(record)

@@ -4,6 +4,7 @@ import re
 import signal
 import time
 
+from ..driver import PATIENCE
 from ..lab import ROOT, proc, queue_signal, send
 from ..slurm import JOB_ID
 from .common import attach, duration, list_disk, node_state, order_options, restart, switch_off
@@ -50,7 +51,7 @@ def owner(job, rng):
         else:
             event = job.note("sigterm", node=name)
             send(host.having("agent"), signal.SIGTERM)
-            event["left"] = job.wait_until(lambda: not host.having("agent"), 150, 0.02)
+            event["left"] = job.wait_until(lambda: not host.having("agent"), PATIENCE, 0.02)
             event["end"] = time.time()
             if not event["left"]:
                 return
