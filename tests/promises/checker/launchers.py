@@ -1,6 +1,6 @@
 """Nodes that must stay on, destinations that are silent or replaced, and networks that come back."""
 
-from .base import NEVER, Checks, attempts, named_nodes
+from .base import Checks, attempts, named_nodes
 
 SILENCE_ALLOWED = {"cut": 2.5, "pause": 8}  # seconds, from docs/operating.md
 SLACK = 8
@@ -12,23 +12,10 @@ class Launchers(Checks):
             if not order["answer"] or order["end"] > self.end:
                 continue
             said, what = set(order["answer"].get("must_stay_on", [])), self.describe(order)
-            wrong = said - self.needed_nodes(order)
+            wrong = said - {self.plan["script_host"], self.plan["seat"]}
             self.hold(31 if self.plan["slurm"] else 13, not wrong, f"{what} says that {wrong} must stay on", len(said))
             if self.plan["script_host"] in named_nodes(order):
                 self.hold(31, order["status"] != 0, f"{what} lets the node of the batch script lose power")
-
-    def needed_nodes(self, order):
-        """Those of the job's script and its launchers. `ferry watch` outlasts the first launcher."""
-        return {self.plan["script_host"]} | {
-            launcher["on"]
-            for launcher in self.record.of("launcher")
-            if launcher["time"] < order["end"]
-            and (
-                launcher.get("end", NEVER) + self.plan["node_timeout"] > order["time"]
-                or launcher["number"] == 0
-                and self.plan["ssh"]
-            )
-        }
 
     def check_silent_destinations(self):
         for order in self.orders:

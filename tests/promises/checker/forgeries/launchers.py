@@ -11,7 +11,7 @@ def _under_slurm(record):
 
 @breaks(13)
 def needless_node_must_stay_on(record):
-    if record.plan["slurm"] or any(launcher["on"] != "head" for launcher in record.of("launcher")):
+    if record.plan["slurm"] or record.plan["seat"] != "head":
         raise LookupError
     order, move = first_commit(record)
     order["words"][0], order["answer"]["must_stay_on"] = "drain", [move["from"]]
