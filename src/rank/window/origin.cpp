@@ -186,37 +186,48 @@ void Origin::ask_for_lock(int target, bool exclusive, Answer& answer) {
   orders_.give(target, {.kind = kind}, {.result = bytes_of(answer)});
 }
 
-// A writer may hold one of the locks and wait for another. So those that this rank has got are
-// given back now and then, at intervals that grow with the wait.
+// Most often no lock is busy, and one try for all suffices. Otherwise this rank waits for them in
+// the order of the ranks, as most writers do. For those that do not, it gives all back if one lock
+// takes long, with more patience each time.
 void Origin::lock_every_target() {
-  for (const Instant began = Clock::now();;) {
-    std::vector<Answer> answers(size(), Answer::no);
+  const Instant began = Clock::now();
+  std::vector<Answer> answers(size(), Answer::no);
+  try_shared_locks(0, answers, began);
+  int next = static_cast<int>(std::ranges::find(answers, Answer::no) - answers.begin());
+  give_back_locks(next, answers);
+  while (next < size()) {
     const Instant now = Clock::now();
-    collect_shared_locks(answers, now + std::max(timeouts::lock_all_hold_min, (now - began) / 4));
-    if (std::ranges::count(answers, Answer::no) == 0) return;
-    for (int target = 0; target < size(); ++target) {
-      if (answers[target] == Answer::yes) begin_unlock(target);
-    }
-    flush_all(false);
+    const Duration patience = std::max(timeouts::lock_all_hold_min, (now - began) / 4);
+    try_shared_locks(next, {&answers[next], 1}, next == 0 ? never : now + patience);
+    next = answers[next] == Answer::yes ? next + 1 : 0;
+    if (next == 0) give_back_locks(0, answers);
   }
 }
 
-// No request is open afterwards.
-void Origin::collect_shared_locks(std::vector<Answer>& answers, Instant until) {
+// Of the targets from `first` on. No request is open afterwards.
+void Origin::try_shared_locks(int first, std::span<Answer> answers, Instant until) {
+  const int end = first + static_cast<int>(answers.size());
   for (;; progress_for(timeouts::lock_retry)) {
-    for (int target = 0; target < size(); ++target) {
-      if (answers[target] == Answer::no && try_lock_directly(target, false, {}))
-        answers[target] = Answer::yes;
-      if (answers[target] == Answer::no) ask_for_lock(target, false, answers[target]);
+    for (int target = first; target < end; ++target) {
+      Answer& answer = answers[target - first];
+      if (answer == Answer::no && try_lock_directly(target, false, {})) answer = Answer::yes;
+      if (answer == Answer::no) ask_for_lock(target, false, answer);
     }
     progress_until([&] { return orders_.all_are_level() || Clock::now() > until; });
-    for (int target = 0; target < size(); ++target) {
+    for (int target = first; target < end; ++target) {
       if (!orders_.is_level(target))
         orders_.give(target, {.kind = Action::Kind::withdraw}, {}, {.wants_reply = true});
     }
     flush_all(false);
     if (std::ranges::count(answers, Answer::no) == 0 || Clock::now() > until) return;
   }
+}
+
+void Origin::give_back_locks(int first, std::vector<Answer>& answers) {
+  for (int target = first; target < size(); ++target) {
+    if (std::exchange(answers[target], Answer::no) == Answer::yes) begin_unlock(target);
+  }
+  flush_all(false);
 }
 
 bool Origin::ask_register(Action::Kind kind) {

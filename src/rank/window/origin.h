@@ -81,7 +81,8 @@ class Origin {
 
   bool try_lock_directly(int target, bool exclusive, Duration patience);
   void ask_for_lock(int target, bool exclusive, Answer& answer);
-  void collect_shared_locks(std::vector<Answer>& answers, Instant until);
+  void try_shared_locks(int first, std::span<Answer> answers, Instant until);
+  void give_back_locks(int first, std::vector<Answer>& answers);
 
   OrdersGiven orders_;
   const int own_rank_;

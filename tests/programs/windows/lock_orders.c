@@ -51,6 +51,14 @@ static void read_all_beside_a_writer(void) {
   }
 }
 
+// All ranks read and write in turns, and the writers keep to the order of the ranks.
+static void mix_readers_and_writers(void) {
+  for (int turn = 0; turn < 30; turn++) {
+    const int low = (rank + turn / 2) % (size - 1);
+    (rank + turn) % 2 ? (void)check_total(300) : transfer(low, size - 1, 500);
+  }
+}
+
 // Rank 2 keeps its shared lock until rank 3 has had one too, while rank 1 waits to write.
 static void wait_for_another_reader(void) {
   if (rank == 2) MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
@@ -77,7 +85,7 @@ int main(void) {
   MPI_Barrier(MPI_COMM_WORLD);
   wait_for_another_reader();
   MPI_Barrier(MPI_COMM_WORLD);
-  check_total(0);
+  mix_readers_and_writers();
   MPI_Win_free(&window);
   return end();
 }
