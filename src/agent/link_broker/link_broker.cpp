@@ -47,8 +47,9 @@ void LinkBroker::answer(Fd socket, ByteView unchecked_hello) {
 // The call is not used up, since this may be a copy that has overtaken it. Only a caller that reads
 // the refusal on its own connection learns something from it.
 void LinkBroker::refuse_relayed(const Line& line, const Hello& hello, const Call& call) const {
-  if (call.callee.location.node != context_.self) return;
-  const Refusal refusal{Refusal::Reason::relayed, call.callee.location};
+  const bool is_for_here = call.callee.location.node == context_.self;
+  const Refusal refusal{is_for_here ? Refusal::Reason::relayed : Refusal::Reason::not_here,
+                        call.callee.location};
   write_at_once(line, seal_refusal(context_.credentials.key, hello, refusal));
 }
 
