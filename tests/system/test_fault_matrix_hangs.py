@@ -113,7 +113,7 @@ def test_the_hung_file_system_of_another_job_costs_nothing(ferry, hosts):
 
 # What never waits for a disk. The links in /proc lead to files that can, but for a rank's own mounts.
 IN_MEMORY = re.compile(r"/(dev|sys)/|/memfd:|/proc/(?!\w+/(root|cwd|fd)/)"
-                       r"|(/proc/\d+/root)?(/proc$|/var/local/ferry-written)")
+                       r"|(/proc/\d+/root)?(/proc$|/var/local/ferry-(written|guest))")
 # Reading such a link or its own mode, and closing the notes of an exited rank, whose tmpfs is no longer mounted.
 HARMLESS = re.compile(r' readlink\("/proc/| newfstatat\([^"]*"/proc/\d+/fd/\d+", .*AT_SYMLINK_NOFOLLOW'
                       r'| close\(\d+</>')
