@@ -62,7 +62,18 @@ class Outcome(Checks):
             for line in recent
         ):
             return "committed"
-        return "in the commit" * any(f" to {loss['node']}: " in line and "commit begins" in line for line in recent)
+        begun = any(f" to {loss['node']}: " in line and "commit begins" in line for line in recent)
+        return "in the commit" * (begun or self.has_open_commit(loss))
+
+    def has_open_commit(self, loss):
+        """A cut can keep a commit open for seconds."""
+        last = {}
+        for name, lines in self.record.logs.items():
+            for line in lines:
+                match = re.search(rf"rank (\d+) to {loss['node']}: .*(commit begins|resume begins)", line)
+                if match and logged_at(line) < loss["time"]:
+                    last[name, match[1]] = match[2]
+        return "commit begins" in last.values()
 
     def hold_failure(self, event, words):
         wanted = {
