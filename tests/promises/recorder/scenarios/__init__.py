@@ -8,7 +8,7 @@ from .common import SCENARIOS
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
 
 
-def make_plan(name, seed, mpis):
+def make_plan(name, seed, mpis, method=None):
     rng = random.Random(f"{name} {seed}")
     plan = dict(scenario=name, seed=seed, mpi=rng.choice(["openmpi4", *MPIS]), nobody=rng.random() < 0.6, ssh=False,
                 own_directories=rng.random() < 0.5, shared_home=rng.random() < 0.5, cloned_disks=rng.random() < 0.5,
@@ -22,6 +22,8 @@ def make_plan(name, seed, mpis):
                 memory_limit=None, peak=0, after_drains=False, slurm=None, script_host=None, seat="head", nudges=0.7,
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
+    if method:
+        plan["methods"] = [method]
     if plan["mpi"] not in mpis:
         plan["mpi"] = mpis[seed % len(mpis)]
     if plan["language"] != "c":
