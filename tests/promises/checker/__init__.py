@@ -7,7 +7,8 @@ from .outcome import Outcome
 from .ranks import Ranks
 from .refusals import Refusals
 from .site import Site
+from .trials import Trials
 
 
-class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Launchers, Site):
+class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Launchers, Site, Trials):
     """Runs every method whose name begins with check_."""

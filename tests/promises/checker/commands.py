@@ -1,5 +1,6 @@
 """What the commands have said."""
 
+import re
 from collections import Counter
 
 from .base import Checks, attempts, named_nodes, option
@@ -159,9 +160,12 @@ class Commands(Checks):
                     )
                     self.hold(
                         69,
-                        rank["movable"] or status["time"] < self.started,
+                        rank["movable"] or status["time"] < self.started or self.is_planned(rank["obstacle"]),
                         f"{what}: rank {rank['rank']}: {rank['obstacle']}",
                     )
+
+    def is_planned(self, obstacle):
+        return self.plan["obstacle"] and re.search(self.plan["obstacle"][1], obstacle)
 
     def check_history(self):
         for command in self.record.commands("history"):

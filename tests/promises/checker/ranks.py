@@ -18,6 +18,9 @@ PROMISE_OF_VALUE = {
     "window-sum": 62,
     "held": 83,
     "mpi-io": 64,
+    "mappings": 67,
+    "state": 68,
+    "common": 81,
     "neighbour": 80,
     "flag": 75,
     "listing": 75,
@@ -49,15 +52,17 @@ class Ranks(Checks):
             for name in got.keys() | wanted.keys():
                 difference = first_difference(got[name], wanted[name], self.complete)
                 if self.complete or not name.endswith(("status", "sink")):
-                    self.hold(
-                        PROMISE_OF_VALUE.get(name, 74), not difference, f"rank {rank}: {difference}", len(got[name])
-                    )
+                    self.hold(self.promise_of(name), not difference, f"rank {rank}: {difference}", len(got[name]))
             for line in facts["F"]:
                 kind, bits = line.split()
                 sums[rank, kind].add(bits)
                 self.made[PROMISE_OF_CONSTANT.get(kind, 60)] += 1
         for (rank, kind), seen in sums.items():
             self.hold(PROMISE_OF_CONSTANT.get(kind, 60), len(seen) == 1, f"rank {rank} saw {sorted(seen)[:3]}", 0)
+
+    def promise_of(self, name):
+        promise = PROMISE_OF_VALUE.get("state" if name.startswith("state-") else name, 74)
+        return 81 if self.plan["caching"] and promise in (74, 75) else promise
 
     def check_tickets(self):
         tickets, ends = defaultdict(list), {}

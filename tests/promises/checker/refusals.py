@@ -7,7 +7,7 @@ from recorder.lab import DISK
 
 from .base import Checks, attempts, named_nodes, option
 
-# Why an attempt may fail, given what the actors do. The program has no obstacle of its own.
+# Why an attempt may fail, given what the actors do. The program has no obstacle but its plan's.
 EXCUSES = re.compile(
     "drained|called off|timed out|silent|room|exited|job is ending|connection|stream|is it stopped|"
     "no node has confirmed|clocks would go back|has stopped|cannot reach|no answer|already|still busy|"
@@ -24,6 +24,8 @@ class Refusals(Checks):
         what = self.describe(order)
         if order["time"] <= self.started:
             return
+        if self.plan["obstacle"]:
+            return self.hold_obstacle(order, *self.plan["obstacle"])
         if order["status"] and not self.record.of("rot"):
             for move in (order["answer"] or {}).get("moves", []):
                 if move["reason"]:
@@ -34,6 +36,13 @@ class Refusals(Checks):
             wrong = order["status"] and self.fault_of_refusal(order)
             self.totals["drains refused for want of an empty node"] += bool(self.left_behind(order) and not wrong)
             self.hold(13, not wrong, f"{what} {wrong}: {order['errors'][:400]}")
+
+    def hold_obstacle(self, order, promise, name):
+        """The ranks have something that a move may refuse, by name."""
+        for move in attempts(order):
+            if reason := move["reason"]:
+                holds = re.search(name, reason) or EXCUSES.search(reason)
+                self.hold(promise, holds, f"{self.describe(order)} failed for rank {move['rank']}: {reason}")
 
     def may_refuse(self, order, move, alone):
         """To keep ranks and their local files together, for a memory limit, or for what the actors do."""

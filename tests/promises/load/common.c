@@ -28,7 +28,7 @@ u64 dice(u64 a, u64 b, u64 c) {
 
 void fill(void* to, size_t length, u64 x) {
   for (size_t at = 0; at < length; at += 8) {
-    x = x * 6364136223846793005u + 1442695040888963407u;
+    x = next_word(x);
     if (length - at >= 8)
       memcpy((char*)to + at, &x, 8);
     else

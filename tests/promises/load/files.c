@@ -203,3 +203,16 @@ void locks(void) {
     close(file);
   }
 }
+
+// Ranks that started on one node append to one file, which they keep open.
+void common_log(void) {
+  static int file;
+  const char* name = path("common.%ld", rank / options.group);
+  if (step == 0) file = SYS(open(name, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  SYS(write(file, &digest, 8));
+  MPI(Barrier(MPI_COMM_WORLD));
+  struct stat found;
+  SYS(fstat(file, &found));
+  value("common", found.st_size);
+  MPI(Barrier(MPI_COMM_WORLD));
+}

@@ -17,9 +17,10 @@
 //   C PID                             the pid of a child
 //   M KIBIBYTES                       the most memory that it has had on this node
 //   U CLOCK USER FAULTS               its CPU time and usage so far
-//   X WHAT                            a call has failed
-//   Q LINES                           it fails on request, after so many lines of standard output
-//   Z STEPS                           the end
+//   O GREETING CPU...                 a variable from the launcher, and the CPUs that it is bound
+//   to X WHAT                            a call has failed Q LINES                           it
+//   fails on request, after so many lines of standard output Z STEPS                           the
+//   end
 // RECORDS/beat.RANK has a thread's heartbeats: NUMBER REALTIME NODE MONOTONIC PID HOST STEP.
 #pragma once
 
@@ -68,6 +69,9 @@ extern FILE* record;
 int with(const char* feature);
 u64 mix(u64 a, u64 b);
 u64 dice(u64 a, u64 b, u64 c);
+static inline u64 next_word(u64 x) {
+  return x * 6364136223846793005u + 1442695040888963407u;
+}
 void fill(void* to, size_t length, u64 x);
 u64 hash(const void* from, size_t length);
 u64 hash_of_file(const char* name);
@@ -105,7 +109,8 @@ void files(void), sharing(void), parallel_io(void), locks(void);
 void start_children(void), children(void), end_children(void);
 void flood(void), passive_targets(void);
 void peak(void), keep_secret(void), note_usage(void);
-void file_traits(void), project(void), job_tmpdir(void);
+void file_traits(void), project(void), job_tmpdir(void), common_log(void);
+void process_state(void), oddity(void), note_launch(void), stay_aloof(void);
 
 // For the main programs. run_step gives 0 after the last step.
 void set_option(const char* word);

@@ -52,3 +52,24 @@ void note_usage(void) {
   note("U %ld %ld %ld\n", nanoseconds(CLOCK_PROCESS_CPUTIME_ID),
        usage.ru_utime.tv_sec * 1000000 + usage.ru_utime.tv_usec, usage.ru_minflt);
 }
+
+// While there is a file RECORDS/aloof, no rank calls MPI. Those of the first node rewrite a buffer.
+void stay_aloof(void) {
+  int asked = rank == 0 && !access(path("%s/aloof", options.records), F_OK);
+  MPI(Bcast(&asked, 1, MPI_INT, 0, MPI_COMM_WORLD));
+  if (!asked) return;
+  size_t length = rank < options.group ? options.peak << 20 : 8;
+  u64 *words = malloc(length), round = 0;
+  fill(words, length, round);
+  close(SYS(creat(path("%s/aloof.%d", options.records, rank), 0644)));
+  while (!access(path("%s/aloof", options.records), F_OK)) {
+    u64 x = round++, y = round, wrong = 0;
+    for (size_t at = 0; at < length / 8; at++) {
+      wrong |= words[at] ^ (x = next_word(x));
+      words[at] = y = next_word(y);
+    }
+    if (wrong) note("X step %ld: the buffer has changed\n", step);
+    usleep(1000);
+  }
+  free(words);
+}

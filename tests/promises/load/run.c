@@ -119,6 +119,7 @@ static void use_files(void) {
   if (with("traits")) file_traits();
   if (with("project")) project();
   if (with("staged")) job_tmpdir();
+  if (with("common")) common_log();
   if (with("sharing")) sharing();
   if (with("mpi-io") && step % 4 == 1) parallel_io();
   if (with("locks")) locks();
@@ -127,7 +128,13 @@ static void use_files(void) {
 int run_step(void) {
   exchange_messages();
   compute();
-  if (options.peak) peak();
+  if (with("aloof"))
+    stay_aloof();
+  else if (options.peak)
+    peak();
+  if (with("state")) process_state();
+  if (with("odd-")) oddity();
+  if (with("launch")) note_launch();
   if (step % 4 == 0) collectives();
   if (with("windows")) one_sided();
   if (with("passive")) passive_targets();

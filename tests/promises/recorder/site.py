@@ -11,6 +11,7 @@ from pathlib import Path
 from .lab import DISK, ROOT, shell
 
 NAME_SERVERS = ["10.90.0.253", "10.90.0.254"]
+CACHES = ",kernel_cache,attr_timeout=600,entry_timeout=600,negative_timeout=600"
 TMPDIRS = {"shared": ROOT / "work/tmp", "local": DISK / "user/tmp", "server": ROOT / "project/tmp"}
 
 
@@ -48,7 +49,7 @@ class Site:
     def set_up(self, lab):
         if self.plan["name_servers"]:
             self._start_name_servers(lab)
-        if "project" in self.plan["load"]["with"]:
+        if "project" in self.plan["load"]["with"] or self.plan["caching"]:
             self._start_file_server(lab)
         if self.tmpdir:
             lab.environment["TMPDIR"] = str(self.tmpdir)
@@ -61,6 +62,8 @@ class Site:
             lines += [f"mount --bind {ROOT}/no-hosts /etc/hosts", f"mount --bind {ROOT}/resolv.conf /etc/resolv.conf"]
         if self.project_clients:  # a host sees no other host's mount
             lines += [f"mount --bind {ROOT}/clients/{host.name} {ROOT}/project", f"umount {ROOT}/clients/*"]
+        if self.plan["own_cpus"]:  # ferry claims CPUs by locks on this file
+            lines += ["mknod -m 666 /run/full c 1 7", "mount --bind /run/full /dev/full"]
         if self.plan["tmpdir"] == "local":
             lines.append(stage_input(self.tmpdir))
         return "\n".join(lines)
@@ -88,16 +91,28 @@ class Site:
     def _start_file_server(self, lab):
         (ROOT / "project").mkdir()
         (ROOT / "project/mesh").write_bytes(bytes(range(256)) * 256)
+        os.chown(ROOT / "project", lab.uid, lab.uid)
+        options = "hard_remove" + CACHES * self.plan["caching"]
         for name in lab.hosts:
             mount = ROOT / "clients" / name
             mount.mkdir(parents=True)
             self.project_clients[name] = subprocess.Popen(
-                ["bindfs", "-f", "--multithreaded", "-o", "hard_remove", ROOT / "project", mount],
+                ["bindfs", "-f", "--multithreaded", "-o", options, ROOT / "project", mount],
                 start_new_session=True,
                 stdout=subprocess.DEVNULL,
             ).pid
             while not os.path.ismount(mount):
                 time.sleep(0.01)
+
+    @staticmethod
+    def prove_caches(writer, reader):
+        written, read = (host.path(ROOT / "project/probe") for host in (writer, reader))
+        written.write_text("old")
+        read.stat()
+        written.write_text("newer")
+        time.sleep(1.5)  # longer than FUSE's default
+        if read.stat().st_size != 3:
+            raise RuntimeError("the file server's clients cache nothing")
 
     def limit_memory(self, name, pid):
         """As Slurm's --mem does, by a cgroup inside the caller's own."""

@@ -7,3 +7,4 @@ from .finales import *
 from .operators import *
 from .outages import *
 from .strangers import *
+from .trials import *

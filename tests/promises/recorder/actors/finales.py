@@ -164,3 +164,9 @@ def salvage(job):
             job.note("salvage", rank=rank, node=name, files=found)
         host.power_off()
     job.note("all disks", hashes=sorted(hashes))
+
+
+def patience(job, rng, threads):
+    """Lasts until an actor calls for calm."""
+    job.calm.wait()
+    job.settle(threads)
