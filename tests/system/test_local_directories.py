@@ -259,7 +259,7 @@ def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferr
 
 def test_a_shared_directory_on_fuse_that_changes_all_the_time_bars_no_move(ferry, served):
     ferry.make_directory(served.server / "out")
-    touching = "import os, time; open('log', 'w'); print('open', flush=True)\nwhile True: os.utime('.'); os.utime('log'); time.sleep(0.001)"
+    touching = "import os; open('log', 'w'); print('open', flush=True)\nwhile True: os.utime('.'); os.utime('log')"
     writer = ferry.spawn("/usr/bin/python3", "-c", touching, cwd=served.server / "out")
     writer.wait_for_output("open")
     steps = Steps(ferry, served.hosts, f"open('{served.directory}/out/log').close()", "pass")
