@@ -55,6 +55,10 @@ def lammps_results(output, files):
     return {**digests(files, r"atoms\.\d\.dump|.*\.restart|liquid\.data"), "log": lines(output, "^step ")}
 
 
+def python_results(output, files):
+    return {**digests(files, r"output/.*"), "log": lines(output, "^step ")}
+
+
 class Energies(list):
     """NWChem hands out work to whichever rank asks first. Native runs differ by up to 5e-9."""
 
@@ -104,6 +108,8 @@ APPLICATIONS = {
         shared_file="out/_ph0/silicon.save/charge-density.dat"),
     # Each rank appends to a dump of its own, and rank 0 writes two restart files in turn.
     "lammps": Application("lmp -in prepare.in -log none", "lmp -in melt.in", lammps_results),
+    # mpi4py and NumPy. It imports a module from its working directory, and so leaves a __pycache__.
+    "python": Application("python3 prepare.py", "python3 model.py", python_results),
     # One-sided communication throughout, and integrals in a file for each rank.
     "nwchem": Application(
         "true", "nwchem.openmpi water.nw", nwchem_results,

@@ -1,6 +1,7 @@
 """Debian's scientific applications give their native results while their nodes are drained in turn."""
 
 import collections
+import functools
 import random
 import re
 from pathlib import Path
@@ -18,6 +19,7 @@ RUNS_MAX = 30
 # each node's own disk. "staged": the working directory is on each node's own disk.
 CASES = [(name, layout) for name, application in APPLICATIONS.items()
          for layout in ("shared", "scratch", "staged") if layout != "scratch" or application.use_scratch]
+USERS = ["nobody", pytest.param("root", marks=pytest.mark.privileged)]
 
 
 def files_in(directory):
@@ -79,7 +81,8 @@ class Drainer:
 
     def __init__(self, site, seed):
         self.site, self.random = site, random.Random(seed)
-        self.tally = dict.fromkeys(["runs", "drains", "moves", "warnings", "refusals", "kept together"], 0)
+        self.tally = dict.fromkeys(["runs", "drains", "drains onto ranks", "moves", "warnings", "refusals",
+                                    "kept together"], 0)
         self.moves = dict.fromkeys(range(RANKS), 0)
         self.objections = collections.Counter()
 
@@ -93,7 +96,11 @@ class Drainer:
             self.objections.update(f"status: {rank['obstacle']}" for rank in status["ranks"]
                                    if rank["obstacle"])
             if occupied := [node for node in status["nodes"] if node["ranks"]]:
-                self.random.choice([self.drain, self.move])(job, self.random.choice(occupied))
+                node, *others = self.random.sample(occupied, len(occupied))
+                orders = [self.drain, self.move]
+                if others and self.site.layout == "shared":
+                    orders.append(functools.partial(self.drain, onto=others[0]["name"]))
+                self.random.choice(orders)(job, node)
         finished = job.wait()
         self.objections.update(line for line in finished.stderr.splitlines() if "cannot move" in line)
         return finished
@@ -103,10 +110,10 @@ class Drainer:
         others = [name for name in self.site.hosts.names if name != node["name"]]
         self.order(job, "move", self.random.choice(node["ranks"]), "--to", self.random.choice(others))
 
-    def drain(self, job, node):
-        """Half of the drained nodes come back with a new disk."""
-        if self.order(job, "drain", node["name"]) == len(node["ranks"]):
-            self.tally["drains"] += 1
+    def drain(self, job, node, onto=None):
+        """To a spare, or `onto` a node with ranks. Half of the drained nodes come back with a new disk."""
+        if self.order(job, "drain", node["name"], *(["--to", onto] if onto else [])) == len(node["ranks"]):
+            self.tally["drains onto ranks" if onto else "drains"] += 1
             if self.random.random() < 0.5:
                 self.site.reset(self.site.disk, node["name"])
         job.ferry("undrain", node["name"])
@@ -142,8 +149,10 @@ def is_due_to_the_end(job, reason):
     return has_ended and re.search("cannot reach|no job is running|is not running", reason)
 
 
+@pytest.mark.parametrize("user", USERS)
 @pytest.mark.parametrize("name, layout", CASES)
-def test_native_results_and_no_refusal(ferry, request, record_property, name, layout):
+def test_native_results_and_no_refusal(ferry, request, record_property, name, layout, user):
+    assert ferry.execute("whoami").ok().stdout.strip() == user, f"{user} cannot run {ferry.program}"
     site = Site(ferry, name, layout)
     expected = site.native_results()
     drainer = Drainer(site, request.config.getoption("seed"))
