@@ -71,8 +71,8 @@ The fuzzer was at fault six times:
 
 ## What it leaves out
 
-It avoids what the manual says that ferry cannot tell: `mremap` over parts that were once
-set apart; `linkat` on a deleted file, or on one opened with `O_EXCL`; times of change; a lock that only a mapping holds. It allows an old copy to keep its name in a
+It avoids `linkat` on a deleted file, or on one opened with `O_EXCL`; times of change; and `mlock` of a mapping
+that [may come to hold a lock](bugs/lock-through-written-mapping.md). It allows an old copy to keep its name in a
 directory that the rank has made read-only, which the agent reports. It has one rank and no NFS; `make lab` and `make audit` have those.
 
 ## stress-ng

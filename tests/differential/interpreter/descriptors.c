@@ -214,40 +214,11 @@ static const char* name_in_proc(int of) {
   return name;
 }
 
-// A lock that is first taken after a move does not last through every mapping: see the open bug
-// limits/lock-through-written-mapping. So only a descriptor that has a lock is mapped itself,
-// and its file gets no further lock of that kind.
-static struct stat mapped_with_lock[8];
-static int mapped_with_lock_count;
-
-static bool is_mapped_with_lock(int of) {
-  struct stat status;
-  if (fstat(of, &status) != 0) return false;
-  for (int i = 0; i < mapped_with_lock_count; i++) {
-    if (mapped_with_lock[i].st_ino == status.st_ino && mapped_with_lock[i].st_dev == status.st_dev)
-      return true;
-  }
-  return false;
-}
-
-static bool has_own_lock(int of) {
-  char text[4096];
-  snprintf(text, sizeof text, "/proc/self/fdinfo/%d", of);
-  const int info = open(text, O_RDONLY);
-  const ssize_t bytes = read(info, text, sizeof text - 1);
-  close(info);
-  text[bytes > 0 ? bytes : 0] = '\0';
-  return strstr(text, "FLOCK") || strstr(text, "OFDLCK");
-}
-
-int slot_to_map(long slot) {
+int slot_to_map(long slot, bool opens_anew) {
   const int of = table[slot].kind == kind_file && S_ISREG(table[slot].at_open.st_mode)
                      ? descriptor_in(slot)
                      : -1;
-  if (mapped_with_lock_count == 8 || !has_own_lock(of))
-    return open(name_in_proc(of), fcntl(of, F_GETFL) & O_ACCMODE);
-  fstat(of, &mapped_with_lock[mapped_with_lock_count++]);
-  return dup(of);
+  return opens_anew ? open(name_in_proc(of), fcntl(of, F_GETFL) & O_ACCMODE) : dup(of);
 }
 
 // No call tells whether the kernel would refuse to name a deleted file, so ferry cannot keep that.
@@ -259,13 +230,10 @@ OPERATION(link_descriptor) {
 }
 
 OPERATION(flock) {
-  if (number(1) != LOCK_UN && is_mapped_with_lock(regular_file(0))) return;
   say_result(flock(regular_file(0), (int)number(1) | LOCK_NB));
 }
 
 OPERATION(lock) {
-  if (number(1) == F_OFD_SETLK && number(2) != F_UNLCK && is_mapped_with_lock(regular_file(0)))
-    return;
   struct flock range = {.l_type = (short)number(2), .l_start = number(3), .l_len = number(4)};
   say_result(fcntl(regular_file(0), (int)number(1), &range));
 }

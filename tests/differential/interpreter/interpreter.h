@@ -71,7 +71,8 @@ void in_child(Operation body);
 // descriptors.c
 typedef enum { kind_file, kind_channel, kind_event } DescriptorKind;
 int descriptor_in(long slot);  // -1 if there is none
-int slot_to_map(long slot);    // a new descriptor; -1 unless the slot holds a regular file
+// A new descriptor; -1 unless the slot holds a regular file.
+int slot_to_map(long slot, bool opens_anew);
 void keep_descriptor(long slot, int descriptor, DescriptorKind kind);
 bool is_same_file(const struct stat* one, const struct stat* other);
 void say_slots_of(const struct stat* status);

@@ -108,9 +108,15 @@ OPERATION(mmap) {
   keep_mapping(mmap(NULL, bytes, (int)number(2), (int)number(3) | MAP_ANONYMOUS, -1, 0), bytes, -1);
 }
 
+// A mapping holds the locks of the open file that it was made from. Those in odd slots have an open
+// file to themselves.
+static bool opens_anew(void) {
+  return number(0) % 2 == 1;
+}
+
 OPERATION(mmap_file) {
   const size_t bytes = number(1) * page;
-  const int file = slot_to_map(number(4));
+  const int file = slot_to_map(number(4), opens_anew());
   if (say_failure(file < 0)) return;
   keep_mapping(mmap(NULL, bytes, (int)number(2), (int)number(3), file, number(5) * page), bytes,
                file);
@@ -147,6 +153,8 @@ OPERATION(msync) {
   say_result(msync(part().start, part().bytes, MS_SYNC));
 }
 OPERATION(mlock) {
+  // Keeps clear of the open bug limits/lock-through-mapping-in-mlock.
+  if (history[number(0)].has_file && !opens_anew()) return;
   say_result(mlock(part().start, part().bytes));
 }
 OPERATION(munlock) {
