@@ -216,6 +216,10 @@ Result<> LocalSurvey::walk() {
   return {};
 }
 
+void LocalSurvey::leave_out(const std::set<std::string>& written) {
+  for (const std::string& path : written) add_exempt(path);
+}
+
 // The move makes the directories above it too.
 void LocalSurvey::add_exempt(std::string path) {
   while (path.size() > 1 && exempt_.insert(note_hash(path)).second) path = parent_of(path);

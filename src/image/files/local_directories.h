@@ -47,6 +47,9 @@ class LocalSurvey {
   // running ranks have written of what it lists.
   Result<> walk();
 
+  // For a forecast, whose list may have a file of the running process under an earlier name.
+  void leave_out(const std::set<std::string>& written);
+
   // `list` must be complete but for this.
   Result<LocalView> finish(const FileList& list) &&;
 

@@ -157,6 +157,7 @@ class TreeInspector {
     // What is seen before the freeze is only a forecast, which is checked again.
     NotedPaths noted =
         FERRY_TRY(read_notes(pid_, frozen_ ? NotesExtent::all : NotesExtent::sample));
+    if (!frozen_) survey.leave_out(noted.written);
     FERRY_TRY(table.add_closed(list, std::move(noted), frozen_));
     mark_made_during_earlier_stays(list.own_directories, rank_.left_directories);
     list.left_directories =
