@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
 
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
@@ -53,8 +54,10 @@ bool is_nodes_own(const std::string& directory, const std::string& name) {
          (name.starts_with('.') && is_home(directory));
 }
 
-// Keeps the directory's time of access, if that is allowed.
-Result<std::vector<std::string>> read_directory(const std::string& path) {
+// Keeps the directory's time of access, if that is allowed. Ends once it has over `names_max`.
+Result<std::vector<std::string>> read_directory(
+    const std::string& path, std::size_t names_max,
+    const std::function<bool(const std::string&)>& is_left_out) {
   const Fd directory = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
   keep_access_time(directory.get());
   std::vector<std::string> names;
@@ -63,8 +66,9 @@ Result<std::vector<std::string>> read_directory(const std::string& path) {
     if (size < 0) return fail_errno("cannot read {}", path);
     for (ssize_t at = 0; at < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&buffer.at(at));
-      const std::string_view name = entry->d_name;
-      if (name != "." && name != "..") names.emplace_back(name);
+      std::string name = entry->d_name;
+      if (name != "." && name != ".." && !is_left_out(name)) names.push_back(std::move(name));
+      if (names.size() > names_max) return names;
       at += entry->d_reclen;
     }
   }
@@ -72,7 +76,8 @@ Result<std::vector<std::string>> read_directory(const std::string& path) {
 }
 
 // `source` is where the host reaches the directory.
-Result<std::vector<std::string>> names_in(const std::string& path, const std::string& source) {
+Result<std::vector<std::string>> names_in(const std::string& path, const std::string& source,
+                                          std::size_t names_max = SIZE_MAX) {
   FERRY_TRY(check_not_abandoned());
   struct stat directory{};
   stat(source.c_str(), &directory);
@@ -82,15 +87,15 @@ Result<std::vector<std::string>> names_in(const std::string& path, const std::st
            status.st_uid != geteuid() &&
            (status.st_uid != directory.st_uid || is_common_directory(path));
   };
-  Result<std::vector<std::string>> all = read_directory(source);
+  Result<std::vector<std::string>> all =
+      read_directory(source, names_max, [&](const std::string& name) {
+        return is_nodes_own(path, name) || is_strangers(joined(source, name));
+      });
   if (const int error = all ? 0 : all.error().error_number;
       !all && error != EACCES && !means_removed(error))
     return refuse(fmt::format("ferry cannot list {} ({})", path, std::strerror(error)),
                   "mend that");
   std::vector<std::string> names = std::move(all).value_or(std::vector<std::string>());
-  std::erase_if(names, [&](const std::string& name) {
-    return is_nodes_own(path, name) || is_strangers(joined(source, name));
-  });
   std::ranges::sort(names);
   return names;
 }
@@ -276,9 +281,10 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
     const std::string source = seen_by(pid, directory.path);
     ListedDirectory found{directory.path, directory.device, directory.stamp.inode,
                           names.empty() || names.front().empty()};
-    for (struct stat status{};
-         std::string & name :
-         found.is_whole ? FERRY_TRY(names_in(directory.path, source)) : std::vector(names)) {
+    std::vector<std::string> wanted =
+        found.is_whole ? FERRY_TRY(names_in(directory.path, source, entries_max)) : names;
+    if (wanted.size() > entries_max) return LocalListing{std::move(listing.directories), {}, false};
+    for (struct stat status{}; std::string & name : wanted) {
       if (is_stale_name(name)) continue;
       const std::string path = joined(directory.path, name);
       found.entries.push_back(FERRY_TRY(read_entry(source, std::move(name), status)));
@@ -290,7 +296,7 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
         pending.push_back(std::move(*area));
     }
     count += found.entries.size();
-    if (found.entries.size() <= entries_max) listing.directories.push_back(std::move(found));
+    listing.directories.push_back(std::move(found));
   }
   listing.is_complete = count < entries_max;
   return listing;

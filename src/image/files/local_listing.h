@@ -10,7 +10,8 @@
 
 namespace ferry::image {
 
-// At the source. It begins no further directory once it has that many entries.
+// At the source. It begins no further directory once it has that many entries, nor one that has
+// more.
 Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
                                 std::size_t entries_max);
 

@@ -1,7 +1,9 @@
 // The notes of a process that has written more files than can travel.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "image/files/closed.h"
+#include "image/files/local_listing.h"
 #include "image/files/notes.h"
 #include "unit/image/moving.h"
 
@@ -55,6 +57,23 @@ TEST_F(ManyNotes, ASampleShowsTheCrowdedDirectoryAndALookUpMissesNothing) {
   const std::set<std::string> found = read_notes_of(pid, wanted).written;
   EXPECT_TRUE(std::ranges::includes(found, noted));
   EXPECT_FALSE(found.contains(path("unnoted")));
+}
+
+// Reading a symbolic link sets its time of access.
+TEST(LocalListing, AWalkLooksAtNoEntryOfADirectoryThatIsTooLargeForIt) {
+  const TemporaryDirectory directory;
+  const std::array<timespec, 2> long_ago{};
+  for (int i = 0; i < 20; ++i) {
+    const std::string link = fmt::format("{}/{}", directory.path, i);
+    fs::create_symlink("nothing", link);
+    ASSERT_EQ(utimensat(AT_FDCWD, link.c_str(), long_ago.data(), AT_SYMLINK_NOFOLLOW), 0);
+  }
+  const LocalListing listing = must(walk_areas(getpid(), {{{.path = directory.path}}}, 10));
+  EXPECT_FALSE(listing.is_complete);
+  for (struct stat status{}; const fs::path& link : fs::directory_iterator(directory.path)) {
+    ASSERT_EQ(lstat(link.c_str(), &status), 0);
+    EXPECT_EQ(status.st_atime, 0) << link;
+  }
 }
 
 }  // namespace
