@@ -84,7 +84,9 @@ class Guest:
             "-chardev", f"socket,id=ssh,fd={ssh_socket.fileno()}",
             "-netdev", "user,id=control,restrict=on,ipv6=off,guestfwd=tcp:10.0.2.100:22-chardev:ssh",
             "-device", "virtio-net-pci,netdev=control,romfile="],
-            stdin=subprocess.DEVNULL, stdout=log, stderr=log, pass_fds=[ssh_socket.fileno()])
+            stdin=subprocess.DEVNULL, stdout=log, stderr=log, pass_fds=[ssh_socket.fileno()],
+            # The kernel may share the cores equally among sessions, and each process of a system test has one.
+            start_new_session=True)
 
     def is_running(self):
         return self._qemu.poll() is None and self._ssh.poll() is None
