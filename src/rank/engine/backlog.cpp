@@ -11,13 +11,15 @@ void Backlog::add(Rank sender, std::size_t bytes) {
   if (crowded()) senders_[sender].lead_bytes += static_cast<std::int64_t>(bytes);
 }
 
+// The lead falls even while the backlog is not crowded. Otherwise a sender could later be held back
+// although none of its messages is left for the program to take.
 void Backlog::remove(Rank sender, std::size_t bytes) {
   const bool was_crowded = crowded();
   bytes_ -= bytes;
-  if (!was_crowded) return;
   Sender& own = senders_[sender];
   const bool was_ahead = own.is_ahead();
   own.lead_bytes -= std::clamp<std::int64_t>(own.lead_bytes, 0, static_cast<std::int64_t>(bytes));
+  if (!was_crowded) return;
   own.was_taken_from = true;
   has_news_ |= !crowded() || (was_ahead && !own.is_ahead());
 }

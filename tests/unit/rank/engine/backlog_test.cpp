@@ -40,6 +40,14 @@ TEST_F(BacklogTest, OnlyTheSendersThatHaveAddedToItAreHeldBack) {
   EXPECT_FALSE(backlog.is_ahead(2));
 }
 
+TEST_F(BacklogTest, ASenderWhoseMessagesAreAllTakenIsNotHeldBack) {
+  backlog.remove(1, 3 * mebibyte);
+  ASSERT_FALSE(backlog.crowded());
+  backlog.remove(2, mebibyte);
+  flood(1);
+  EXPECT_FALSE(backlog.is_ahead(2));
+}
+
 TEST_F(BacklogTest, AProgramThatReceivesNothingGetsAGigabyteInFewReliefs) {
   for (int interval = 0; interval < 18; ++interval) {
     pass_interval();
