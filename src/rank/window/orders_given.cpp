@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t memory_bytes_max = 8 * mebibyte;
 constexpr std::size_t bytes_per_order = 2 * kibibyte;  // so at most 4,096 are open
 
+// Added to the number of a request for a lock, so that no flush waits for it.
+constexpr std::uint64_t after_every_flush = std::uint64_t{1} << 63;
+
 // Keeps an order and its attachments together. Never held while polling.
 constinit Mutex mutex;
 constinit std::uint64_t next_reply_tag = first_reply_tag;
@@ -129,7 +132,7 @@ void OrdersGiven::give(int target, const Action& action, const Piece& piece,
 OrdersGiven::OpenOrder& OrdersGiven::open(int target, const OrderOptions& options) {
   ++peers_[target].open_orders;
   ++open_count_;
-  const OrderName name{target, orders_opened_++};
+  const OrderName name{target, orders_opened_++ + (options.asks_for_lock ? after_every_flush : 0)};
   return *open_.emplace(name, std::make_unique<OpenOrder>(*this, name, options)).first->second;
 }
 

@@ -33,6 +33,7 @@ struct OrderOptions {
   bool wants_reply = false;    // implied by a result
   Staging* staging = nullptr;  // the order takes its contents
   Ticket ticket;
+  bool asks_for_lock = false;
 };
 
 class OrdersGiven {
@@ -57,7 +58,8 @@ class OrdersGiven {
   void ask_for_confirmation(int target);
   void ask_all_for_confirmation();
 
-  // Waits for the orders to these targets that are open now.
+  // Waits for the orders to these targets that are open now, except requests for locks. Those are
+  // another thread's, and the holder may be waiting for this one.
   void await_orders(int first_target, int last_target);
 
  private:

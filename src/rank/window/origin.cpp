@@ -160,7 +160,7 @@ void Origin::lock(int target, bool exclusive) {
   while (!try_lock_directly(target, exclusive, timeouts::direct_access_wait)) {
     Answer answer = Answer::no;
     ask_for_lock(target, exclusive, answer);
-    flush(target, false);
+    progress_until([&] { return orders_.is_level(target); });
     if (answer == Answer::yes) return;
     progress_for(timeouts::lock_retry);
   }
@@ -183,7 +183,7 @@ bool Origin::try_lock_directly(int target, bool exclusive, Duration patience) {
 
 void Origin::ask_for_lock(int target, bool exclusive, Answer& answer) {
   const auto kind = exclusive ? Action::Kind::lock_exclusive : Action::Kind::lock_shared;
-  orders_.give(target, {.kind = kind}, {.result = bytes_of(answer)});
+  orders_.give(target, {.kind = kind}, {.result = bytes_of(answer)}, {.asks_for_lock = true});
 }
 
 // Most often no lock is busy, and one try for all suffices. Otherwise this rank waits for them in
@@ -218,7 +218,7 @@ void Origin::try_shared_locks(int first, std::span<Answer> answers, Instant unti
       if (!orders_.is_level(target))
         orders_.give(target, {.kind = Action::Kind::withdraw}, {}, {.wants_reply = true});
     }
-    flush_all(false);
+    progress_until([&] { return orders_.all_are_level(); });
     if (std::ranges::count(answers, Answer::no) == 0 || Clock::now() > until) return;
   }
 }
