@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <utility>
 
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/mpi/send_copies.h"
@@ -159,6 +160,16 @@ void forget_persistent(const void* request) {
     FERRY_MPI(_Request_free, &send->own_request);
 }
 
+int copy_no_attribute(Handle /*communicator*/, int /*key*/, void* /*state*/, void* /*value*/,
+                      void* /*copy*/, int* is_copied) {
+  return *is_copied = 0;
+}
+
+int end_sends(Handle /*communicator*/, int /*key*/, void* /*value*/, void* /*state*/) {
+  if (in_use != nullptr) sends().copies.detach_all();
+  return 0;
+}
+
 }  // namespace
 
 void take_over_buffered_sends() {
@@ -171,8 +182,17 @@ void await_buffered_sends(const void* communicator) {
       communicator != nullptr ? std::optional(sends().handle_at(communicator)) : std::nullopt);
 }
 
-void end_buffered_sends() {
-  if (in_use != nullptr) sends().copies.detach_all();
+// MPI_Finalize begins with the destructors of MPI_COMM_SELF's attributes, which may still send and
+// receive. The oldest attribute's runs last.
+void end_buffered_sends_at_finalize() {
+  static bool is_arranged = false;
+  if (!is_taken_over || std::exchange(is_arranged, true)) return;
+  Handle self = find_constants().self_communicator;
+  if (self == 0) self = find_next<Handle(int)>("PMPI_Comm_f2c")(1);
+  int key = 0;
+  FERRY_MPI(_Comm_create_keyval, copy_no_attribute, end_sends, &key, nullptr);
+  FERRY_MPI(_Comm_set_attr, self, key, nullptr);
+  FERRY_MPI(_Comm_free_keyval, &key);
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Count is a type

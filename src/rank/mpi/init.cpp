@@ -115,8 +115,14 @@ int initialize(const char* name, Arguments... arguments) {
   return status;
 }
 
+template <class... Arguments>
+int initialize_world(const char* name, Arguments... arguments) {
+  const int status = initialize(name, arguments...);
+  if (status == 0) end_buffered_sends_at_finalize();
+  return status;
+}
+
 int finalize(const char* name) {
-  end_buffered_sends();
   const int status = find_next<int()>(name)();
   if (!has_sessions) pmi::leave_job_together();
   return status;
@@ -153,19 +159,19 @@ FERRY_EXPORT int PMPI_Finalize() {
 }
 
 FERRY_EXPORT int MPI_Init(int* argc, char*** argv) {
-  return initialize("MPI_Init", argc, argv);
+  return initialize_world("MPI_Init", argc, argv);
 }
 
 FERRY_EXPORT int PMPI_Init(int* argc, char*** argv) {
-  return initialize("PMPI_Init", argc, argv);
+  return initialize_world("PMPI_Init", argc, argv);
 }
 
 FERRY_EXPORT int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
-  return initialize("MPI_Init_thread", argc, argv, required, provided);
+  return initialize_world("MPI_Init_thread", argc, argv, required, provided);
 }
 
 FERRY_EXPORT int PMPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
-  return initialize("PMPI_Init_thread", argc, argv, required, provided);
+  return initialize_world("PMPI_Init_thread", argc, argv, required, provided);
 }
 
 // A handle is an int in some libraries and a pointer in others; a register holds either.
