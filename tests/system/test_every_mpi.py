@@ -63,3 +63,18 @@ def test_the_variables_for_wrappers_do_not_tell_mpi_the_placement(ferry, build):
                       env={"SLURM_JOB_ID": "1"}).ok() for nodes in (2, 6)]
     assert runs[0].lines() == runs[1].lines()
     assert runs[0].stdout.count("one of 1 on its node") == 6 and runs[0].stderr == ""
+
+
+def test_a_destructor_in_mpi_finalize_receives_and_sends_buffered_messages(ferry, build):
+    run = ferry.run("--local", 2, "-n", 2, build("lifetime/bsend_before_finalize"))
+    assert run.ok().stdout == "ok\n"
+
+
+def test_a_flush_does_not_wait_for_the_lock_that_another_thread_asks_for(ferry, build):
+    assert ferry.run("--local", 2, "-n", 3, build("channels/flush_beside_lock")).ok().stdout == "ok\n"
+
+
+# The others give it to the next communicator under their own mpiexec too.
+@pytest.mark.parametrize("library", ["openmpi4"])
+def test_a_message_that_comes_after_its_communicators_end_is_dropped(ferry, build):
+    assert ferry.run("--local", 2, "-n", 2, build("channels/late_message")).ok().stdout == "ok\n"

@@ -132,12 +132,18 @@ int discard_unreceived(Communicator communicator) {
   return MPI_SUCCESS;
 }
 
+// Some may have come only after the last one's end. None can be for this one yet: a barrier
+// follows.
+int discard_late_arrivals(Communicator communicator) {
+  return OMPI_COMM_IS_INTRINSIC(communicator) ? MPI_SUCCESS : discard_unreceived(communicator);
+}
+
 mca_pml_base_module_t module{
     .pml_add_procs = succeed,
     .pml_del_procs = succeed,
     .pml_enable = succeed,
     .pml_progress = progress,
-    .pml_add_comm = succeed,
+    .pml_add_comm = discard_late_arrivals,
     .pml_del_comm = discard_unreceived,
     .pml_irecv_init = prepare_receive,
     .pml_irecv = start_receive,
