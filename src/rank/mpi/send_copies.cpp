@@ -11,7 +11,17 @@
 namespace ferry::rank::mpi {
 namespace {
 
-constexpr std::int64_t request_bytes = kibibyte;  // an estimate
+// What a copy counts for, beside its data. On a communicator of one rank MPICH ends no send before
+// its receive, so there it must be no more than the program has allowed for: MPI_BSEND_OVERHEAD.
+std::int64_t request_bytes_on(Handle communicator) {
+  constexpr std::int64_t estimate = kibibyte;
+  constexpr std::int64_t overhead_min = 64;
+  int size = 0;
+  int is_between_groups = 0;
+  FERRY_MPI(_Comm_size, communicator, &size);
+  if (size == 1) FERRY_MPI(_Comm_test_inter, communicator, &is_between_groups);
+  return size == 1 && is_between_groups == 0 ? overhead_min : estimate;
+}
 
 // Neither spelling of MPI_BUFFER_AUTOMATIC.
 bool is_memory(const void* buffer) {
@@ -106,6 +116,7 @@ std::optional<int> SendCopies::send_counted(const Message& message, const char* 
   Count bytes = 0;
   if (const int error = calls.pack_size(static_cast<Count>(count), type, communicator, &bytes))
     return error;
+  const std::int64_t request_bytes = request_bytes_on(communicator);
 
   Lock lock(mutex_);
   note_test_entered();
