@@ -41,5 +41,8 @@ FERRY_WRAP(MPI_Iprobe, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Improbe, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Parrived, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Request_get_status, note_test_entered, note_test_returned)
+FERRY_WRAP(MPI_Request_get_status_all, note_test_entered, note_test_returned)
+FERRY_WRAP(MPI_Request_get_status_any, note_test_entered, note_test_returned)
+FERRY_WRAP(MPI_Request_get_status_some, note_test_entered, note_test_returned)
 
 }  // namespace ferry::rank::mpi
