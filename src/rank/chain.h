@@ -36,6 +36,11 @@ struct Chain {
     return place->owner;
   }
 
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const Chain* place = next; place != this; place = place->next) visit(*place->owner);
+  }
+
   T* const owner;
   Chain* previous = this;
   Chain* next = this;
@@ -68,6 +73,11 @@ class KeyedQueues {
   template <class Predicate>
   T* find(std::uint64_t key, Predicate is_wanted) const {
     return buckets_[bucket_of(key)].find(is_wanted);
+  }
+
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const Chain<T>& bucket : buckets_) bucket.for_each(visit);
   }
 
  private:

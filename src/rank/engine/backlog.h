@@ -4,8 +4,10 @@
 // Up to `crowded_bytes` any sender may run ahead. Beyond that, a sender gets credit as the program
 // takes its messages. But the program may need a message that waits behind those, or one whose
 // sender waits for a rank that is held back. No rank can know that, so senders are relieved as time
-// passes: quickly if the program receives nothing at all, and otherwise slowly. None is
-// relieved while any rank is frozen: a wait that a move has caused ends by itself.
+// passes: quickly if the program receives nothing at all, or waits for a later message of that
+// sender, and otherwise slowly. None is relieved while any rank is frozen: a wait that a move has
+// caused ends by itself. What a program has once needed and then taken, it gets again without a
+// wait.
 #pragma once
 
 #include <utility>
@@ -26,9 +28,11 @@ class Backlog {
   void add(Rank sender, std::size_t bytes);
   void remove(Rank sender, std::size_t bytes);
   void count_received(int messages) { received_ += messages; }
+  // A receive or a probe names the sender, and none of its messages here matches.
+  void note_awaited(Rank sender) { senders_[sender].is_awaited = true; }
 
   bool crowded() const { return bytes_ > crowded_bytes; }
-  bool is_ahead(Rank sender) const { return crowded() && senders_[sender].is_ahead(); }
+  bool is_ahead(Rank sender) const { return is_full() && senders_[sender].is_ahead(); }
 
   // Whether crowded() or some is_ahead() has ended since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
@@ -42,20 +46,28 @@ class Backlog {
  private:
   struct Sender {
     bool is_ahead() const { return lead_bytes > std::int64_t{64 * kibibyte}; }
+    bool is_passed_over() const { return is_ahead() && is_awaited && !is_being_taken_from; }
 
-    // What it has added to a crowded backlog, less what the program has taken since. Below 0 after
+    // What it has added to a full backlog, less what the program has taken since. Below 0 after
     // a relief.
     std::int64_t lead_bytes = 0;
-    bool was_taken_from = false;  // since its last turn
+    bool was_taken_from = false;       // since its last turn
+    bool is_being_taken_from = false;  // in this interval
+    bool is_awaited = false;           // likewise
   };
+  using Choice = bool (Sender::*)() const;
 
-  Sender* next_ahead();
-  void relieve_many();
+  bool is_full() const { return bytes_ > full_bytes_; }
+  Sender* next(Choice is_chosen);
+  void relieve(bool has_received);
+  void relieve_many(Choice is_chosen);
   void relieve_one();
 
   std::vector<Sender> senders_;
   std::size_t bytes_ = 0;
-  std::int64_t received_ = 0;  // messages, in this interval
+  std::size_t full_bytes_ = crowded_bytes;  // never falls
+  std::size_t needed_bytes_ = 0;            // the most that a quick relief has let in
+  std::int64_t received_ = 0;               // messages, in this interval
   Rank turn_ = 0;
   Instant interval_ends_at_ = Instant::min();
   Instant frozen_until_ = Instant::min();

@@ -53,6 +53,7 @@ bool Mailbox::cancel_receive(Lane lane, void* context) {
 std::optional<ProbeResult> Mailbox::peek(Lane lane, const Pattern& pattern, bool claim) {
   UnexpectedQueue& unexpected = queues_of(lane).unexpected;
   Unexpected* const message = unexpected.find(pattern);
+  if (message == nullptr && pattern.source != any_rank) backlog_.note_awaited(pattern.source);
   if (message == nullptr) return std::nullopt;
   if (claim) unexpected.remove(*message);
   return ProbeResult{message->label, message->message_bytes, claim ? message : nullptr};
@@ -93,6 +94,14 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
   }
   if (lane == Lane::tagged) passed_over_ -= std::min(passed_over_, count);
   return count;
+}
+
+void Mailbox::note_awaited_senders() {
+  for (const Queues& queues : lanes_) {
+    queues.receives.for_each([this](const Receive& receive) {
+      if (receive.pattern.source != any_rank) backlog_.note_awaited(receive.pattern.source);
+    });
+  }
 }
 
 bool Mailbox::has_target_completion() {

@@ -25,6 +25,9 @@ class Mailbox {
   void take_whole(Lane lane, const Label& label, ByteView message);
   std::size_t take_completions(Lane lane, std::span<Completion> completions);
 
+  // Tells the backlog which senders the open receives name.
+  void note_awaited_senders();
+
   // ---- From the service thread: the completions of Listeners that are a window's target.
   bool has_target_completion();
   Completion take_target_completion();  // only if there is one

@@ -64,6 +64,12 @@ class ReceiveQueue {
   Receive* take_match(const Label& label);
   Receive* take_by_context(void* context);
 
+  template <class Visit>
+  void for_each(Visit visit) const {
+    recent_.for_each(visit);
+    by_context_.for_each(visit);
+  }
+
  private:
   struct Table {
     Shape shape;

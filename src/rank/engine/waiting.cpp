@@ -116,6 +116,7 @@ void Engine::wait_a_little(Lock& lock) {
 
 void Engine::relieve_senders(Instant now) {
   if (!backlog_.interval_is_over(now, channels_.withholds_credit())) return;
+  mailbox_.note_awaited_senders();
   backlog_.end_interval(now, channels_.awaits_a_peer());
   channels_.release_credit();
   channels_.tell_agent(protocol::FreezeQuestion{});

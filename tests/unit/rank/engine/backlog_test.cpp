@@ -68,6 +68,38 @@ TEST_F(BacklogTest, ABusyProgramGetsOneWindowFromEachSenderInTurn) {
   EXPECT_EQ(bytes, Backlog::crowded_bytes + 5 * mebibyte);
 }
 
+TEST_F(BacklogTest, ABusyProgramGetsAGigabyteInFewReliefsFromTheSenderThatItAwaits) {
+  for (int interval = 0; interval < 18; ++interval) {
+    backlog.count_received(1);
+    backlog.note_awaited(1);
+    pass_interval();
+    flood(1);
+  }
+  EXPECT_GT(bytes, 1024 * mebibyte);
+}
+
+TEST_F(BacklogTest, ASlowConsumerDoesNotRelieveASenderThatItAlsoAwaits) {
+  for (int interval = 0; interval < 10; ++interval) {
+    backlog.remove(1, kibibyte);
+    backlog.count_received(1);
+    backlog.note_awaited(1);
+    pass_interval();
+    EXPECT_TRUE(backlog.is_ahead(1));
+  }
+}
+
+TEST_F(BacklogTest, WhatAProgramHasOnceNeededItGetsAgainWithoutARelief) {
+  for (int interval = 0; interval < 5; ++interval) {
+    pass_interval();
+    flood(1);
+  }
+  const std::size_t needed = std::exchange(bytes, 0);
+  backlog.remove(1, needed);
+  flood(1);
+  EXPECT_GE(bytes, needed);
+  EXPECT_LT(bytes, needed + needed / 4);
+}
+
 TEST_F(BacklogTest, ASlowConsumerRelievesNobody) {
   for (int interval = 0; interval < 10; ++interval) {
     for (const Rank sender : {1, 2}) backlog.remove(sender, kibibyte);
