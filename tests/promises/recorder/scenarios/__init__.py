@@ -23,7 +23,7 @@ def make_plan(name, seed, mpis, method=None):
                 obstacle=None, caching=False, own_cpus=False, ignored=None,
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
-    if method:
+    if method and len(plan["methods"]) > 1:  # the limits of the others are for their own method
         plan["methods"] = [method]
     if plan["mpi"] not in mpis:
         plan["mpi"] = mpis[seed % len(mpis)]

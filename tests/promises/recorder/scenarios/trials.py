@@ -1,6 +1,6 @@
 """Notices, second attempts, the process's state, caches, bindings and bad links."""
 
-from .common import scenario, some
+from .common import scenario, some, wrapper
 
 _LIGHT = dict(active=2, per_node=2, spares=1, traffic=1, big=50000, pace=20000, ragged=False, racy=False, seconds=15)
 # What a refusal must name.
@@ -26,7 +26,8 @@ def retries(rng):
 @scenario
 def states(rng):
     """Ranks have settings, timers, pending signals, special descriptors and advice on their memory"""
-    return dict(_LIGHT, spares=2, racy=True, mb=rng.choice([1, 18]), features=["state", *some(rng, "threads")],
+    return dict(_LIGHT, spares=2, racy=True, mb=rng.choice([1, 18]),
+                features=["state", *some(rng, "threads", "children")], wrapper=rng.choice(["none", wrapper(rng)]),
                 actors=["reclaimer", "mover", *some(rng, "ambusher", "sniper", chance=0.3)])
 
 
@@ -43,7 +44,9 @@ def caches(rng):
     """Ranks work on a file server, whose clients keep names, sizes and contents for ten minutes"""
     shares = rng.random() < 0.3
     return dict(_LIGHT, caching=True, own_directories=False, own_kernels=True, power_off=0, mb=rng.choice([1, 18]),
-                features=["common"] if shares else ["files"], obstacle=[81, "--accept nfs-writers"] if shares else None,
+                features=["common"] if shares else ["files", *some(rng, "traits", "children")],
+                obstacle=[81, "--accept nfs-writers"] if shares else None,
+                language=rng.choice(["c", "c", "fortran", "python"]), wrapper=rng.choice(["none", wrapper(rng)]),
                 actors=["reclaimer", "mover"])
 
 
