@@ -73,4 +73,6 @@ class Slurm:
         script.write_text(f"#!/bin/sh\n#SBATCH --no-kill\nexec {shlex.join(map(str, [FERRY, *words]))}\n")
         for path in output, errors:
             path.chmod(0o666)
-        return ["sbatch", "--wait", *size, "--open-mode=append", f"--output={output}", f"--error={errors}", script]
+        files = ["--open-mode=append", f"--output={output}", f"--error={errors}"]
+        # Without accounting, ferry does not believe the script's line.
+        return ["env", "SBATCH_NO_KILL=set", "sbatch", "--wait", *size, *files, script]

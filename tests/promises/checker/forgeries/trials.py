@@ -33,9 +33,9 @@ def pending_signal_lost(record):
 def refusal_without_a_name(record):
     if (record.plan["obstacle"] or [None])[0] != 68:
         raise LookupError
-    for order in record.commands("drain", "move"):
-        for move in attempts(order):
-            move["reason"] = "it cannot move"
+    start, end = record.time_of("begin") + 2, record.time_of("stop") - 4
+    orders = (order for order in record.commands("drain") if start < order["time"] and order["end"] < end)
+    next(move for order in orders for move in attempts(order))["reason"] = "it cannot move"
 
 
 @breaks(81)

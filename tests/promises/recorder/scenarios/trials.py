@@ -35,7 +35,7 @@ def states(rng):
 def oddities(rng):
     """Ranks have state that a move must keep, or refuse by name"""
     kind = rng.choice(list(ODDITIES))
-    return dict(_LIGHT, own_directories=False, features=[f"odd-{kind}"], obstacle=[68, ODDITIES[kind]], seconds=6,
+    return dict(_LIGHT, own_directories=False, features=[f"odd-{kind}"], obstacle=[68, ODDITIES[kind]],
                 actors=["reclaimer", "mover"])
 
 
