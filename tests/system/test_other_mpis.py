@@ -67,6 +67,12 @@ def test_sessions_work(ferry, mpi):
     assert run.ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("call", ["put", "bsend"])
+def test_datatypes_and_buffered_sends_work_in_one_session_after_another(ferry, call):
+    sessions = OtherMpi(ferry, "mpich").program("channels/later_sessions")
+    assert ferry.run("--local", 2, "-n", 2, sessions, call).ok().stdout == "ok\n"
+
+
 @pytest.mark.parametrize("ranks, case", [(1, "window"), (2, "threads")])
 def test_mpich_is_not_put_to_sleep_while_it_is_needed(ferry, ranks, case):
     busy = OtherMpi(ferry, "mpich").program("channels/busy_library")

@@ -35,6 +35,7 @@ struct PersistentSend {
   Message message;
   // Never started. It keeps the message's datatype and communicator alive.
   Handle own_request = 0;
+  Handle communicator_of_one = 0;  // of the program's request; 0 where none is needed
 };
 
 struct BufferedSends {
@@ -85,30 +86,56 @@ std::optional<int> begin_copy(const Message& message, void* request) {
                    message.tag, message.communicator, request);
 }
 
-// MPICH takes a persistent send to MPI_PROC_NULL for inactive even when it is started. So there the
-// request sends an empty message to this rank, on this communicator. 0 if there is none.
-Handle own_communicator() {
+// 0 in a program that uses only sessions, which has no MPI_COMM_SELF.
+Handle common_communicator_of_one() {
   static const Handle communicator = [] {
-    const Handle self = sends().constants.self_communicator;
-    int has_self = 0;  // a program that uses only sessions has none
+    int has_self = 0;
     Handle made = 0;
     FERRY_MPI(_Initialized, &has_self);
-    if (self != 0 && has_self != 0) FERRY_MPI(_Comm_split, self, 0, 0, &made);
+    if (has_self != 0) FERRY_MPI(_Comm_split, sends().constants.self_communicator, 0, 0, &made);
     return made;
   }();
   return communicator;
+}
+
+Handle new_communicator_of_one(Handle parent) {
+  Handle all = 0;
+  Handle own = 0;
+  Handle info = 0;
+  Handle handler = 0;
+  Handle made = 0;
+  int rank = 0;
+  FERRY_MPI(_Comm_rank, parent, &rank);
+  FERRY_MPI(_Comm_group, parent, &all);
+  FERRY_MPI(_Group_incl, all, 1, &rank, &own);
+  FERRY_MPI(_Info_create, &info);
+  FERRY_MPI(_Comm_get_errhandler, parent, &handler);
+  FERRY_MPI(_Comm_create_from_group, own, "ferry", info, handler, &made);
+  FERRY_MPI(_Errhandler_free, &handler);
+  FERRY_MPI(_Info_free, &info);
+  FERRY_MPI(_Group_free, &own);
+  FERRY_MPI(_Group_free, &all);
+  return made;
+}
+
+// MPICH takes a persistent send to MPI_PROC_NULL for inactive even when it is started. So there the
+// request sends an empty message to this rank, on this communicator.
+Handle communicator_of_one_for(const Message& message) {
+  if (sends().constants.self_communicator == 0) return 0;
+  const Handle common = common_communicator_of_one();
+  return common != 0 ? common : new_communicator_of_one(message.communicator);
 }
 
 // The library has just made its own request.
 int replace_persistent(int status, const Message& message, void* request) {
   if (status != 0 || !is_taken_over) return status;
   BufferedSends& all = sends();
-  const PersistentSend send{message, all.handle_at(request)};
+  const Handle of_one = communicator_of_one_for(message);
+  const PersistentSend send{message, all.handle_at(request), of_one};
   const Handle type = all.constants.packed_type;
-  status = own_communicator() != 0
-               ? FERRY_MPI(_Send_init, message.buffer, 0, type, 0, 0, own_communicator(), request)
-               : FERRY_MPI(_Send_init, message.buffer, 0, type, all.constants.null_rank, 0,
-                           message.communicator, request);
+  status = of_one != 0 ? FERRY_MPI(_Send_init, message.buffer, 0, type, 0, 0, of_one, request)
+                       : FERRY_MPI(_Send_init, message.buffer, 0, type, all.constants.null_rank, 0,
+                                   message.communicator, request);
   const std::scoped_lock lock(all.mutex);
   if (status == 0) all.persistent[all.handle_at(request)] = send;
   all.has_persistent = true;
@@ -142,10 +169,10 @@ int start(void* request) {
   const std::optional<PersistentSend> send = find_persistent(request, false);
   if (const int error = send ? send_buffered(send->message) : 0) return error;
   const int status = FERRY_MPI(_Start, request);
-  if (!send || status != 0 || own_communicator() == 0) return status;
+  if (!send || status != 0 || send->communicator_of_one == 0) return status;
   Status unused{};
-  return FERRY_MPI(_Recv, &unused, 0, sends().constants.packed_type, 0, 0, own_communicator(),
-                   &unused);
+  return FERRY_MPI(_Recv, &unused, 0, sends().constants.packed_type, 0, 0,
+                   send->communicator_of_one, &unused);
 }
 
 int start_each(int count, void* requests) {
@@ -156,8 +183,11 @@ int start_each(int count, void* requests) {
 }
 
 void forget_persistent(const void* request) {
-  if (std::optional<PersistentSend> send = find_persistent(request, true))
-    FERRY_MPI(_Request_free, &send->own_request);
+  std::optional<PersistentSend> send = find_persistent(request, true);
+  if (!send) return;
+  FERRY_MPI(_Request_free, &send->own_request);
+  Handle& of_one = send->communicator_of_one;
+  if (of_one != 0 && of_one != common_communicator_of_one()) FERRY_MPI(_Comm_free, &of_one);
 }
 
 int copy_no_attribute(Handle /*communicator*/, int /*key*/, void* /*state*/, void* /*value*/,

@@ -2,9 +2,11 @@
 
 #include <mutex>
 #include <unordered_map>
+#include <utility>
 
 #include "rank/mpi/one_sided/decoding.h"
 #include "rank/mpi/one_sided/windows.h"
+#include "rank/provider/port.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {
@@ -16,17 +18,25 @@ struct Predefined {
   Datatype type;
 };
 
-// Predefined datatypes last for ever, so these need no lock. An entry is the last one that was
-// looked up with its hash.
+// Predefined datatypes last as long as the library, so these need no lock. An entry is the last one
+// that was looked up with its hash.
 constinit std::array<std::atomic<const Predefined*>, 256> recent{};
-std::mutex mutex;
+
+std::mutex mutex;  // for the rest
+std::optional<int> attribute_key;
+unsigned library_start = 0;  // in which those were made
+
+std::unordered_map<Handle, Predefined>& all_predefined() {
+  static auto& all = *new std::unordered_map<Handle, Predefined>;
+  return all;
+}
 
 std::atomic<const Predefined*>& recent_entry(Handle handle) {
   return recent[handle * 0x9e37'79b9'7f4a'7c15 >> 56];
 }
 
 const Datatype& predefined(Handle handle) {
-  static auto& all = *new std::unordered_map<Handle, Predefined>;
+  auto& all = all_predefined();
   auto found = all.find(handle);
   if (found == all.end()) found = all.emplace(handle, Predefined{handle, decode(handle)}).first;
   recent_entry(handle) = &found->second;
@@ -50,7 +60,8 @@ int make_attribute_key() {
 [[gnu::noinline]] const Datatype& look_up(Handle handle) {
   const std::scoped_lock lock(mutex);
   if (is_predefined(handle)) return predefined(handle);
-  static const int key = make_attribute_key();
+  if (!attribute_key) attribute_key = make_attribute_key();
+  const int key = *attribute_key;
   Datatype* type = nullptr;
   int is_set = 0;
   FERRY_MPI(_Type_get_attr, handle, key, &type, &is_set);
@@ -68,6 +79,15 @@ void before_renaming(Handle raw) {
 
 FERRY_WRAP(Type_set_name, (Handle type, const char* name), (type, name), before_renaming(type);
            return next(type, name))
+
+void forget_datatypes_of_earlier_starts() {
+  const std::scoped_lock lock(mutex);
+  const unsigned start = provider::Port::times_opened;
+  if (std::exchange(library_start, start) == start) return;
+  std::ranges::fill(recent, nullptr);
+  all_predefined().clear();
+  attribute_key.reset();
+}
 
 const Datatype& datatype_of(Handle type) {
   const Predefined* const entry = recent_entry(type).load(std::memory_order_acquire);

@@ -9,4 +9,8 @@ namespace ferry::rank::mpi::one_sided {
 // Valid until the program frees the datatype.
 const window::Datatype& datatype_of(Handle type);
 
+// Call this for each new window. Sessions can end the library and start it again, and it then gives
+// the numbers of keys and datatypes out anew.
+void forget_datatypes_of_earlier_starts();
+
 }  // namespace ferry::rank::mpi::one_sided

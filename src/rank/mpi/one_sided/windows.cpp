@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "rank/mpi/one_sided/datatypes.h"
 #include "rank/pmi/start_up.h"
 
 namespace ferry::rank::mpi::one_sided {
@@ -58,6 +59,7 @@ int take_over(std::unique_ptr<OwnPart> own_part, Handle communicator, void* plac
   const int error = FERRY_MPI(_Allgather, &own_part->address(), bytes, library.byte_type,
                               addresses.data(), bytes, library.byte_type, communicator);
   if (error != 0) return error;
+  forget_datatypes_of_earlier_starts();
   hold_progress();
   auto window = std::make_unique<OwnWindow>(std::move(own_part), std::move(addresses), rank);
   window->handle = library.load(place);
