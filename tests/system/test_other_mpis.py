@@ -54,6 +54,12 @@ def test_a_synchronous_send_ends_with_its_own_receive(ferry, mpi):
     assert ferry.run("--local", 2, "-n", 2, mpi.program("channels/set_aside")).ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("name", ["mpich", "intel"])
+def test_isend_of_short_messages_never_waits_for_their_receiver(ferry, name):
+    local_isend = OtherMpi(ferry, name).program("channels/local_isend")
+    assert ferry.run("--local", 2, "-n", 2, local_isend).ok().stdout == "ok\n"
+
+
 def test_mpi_io_writes_the_native_file(ferry, mpi):
     writer = mpi.program("applications/shared_file")
     expected = mpi.mpirun("-n", 4, writer, "native").ok().lines()

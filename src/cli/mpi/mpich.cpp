@@ -18,6 +18,8 @@ void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
   for (const char* feature : {"RMA", "ATOMICS", "SCALABLE_ENDPOINTS", "PT2PT_NOPACK", "HMEM"}) {
     variables.require(std::string("MPIR_CVAR_CH4_OFI_ENABLE_") + feature, "0");
   }
+  // Else an empty MPI_Isend would wait for room at the sender, and so for its receiver.
+  variables.suggest("MPIR_CVAR_CH4_OFI_ENABLE_INJECT", "0");
   // MPICH's default is 16 MiB for each rank, and all of it would have to move.
   variables.suggest("MPIR_CVAR_CH4_OFI_NUM_AM_BUFFERS", "2");
   variables.suggest("MPIR_CVAR_CH4_OFI_MULTIRECV_BUFFER_SIZE", "262144");

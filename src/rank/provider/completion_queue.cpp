@@ -60,7 +60,7 @@ int CompletionQueue::open(fid_domain* /*domain*/, fi_cq_attr* attributes, fid_cq
 void CompletionQueue::push(const fi_cq_err_entry& entry) {
   const std::scoped_lock lock(mutex_);
   backlog_.push_back(entry);
-  has_backlog_ = true;
+  backlog_size_ = backlog_.size();
 }
 
 void CompletionQueue::poll_into_backlog() {
@@ -72,7 +72,11 @@ void CompletionQueue::poll_into_backlog() {
 }
 
 ssize_t CompletionQueue::read(void* entries, std::size_t count) {
-  if (has_backlog_) return read_backlog(entries, count);
+  if (has_backlog()) {
+    // A caller that sends before each read would otherwise never see a message.
+    if (++backlog_reads_ % backlog_reads_per_poll == 0) poll_into_backlog();
+    return read_backlog(entries, count);
+  }
   // Initialising a new array would be half the cost of an empty poll.
   thread_local std::array<Completion, batch_entries> batch;
   const std::span room(batch.data(), std::min(count, batch.size()));
@@ -80,14 +84,14 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
   for (const Completion& completion : room.first(endpoint_.poll(Lane::tagged, room))) {
     if (!is_for_reader(completion)) continue;
     const fi_cq_err_entry entry = entry_for(completion);
-    if (entry.err != 0 || has_backlog_) {
+    if (entry.err != 0 || has_backlog()) {
       push(entry);
     } else {
       store(entry, entries, stored++);
     }
   }
   if (stored > 0) return stored;
-  return has_backlog_ ? read_backlog(entries, count) : -FI_EAGAIN;
+  return has_backlog() ? read_backlog(entries, count) : -FI_EAGAIN;
 }
 
 ssize_t CompletionQueue::read_backlog(void* entries, std::size_t count) {
@@ -97,7 +101,7 @@ ssize_t CompletionQueue::read_backlog(void* entries, std::size_t count) {
     store(backlog_.front(), entries, stored++);
     backlog_.pop_front();
   }
-  has_backlog_ = !backlog_.empty();
+  backlog_size_ = backlog_.size();
   if (stored > 0) return static_cast<ssize_t>(stored);
   return backlog_.empty() ? -FI_EAGAIN : -FI_EAVAIL;
 }
@@ -108,7 +112,7 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry& entry) {
   // The later fields differ between versions of libfabric.
   std::memcpy(&entry, &backlog_.front(), offsetof(fi_cq_err_entry, err_data));
   backlog_.pop_front();
-  has_backlog_ = !backlog_.empty();
+  backlog_size_ = backlog_.size();
   return 1;
 }
 

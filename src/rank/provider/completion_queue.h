@@ -23,6 +23,8 @@ class CompletionQueue : public fid_cq {
   static int open(fid_domain* domain, fi_cq_attr* attributes, fid_cq** cq, void* context) noexcept;
 
   void push(const fi_cq_err_entry& entry);
+  // A program that frees its requests may never read by itself.
+  bool is_full() const { return backlog_size_ >= backlog_entries_max; }
 
   // Makes progress for a caller that may never find the queue empty, and so never poll.
   void poll_into_backlog();
@@ -31,7 +33,10 @@ class CompletionQueue : public fid_cq {
 
  private:
   static constexpr std::size_t batch_entries = 16;
+  static constexpr std::size_t backlog_entries_max = 1024;
+  static constexpr unsigned backlog_reads_per_poll = 64;
 
+  bool has_backlog() const { return backlog_size_ > 0; }
   ssize_t read(void* entries, std::size_t count);
   ssize_t read_backlog(void* entries, std::size_t count);
   ssize_t read_error(fi_cq_err_entry& entry);
@@ -46,7 +51,8 @@ class CompletionQueue : public fid_cq {
 
   std::mutex mutex_;
   std::deque<fi_cq_err_entry> backlog_;  // at most one for each operation that the caller has begun
-  std::atomic<bool> has_backlog_ = false;
+  std::atomic<std::size_t> backlog_size_ = 0;
+  std::atomic<unsigned> backlog_reads_ = 0;
 };
 
 }  // namespace ferry::rank::provider

@@ -37,7 +37,7 @@ fi_tx_attr transmit_attributes(const fi_info& hints) {
   return {.caps = capabilities,
           .op_flags = hints.tx_attr != nullptr ? hints.tx_attr->op_flags : 0,
           .msg_order = FI_ORDER_SAS,
-          .inject_size = Endpoint::inject_bytes_max,
+          .inject_size = 0,  // MPI repeats an inject until it is taken, even in MPI_Isend
           .size = queue_entries,
           .iov_limit = 1};
 }

@@ -54,15 +54,25 @@ ssize_t Port::send(const Send& operation) {
     SynchronousSend::start(label, operation.buffer, (operation.flags & FI_INJECT) != 0, context);
     return 0;
   }
-  if ((operation.flags & FI_INJECT) == 0) {
-    endpoint_.send(Lane::tagged, label, operation.buffer, context);
-    return 0;
-  }
+  if ((operation.flags & FI_INJECT) == 0) return send_or_copy(label, operation.buffer, context);
   if (operation.buffer.size() > copied_bytes_max) return -FI_EMSGSIZE;
   if (!endpoint_.try_inject(Lane::tagged, label, operation.buffer)) {
     return -FI_EAGAIN;  // MPI makes progress of its own, and tries again
   }
   if (context != nullptr) queue_->push({.op_context = context, .flags = FI_SEND});
+  return 0;
+}
+
+// A short message is copied if there is room. Its end then needs no poll of the endpoint, which
+// would cut a batch of writes short.
+ssize_t Port::send_or_copy(const Label& label, ByteView message, void* context) {
+  const bool is_short = message.size() <= Endpoint::inject_bytes_max;
+  if (is_short && queue_->is_full()) return -FI_EAGAIN;  // MPI reads it, and tries again
+  if (!is_short || !endpoint_.try_inject(Lane::tagged, label, message)) {
+    endpoint_.send(Lane::tagged, label, message, context);
+  } else if (context != nullptr) {
+    queue_->push({.op_context = context, .flags = FI_SEND});
+  }
   return 0;
 }
 

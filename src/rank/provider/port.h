@@ -44,6 +44,7 @@ class Port : public fid_ep {
   int set_option(int level, int name, const void* value, std::size_t bytes);
 
  private:
+  ssize_t send_or_copy(const Label& label, ByteView message, void* context);
   void peek(const Pattern& pattern, const Receive& operation);
 
   Endpoint& endpoint_ = Endpoint::instance();
