@@ -15,8 +15,9 @@ namespace ferry::net {
 namespace {
 
 bool is_tunnel(std::string_view name) {
-  constexpr std::array tunnels = {ARPHRD_NONE, ARPHRD_TUNNEL, ARPHRD_TUNNEL6,
-                                  ARPHRD_SIT,  ARPHRD_IPGRE,  ARPHRD_PPP};
+  constexpr int gre_over_ipv6 = 823;  // ARPHRD_IP6GRE, which the C library lacks
+  constexpr std::array tunnels = {ARPHRD_NONE,  ARPHRD_TUNNEL, ARPHRD_TUNNEL6, ARPHRD_SIT,
+                                  ARPHRD_IPGRE, gre_over_ipv6, ARPHRD_PPP};
   const Fd any_socket(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);

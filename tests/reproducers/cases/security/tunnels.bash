@@ -5,6 +5,7 @@ make_key key
 two_nodes_on_two_networks
 for i in 0 1; do
   on_node $i ip tuntap add tun0 mode tun
+  [[ -z ${LINK_TYPE:-} ]] || on_node $i /usr/bin/python3 "$CASES/link-type.py" "$LINK_TYPE" || fail "set-up: no such link type"
   on_node $i ip address add 10.7.0.1$i/24 dev tun0
   on_node $i ip link set tun0 mtu 1400 up
   on_node $i /usr/bin/python3 "$CASES/tunnel.py" 10.8.0.1$i 10.8.0.1$((1 - i)) &
