@@ -33,17 +33,22 @@ std::string without_domain(const std::string& name) {
 
 }  // namespace
 
-// The names count too, since a host may be listed by an address that is translated on the way.
+// The names count too, since a host may be listed by an address that is translated on the way. But
+// names that all match, as mpi.a and mpi.b do, tell nothing.
 std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes) {
   const std::set<std::string> ips = own_ips();
   const std::string name = without_domain(own_host_name());
+  std::vector<NodeId> by_address;
   std::vector<NodeId> found;
   for (NodeId node = 0; node < nodes.size(); ++node) {
     const protocol::Address& address = nodes[node].address;
-    if (ips.contains(address.ip_at_launch) || address.ip_at_launch.starts_with("127.") ||
-        without_domain(address.host) == name || without_domain(nodes[node].name) == name)
+    const bool is_own =
+        ips.contains(address.ip_at_launch) || address.ip_at_launch.starts_with("127.");
+    if (is_own) by_address.push_back(node);
+    if (is_own || without_domain(address.host) == name || without_domain(nodes[node].name) == name)
       found.push_back(node);
   }
+  if (found.size() == nodes.size()) found = by_address;
   if (found.size() == nodes.size()) found.clear();
   return found;
 }
