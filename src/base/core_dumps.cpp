@@ -1,6 +1,10 @@
 #include "base/core_dumps.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+
+#include "base/fd.h"
 
 namespace ferry {
 namespace {
@@ -31,6 +35,10 @@ void forbid_core_dumps() {
   first_limit_bytes();
   const rlimit limits = with_soft_limit(no_core_bytes);
   setrlimit(RLIMIT_CORE, &limits);
+  if (limits.rlim_cur == no_core_bytes) return;
+  // The hard limit is 0. A core then at least has no memory. Children inherit this.
+  if (const Result<Fd> filter = open_file("/proc/self/coredump_filter", O_WRONLY))
+    std::ignore = write_all(filter->get(), as_bytes(std::string_view("0")));
 }
 
 rlimit first_core_limit() {
