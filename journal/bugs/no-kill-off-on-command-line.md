@@ -6,9 +6,9 @@ node went down.
 **Cause.** Slurm does not report the option, and ferry read only the script and the environment.
 
 **Fix.** ferry asks `sacct` for the command line. One that turns the option off overrules both. Without one, the script is not believed.
-`SBATCH_NO_KILL` and `SALLOC_NO_KILL` then still are: like `--assume-no-kill`, they are the word of whoever submits the job.
+[Nor are the variables](no-kill-variable-turned-off.md).
 
-**Cost.** At a site without accounting, a batch job needs `--assume-no-kill` or the variable before a drain exits 0. A launch makes one more
+**Cost.** At a site without accounting, a batch job needs `--assume-no-kill` before a drain exits 0. A launch makes one more
 query.
 
 **Test.** `control/no-kill-off-on-command-line`; `NoKill.ACommandLineMayTurnNoKillOff`.

@@ -1,6 +1,7 @@
 #include "cli/slurm/needed_nodes.h"
 
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -8,6 +9,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/slurm/query.h"
+#include "image/proc.h"
 
 namespace ferry::cli::slurm {
 namespace {
@@ -37,9 +39,33 @@ std::string find_batch_host() {
   return std::string(words.size() >= 2 && words[0] == "1" ? words[1] : "");
 }
 
-// The command line takes precedence over the environment, and that over the script. A script is
-// shared among jobs, so it counts only if Slurm's accounting shows the command line of this one.
+// The nearest salloc among this process's ancestors.
+std::optional<int> find_salloc() {
+  for (int pid = getppid(); pid > 0;) {
+    if (image::read_proc(pid, "comm") == "salloc\n") return pid;
+    const std::string status = image::read_proc(pid, "status").value_or("");
+    pid = static_cast<int>(image::leading_number(image::value_after(status, "PPid:")));
+  }
+  return std::nullopt;
+}
+
+// This process may have got the variable only after the allocation was made.
+bool salloc_has_no_kill(int pid) {
+  std::string line = image::read_proc(pid, "cmdline").value_or("");
+  std::ranges::replace(line, '\0', ' ');
+  const std::string environment = image::read_proc(pid, "environ").value_or("");
+  const auto sets_it = [](std::string_view entry) {
+    constexpr std::string_view name = "SALLOC_NO_KILL=";
+    return entry.starts_with(name) && is_on(entry.substr(name.size()));
+  };
+  return std::ranges::any_of(split(environment, {"\0", 1}), sets_it) && !may_turn_off_no_kill(line);
+}
+
+// The command line takes precedence over the environment, and that over the script. So neither
+// counts unless the command line is known, from salloc itself or from Slurm's accounting.
 bool finds_no_kill(bool is_batch_job) {
+  if (const auto salloc = is_batch_job ? std::nullopt : find_salloc())
+    return salloc_has_no_kill(*salloc);
   const std::string job = variable("SLURM_JOB_ID");
   const char* value = std::getenv(is_batch_job ? "SBATCH_NO_KILL" : "SALLOC_NO_KILL");
   const bool is_asked_for =
@@ -50,8 +76,7 @@ bool finds_no_kill(bool is_batch_job) {
   if (!is_asked_for) return false;
   const std::string line = query({"sacct", "--noheader", "--parsable2", "--allocations",
                                   "--format=SubmitLine", "--jobs=" + job});
-  return !may_turn_off_no_kill(line) &&
-         (value != nullptr || line.find("sbatch") != std::string::npos);
+  return line.find(is_batch_job ? "sbatch" : "salloc") != line.npos && !may_turn_off_no_kill(line);
 }
 
 std::string without_domain(const std::string& name) {

@@ -8,7 +8,7 @@
 namespace ferry::cli::slurm {
 
 // Slurm does not report whether a job has --no-kill. Unless the user says so, ferry must find the
-// option in the environment, or in the batch script of a job whose command line is on record.
+// option in the environment or in the batch script, and must know the job's command line.
 void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill);
 
 void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes);
