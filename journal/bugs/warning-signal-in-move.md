@@ -6,8 +6,7 @@
 pending there, although the rank had already had it at the source, or the source passed it on after the commit.
 
 **Fix.** The destination discards the signals from outside the rank's namespace before it restores the rank's own. It notes those that come
-afterwards, and does not deliver them again when the source passes them on. A signal can still come twice in the moment between the rank's
-start at the destination and the end of its old copy: the two cannot be told from two signals.
+afterwards, and does not deliver them again when the source passes them on. [Later signals](warning-signal-after-arrival.md) are noted by the keeper.
 
 **Cost.** Three more looks at each process's signal queue in the freeze.
 

@@ -195,12 +195,15 @@ Result<> Process::check_start() const {
 // A process that has ended since it arrived needs no signal.
 Result<> Process::deliver(ByteView late_signals) {
   const auto all = FERRY_TRY(decode<std::vector<LateSignals>>(late_signals));
+  const PendingSignals since_arrival = as_signals_from_outside(
+      pending_signal_set(state_->kept->keeper_pid()) & ~state_->keepers_signals_at_arrival);
   for (const TreeMember& member : FERRY_TRY(state_->list_tree())) {
     const auto late = std::ranges::find(all, member.node.pid, &LateSignals::pid);
     if (late == all.end()) continue;
     const Fd pidfd = FERRY_TRY(open_pidfd(member.host_pid));
-    FERRY_TRY(send_signals(
-        pidfd.get(), without_repeats(late->signals, state_->signals_before_arrival[late->pid])));
+    const PendingSignals left =
+        without_repeats(late->signals, state_->signals_before_arrival[late->pid]);
+    FERRY_TRY(send_signals(pidfd.get(), without_repeats(left, since_arrival)));
   }
   return {};
 }

@@ -52,6 +52,7 @@ struct Process::State {
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
   // By the pid that the rank sees. The source passes on these too, as late signals.
   std::map<std::int32_t, PendingSignals> signals_before_arrival;
+  std::uint64_t keepers_signals_at_arrival = 0;  // see pending_signal_set()
 
   // It must have an identity.
   Result<TreeMembers> list_tree() const {

@@ -239,6 +239,7 @@ Result<> TargetTree::let_go() {
   memories.reserve(processes_.size());
   for (auto& [pid, restore_target] : processes_) memories.push_back(&restore_target.memory());
   note_arrival(rank_, memories);
+  rank_.keepers_signals_at_arrival = pending_signal_set(rank_.kept->keeper_pid());
   for (const auto& [pid, restore_target] : processes_)
     rank_.signals_before_arrival[pid] = restore_target.signals_from_outside();
   for (auto& [pid, restore_target] : processes_)

@@ -6,6 +6,8 @@
 #include <bit>
 #include <tuple>
 
+#include "image/proc.h"
+
 namespace ferry::image {
 namespace {
 
@@ -105,6 +107,21 @@ PendingSignals without_repeats(PendingSignals signals, const PendingSignals& del
   for (const auto& signal : delivered) {
     const auto repeat = std::ranges::find(signals, kind(signal), kind);
     if (repeat != signals.end()) signals.erase(repeat);
+  }
+  return signals;
+}
+
+std::uint64_t pending_signal_set(int pid) {
+  return leading_number(value_after(read_proc(pid, "status").value_or(""), "ShdPnd"), 16);
+}
+
+PendingSignals as_signals_from_outside(std::uint64_t set) {
+  PendingSignals signals;
+  for (; set != 0; set &= set - 1) {
+    siginfo_t signal{};
+    signal.si_signo = std::countr_zero(set) + 1;
+    signal.si_code = SI_USER;
+    signals.push_back(std::bit_cast<PendingSignals::value_type>(signal));
   }
   return signals;
 }

@@ -37,6 +37,13 @@ void discard_signals(Calls& calls, const PendingSignals& signals);
 // `signals`, less one of the same number and origin for each of `delivered`.
 PendingSignals without_repeats(PendingSignals signals, const PendingSignals& delivered);
 
+// Bit 0 is signal 1. A keeper blocks all signals, so its set has each that has gone to every
+// process of its host.
+std::uint64_t pending_signal_set(int pid);
+
+// One signal from outside for each member of the set.
+PendingSignals as_signals_from_outside(std::uint64_t set);
+
 // What sent_since() has found for one process.
 struct LateSignals {
   std::int32_t pid = 0;  // as the rank sees it
