@@ -22,6 +22,7 @@ namespace ferry::image {
 struct Manifest {
   std::uint64_t memory_bytes = 0;
   Bytes requirements;  // CPU, kernel, programs, libraries and files, for Restorer::prepare
+  Bytes local_use;     // after Checkpointer::assume_arrivals()
 };
 
 // The error number with which Restorer::prepare() refuses files that the running process may have
@@ -112,6 +113,9 @@ class Checkpointer {
 
   // Before inspect(), and again before freeze().
   void set_neighbours(std::vector<LocalNeighbour> neighbours);
+
+  // For a dry run, before inspect(): the local_use of the processes that would arrive earlier.
+  void assume_arrivals(std::vector<Bytes> local_uses);
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();

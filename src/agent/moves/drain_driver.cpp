@@ -48,6 +48,8 @@ bool DrainDriver::advance() {
     if (!move.finished()) return false;
     move_context_.memory.end_replay(move.outcome().rank);
     machine_.on_local_sharing(move.local_sharers());
+    if (move.outcome().ending == protocol::move::Ending::planned)
+      machine_.on_planned(move.rank(), move.local_use());
     machine_.on_move_ended(move.outcome(), move.found_child(),
                            move_context_.context.mesh.heard_at(), Clock::now());
     return true;

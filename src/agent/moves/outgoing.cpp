@@ -125,6 +125,8 @@ void Outgoing::act(Source::Inspect) {
   }
   checkpointer_ = worker_state_->checkpointer =
       std::make_shared<image::Checkpointer>(*worker_state_->process, worker_state_->accepted);
+  if (machine().plan().dry_run)
+    worker_state_->checkpointer->assume_arrivals(machine().plan().assumed_arrivals);
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {

@@ -50,6 +50,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   bool has_flushed() const { return flush_sent_; }
   bool found_child() const { return found_child_; }  // the move was refused for a child process
   move::Outcome outcome() const;
+  const Bytes& local_use() const { return worker_state_->manifest.local_use; }  // of a dry run
 
   Rank rank() const { return machine().plan().rank; }
   protocol::MoveReport report() const { return machine().report(); }

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <numeric>
 
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
@@ -87,6 +88,18 @@ LocalUse use_of(const FileList& list, const std::vector<std::uint32_t>& areas) {
                        is_in_areas);
   for (const OwnDirectory& directory : list.own_directories)
     use.directories.insert(directory.file.path);
+  return use;
+}
+
+constexpr std::array planned_parts = {&LocalUse::trees, &LocalUse::names, &LocalUse::written,
+                                      &LocalUse::directories, &LocalUse::changed};
+using PlannedUse = std::array<std::vector<std::string>, planned_parts.size()>;
+
+Result<LocalUse> decode_local_use(ByteView bytes) {
+  const auto parts = FERRY_TRY(decode<PlannedUse>(bytes));
+  LocalUse use;
+  for (std::size_t index = 0; index < parts.size(); ++index)
+    (use.*planned_parts[index]).insert(parts[index].begin(), parts[index].end());
   return use;
 }
 
@@ -180,6 +193,16 @@ Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& acc
   return needs_neighbours;
 }
 
+Bytes encode_local_use(const FileList& list) {
+  std::vector<std::uint32_t> areas(list.local.areas.size());
+  std::iota(areas.begin(), areas.end(), 0);
+  const LocalUse use = use_of(list, areas);
+  PlannedUse parts;
+  for (std::size_t index = 0; index < parts.size(); ++index)
+    std::ranges::copy(use.*planned_parts[index], std::back_inserter(parts[index]));
+  return encode(parts);
+}
+
 LocalArrival::LocalArrival(int restore_target)
     : notes_(inode_at(seen_by(restore_target, notes_directory))) {
   const std::lock_guard lock(arriving_mutex);
@@ -214,7 +237,11 @@ Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
     }
     arriving[notes_] = {list.local.origin, use};
   }
-  for (auto& [notes, other] : list_residents(list, areas)) {
+  std::vector<LocalUse> others;
+  for (auto& [notes, other] : list_residents(list, areas)) others.push_back(std::move(other));
+  for (const Bytes& planned : list.local.planned_arrivals)
+    others.push_back(FERRY_TRY(decode_local_use(planned)));
+  for (LocalUse& other : others) {
     // A directory that both hosts see may have a host's own disk mounted below it.
     for (const auto& [directory, names] : list.local.areas) {
       if (!use.trees.contains(directory.path) && names.empty()) other.changed.erase(directory.path);

@@ -11,6 +11,9 @@ namespace ferry::image {
 // so unless those neighbours arrive too.
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted);
 
+// Where the process works, for the later steps of a dry run that has planned its move.
+Bytes encode_local_use(const FileList& list);
+
 // A process on its way to this host. From join() on, other arrivals count it among the ranks here.
 class LocalArrival {
  public:

@@ -11,6 +11,7 @@
 #include "image/files/input_digests.h"
 #include "image/files/local_directories.h"
 #include "image/files/local_listing.h"
+#include "image/files/local_sharing.h"
 #include "image/files/nameless_sharing.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
@@ -69,8 +70,9 @@ struct Checkpointer::State {
   LeftBehind left_behind;
   std::vector<LocalSharing> local_sharing;  // as of the last inspection
   std::set<std::string> file_systems;       // likewise; synced ahead, so that the freeze is short
-  std::map<std::string, std::string> nameless;  // as of inspect()
-  std::optional<FileList> with_unread_input;    // likewise
+  std::map<std::string, std::string> nameless;         // as of inspect()
+  std::optional<FileList> with_unread_input;           // likewise
+  std::optional<std::vector<Bytes>> assumed_arrivals;  // only in a dry run
 
   std::optional<TreeImage> image;
   Freezer freezer{process};
@@ -284,12 +286,19 @@ Result<Manifest> Checkpointer::inspect() {
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
   state_->observe();
   requirements.clocks = read_clocks(process.identity->clocks);
+  requirements.files.local.planned_arrivals =
+      state_->assumed_arrivals.value_or(std::vector<Bytes>());
   Manifest manifest{memory_to_book(found), encode(requirements)};
+  if (state_->assumed_arrivals) manifest.local_use = encode_local_use(requirements.files);
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail(
       "the list of its files and of their copies on earlier nodes has {} bytes, and may have {}; "
       "use a shared file system",
       manifest.requirements.size(), requirements_bytes_max);
+}
+
+void Checkpointer::assume_arrivals(std::vector<Bytes> local_uses) {
+  state_->assumed_arrivals = std::move(local_uses);
 }
 
 Result<> Checkpointer::try_capture() {

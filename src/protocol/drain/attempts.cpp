@@ -26,7 +26,7 @@ std::vector<NodeView> assume(const move::Assumptions& assumed, std::vector<NodeV
   for (const NodeId node : assumed.draining) {
     if (node < nodes.size()) nodes[node].report.cordon = Cordon::draining;
   }
-  for (const auto& [node, memory_bytes] : assumed.moves) {
+  for (const auto& [node, memory_bytes, local_use] : assumed.moves) {
     if (node >= nodes.size()) continue;
     NodeReport& report = nodes[node].report;
     report.free_slots -= std::min(report.free_slots, 1U);
@@ -142,6 +142,10 @@ void DrainTask::start_move(Rank rank, NodeId destination, std::span<const NodeVi
   // Only an MPI process is sure not to execute another program during its pre-copy.
   const bool precopies = options_.method != move::Method::stop_and_copy &&
                          has_mpi_process(node.running.at(rank).stage);
+  std::vector<Bytes> assumed_arrivals;
+  for (const move::PlannedMove& planned : options_.assumed.moves) {
+    if (planned.destination == destination) assumed_arrivals.push_back(planned.local_use);
+  }
   moving_.push_back(rank);
   log(LogLevel::info, "rank {}: placed on {}", rank, spec_.nodes[destination].name);
   actions_.emplace_back(StartMove{{{},
@@ -151,7 +155,8 @@ void DrainTask::start_move(Rank rank, NodeId destination, std::span<const NodeVi
                                    std::move(witnesses),
                                    options_.dry_run,
                                    {},
-                                   precopies},
+                                   precopies,
+                                   std::move(assumed_arrivals)},
                                   options_.accepted,
                                   fence::node_list_of(nodes),
                                   remaining(node)});

@@ -87,8 +87,9 @@ void DrainTask::complete(const NodeState& node) {
     if (!left && !node.running.contains(rank)) completion.elsewhere.push_back(rank);
   }
   for (const move::Outcome& outcome : outcomes_) {
-    if (outcome.ending == Ending::planned && node.running.contains(outcome.rank))
-      completion.planned.push_back({outcome.destination, node.memory_bytes(outcome.rank)});
+    if (outcome.ending != Ending::planned || !node.running.contains(outcome.rank)) continue;
+    completion.planned.push_back(
+        {outcome.destination, node.memory_bytes(outcome.rank), local_uses_[outcome.rank]});
   }
   std::string summary = summarize(completion.failure, node);
   summary.empty() ? log(LogLevel::info, "done") : log(LogLevel::warning, "failed: {}", summary);

@@ -117,6 +117,8 @@ class DrainTask {
   void on_local_sharing(const std::set<Rank>& ranks) {
     sharers_.insert(ranks.begin(), ranks.end());
   }
+  // In a dry run, before the move's end.
+  void on_planned(Rank rank, Bytes local_use) { local_uses_[rank] = std::move(local_use); }
   void on_stall_answer(std::uint32_t stall, StallReadiness readiness) {
     common_stalls_.on_answer(stall, readiness);
   }
@@ -208,6 +210,7 @@ class DrainTask {
   // Of the next common freeze, from the end of the pre-copies until no move awaits that freeze. A
   // move that starts meanwhile joins the freeze, and gets no twin.
   std::optional<Planner> planner_;
+  std::map<Rank, Bytes> local_uses_;     // from on_planned()
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows
   // Of cluster views and retries; the next outcome counts them.

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/bytes.h"
 #include "protocol/move/outcome.h"
 #include "protocol/report.h"
 
@@ -12,6 +13,7 @@ namespace ferry::protocol::move {
 struct PlannedMove {
   NodeId destination = 0;
   std::uint64_t memory_bytes = 0;
+  Bytes local_use;  // where the rank works on its node's own disks
 };
 
 // What the real drain of several nodes would have changed, and so a dry run has to assume.

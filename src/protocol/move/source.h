@@ -25,6 +25,7 @@ class Source {
     bool dry_run = false;           // stop when the move is prepared
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
+    std::vector<Bytes> assumed_arrivals;  // the local_use of a dry run's earlier moves there
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered
