@@ -8,7 +8,7 @@ job stood still for ever, with a warning about the MTU or with none.
 **Fix.** While a rank waits for a link that works, its agent tries the path to the other agent, in small packets. The job stops
 when at least three trials in a row have failed, over a node timeout in which the root was in touch with that node and no move was
 under way. The trial needs nothing of the ranks, so a rank that is stopped, frozen or slow cannot cause that. A link that stays
-open is not doubted: a proxy that acknowledged its bytes and dropped them would look like a stopped rank.
+open is [doubted by its rank](proxy-swallows-link.md).
 
 **Cost.** While a rank waits for a peer that does not answer, one TLS handshake and 32 KiB every 5 s for each pair of nodes.
 

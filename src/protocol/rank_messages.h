@@ -98,12 +98,14 @@ struct Incoming {
   Rank peer = 0;
   Greeting greeting;
   std::array<std::byte, 32> proof{};
+  bool is_translated = false;  // NAT or a proxy lies between the two nodes
 };
 
 struct Connected {
   Rank peer = 0;
   std::uint64_t generation = 0;
   std::uint64_t received = 0;  // from the peer's Welcome
+  bool is_translated = false;
 };
 
 struct DialFailed {

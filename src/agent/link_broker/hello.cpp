@@ -27,6 +27,10 @@ Tie tie_for(const net::Key& key, std::string_view ends) {
   return *decode<Tie>(ByteView(signature).first(sizeof(Tie)));
 }
 
+Tie tie_of(const Hello& hello) {
+  return *decode<Tie>(ByteView(hello).subspan(tie_offset, sizeof(Tie)));
+}
+
 Hello signed_hello(const net::Key& key, Hello hello) {
   const auto signature = key.sign("link hello", ByteView(hello).first(signed_bytes));
   std::ranges::copy(signature, hello.begin() + signed_bytes);
@@ -66,9 +70,12 @@ Hello tie_hello(const net::Key& key, const Hello& hello, std::string_view ends) 
   return signed_hello(key, tied);
 }
 
+bool is_tied(const Hello& hello) {
+  return tie_of(hello) != Tie{};
+}
+
 bool hello_fits(const net::Key& key, const Hello& hello, std::string_view ends) {
-  const Tie tie = *decode<Tie>(ByteView(hello).subspan(tie_offset, sizeof(Tie)));
-  return tie == Tie{} || tie == tie_for(key, ends);
+  return !is_tied(hello) || tie_of(hello) == tie_for(key, ends);
 }
 
 std::optional<Call> open_call(const net::Credentials& credentials, ByteView unchecked_hello) {

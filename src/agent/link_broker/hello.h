@@ -20,6 +20,7 @@ std::optional<protocol::directory::Call> open_call(const net::Credentials& crede
 // Ties a hello to the connection with these ends. On any other, such as a relay's, it does not fit.
 // A hello that is not tied fits all.
 Hello tie_hello(const net::Key& key, const Hello& hello, std::string_view ends);
+bool is_tied(const Hello& hello);
 bool hello_fits(const net::Key& key, const Hello& hello, std::string_view ends);
 
 // What the called rank puts in its Welcome.

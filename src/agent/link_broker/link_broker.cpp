@@ -154,8 +154,10 @@ void LinkBroker::perform(const HangUp& hang_up) {
 }
 
 void LinkBroker::perform(const HandOver& hand_over) {
-  Line line = outgoing_.extract(hand_over.attempt).mapped().take_line();
-  ranks_.tell(hand_over.caller, hand_over.connected, descriptors_for_rank(std::move(line)));
+  const auto call = outgoing_.extract(hand_over.attempt);
+  protocol::Connected connected = hand_over.connected;
+  connected.is_translated = call.mapped().path().is_translated;
+  ranks_.tell(hand_over.caller, connected, descriptors_for_rank(call.mapped().take_line()));
 }
 
 void LinkBroker::perform(const ReportFailure& report) {
@@ -168,8 +170,9 @@ void LinkBroker::perform(const Admit& admit) {
     return perform(Refuse{admit.ticket, {Refusal::Reason::try_again, callee.location}});
   }
   auto [line, hello] = std::move(incoming_.extract(admit.ticket).mapped());
+  const bool is_translated = admit.call.caller.location.node != context_.self && !is_tied(hello);
   const protocol::Incoming incoming{admit.call.caller.rank, admit.call.greeting,
-                                    welcome_proof(context_.credentials.key, hello)};
+                                    welcome_proof(context_.credentials.key, hello), is_translated};
   ranks_.tell(admit.call.callee.rank, incoming, descriptors_for_rank(std::move(line)));
 }
 

@@ -141,6 +141,10 @@ constexpr Duration channel_acknowledge = 500ms;
 // The silence after which a link with outstanding work is probed. Only traffic shows that a link is
 // broken.
 constexpr Duration channel_probe = 2s;
+// How long a link is probed in vain before a new one is made. That is long, since most such peers
+// are computing, unless the link is known to pass NAT or a proxy.
+constexpr Duration open_link_silence = 10min;
+constexpr Duration translated_link_silence = 6s;
 // How long to wait for a peer to answer a flush marker. A slower peer must not lengthen the freeze.
 constexpr Duration channel_flush = 100ms;
 // A link used this recently gets a flush marker, as its peer is likely to send again.

@@ -27,6 +27,8 @@ struct LinkState {
   Instant acknowledge_at = never;     // never, unless a frame waits for its acknowledgement
   bool acknowledge_now = false;       // set until the next header has been begun
   Instant probe_at = never;  // when to write to a silent peer; never if the link is at rest
+  std::uint32_t unanswered_probes = 0;  // since the last frame header
+  bool is_translated = false;           // as the agent has said
 
   bool marker_due = false;      // no new frame is begun once this is set
   bool marker_written = false;  // implies marker_due; nothing is written afterwards
@@ -84,6 +86,7 @@ struct Channel {
   std::uint64_t generation = 0;      // the highest that was dialed or accepted; never falls
   Instant dial_at = Instant::min();  // no dial starts earlier, except a greeting
   Duration backoff{};                // the delay after the next failure; 0 once a frame has arrived
+  std::uint8_t silent_links = 0;     // those that were closed for their silence; never falls
   bool queued = false;               // true exactly if the channel is in Channels::dial_queue_
   bool owes_greeting = false;        // the peer may be holding its sends until this rank dials
   bool peer_is_away = false;         // from the peer's flush until the next link

@@ -7,6 +7,17 @@
 #include "protocol/report.h"
 
 namespace ferry::protocol::channel {
+namespace {
+
+// A proxy may acknowledge a link's bytes and drop them, so a silent link is given up in the end.
+// The peer may only be computing, and so each time the next link gets twice as long.
+std::uint64_t probes_max(const Channel& channel) {
+  const Duration silence =
+      channel.link.is_translated ? timeouts::translated_link_silence : timeouts::open_link_silence;
+  return static_cast<std::uint64_t>(silence / timeouts::channel_probe) << channel.silent_links;
+}
+
+}  // namespace
 
 Channels::Channels(Rank self, std::uint32_t size, Host& host, const Limits& limits,
                    std::pmr::memory_resource& memory)
@@ -88,6 +99,10 @@ void Channels::probe_if_silent(Channel& channel) {
   if (next == never || link.probe_at == never) link.probe_at = next;
   if (now_ < link.probe_at) return;
   link.probe_at = next;
+  if (++link.unanswered_probes > probes_max(channel)) {
+    ++channel.silent_links;
+    return close_link(channel);
+  }
   link.acknowledge_now = true;
   pump(channel);
 }

@@ -54,6 +54,7 @@ std::optional<Welcome> Channels::on_incoming(const Incoming& incoming) {
   if (declines_for_lead(channel)) return std::nullopt;
   if (channel.is_open()) close_link(channel);
   if (!open_link(channel, incoming.greeting.received)) return std::nullopt;
+  channel.link.is_translated = incoming.is_translated;
   return Welcome{incoming.proof, channel.received};
 }
 
@@ -85,7 +86,9 @@ void Channels::greet_declined() {
 bool Channels::on_connected(const Connected& connected) {
   Channel& channel = channel_to(connected.peer);
   if (channel.state != State::dialing || connected.generation != channel.generation) return false;
-  return open_link(channel, connected.received);
+  if (!open_link(channel, connected.received)) return false;
+  channel.link.is_translated = connected.is_translated;
+  return true;
 }
 
 void Channels::on_dial_failed(const DialFailed& failure) {

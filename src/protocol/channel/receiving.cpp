@@ -97,6 +97,7 @@ bool Channels::begin_frame(Channel& channel) {
   channel.backoff = {};
   channel.link.heard = true;
   channel.link.probe_at = never;
+  channel.link.unanswered_probes = 0;
   switch (header.kind) {
     case FrameKind::message:
       return header.bytes <= eager_bytes_max;

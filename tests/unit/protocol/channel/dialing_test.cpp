@@ -73,6 +73,19 @@ TEST(ChannelDialing, ALinkIsProbedOnlyWhileAnAnswerIsMissing) {
   EXPECT_EQ(a.wire[1], "");
 }
 
+TEST(ChannelDialing, ALinkThatStaysSilentIsMadeAnewEverMoreSeldom) {
+  Desk a(0), b(1);
+  acquaint(a, b);
+  a.send(1, "swallowed on the way");
+  for (const Duration patience : {timeouts::open_link_silence, 2 * timeouts::open_link_silence}) {
+    for (Duration waited{}; waited < patience; waited += 1s) a.wait(1s);
+    ASSERT_TRUE(a.open[1]);
+    for (Duration waited{}; waited < 10s; waited += 1s) a.wait(1s);
+    ASSERT_FALSE(a.open[1]);
+    connect(a, b);
+  }
+}
+
 TEST(ChannelDialing, AtTheCapTheOldestLinkThatRestsMakesRoom) {
   Desk a(0, {.links = 2}), b(1), c(2), d(3);
   acquaint(a, c);
