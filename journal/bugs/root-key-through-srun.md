@@ -7,10 +7,9 @@ way, and so did any `--ssh` command that does not encrypt.
 
 **Fix.** Under every launcher, each agent prints a new X25519 public key, and the launcher answers once for each node with the key encrypted
 to it (`net/key_delivery`, `cli/launch/key_request`). A file under `$FERRY_HOME` would have needed a shared file system, which seldom
-encrypts either. `srun` gives an agent nothing by which to prove its public key, so someone who can forge packets can still ask in its
-place; docs/security.md says so.
+encrypts either. An agent [proves its public key](key-asked-in-agents-place.md) by MUNGE.
 
-**Cost.** One more round trip at the start of each agent. Under Slurm every agent reads up to 226 bytes for each node. Agents are started
+**Cost.** One more round trip at the start of each agent. Under Slurm every agent reads up to 290 bytes for each node. Agents are started
 with `--ask-key` in place of `--key -`, and what starts them must pass both streams on as they come.
 
 **Test.** `security/root-key-through-srun`, `security/keys-through-plain-shell` and `KeyDelivery.*`.

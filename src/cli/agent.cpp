@@ -12,7 +12,9 @@
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
+#include "cli/launch/shell_words.h"
 #include "cli/logging/logging.h"
+#include "cli/slurm/munge.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -29,6 +31,9 @@ struct Options {
   std::string rejoin;
   std::string permit_digest;
   std::string unless_boot;
+  std::string munged_secret;
+  std::string munge_socket;
+  std::string command;
 };
 
 // srun gives every agent the same arguments.
@@ -38,7 +43,10 @@ std::string node_name(const Options& options) {
 }
 
 Result<net::Key> read_key(const Options& options) {
-  if (options.asks_key) return request_key(node_name(options));
+  net::Key secret;
+  if (!options.munged_secret.empty())
+    secret = FERRY_TRY(slurm::unmunge(options.munged_secret, options.munge_socket));
+  if (options.asks_key) return request_key(node_name(options), secret);
   if (options.key_file != "-") return agent::load_root_key(options.key_file);
   Bytes digits(net::Key().to_hex().size());
   if (!read_exactly(STDIN_FILENO, digits)) {
@@ -86,6 +94,12 @@ Result<> announce(const Options& options, const net::Address& address) {
 }
 
 Result<int> serve(const Options& options) {
+  if (!options.command.empty()) {
+    const std::vector<std::string> words = FERRY_TRY(split_shell_words(options.command));
+    if (words.empty()) return give_up(exit_bad_usage, Error{"--then needs a command"});
+    const net::Key key = FERRY_TRY(read_key(options));
+    FERRY_TRY(execute_with_key(words, key));
+  }
   auto address = net::parse_address(options.listen);
   if (!address) return give_up(exit_bad_usage, address.error());
   const Result<LogOptions> log_options = read_log_options(options.log_directory);
@@ -133,6 +147,11 @@ Action declare_agent(Syntax& syntax) {
   syntax.flag("--one-job", options->one_job, "For launchers: print the port, serve one job, exit");
   syntax.flag("--ask-key", options->asks_key,
               "For launchers: print a public key, and read the key encrypted to it");
+  syntax.option("--munged", "CREDENTIAL", options->munged_secret,
+                "With --ask-key: a secret in a MUNGE credential, which signs that exchange");
+  syntax.option("--munge-socket", "PATH", options->munge_socket, "With --munged: munged's socket");
+  syntax.option("--then", "COMMAND", options->command,
+                "For launchers: only run this, with the key on its standard input");
   syntax.option("--rejoin", "ID", options->rejoin,
                 "For 'ferry rejoin': join only this running job, with only that job's key");
   syntax.option("--permit-digest", "HEX", options->permit_digest,

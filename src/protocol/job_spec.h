@@ -64,12 +64,13 @@ enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };
 // How the job's agents were started, so that a command can start one of them anew.
 struct AgentOptions {
   Launcher launcher = Launcher::none;
-  std::vector<std::string> prefix;        // the command that each agent runs under, if any
-  std::string log_directory;              // empty leaves each agent its default
-  std::string ssh;                        // the program and its options
-  std::string allocation;                 // Slurm's id of the job
-  std::vector<std::string> step_options;  // for srun
-  std::string step_name;                  // of every step that carries agents of this job
+  std::vector<std::string> prefix;          // the command that each agent runs under, if any
+  std::string log_directory;                // empty leaves each agent its default
+  std::string ssh;                          // the program and its options
+  std::string allocation;                   // Slurm's id of the job
+  std::vector<std::string> step_options;    // for srun
+  std::string step_name;                    // of every step that carries agents of this job
+  std::optional<std::string> munge_socket;  // if Slurm uses MUNGE; empty for its default
 };
 
 // How nodes leave the job and return to it without a command.

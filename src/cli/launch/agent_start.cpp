@@ -28,6 +28,7 @@ Result<pid_t> AgentStart::run(const net::Key& key, int log) {
       FERRY_TRY(spawn({command_.arguments, {input.read_end.get(), out, lasts ? log : out}}));
   key_ = key;
   input_ = std::move(input.write_end);
+  set_nonblocking(input_.get());
   input_watch_.emplace(loop_, input_.get());
   output_ = std::move(output.read_end);
   watch_.emplace(loop_, output_.get());
@@ -78,9 +79,9 @@ std::optional<std::pair<NodeId, std::string_view>> AgentStart::parse(
   return std::nullopt;
 }
 
-// Only once for each node, so that no launch succeeds in which somebody else has got an answer.
-void AgentStart::give_key(NodeId node, std::string_view public_key) {
-  const Result<std::string> answer = answer_key_request(key_, public_key);
+// Only once for each node, so that a forger cannot ask beside the agent.
+void AgentStart::give_key(NodeId node, std::string_view request) {
+  const Result<std::string> answer = answer_key_request(key_, request, command_.secret);
   if (!answer || !answered_.insert(node).second) return;
   unwritten_ += *answer;
   write_input();

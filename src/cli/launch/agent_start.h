@@ -25,7 +25,7 @@ class AgentStart {
   void take_line(std::string_view line);
   std::optional<std::pair<NodeId, std::string_view>> parse(std::string_view line,
                                                            std::string_view first_word) const;
-  void give_key(NodeId node, std::string_view public_key);
+  void give_key(NodeId node, std::string_view request);
   void write_input();
   std::vector<std::string> silent_nodes() const;
   void give_up(std::string_view why);

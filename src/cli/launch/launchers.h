@@ -5,6 +5,7 @@
 #include <span>
 
 #include "cli/launch/hosts.h"
+#include "net/key.h"
 
 namespace ferry::cli {
 
@@ -19,6 +20,7 @@ struct AgentCommand {
   Kind kind = Kind::agent;
   std::vector<std::string> arguments;
   std::vector<NodeId> nodes;
+  net::Key secret;  // see key_request.h
 };
 
 using protocol::AgentOptions;

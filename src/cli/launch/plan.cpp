@@ -14,6 +14,7 @@
 #include "cli/launch/slurm_allocation.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
+#include "cli/slurm/munge.h"
 #include "cli/slurm/needed_nodes.h"
 #include "cli/slurm/query.h"
 #include "cli/slurm/steps.h"
@@ -42,6 +43,8 @@ Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launche
   agents.allocation = slurm::variable("SLURM_JOB_ID");
   agents.step_options = options.step_options;
   agents.step_name = slurm::step_name_of(job);
+  if (launcher == Launcher::slurm)
+    agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
   return agents;
 }
 

@@ -4,7 +4,11 @@
 #include <numeric>
 
 #include "base/hostlist.h"
+#include "base/installation.h"
+#include "base/log.h"
 #include "base/text.h"
+#include "cli/launch/shell_words.h"
+#include "cli/slurm/munge.h"
 #include "cli/slurm/query.h"
 
 namespace ferry::cli::slurm {
@@ -33,6 +37,24 @@ std::vector<std::uint32_t> counts_of_kept(const char* name, std::span<const std:
 // the name is used.
 std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names) {
   return parse_sinfo(query(sinfo_arguments(names, "%o")));
+}
+
+// A container may have no way to MUNGE. So a first ferry asks for the key outside it, and then
+// becomes the agent's command.
+net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_socket) {
+  const net::Key secret = net::Key::random();
+  const Result<std::string> credential = munge(secret, munge_socket);
+  if (!credential) {
+    say("the agents cannot prove their requests for the key: {}", credential.error().message);
+    return {};
+  }
+  std::string command;
+  for (const std::string& word : agent)
+    command += quoted_for_shell(word == "--ask-key" ? "--key=-" : word) + " ";
+  agent = {own_executable(), "agent",     "--one-job", "--ask-key",
+           "--munged",       *credential, "--then",    command};
+  if (!munge_socket.empty()) agent.push_back("--munge-socket=" + munge_socket);
+  return secret;
 }
 
 }  // namespace
@@ -88,16 +110,16 @@ AgentCommand srun_command(std::span<Host> hosts, const AgentOptions& agents) {
   for (Host& host : hosts) {
     if (addresses.contains(host.name)) host.address.host = addresses.at(host.name);
   }
-  AgentCommand command{AgentCommand::Kind::supervisor,
-                       srun_arguments(names, agents, agent_arguments({"0.0.0.0"}, "", agents)),
-                       std::vector<NodeId>(hosts.size())};
+  AgentCommand command = step_command(names, agents, agent_arguments({"0.0.0.0"}, "", agents));
+  command.nodes.resize(hosts.size());
   std::iota(command.nodes.begin(), command.nodes.end(), 0);
   return command;
 }
 
-std::vector<std::string> srun_arguments(std::span<const std::string> names,
-                                        const AgentOptions& agents,
-                                        std::span<const std::string> agent) {
+AgentCommand step_command(std::span<const std::string> names, const AgentOptions& agents,
+                          std::vector<std::string> agent) {
+  const net::Key secret =
+      agents.munge_socket ? share_secret(agent, *agents.munge_socket) : net::Key();
   std::vector<std::string> arguments = {"env"};
   // They describe the ranks. srun would take them for the agent, and confine it to one rank's CPUs
   // or take its streams away.
@@ -116,7 +138,7 @@ std::vector<std::string> srun_arguments(std::span<const std::string> names,
        "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
   arguments.insert(arguments.end(), agents.step_options.begin(), agents.step_options.end());
   arguments.insert(arguments.end(), agent.begin(), agent.end());
-  return arguments;
+  return {AgentCommand::Kind::supervisor, std::move(arguments), {}, secret};
 }
 
 std::map<std::string, std::string> find_current_variables() {

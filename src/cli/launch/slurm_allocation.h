@@ -20,9 +20,9 @@ Result<std::vector<Host>> allocated_hosts(Ports ports,
 AgentCommand srun_command(std::span<Host> hosts, const AgentOptions& agents);
 
 // The command that runs an agent with these arguments on each of these nodes of the allocation.
-std::vector<std::string> srun_arguments(std::span<const std::string> names,
-                                        const AgentOptions& agents,
-                                        std::span<const std::string> agent);
+// The caller fills in its nodes.
+AgentCommand step_command(std::span<const std::string> names, const AgentOptions& agents,
+                          std::vector<std::string> agent);
 
 // The variables that describe the allocation and are outdated, because nodes have left it.
 std::map<std::string, std::string> find_current_variables();

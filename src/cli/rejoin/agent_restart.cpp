@@ -118,10 +118,10 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
   if (unless_boot) agent.push_back(fmt::format("--unless-boot={:x}", *unless_boot));
   if (spec.agents.launcher == protocol::Launcher::slurm) {
     // srun lives as long as the agent, and so must not be a child of this process.
-    std::vector<std::string> arguments =
-        slurm::srun_arguments({&target.name, 1}, spec.agents, agent);
-    arguments.insert(arguments.begin(), {"setsid", "--fork"});
-    return {AgentCommand::Kind::supervisor, std::move(arguments), {node}};
+    AgentCommand command = slurm::step_command({&target.name, 1}, spec.agents, agent);
+    command.arguments.insert(command.arguments.begin(), {"setsid", "--fork"});
+    command.nodes = {node};
+    return command;
   }
   if (is_loopback(host) || host == own_host_name()) {
     agent.emplace_back("--background");

@@ -1,17 +1,16 @@
-# NO DRAIN: someone who can forge packets in srun's streams asks for the key before the agent does.
-# Rule: he gets no answer. A wrapper round the agent plays him. In a control run he asks nothing.
+# NO DRAIN: someone who can forge packets in srun's streams asks for the key before the agent does. He is another user of the cluster.
+# Rule: he gets no answer, and the job runs. A wrapper round srun plays him. In a control run he asks nothing.
 . "$CASES/others.bash"
 start_slurm
-cat >forger <<END
+mkdir bin
+cat >bin/srun <<END
 #!/bin/bash
-own=09$(printf %062d 0)
-((${CONTROL:-0})) && exec "\$@"
-echo "ferry-agent-asks n0 \$own"
-read -rt 20 receiver _ && [[ \$receiver == "\$own" ]] && touch $PWD/answered
-touch $PWD/asked
+((${CONTROL:-0})) || ${STRANGER[*]} /usr/bin/python3 -c "\$(<$CASES/key-asked-in-agents-place.py)" "\$@" && touch $PWD/asked
+exec $(command -v srun) "\$@" < <(exec tee $PWD/answers)
 END
-chmod +x forger
-salloc -Q -N1 "$FERRY" run --bind-to none --agent-prefix "$PWD/forger" -n 1 true >"$OUT" 2>"$ERR"
-control || [[ -e asked ]] || fail "set-up: nobody asked: $(complaint)"
-[[ ! -e answered ]] || fail "the launcher has encrypted the root key to the forger's public key"
-ok
+chmod +x bin/srun
+PATH=$PWD/bin:$PATH salloc -Q -N1 "$FERRY" run --bind-to none -n 1 echo done >"$OUT" 2>"$ERR"
+JOB_STATUS=$?
+[[ -e asked ]] && await 10 test -s answers || fail "set-up: nobody asked, or nobody was answered: $(complaint)"
+grep -q "^09$(printf %062d 0) " answers && fail "the launcher has encrypted the root key to the forger's public key"
+must_be_right done

@@ -1,0 +1,15 @@
+# Under Slurm a forger could ask for the key in an agent's place
+
+**Symptom.** Whoever could forge packets in `srun`'s streams got the root key encrypted to a public key of their own. They could also give an agent a
+key of their own.
+
+**Cause.** [The exchange](root-key-through-srun.md) was not authenticated.
+
+**Fix.** Where Slurm uses MUNGE, the command that `srun` runs has a new secret in a credential that only the job's user can open. The request and
+the answer are signed with it. A container may have no way to MUNGE, so a first `ferry agent` asks for the key outside it, and then executes the
+agent's command with the key on a pipe. Where Slurm does not use MUNGE, ferry has no such channel, and the bug is open.
+
+**Cost.** One more query at the launch, one more `exec` on each node, and 290 bytes for each answer. The nodes need `libmunge.so.2`, as Slurm does,
+and must be able to run ferry outside a container. The job's spec has a new field.
+
+**Test.** `security/key-asked-in-agents-place` and `KeyRequest.*`. `security/key-asked-without-munge` is expected to fail.
