@@ -1,0 +1,14 @@
+# Another user at a named agent's listed address could change messages
+
+**Symptom.** An agent had a `--name`, and listened beside the address that the job lists. Another user listened there, relayed, and changed a
+message. The job ended with 0.
+
+**Cause.** The relay passed for a forwarded port, which [a listed address may be](relay-on-second-network.md). Frames are not authenticated.
+
+**Fix.** An agent that is offered a job through another address looks whose sockets its host has there. It declines if one is of any user but
+root and its own. A relay on another host, or one that takes a forwarder's port after the launch, is still trusted like the network:
+`security/frame-changed-in-flight` stands for those.
+
+**Cost.** A proxy on the node must run as root or as the job's user, and as the latter if the agent is in a user namespace.
+
+**Test.** `security/relay-at-listed-address`.

@@ -1,0 +1,42 @@
+#include "net/port_owner.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/text.h"
+#include "net/socket.h"
+
+namespace ferry::net {
+namespace {
+
+// As /proc/net/tcp6 has it. /proc/net/tcp has only the last word of an IPv4 address.
+std::string in_kernels_form(const Address& address) {
+  const bool is_ipv4 = address.host.find(':') == std::string::npos;
+  std::array<std::uint32_t, 4> words{};
+  inet_pton(AF_INET6, ((is_ipv4 ? "::ffff:" : "") + address.host).c_str(), words.data());
+  return fmt::format("{:08X}:{:04X}", fmt::join(words, ""), address.port);
+}
+
+}  // namespace
+
+std::optional<uid_t> find_other_user_at(std::string_view endpoint) {
+  constexpr std::size_t local_column = 1;
+  constexpr std::size_t user_column = 7;
+  const Result<Address> address = parse_address(endpoint.substr(0, endpoint.find(' ')));
+  if (!address) return std::nullopt;
+  const std::string wanted = in_kernels_form(*address);
+  const std::string table =
+      read_file("/proc/net/tcp").value_or("") + read_file("/proc/net/tcp6").value_or("");
+  for (const std::string_view line : split(table, "\n")) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() <= user_column || !wanted.ends_with(words[local_column])) continue;
+    const std::optional<uid_t> user = parse_number<uid_t>(words[user_column]);
+    if (user && *user != 0 && *user != geteuid()) return user;
+  }
+  return std::nullopt;
+}
+
+}  // namespace ferry::net

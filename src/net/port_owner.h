@@ -1,0 +1,14 @@
+// Whose sockets this host has at an address and port.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string_view>
+
+namespace ferry::net {
+
+// Any user but root and this one. `endpoint` is as from remote_endpoint().
+std::optional<uid_t> find_other_user_at(std::string_view endpoint);
+
+}  // namespace ferry::net
