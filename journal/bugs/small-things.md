@@ -6,4 +6,4 @@
 | A warning named ferry's own `.ferry-arriving-` files | The comparison of directories has replaced that warning, and leaves those names out |
 | A stuck twin kept its rank frozen for 60 s | A twin that is blocked is [given up after 2 s](twin-on-hung-file-system.md). One that runs has 60 s under `--method replay`, as the manual says |
 | Ranks with windows got twins under `--method replay` | No bug: only the planner withholds them, and the results were right. The manual now says so |
-| A node that rejoins just as the job ends declines the next job for three node timeouts | Open, with no test. Its agent has accepted the job and finds no other node, which looks like a cut |
+| A node that rejoins just as the job ends declines the next job for three node timeouts | [Fixed](rejoin-at-the-end.md) |

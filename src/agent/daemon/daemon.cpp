@@ -12,6 +12,7 @@
 #include "link/rdma/loopback.h"
 #include "link/rdma/verbs.h"
 #include "net/interfaces.h"
+#include "net/port_owner.h"
 
 namespace ferry::agent {
 namespace {
@@ -71,6 +72,16 @@ std::optional<protocol::Declined> check_interfaces(net::Patterns patterns) {
   return protocol::Declined{fmt::format(
       "it needs an interface that is up and matches {}, and has [{}]; change or drop --interface",
       fmt::join(patterns, ","), fmt::join(found, ", "))};
+}
+
+// NAT and forwarded ports are trusted like the network, but the other users of this host are not.
+std::optional<protocol::Declined> check_relay(const net::Callee& callee) {
+  const std::optional<uid_t> user = net::find_other_user_at(callee.endpoint);
+  if (!user) return std::nullopt;
+  return protocol::Declined{
+      fmt::format("its calls come through a process of user {} at {}; list the agent's own "
+                  "address, or forward the port as root or as the agent's user",
+                  *user, callee.endpoint)};
 }
 
 }  // namespace
@@ -210,6 +221,7 @@ void Daemon::consider(const net::Callee& callee, ConnectionPointer connection,
     log_warning("job {}: declined: {}", offer.spec.name, objection->reason);
     return reply(*connection, *objection);
   }
+  if (job_) become_idle();  // it gives way
   if (offer.running) {
     reply(*connection, protocol::Accepted{});
     return serve(std::move(offer));
@@ -239,7 +251,7 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
                                 job_->spec().name),
                     true};
   }
-  if (reservation_ || job_) {
+  if (reservation_ || (job_ && !gives_way_to(offer))) {
     const std::string& name = job_ ? job_->spec().name : reservation_->offer.spec.name;
     return Declined{
         fmt::format("its agent is busy with job {}, and serves one job at a time", name), !job_};
@@ -249,6 +261,12 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
     return Declined{"its agent has already served this job"};
   }
   return std::nullopt;
+}
+
+// A job that does still run offers itself again, and only loses a spare for a while.
+bool Daemon::gives_way_to(const protocol::Offer& offer) const {
+  return lifetime_ == Lifetime::standing && !offer.running && offer.spec.id != job_->spec().id &&
+         job_->is_still_looking();
 }
 
 // An agent with only a job's key has been told the permit's digest. Its user has started it for
@@ -264,14 +282,14 @@ bool Daemon::is_permitted(const protocol::Offer& offer) const {
 std::optional<protocol::Declined> Daemon::check_identity(const std::string& node,
                                                          const net::Callee& callee,
                                                          const net::Connection& connection) const {
+  const std::string own = connection.local_endpoint();
   if (!name_.empty()) {
-    if (name_ == node) return std::nullopt;
+    if (name_ == node) return own == callee.endpoint ? std::nullopt : check_relay(callee);
     return protocol::Declined{
         fmt::format("its address leads to the agent of node {}; check the list of hosts, and who "
                     "listens at {}",
                     name_, callee.endpoint)};
   }
-  const std::string own = connection.local_endpoint();
   if (own == callee.endpoint) return std::nullopt;
   return protocol::Declined{
       fmt::format("a call to {} reached the agent at {}; if that forwarding is intended, start the "

@@ -46,6 +46,7 @@ class Daemon {
                              protocol::LaunchRequest request);
   void consider(const net::Callee& callee, ConnectionPointer connection, protocol::Offer offer);
   std::optional<protocol::Declined> objection_to(const protocol::Offer& offer) const;
+  bool gives_way_to(const protocol::Offer& offer) const;
   bool is_permitted(const protocol::Offer& offer) const;
   std::optional<protocol::Declined> check_identity(const std::string& node,
                                                    const net::Callee& callee,

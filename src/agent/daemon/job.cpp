@@ -19,6 +19,7 @@
 #include "agent/moves/node_memory.h"
 #include "agent/moves/spreading.h"
 #include "agent/request.h"
+#include "agent/tree/suspension_watch.h"
 #include "agent/tree/tree.h"
 #include "base/log.h"
 #include "base/overloaded.h"
@@ -60,6 +61,7 @@ struct Job::Parts {
         slow_node_watch(context, ranks, tree, moves, link_broker.paths()),
         obstacle_watch(context, ranks, tree),
         health_command(context, tree, moves),
+        suspension_watch(context, tree),
         spreading(context, ranks, tree, moves),
         drain_socket(context, moves),
         contact(loop, {spec.name, credentials, spec.nodes}),
@@ -291,6 +293,7 @@ struct Job::Parts {
   SlowNodeWatch slow_node_watch;
   ObstacleWatch obstacle_watch;
   HealthCommand health_command;
+  SuspensionWatch suspension_watch;
   Spreading spreading;
   LocalDrainSocket drain_socket;
   std::optional<DrainOnSigterm> drain_on_sigterm;
@@ -319,8 +322,13 @@ bool Job::ending() const {
   return parts_->ending;
 }
 
+bool Job::is_still_looking() const {
+  return parts_->rejoins && !parts_->tree.has_met_the_job() && !parts_->moves.is_busy() &&
+         parts_->ranks.reports().empty();
+}
+
 bool Job::has_left_closed() const {
-  return parts_->tree.has_given_up() && !parts_->moves.is_open();
+  return (parts_->tree.has_given_up() || is_still_looking()) && !parts_->moves.is_open();
 }
 
 void Job::drain_again() {

@@ -18,6 +18,10 @@ class Job {
   NodeId self() const;
   bool ending() const;
 
+  // Whether the node has taken the offer of a running job, and found no other node of it yet. The
+  // job may have ended since.
+  bool is_still_looking() const;
+
   // Whether the node has given up a job that may still run, after it was closed to its ranks.
   bool has_left_closed() const;
 

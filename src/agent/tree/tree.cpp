@@ -24,7 +24,10 @@ void log_note(const Note& note) {
   std::ranges::count(routine, note.kind) > 0 ? log_info("{}", line) : log_warning("{}", line);
 }
 
-void log_end(const protocol::JobExit& job_exit) {
+void log_end(const protocol::JobExit& job_exit, bool has_given_up) {
+  if (has_given_up)
+    return log_warning("job: this node has lost touch with it, and leaves; to this node, {}",
+                       job_exit.reason);
   if (job_exit.exit_status == 0) return log_info("job: ends with status 0");
   log_error("job: ends with status {}: {}", job_exit.exit_status, job_exit.reason);
 }
@@ -183,7 +186,7 @@ void Tree::handle(const tree::Action& action) {
                    handlers_.on_signal(signal.number);
                  },
                  [&](const tree::Ended& ended) {
-                   log_end(ended.job_exit);
+                   log_end(ended.job_exit, has_given_up());
                    handlers_.on_job_exit(ended.job_exit);
                  },
                  [&](const tree::Absent& absent) { handlers_.on_absent(absent); },

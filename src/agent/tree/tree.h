@@ -32,6 +32,9 @@ class Tree {
   void stop_job(protocol::JobExit job_exit);
 
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
+  bool has_met_the_job() const { return membership_->has_been_in_tree(); }
+  bool is_root() const { return !membership_->parent(); }
+  void excuse_silence() { membership_.apply(std::mem_fn(&Member::excuse_silence)); }
   bool is_close_to_job_exit() const { return membership_->is_close_to_job_exit(); }
 
   // This node's figures, and the extremes of the whole job. The second are a few seconds old.

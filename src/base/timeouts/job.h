@@ -9,6 +9,8 @@ namespace ferry::timeouts {
 
 // --node-timeout: a reboot of a switch or a stalled node must not end a long job.
 constexpr Duration default_node_timeout = 60s;
+// How often, in that time, a root that misses ranks asks whether Slurm has suspended them.
+constexpr int suspension_polls_per_node_timeout = 6;
 // How long an ended job keeps output that no launcher has taken, so that its user can attach the
 // next day.
 constexpr Duration default_unattended = 24h;

@@ -135,6 +135,11 @@ void Member::retire(Instant now) {
   ask(Confirm{state_.self, state_.own.version}, now);
 }
 
+void Member::excuse_silence(Instant now) {
+  advance(now);
+  state_.excused_at = state_.now;
+}
+
 void Member::rejoin(Instant now) {
   advance(now);
   state_.retired = retiring_ = false;
@@ -195,6 +200,7 @@ void Member::advance(Instant now) {
 void Member::settle() {
   fence_replaced_agents();
   if (released_) return;
+  has_been_in_tree_ |= children_.size() > 0 || (state_.parent && state_.parent->incarnation);
   launcher_.identify_dead();
   if (!state_.parent) root_.update(launcher_.dead());
   children_.broadcast();

@@ -47,6 +47,8 @@ class Member {
   // Whether this root may soon stop the job for a missing rank. It should then not retire, because
   // the next root would restart the timeout.
   bool is_close_to_job_exit() const { return root_.is_close_to_job_exit(); }
+  // Other nodes are known to be suspended, so their node timeout starts anew.
+  void excuse_silence(Instant now);
   void rejoin(Instant now);
   std::uint64_t ask(const Question::Subject& subject, Instant now);
   void withdraw(std::uint64_t question) { questions_.withdraw(question); }
@@ -66,6 +68,8 @@ class Member {
   // The driver must drop every message of such an agent, on any topic, and answer with Replaced.
   bool is_replaced(Identity agent) const { return state_.table.replaced().contains(agent); }
 
+  // Whether this member has had an answer from a parent, or a child.
+  bool has_been_in_tree() const { return has_been_in_tree_; }
   bool has_given_up() const { return state_.has_given_up(); }
   bool sees_every_rank() const { return state_.sees_every_rank(); }
   const health::JobExtremes& extremes() const { return state_.root_broadcast.extremes; }
@@ -114,6 +118,7 @@ class Member {
   Instant last_tick_;                // likewise
   Instant last_heartbeat_;           // by state_.now
   std::set<NodeId> former_parents_;  // each gets a Goodbye once the new parent has replied
+  bool has_been_in_tree_ = false;    // never cleared
   bool retiring_ = false;            // only while retired, and until the action Retired
   bool released_ = false;            // never cleared; nothing is sent afterwards
 };

@@ -77,6 +77,7 @@ struct MemberState {
   bool news_for_children = false;
   bool rerouted = false;
 
+  std::optional<Instant> excused_at;        // the last Member::excuse_silence()
   Instant ended_at;                         // when facts.ending was set
   Instant launcher_came_at;                 // when root_broadcast.attended last became true
   std::optional<Instant> launcher_lost_at;  // when it last became false

@@ -84,6 +84,8 @@ std::optional<Ending> RootRole::check_for_loss() {
   if (death_is_proved()) return Ending{job_monitor_->job_exit_on_loss()};
   const Duration missing = job_monitor_->longest_missing(state_.facts.launched);
   if (missing < state_.timing.loss) return std::nullopt;
+  if (state_.excused_at && state_.now - *state_.excused_at < state_.timing.loss)
+    return std::nullopt;
   if (const auto hosting = job_monitor_->time_with_ranks()) {
     // When the first hosts return from a partition, the other hosts get a full timeout to return
     // too.

@@ -1,0 +1,13 @@
+# A job ended when Slurm suspended only one of its allocations
+
+**Symptom.** A rank ran in a second allocation, and Slurm suspended the first for longer than the node timeout. The job ended with 125. So it did when
+only the second was suspended.
+
+**Cause.** The nodes that ran on took the suspended ones for lost.
+
+**Fix.** Under Slurm a root that misses ranks asks `squeue`. While the first allocation, or one that `ferry watch` has requested, is suspended,
+the node timeout starts anew. An allocation that was made by hand counts if its name begins like that of the job's step.
+
+**Cost.** Up to six queries in a node timeout from each root that misses ranks. A loss during a suspension is noticed only after it.
+
+**Test.** `control/first-allocation-suspended` and `control/second-allocation-suspended`.

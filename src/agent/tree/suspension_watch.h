@@ -1,0 +1,25 @@
+// A job can have several of Slurm's allocations, and Slurm suspends each by itself. The nodes of a
+// suspended one are silent, but not lost. So a root that misses ranks asks Slurm.
+#pragma once
+
+#include "agent/tree/tree.h"
+
+namespace ferry::agent {
+
+class SuspensionWatch {
+ public:
+  SuspensionWatch(Context& context, Tree& tree);
+
+ private:
+  void poll();
+  bool is_of_this_job(std::string_view line) const;
+
+  Context& context_;
+  Tree& tree_;
+  bool missed_ranks_ = false;  // at the last poll
+  bool has_told_ = false;
+  net::Pending squeue_;
+  net::Timer timer_;
+};
+
+}  // namespace ferry::agent
