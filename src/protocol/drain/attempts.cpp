@@ -222,9 +222,9 @@ bool DrainTask::plan_retry(const move::Outcome& outcome, Instant now) {
   attempts.count += waits ? 0 : 1;
   attempts.aborts += outcome.ending == Ending::aborted ? 1 : 0;
   attempts.last_reason = outcome.reason;
-  if (outcome.method == move::Method::replay && postpones(outcome.retry_policy)) {
+  if (outcome.method == move::Method::replay) {
     attempts.twin_did_harm = true;
-    attempts.suspected.insert(outcome.destination);
+    if (postpones(outcome.retry_policy)) attempts.suspected.insert(outcome.destination);
   }
   if (excludes_destination(outcome.retry_policy)) attempts.excluded.insert(outcome.destination);
   // What passes may be the move of another rank, which can outlast all backoffs.

@@ -9,13 +9,15 @@ namespace ferry::protocol::drain {
 // Nodes of one job take about equally long, so a node waits at most as long as it has worked.
 bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   if (stall <= granted_) return true;
-  if (stall > ready_) {
+  const bool has_waited = stall <= ready_;
+  if (!has_waited) {
     ready_ = stall;
     until_ = now + std::clamp(now - began_, timeouts::common_stall_min, timeouts::common_stall_max);
     question_ = {stall};
   }
   if (now < std::min(until_, latest)) return false;
-  timed_out_ = !std::exchange(question_, {});
+  timed_out_ = has_waited;
+  question_.reset();
   go_on_alone();
   return true;
 }

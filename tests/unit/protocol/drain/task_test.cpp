@@ -236,6 +236,32 @@ TEST_F(Drain, TriesADestinationLastWhereAMoveWithATwinHasFailed) {
   EXPECT_EQ(destinations.at(0), 1U);
 }
 
+TEST_F(Drain, StartsNoTwinElsewhereAfterAMoveWithATwinHasFailed) {
+  start_with_one_rank({.method = move::Method::replay});
+  node.free_memory_bytes = [] { return UINT64_MAX; };
+  other_drains = StallReadiness::no_other_drain;
+  node.leaving.erase(0);
+  move::Outcome outcome{0, 0, 1, 0, Ending::aborted, "why", RetryPolicy::try_elsewhere};
+  outcome.method = move::Method::replay;
+  task->on_move_ended(outcome, false, now, now);
+  pass(200ms);
+  node.leaving.at(0) = {.can_freeze = true};
+  advance();
+  node.leaving[0].link_bytes_per_second = 1e9;
+  advance();
+  EXPECT_THAT(take<StartTwin>(), IsEmpty());
+}
+
+TEST(CommonStalls, TellsOfATimeoutThatComesWithAnAnswer) {
+  CommonStalls stalls{Instant()};
+  EXPECT_FALSE(stalls.may_begin(1, never, Instant()));
+  EXPECT_TRUE(stalls.take_question());
+  stalls.on_answer(1, StallReadiness::some_are_not_ready);
+  EXPECT_TRUE(stalls.may_begin(1, never, Instant() + 1h));
+  EXPECT_TRUE(stalls.take_timeout());
+  EXPECT_FALSE(stalls.take_question());
+}
+
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::aborted, RetryPolicy::wait), 4);
