@@ -103,6 +103,7 @@ void Member::take_reply(const Reply& reply) {
   state_.merge(reply.facts);
   if (reply.facts.ending) {
     state_.end(*reply.facts.ending);
+    state_.news_for_parent |= state_.is_launcher() && reply.facts.ending->is_final;
     state_.facts.ending = reply.facts.ending;  // if there are several endings, the root's counts
   }
   RootBroadcast root_broadcast = reply.root_broadcast;

@@ -31,6 +31,7 @@ bool Children::accept(NodeId from, const Heartbeat& heartbeat) {
            .roll_call = heartbeat.roll_call,
            .extremes = heartbeat.extremes,
            .retired = heartbeat.retired || from == launcher_node,
+           .has_final_ending = heartbeat.facts.ending && heartbeat.facts.ending->is_final,
            .event_history = std::move(child.event_history)};
   state_.merge(heartbeat.gossip, child.event_history);
 
@@ -165,6 +166,10 @@ void Children::drop_silent() {
 bool Children::has_launcher() const {
   const auto launcher = children_.find(launcher_node);
   return launcher != children_.end() && !launcher->second.leaving;
+}
+
+bool Children::launcher_has_final_ending() const {
+  return has_launcher() && children_.at(launcher_node).has_final_ending;
 }
 
 bool Children::roll_call_answered() const {

@@ -25,6 +25,7 @@ class Children {
   std::size_t size() const { return children_.size(); }
   bool contains(NodeId node) const { return children_.contains(node); }
   bool has_launcher() const;
+  bool launcher_has_final_ending() const;
   bool roll_call_answered() const;
   health::JobExtremes extremes_in_subtree() const;
   void check_invariants() const;
@@ -41,9 +42,10 @@ class Children {
     health::JobExtremes extremes;  // as in its last heartbeat
     NodeId told_root = 0;          // this and the next are as in the last reply
     bool told_attended = false;
-    bool retired = false;   // always true for the launcher
-    bool leaving = false;   // redirected; its reports stand until it has a new parent
-    bool troubled = false;  // a connection has broken since its last heartbeat
+    bool retired = false;           // always true for the launcher
+    bool has_final_ending = false;  // as in its last heartbeat
+    bool leaving = false;           // redirected; its reports stand until it has a new parent
+    bool troubled = false;          // a connection has broken since its last heartbeat
     history::PeerVersions event_history;
   };
 

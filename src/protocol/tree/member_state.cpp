@@ -80,7 +80,7 @@ void MemberState::merge(const Facts& heard) {
     rerouted = news_for_children = true;
   }
   if (!heard.ending || !heard.ending->binding) return;
-  end(*heard.ending);
+  end({.job_exit = heard.ending->job_exit});  // only this member's own root can make it final
   facts.ending->told_launcher |= heard.ending->told_launcher;
 }
 

@@ -52,6 +52,7 @@ struct Ending {
   // never stops a rank.
   bool binding = true;
   bool told_launcher = false;
+  bool is_final = false;  // no output is awaited any more, and the status counts what was lost
 };
 
 // State that only grows, and so can spread both up and down the tree.

@@ -64,12 +64,18 @@ void RootRole::publish() {
   state_.facts.ending->told_launcher |= root_broadcast.attended;
   if (!may_dismiss()) return;
 
-  if (state_.facts.ending->job_exit.exit_status == 0) {
-    state_.facts.ending->job_exit =
-        job_monitor_->job_exit_on_lost_output().value_or(state_.facts.ending->job_exit);
-  }
+  if (!state_.facts.ending->is_final) make_final(*state_.facts.ending);
+  // Nobody could give the status to a launcher that missed it and found the agents gone.
+  if (root_broadcast.attended && !children_.launcher_has_final_ending()) return;
   root_broadcast.dismissed = true;
   state_.adopt(root_broadcast);
+}
+
+void RootRole::make_final(Ending& ending) {
+  if (ending.job_exit.exit_status == 0)
+    ending.job_exit = job_monitor_->job_exit_on_lost_output().value_or(ending.job_exit);
+  ending.is_final = true;
+  children_.replicate_table();
 }
 
 void RootRole::call_roll() {
@@ -128,7 +134,8 @@ bool RootRole::death_is_proved() {
 }
 
 bool RootRole::may_dismiss() const {
-  if (state_.root_broadcast.attended || state_.is_launcher()) return !job_monitor_->awaits_anyone();
+  if (state_.root_broadcast.attended || state_.is_launcher())
+    return state_.facts.ending->is_final || !job_monitor_->awaits_anyone();
   if (state_.has_given_up() || state_.now - state_.ended_at >= state_.spec.unattended_timeout)
     return true;
   return is_left_behind();

@@ -38,6 +38,7 @@ class RootRole {
   void call_roll();
   std::optional<Ending> check_for_loss();
   bool death_is_proved();
+  void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
   std::optional<Answer::Content> try_to_answer(const Held& held) const;

@@ -283,6 +283,24 @@ TEST(TreeJobExit, OutputThatDiedWithItsNodeIsNoSuccess) {
   expect_loss(world, "node n2 was lost with the last output of ranks 4-5");
 }
 
+TEST(TreeJobExit, ALauncherThatIsBrieflyCutOffAtTheEndGetsTheStatus) {
+  for (Duration delay = 0ms; delay < 40ms; delay += 500us) {
+    World world({.hosts = {0}});
+    world[0].owes_output = true;
+    world.exit_all_ranks();
+    world.run_for(std::min<Duration>(delay, 20ms));
+    world[0].owes_output = false;
+    world.apply(0, &Member::finish);
+    world.run_for(std::max<Duration>(delay - 20ms, 0ms));
+    for (NodeId node = 0; node < 4; ++node) world.cut(node, launcher_node);
+    world.run_for(2 * world.timing.silence);
+    world.heal();
+    const JobExit job_exit = world.outcome();
+    ASSERT_EQ(job_exit.exit_status, 0) << job_exit.reason;
+    expect_all_to_go(world);
+  }
+}
+
 TEST(TreeJobExit, AnEndedJobWaitsForALauncherForAsLongAsItsSpecSays) {
   for (const bool attaches : {true, false}) {
     World world({.hosts = {1, 2}});
