@@ -54,7 +54,7 @@ struct Job::Parts {
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
         context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
-        output(context, tree, SpoolLimit(memory_gauge(context))),
+        output(context, tree, SpoolLimit(memory_gauge(context), Clock::now())),
         ranks(context, output, rank_handlers()),
         link_broker(context, ranks, tree),
         moves(context, ranks, output, tree, link_broker, commands),

@@ -183,6 +183,7 @@ std::uint64_t Output::spooled_bytes() const {
 void Output::pump(Rank rank) {
   Streams& streams = ranks_.at(rank);
   const bool attended = tree_.toward_launcher().has_value();
+  if (attended) spool_limit_.note_launcher();
   for (const auto& pipe : streams.outputs) {
     pipe->refill(!attended && spool_limit_.allows_more(spooled_bytes(), Clock::now()));
     if (attended) send_lines(pipe->outlet());
@@ -217,10 +218,7 @@ void Output::ask_for_input() {
 }
 
 void Output::tick() {
-  if (!tree_.toward_launcher()) {
-    if (spooled_bytes() > 0) pump_all();  // the limit may have risen
-    return;
-  }
+  if (!tree_.toward_launcher()) return pump_all();  // the limit may have risen
   if (++ticks_ % input_request_ticks == 0) ask_for_input();
   if (settled()) return;
   for (const auto& [rank, streams] : ranks_) {

@@ -111,6 +111,8 @@ constexpr Duration dead_source_grace = 500ms;
 constexpr Duration output_read_interval = 20ms;
 // How long a stream is read without pauses after a large read.
 constexpr Duration output_bulk = 2s;
+// How long after a node's start its ranks' output waits for the launcher, before it is spooled.
+constexpr Duration launcher_expected = 3s;
 // The interval between checks for overdue receipts and unfinished lines. The next three are counted
 // in ticks.
 constexpr Duration output_tick = 250ms;
