@@ -75,7 +75,8 @@ def test_every_mpi_keeps_its_messages_under_continuous_drains(ferry, site, mpi):
     audit = Audit(ferry, hosts, "--link", "rdma", "--spares", 1, ranks=3, mpi=mpi)
     methods = itertools.cycle(["stop-and-copy", "pre-copy"])
     for name in hosts.names * 2:
-        assert {move["outcome"] for move in audit.drain(name, "--method", next(methods))} == {"committed"}
+        moves = audit.drain(name, "--method", next(methods))
+        assert {move["outcome"] for move in moves} == {"committed"}, [move["reason"] for move in moves]
         nodes = [rank["node"] for rank in audit.job.status()["ranks"]]
         audit.wait_for_ports(*nodes)
         assert all(audit.uses_rdma(node) for node in set(nodes))

@@ -190,6 +190,18 @@ void note_path_and_links(int directory, std::string_view name, Use use) {
   }
 }
 
+// What else a link leads to needs no note, and a move that found it open would fail. A namespace
+// passes for a regular file, but its link in /proc has no path.
+bool leads_to_file(int directory, const char* name, const struct statx& link) {
+  struct statx status{};
+  if (!look(directory, name, status) || !(S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode)))
+    return false;
+  if (!look(AT_FDCWD, "/proc", status) || id_of(status).device != id_of(link).device) return true;
+  char first = 0;
+  syscall(SYS_readlinkat, directory, name, &first, 1);
+  return first == '/';
+}
+
 [[gnu::noinline]] void note_link_target(int directory, const char* name, Use use) {
   const auto target = static_cast<int>(syscall(SYS_openat, directory, name, O_PATH | O_CLOEXEC));
   if (target < 0) return;
@@ -207,7 +219,8 @@ void note_use(int directory, const char* name, Use use) {
   const bool exists = look(directory, name, status, AT_SYMLINK_NOFOLLOW);
   if ((!exists && errno != ENOENT && errno != ENOTDIR) || *name == '\0') return;
   note_path_and_links(directory, without_last_slashes(name), use);
-  if (exists && S_ISLNK(status.stx_mode)) note_link_target(directory, name, use);
+  if (exists && S_ISLNK(status.stx_mode) && leads_to_file(directory, name, status))
+    note_link_target(directory, name, use);
 }
 
 }  // namespace
