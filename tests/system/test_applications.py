@@ -94,7 +94,8 @@ def test_hpcc_gives_native_results_with_every_rank_moved_many_times(ferry):
 def test_netpipe_finds_its_data_intact(ferry, nodes, mode):
     command = ["-n", 2, "NPopenmpi", "-i", "-n", 3, "-u", 2_000_000, *mode]
     runs = [ferry.run("--local", nodes, *command).ok(), ferry.mpirun(*command).ok()]
-    passed = [re.findall(r"(\d+) bytes .* check passed", run.stderr) for run in runs]
+    # mpirun may put a line of rank 1 into the middle of a row. Each row begins with "NUMBER:".
+    passed = [re.findall(r"(\d+) bytes [^:]* check passed", run.stderr) for run in runs]
     assert passed[0] == passed[1] and len(passed[0]) > 30
 
 
