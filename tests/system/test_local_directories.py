@@ -182,6 +182,27 @@ def test_older_files_in_a_cache_bar_no_drain_and_those_that_the_ranks_have_read_
     steps.finish()
 
 
+def test_a_data_set_in_a_cache_does_not_use_up_the_notes(ferry, hosts):
+    """There is room for 32,768 notes of such long paths. The cache is in memory, for speed."""
+    for name in hosts.names:
+        hosts.shell(name, "mkdir .cache; mount -t tmpfs -o mode=777 cache .cache")
+    images = ".cache/" + 128 * "x"
+    hosts.stage(["host0", "host1"], f"mkdir {images}; cd {images}; seq 33000 | xargs touch")
+    steps = start_beside(ferry, hosts, f"for name in range(33000): open(f'{{disk}}/{images}/{{name + 1}}').close()")
+    steps.move("host1")
+    steps.finish()
+
+
+@pytest.mark.parametrize("node", ["host1", "host2"], ids=["equal copy", "no copy"])
+def test_a_cached_file_that_another_process_has_updated_is_not_the_ranks_own(ferry, hosts, node):
+    hosts.stage(["host0"], "mkdir -p .cache/plot; echo 1 >.cache/plot/fonts")
+    steps = start_beside(ferry, hosts, "open(f'{disk}/.cache/plot/fonts').read()")
+    hosts.stage(["host0", "host1"], "mkdir -p .cache/plot; echo 22 >.cache/plot/fonts")
+    steps.move(node)
+    steps.finish()
+    assert [hosts.shell(name, "cat .cache/plot/*") for name in ("host0", node)] == ["22\n", "22\n"]
+
+
 IN_TMPDIR = "import tempfile; os.environ['TMPDIR'] = f'{disk}/tmp'; "
 WORK_FILES = {
     "private file": "file = tempfile.NamedTemporaryFile()",

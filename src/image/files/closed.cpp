@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 
+#include "image/files/cache_notes.h"
 #include "image/files/conditional_notes.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -61,8 +62,9 @@ class NotesReader {
   }
 
   NotedPaths take() {
-    std::erase_if(paths_.unchanged,
-                  [&](const auto& path) { return paths_.written.contains(path); });
+    const auto is_written = [&](const auto& path) { return paths_.written.contains(path); };
+    std::erase_if(paths_.unchanged, is_written);
+    std::erase_if(paths_.cached, is_written);
     return std::move(paths_);
   }
 
@@ -120,6 +122,10 @@ class NotesReader {
         return;
       const bool unchanged = stamp_of(status) == conditional->stamp;
       return add_path(conditional->path, unchanged ? paths_.unchanged : paths_.written);
+    }
+    if (note.extension() == cached_note_suffix) {
+      if (const auto cached = read_link(note)) paths_.cached.insert(*cached);
+      return;
     }
     const std::string path = note.has_extension() ? "" : read_link(note).value_or("");
     if (!path.starts_with('/')) return;

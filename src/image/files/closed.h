@@ -30,6 +30,7 @@ struct NotedPaths {
   std::set<std::string> written;      // and still there
   std::set<std::string> directories;  // those of `written` that are
   std::set<std::string> unchanged;    // though opened for writing; none is in `written`
+  std::set<std::string> cached;       // read in a cache, and maybe gone; none is in `written`
   Result<> all_readable;  // or why one of them, which counts as written, cannot be looked at
 };
 

@@ -286,6 +286,8 @@ Result<> FileTable::add_closed(FileList& list, NotedPaths noted, bool frozen) {
       frozen ? Duration::max() : unix_time() - timeouts::file_time_lag_max;
   std::set<std::string>& paths = noted.written;
   FERRY_TRY(noted.all_readable);
+  std::erase_if(noted.cached, [this](const std::string& path) { return find(path).has_value(); });
+  noted.unchanged.merge(noted.cached);
   add_unchanged(noted.unchanged);
   list.crowded_directories = describe_directories(pid_, take_crowded_directories(paths));
   std::set<std::string> with_open = paths;

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstdlib>
 
+#include "image/files/cache_notes.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
 #include "image/guest/state.h"
@@ -79,7 +80,8 @@ bool is_used_by_others(std::string_view path, const struct statx& status) {
 
 // Such a file is no sign that the job has input in its directory.
 bool is_work_file(std::string_view path) {
-  return has_note(path, temporary_note_suffix) || (is_cache(path) && !path.ends_with('/')) ||
+  return has_note(path, temporary_note_suffix) ||
+         (is_cache(path) && !path.ends_with('/') && has_room_for_cache_notes()) ||
          (is_named_by("TMPDIR", parent_of(path)) && has_note(path, ""));
 }
 
@@ -258,6 +260,7 @@ void note_if_temporary(int directory, const char* name) {
 void note_removal(const Path& path) {
   remove_note(path.view(), tree_note_suffix);
   remove_note(path.view(), changed_note_suffix);
+  if (is_cache(path.view())) remove_note(path.view(), cached_note_suffix);
   if (remove_note(path.view(), temporary_note_suffix)) {
     remove_note(path.view(), name_note_suffix);
     return;

@@ -5,7 +5,7 @@
 
 #include <atomic>
 
-#include "base/kernel_time.h"
+#include "image/files/cache_notes.h"
 #include "image/files/lock_gate_file.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
@@ -41,27 +41,19 @@ bool add_to_filter(std::string_view path) {
   return added;
 }
 
-// A spare has filled no cache yet. With this note, the file travels to a node that lacks it.
-void note_unchanged(const Path& path, const struct statx& status) {
-  const Duration modified =
-      to_duration(timespec{status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec});
-  write_note(note_for(path.view(), conditional_note_suffix),
-             Path().append(conditional_note_format, status.stx_ino, status.stx_size,
-                           modified.count(), path.view()));
-}
-
 }  // namespace
 
 void note_open_for_read(int descriptor) {
   const KeptErrno kept;
   struct statx status{};
-  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
-              &status) != 0 ||
+  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+              STATX_TYPE | STATX_INO | STATX_UID | STATX_CTIME, &status) != 0 ||
       !S_ISREG(status.stx_mode) || !is_first_sight(status))
     return;
   Path path;
   if (!locate(descriptor, path) || is_system_path(path.view(), status.stx_uid != 0)) return;
-  if (is_cache(path.view()) && !is_bytecode_cache(path.view())) note_unchanged(path, status);
+  if (is_cache(path.view()) && !is_bytecode_cache(path.view()) && has_room_for_cache_notes())
+    write_note(note_for(path.view(), cached_note_suffix), path);
   if (!add_to_filter(path.view())) write_note(note_for(path.view(), read_note_suffix), path);
 }
 
