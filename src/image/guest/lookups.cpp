@@ -85,16 +85,24 @@ bool is_work_file(std::string_view path) {
          (is_named_by("TMPDIR", parent_of(path)) && has_note(path, ""));
 }
 
-// The listing of a tree leaves out others' files in a sticky directory, and all in one that the
-// user cannot read.
-bool listing_omits_names(int descriptor, const struct statx& directory) {
-  return (directory.stx_mode & S_ISVTX) != 0 || syscall(SYS_faccessat, descriptor, ".", R_OK) != 0;
+[[gnu::noinline]] bool is_readable(std::string_view directory) {
+  return syscall(SYS_access, Path().append("{}", directory).c_str(), R_OK) == 0;
 }
 
-bool is_omitted(int descriptor, const struct statx& directory, std::string_view name) {
+// The listing of a tree leaves out others' names in a sticky directory, the settings in a home
+// directory, and all in a directory that the user cannot read.
+bool listing_omits_names(std::string_view directory, const struct statx& status) {
+  return (status.stx_mode & S_ISVTX) != 0 || is_named_by("HOME", directory) ||
+         !is_readable(directory);
+}
+
+bool is_omitted(std::string_view path, const struct statx& parent) {
+  const std::string_view directory = parent_of(path);
+  if (path.substr(path.rfind('/')).starts_with("/.") && is_named_by("HOME", directory)) return true;
   struct statx status{};
-  return (directory.stx_mode & S_ISVTX) == 0 ||
-         (look(descriptor, name, status, AT_SYMLINK_NOFOLLOW) && status.stx_uid != geteuid());
+  return !is_readable(directory) ||
+         ((parent.stx_mode & S_ISVTX) != 0 && look(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW) &&
+          status.stx_uid != geteuid());
 }
 
 // Once a quarter of the notes is used, a directory that gets ever new names becomes a tree. One
@@ -107,10 +115,12 @@ bool is_one_name_too_many(std::string_view path) {
          notes.f_files - notes.f_ffree > note_count_max / 4;
 }
 
-// A tree ends where anything is mounted.
+// A tree ends where anything is mounted, and at a name that its listing omits.
 bool is_in_noted_tree(std::string_view path, FileId id) {
-  for (struct statx status{}; path.size() > 1; path = parent_of(path)) {
+  std::string_view below;
+  for (struct statx status{}; path.size() > 1; below = path, path = parent_of(path)) {
     if (!look(AT_FDCWD, path, status) || id_of(status).device != id.device) return false;
+    if (!below.empty() && is_omitted(below, status)) return false;
     if (has_note(path, tree_note_suffix)) return true;
     if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return false;
   }
@@ -141,8 +151,8 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
   path.append("{}{}", directory == "/" ? "" : "/", last);
   if (storage == Storage::local) {
     if (note_directory(directory, parent, path.view(), is_file && use == Use::data)) {
-      if (!listing_omits_names(descriptor, parent)) return true;
-      if (!is_omitted(descriptor, parent, last)) return false;
+      if (!listing_omits_names(directory, parent)) return true;
+      if (!is_omitted(path.view(), parent)) return false;
     }
     const bool lists_home = is_named_by("HOME", directory) && !is_common_directory(directory);
     if (last.empty() ? lists_home : !is_system_path(path.view(), is_users))
