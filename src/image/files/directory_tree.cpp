@@ -33,8 +33,6 @@ class CreatedDirectory {
 
 namespace {
 
-constexpr int links_followed_max = 40;
-
 // Ranks that arrive together often need the same missing directory.
 SharedRegistry<CreatedDirectory> created_directories;
 

@@ -15,6 +15,8 @@
 
 namespace ferry::image {
 
+constexpr int links_followed_max = 40;  // as in the kernel
+
 // Removes a directory that a move has created, once every arrival that uses it has aborted.
 class CreatedDirectory;
 

@@ -125,40 +125,58 @@ bool is_mount_point(const std::string& path) {
   return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
-// Where a symbolic link in that directory leads, as far as the next link. A directory counts with
-// all in it only for a link in a tree. No file server is entered, since it may hang.
-std::optional<LocalArea> area_behind(int pid, const LocalArea& origin, const fs::path& target,
-                                     const Mounts& mounts) {
-  const File& from = origin.directory;
+File directory_at(int pid, const std::string& path) {
+  struct stat status{};
+  look_at(seen_by(pid, path).c_str(), &status);
+  const bool is_directory = S_ISDIR(status.st_mode);
+  return {.path = path, .stamp = stamp_of(status), .device = is_directory ? status.st_dev : 0};
+}
+
+// Where a symbolic link in that directory leads, as far as the next link. Leaves the rest of the
+// way in `target`. No file server is entered, since it may hang.
+std::optional<LocalArea> next_area(int pid, const File& from, fs::path& target,
+                                   const Mounts& mounts) {
   const auto is_local = [&](const File& each) {
     return each.device == from.device || is_on_local_disk(each.path, mounts);
   };
-  const auto directory_at = [&](const std::string& path) {
-    struct stat status{};
-    look_at(seen_by(pid, path).c_str(), &status);
-    const bool is_directory = S_ISDIR(status.st_mode);
-    return File{
-        .path = path, .stamp = stamp_of(status), .device = is_directory ? status.st_dev : 0};
-  };
-  LocalArea area{directory_at(target.is_absolute() ? "/" : from.path)};
-  for (const std::string name : target.relative_path()) {
+  LocalArea area{directory_at(pid, target.is_absolute() ? "/" : from.path)};
+  for (const std::string name : std::exchange(target, {}).relative_path()) {
     const std::string& path = area.directory.path;
     if (!is_local(area.directory) && !is_at_or_below(from.path, path) && path != "/")
       return std::nullopt;
     if (name.empty() || name == ".") continue;
-    File next = directory_at(name == ".." ? parent_of(path) : joined(path, name));
-    if (next.device == 0) {
+    if (!area.names.empty()) {
+      target /= name;
+    } else if (File next = directory_at(pid, name == ".." ? parent_of(path) : joined(path, name));
+               next.device != 0) {
+      area.directory = std::move(next);
+    } else {
       area.names = {name};
-      break;
     }
-    area.directory = std::move(next);
   }
-  const std::string& path = area.directory.path;
-  const bool is_too_wide = !origin.names.empty() || is_common_directory(path) || is_home(path);
-  if (!is_local(area.directory) || is_system_path(path, false) ||
-      (area.names.empty() && is_too_wide))
-    return std::nullopt;
-  return area;
+  return is_local(area.directory) ? std::optional(std::move(area)) : std::nullopt;
+}
+
+// Each further link on the way, and its end. A directory counts with all in it only for a link in a
+// tree.
+std::vector<LocalArea> areas_behind(int pid, const LocalArea& origin, fs::path target,
+                                    const Mounts& mounts) {
+  std::vector<LocalArea> areas;
+  File from = origin.directory;
+  for (int links = 0; links < links_followed_max; ++links) {
+    const std::optional<LocalArea> area = next_area(pid, from, target, mounts);
+    if (!area) break;
+    from = area->directory;
+    const bool is_too_wide =
+        !origin.names.empty() || is_common_directory(from.path) || is_home(from.path);
+    if (!is_system_path(from.path, false) && !(area->names.empty() && is_too_wide))
+      areas.push_back(*area);
+    if (area->names.empty()) break;
+    const Result<std::string> link = read_link(seen_by(pid, joined(from.path, area->names[0])));
+    if (!link) break;
+    target = *link / target;
+  }
+  return areas;
 }
 
 // Such as the launcher's log, unless the rank reads it. A file that is open for reading too, as a
@@ -292,8 +310,9 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
           !is_mount_point(seen_by(pid, path)))
         pending.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
       if (!S_ISLNK(found.entries.back().type) || !followed.insert(path).second) continue;
-      if (auto area = area_behind(pid, pending.front(), found.entries.back().link_target, mounts))
-        pending.push_back(std::move(*area));
+      const std::string& target = found.entries.back().link_target;
+      std::ranges::move(areas_behind(pid, pending.front(), target, mounts),
+                        std::back_inserter(pending));
     }
     count += found.entries.size();
     listing.directories.push_back(std::move(found));
