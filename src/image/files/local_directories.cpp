@@ -274,7 +274,7 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   }
   view.listing = std::move(walked_);
   view.listing.exempt.assign(exempt_.begin(), exempt_.end());
-  FERRY_TRY(settle_listing(pid_, view.listing));
+  FERRY_TRY(settle_listing(pid_, view.listing, false));
   return view;
 }
 

@@ -321,7 +321,7 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
   return listing;
 }
 
-Result<> settle_listing(int pid, LocalListing& listing) {
+Result<> settle_listing(int pid, LocalListing& listing, bool frozen) {
   if (listing.directories.empty()) return {};
   const std::set<Inode> outsiders = written_by_outsiders();
   std::set<std::uint64_t> exempt(listing.exempt.begin(), listing.exempt.end());
@@ -335,11 +335,14 @@ Result<> settle_listing(int pid, LocalListing& listing) {
       if (exempt.contains(note_hash(path))) continue;
       const LocalEntry now = FERRY_TRY(read_entry(source, entry.name, status));
       const bool is_outsiders = S_ISREG(now.type) && outsiders.contains(inode_of(status));
-      if (is_outsiders ? directory.is_whole && !may_have_read(pid, path)
-                       : now.type != entry.type || now.stamp != entry.stamp) {
+      const bool has_changed = now.type != entry.type || now.stamp != entry.stamp;
+      // A running process may have made the change itself.
+      if ((has_changed && !is_outsiders && !frozen) ||
+          ((has_changed || is_outsiders) && directory.is_whole && !may_have_read(pid, path))) {
         exempt.insert(note_hash(path));
         continue;
       }
+      entry = now;
       if (S_ISREG(entry.type) && entry.stamp.size > 0 && entry.stamp.size <= bytes_left) {
         bytes_left -= entry.stamp.size;
         if (const auto digest = file_digest(joined(source, entry.name))) entry.digest = *digest;
@@ -374,7 +377,7 @@ Result<> send_listing(Stream& stream, int pid, const LocalView& view,
                       const std::vector<std::uint32_t>& indexes) {
   if (indexes.empty()) return {};
   LocalListing listing = FERRY_TRY(walk_unshared(pid, view, indexes));
-  FERRY_TRY(settle_listing(pid, listing));
+  FERRY_TRY(settle_listing(pid, listing, true));
   FERRY_TRY(send_message(stream, listing));
   for (const auto& [path, digest] :
        FERRY_TRY(receive_message<std::vector<UncomparedFile>>(stream))) {

@@ -15,8 +15,8 @@ namespace ferry::image {
 Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
                                 std::size_t entries_max);
 
-// Takes out what is exempt or has changed since the walk, and digests the first of the other files.
-Result<> settle_listing(int pid, LocalListing& listing);
+// Takes out what is exempt, and what changes as a log does. Digests the first of the other files.
+Result<> settle_listing(int pid, LocalListing& listing, bool frozen);
 
 // Those of the view's areas, whole.
 Result<LocalListing> walk_unshared(int pid, const LocalView& view,
