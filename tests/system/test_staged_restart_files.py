@@ -30,15 +30,15 @@ def test_the_rank_finds_its_own_version_on_every_node(ferry, hosts, change, foun
     assert steps.job.stdout.count(f"found {found}") == 2
 
 
-def test_a_large_file_is_known_by_its_time_and_any_other_by_its_contents(ferry, hosts):
-    large = "truncate -s 65M large; touch -d @{} large"
-    hosts.stage(hosts.names, "head -c 600K /dev/zero >small; " + large.format(1000))
+def test_an_original_is_known_by_its_contents(ferry, hosts):
+    large = "truncate -s 65M large; echo {} >>large; touch -d @{} large"
+    hosts.stage(hosts.names, "head -c 600K /dev/zero >small; " + large.format("a", 1000))
     hosts.stage(["host1"], "truncate -s -1 small; printf x >>small")
-    hosts.stage(["host2"], large.format(2000))
+    hosts.stage(["host2"], large.format("b", 1000))
     steps = Steps(ferry, hosts, "for name in 'small', 'large': open(name, 'w').close()", "pass")
     assert f"different file at {ferry.directory}/small" in steps.job.refusal(0, "host1")
     assert f"different file at {ferry.directory}/large" in steps.job.refusal(0, "host2")
-    hosts.stage(["host2"], large.format(1000))
+    hosts.stage(["host2"], large.format("a", 2000))
     steps.move("host2")
     steps.finish()
 

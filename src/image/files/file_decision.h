@@ -12,8 +12,7 @@ namespace ferry::image {
 struct Original {
   std::string path;
   std::uint64_t size = 0;
-  Duration modified{};
-  std::uint64_t digest = 0;  // 0 if unknown
+  std::uint64_t digest = 0;
   std::uint64_t directory_device = 0;
   std::uint64_t directory_inode = 0;
 };

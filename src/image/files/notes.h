@@ -43,10 +43,10 @@ constexpr std::string_view conditional_note_suffix = ".if-changed";
 constexpr std::string_view conditional_note_format = "{} {} {} {}";
 
 // Before the process first changes a file that it has not written, it notes the original: its size,
-// time of modification, digest and path. The suffix changes if the process removes the file.
+// digest and path. The suffix changes if the process removes the file.
 constexpr std::string_view original_note_suffix = ".original";
 constexpr std::string_view removed_note_suffix = ".removed";
-constexpr std::string_view original_note_format = "{} {} {} {}";
+constexpr std::string_view original_note_format = "{} {} {}";
 
 // A hash table of notes, in which a new one may replace an old one. A note's name is its slot and
 // the table's suffix, and its time is its last use.
@@ -130,7 +130,7 @@ inline bool is_original_note(std::string_view name) {
   return name.ends_with(original_note_suffix) || name.ends_with(removed_note_suffix);
 }
 
-// What an inspection reads, or a process before it changes a file. See input_digests.h for more.
+// What an inspection reads, or that child at a time. See input_digests.h for more.
 constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
 // A small file system of the process's own, which starts empty on each host and does not travel.

@@ -16,10 +16,8 @@ namespace {
 std::optional<Original> read_original(const std::filesystem::path& note) {
   std::istringstream target(read_link(note).value_or(""));
   Original found;
-  Duration::rep modified = 0;
-  target >> found.size >> modified >> found.digest >> std::ws;
+  target >> found.size >> found.digest >> std::ws;
   if (!std::getline(target, found.path, '\0')) return std::nullopt;
-  found.modified = Duration(modified);
   return found;
 }
 
@@ -29,13 +27,9 @@ bool is_absent(const std::string& path) {
 }
 
 bool matches(const Original& original, const DirectoryEntry& here) {
-  const Stamp stamp = stamp_of(here.status);
-  if (!S_ISREG(here.status.st_mode) || here.status.st_uid != geteuid() ||
-      stamp.size != original.size)
-    return false;
-  if (stamp.size == 0) return true;
-  if (original.digest == 0) return stamp.modified == original.modified;
-  return file_digest(path_to(here.descriptor.get())) == original.digest;
+  return S_ISREG(here.status.st_mode) && here.status.st_uid == geteuid() &&
+         stamp_of(here.status).size == original.size &&
+         (original.size == 0 || file_digest(path_to(here.descriptor.get())) == original.digest);
 }
 
 // Finds nothing in a directory that other hosts see.

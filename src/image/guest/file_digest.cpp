@@ -26,22 +26,25 @@ namespace {
 struct Task {
   const char* path;
   std::uint64_t size;
-  std::uint64_t digest;
+  std::uint64_t done_bytes;
+  std::uint64_t digest;  // of those
   std::array<std::byte, block_bytes_max> block;
   alignas(64) std::array<std::byte, 64 * kibibyte> stack;
 };
 
+// Reads only a part, since the process cannot be frozen meanwhile.
 int read_digest(void* argument) {
   Task& task = *static_cast<Task*>(argument);
   const long file = syscall(SYS_openat, AT_FDCWD, task.path, O_RDONLY | O_NOATIME | O_NONBLOCK);
-  std::uint64_t digest = 0;
-  for (std::uint64_t left = task.size; left > 0;) {
-    const std::size_t bytes = std::min(left, task.block.size());
-    if (syscall(SYS_read, file, task.block.data(), bytes) != static_cast<long>(bytes)) return 0;
-    digest = XXH3_64bits_withSeed(task.block.data(), bytes, digest);
-    left -= bytes;
+  const std::uint64_t end = std::min(task.size, task.done_bytes + digested_bytes_max);
+  while (task.done_bytes < end) {
+    const std::size_t bytes = std::min(end - task.done_bytes, task.block.size());
+    if (syscall(SYS_pread64, file, task.block.data(), bytes, task.done_bytes) !=
+        static_cast<long>(bytes))
+      return 0;
+    task.digest = XXH3_64bits_withSeed(task.block.data(), bytes, task.digest);
+    task.done_bytes += bytes;
   }
-  task.digest = digest;
   return 0;
 }
 
@@ -70,8 +73,11 @@ std::uint64_t digest_in_child(const char* path, std::uint64_t size) {
   Task& task = *reinterpret_cast<Task*>(address);
   task.path = path;
   task.size = size;
-  run_in_child(task);
-  const std::uint64_t digest = task.digest;
+  for (std::uint64_t end = 0; end < size && task.done_bytes == end;) {
+    end = std::min(size, end + digested_bytes_max);
+    run_in_child(task);
+  }
+  const std::uint64_t digest = task.done_bytes == size ? task.digest : 0;
   syscall(SYS_munmap, address, sizeof(Task));
   return digest;
 }

@@ -132,19 +132,19 @@ void note_path(const Path& path) {
   if (write_note(note_for(path), path)) ++path_notes;
 }
 
-// The bounds keep `rm -r` of a large tree quick.
-void write_original_note(const Path& path, const struct stat& status) {
+// The bounds keep `rm -r` of a large tree quick. A copy of an original that has no note is another
+// file, which refuses the move.
+void write_original_note(const Path& path, std::uint64_t size) {
   constexpr std::uint64_t notes_max = 4096;
-  constexpr std::uint64_t all_digested_bytes_max = 256 * mebibyte;
+  constexpr std::uint64_t bytes_max = 4096 * mebibyte;
   static std::atomic<std::uint64_t> notes = 0;
-  static std::atomic<std::uint64_t> digested_bytes = 0;
-  if (notes++ >= notes_max) return;
-  const std::uint64_t size = status.st_size;
-  const bool digested =
-      size > 0 && size <= digested_bytes_max && (digested_bytes += size) <= all_digested_bytes_max;
+  static std::atomic<std::uint64_t> bytes = 0;
+  if (bytes + size > bytes_max || notes++ >= notes_max) return;
+  bytes += size;
+  const std::uint64_t digest = size > 0 ? digest_in_child(path.c_str(), size) : 0;
+  if (size > 0 && digest == 0) return;
   write_note(note_for(path, original_note_suffix),
-             Path().append(original_note_format, size, to_duration(status.st_mtim).count(),
-                           digested ? digest_in_child(path.c_str(), size) : 0, path.view()));
+             Path().append(original_note_format, size, digest, path.view()));
 }
 
 // If it follows a link, it changes `path`.
@@ -155,7 +155,7 @@ void note_original(Path& path, bool follows_link) {
   if (S_ISLNK(status.st_mode) && !(follows_link && resolve_link(path) && look())) return;
   if (S_ISREG(status.st_mode) && !is_noted_as_written(path) && status.st_uid == geteuid() &&
       !exists(note_for(path, original_note_suffix)) && !exists(note_for(path, removed_note_suffix)))
-    write_original_note(path, status);
+    write_original_note(path, status.st_size);
 }
 
 void forget(Storage storage, const Path& path) {
