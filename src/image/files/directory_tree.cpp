@@ -66,7 +66,8 @@ Result<std::shared_ptr<CreatedDirectory>> create_in(const DirectoryPtr& parent,
                                                     const std::string& path) {
   const std::string name = base_name(path);
   const std::lock_guard lock(creation_mutex);
-  if (mkdirat(parent->get(), name.c_str(), unfinished_mode) == 0) {
+  if (mkdirat(parent->get(), name.c_str(), S_IRWXU) == 0) {
+    mark_unfinished(path_to(parent->get()) + "/" + name);
     return created_directories.find_or_add({inode_of(parent->status), name},
                                            std::make_shared<CreatedDirectory>(parent, name));
   }

@@ -1,6 +1,7 @@
 #include "image/files/unfinished_directories.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -13,20 +14,24 @@ namespace {
 
 const Duration process_start = unix_time();
 
-bool is_unfinished(const struct stat& status) {
-  return S_ISDIR(status.st_mode) && (status.st_mode & (ACCESSPERMS | S_ISVTX)) == unfinished_mode &&
-         status.st_uid == geteuid();
-}
+constexpr const char* unfinished_attribute = "user.ferry-unfinished";
 
 }  // namespace
 
-void finish_directory(int descriptor) {
-  if (struct stat status{}; fstat(descriptor, &status) == 0 && is_unfinished(status))
-    chmod(path_to(descriptor).c_str(), status.st_mode & (S_IRWXU | S_ISGID));
+void mark_unfinished(const std::string& path) {
+  if (!is_networked(path)) lsetxattr(path.c_str(), unfinished_attribute, "", 0, 0);
 }
 
+void finish_directory(int descriptor) {
+  removexattr(path_to(descriptor).c_str(), unfinished_attribute);
+}
+
+// Most directories are ruled out with no call, which might go to a file server.
 bool remove_if_unfinished(const std::string& path, const struct stat& status) {
-  if (!is_unfinished(status) || to_duration(status.st_mtim) >= process_start) return false;
+  if (!S_ISDIR(status.st_mode) || (status.st_mode & ACCESSPERMS) != S_IRWXU ||
+      status.st_uid != geteuid() || to_duration(status.st_mtim) >= process_start ||
+      lgetxattr(path.c_str(), unfinished_attribute, nullptr, 0) < 0)
+    return false;
   Result<Fd> opened = open_file(path, O_PATH | O_DIRECTORY | O_NOFOLLOW);
   if (!opened || is_networked(opened->get())) return false;
   remove_orphaned_staged_files({path, std::move(*opened), status});

@@ -1,6 +1,5 @@
 // An arrival makes its directories long before the commit, and a loss of power leaves them there.
-// Until they are published they have a mode that is of no use to anybody else, and so can be told
-// from the node's own.
+// Until they are published they have an extended attribute, which tells them from the node's own.
 #pragma once
 
 #include <sys/stat.h>
@@ -9,9 +8,8 @@
 
 namespace ferry::image {
 
-constexpr mode_t unfinished_mode = S_IRWXU | S_ISVTX;
-
-// Makes it an ordinary private directory, if it has that mode.
+// Does nothing on a file server, or on a file system that has no such attributes.
+void mark_unfinished(const std::string& path);
 void finish_directory(int descriptor);
 
 // Removes a directory that is unfinished and older than this process, unless it holds more than
