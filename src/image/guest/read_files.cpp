@@ -41,6 +41,19 @@ bool add_to_filter(std::string_view path) {
   return added;
 }
 
+// Another process may have replaced the file since it was opened. Its former path counts then.
+bool locate_as_opened(int descriptor, Path& path) {
+  constexpr std::string_view mark = " (deleted)";
+  Path link;
+  const bool is_local = locate(descriptor, link);
+  if (!is_local) link.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str());
+  std::string_view name = link.view();
+  const bool is_deleted = name.ends_with(mark);
+  if (is_deleted) name.remove_suffix(mark.size());
+  path.append("{}", name);
+  return is_local || (is_deleted && !name.starts_with(scratch_mount) && !is_cache(name));
+}
+
 }  // namespace
 
 void note_open_for_read(int descriptor) {
@@ -51,7 +64,7 @@ void note_open_for_read(int descriptor) {
       !S_ISREG(status.stx_mode) || !is_first_sight(status))
     return;
   Path path;
-  if (!locate(descriptor, path) || is_system_path(path.view(), status.stx_uid != 0)) return;
+  if (!locate_as_opened(descriptor, path) || is_system_path(path.view(), status.stx_uid != 0)) return;
   if (is_cache(path.view()) && !is_bytecode_cache(path.view()) && has_room_for_cache_notes())
     write_note(note_for(path.view(), cached_note_suffix), path);
   if (!add_to_filter(path.view())) write_note(note_for(path.view(), read_note_suffix), path);
