@@ -109,6 +109,25 @@ def test_a_moved_rank_finds_programs_and_libraries_that_the_destination_has_cach
     ranks.finish()
 
 
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_a_rank_that_returns_reads_no_pages_that_fuse_has_kept(ferry, cluster):
+    hosts = cluster(2)
+    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"bindfs -o kernel_cache {server} {directory} >/dev/null")
+    ranks = start(ferry, hosts, directory, "-n", 1, "--spares", 1)
+    write = ("import pathlib, shutil; pathlib.Path('data').write_text('{0}'); shutil.copy('/bin/{1}', 'tool'); "
+             "os.truncate('tool', 1 << 20)")
+    read = "result = pathlib.Path('data').read_text(), subprocess.call('./tool')"
+    ranks.must(0, write.format("old", "false"))
+    assert ranks.run(0, read) == "('old', 1)"
+    ranks.job.move([0], "host1")
+    ranks.must(0, write.format("new", "true"))
+    ranks.job.move([0], "host0")
+    assert ranks.run(0, read) == "('new', 0)"
+    ranks.finish()
+
+
 def test_a_rank_with_more_replaced_files_than_the_agent_remembers_is_refused(ferry, served):
     ranks = start(ferry, served.hosts, served.directory, "-n", 1, "--spares", 1)
     for pid in served.hosts.network.processes("host0"):

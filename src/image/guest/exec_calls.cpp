@@ -35,7 +35,7 @@ const char* const own_path = find_own_path();
 // All on the stack, as the caller may be a child of vfork.
 template <class Start>
 int preloaded(const char* path, Words environment, Start start) {
-  ferry::image::revalidate_if_needed(AT_FDCWD, path);
+  ferry::image::refresh_program(path);
   ferry::image::note_program(path);
   std::size_t count = 0;
   const char* libraries = "";

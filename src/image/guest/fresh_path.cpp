@@ -44,6 +44,17 @@ void revalidate(int directory, const char* name) {
   (new (room.data()) Revalidation(directory, name, done))->run();
 }
 
+// Whether it may be a regular file of a file server.
+bool is_cached_file(int directory, const char* name, struct statx& status) {
+  return syscall(SYS_statx, directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+                 STATX_TYPE | STATX_INO, &status) == 0 &&
+         S_ISREG(status.stx_mode) && status.stx_dev_major == 0;
+}
+
+FileId pages_of(const struct statx& status) {
+  return {hash_of(id_of(status)), 0};
+}
+
 }  // namespace
 
 bool cache_may_be_outdated() {
@@ -56,21 +67,32 @@ void revalidate_if_needed(int directory, const char* name) {
 }
 
 // An NFS client keeps outdated pages if any process on its host has the file open for writing, and
-// they never expire. So this goes on for as long as the process stays.
+// they never expire. FUSE does with `kernel_cache`. So this goes on for as long as the process stays.
 void drop_outdated_pages(int descriptor) {
   if (move_count() == 0) return;
   const KeptErrno kept;
   struct statx status{};
-  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
-              &status) != 0 ||
-      !S_ISREG(status.stx_mode) || status.stx_dev_major != 0)
-    return;
+  if (!is_cached_file(descriptor, "", status)) return;
   const Revalidated done;
-  const FileId pages{hash_of(id_of(status)), 0};
+  const FileId pages = pages_of(status);
   if (done.contains(pages)) return;
-  if (struct statfs kind{}; fstatfs(descriptor, &kind) == 0 && kind.f_type == NFS_SUPER_MAGIC)
+  if (struct statfs kind{}; fstatfs(descriptor, &kind) == 0 &&
+      (kind.f_type == NFS_SUPER_MAGIC || kind.f_type == FUSE_SUPER_MAGIC))
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   done.insert(pages);
+}
+
+void refresh_program(const char* name) {
+  revalidate_if_needed(AT_FDCWD, name);
+  const KeptErrno kept;
+  struct statx status{};
+  if (move_count() == 0 || !is_cached_file(AT_FDCWD, name, status) ||
+      Revalidated().contains(pages_of(status)))
+    return;
+  const long file = syscall(SYS_openat, AT_FDCWD, name, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (file < 0) return;
+  drop_outdated_pages(static_cast<int>(file));
+  syscall(SYS_close, file);
 }
 
 // If the process moves after the path is listed as pending, the destination revalidates it.

@@ -36,13 +36,13 @@ void visit_in(std::string_view directory, const char* name, Visit visit) {
 }
 
 void revalidate_in(std::string_view directory, const char* name) {
-  visit_in(directory, name, [](const char* path) { revalidate_if_needed(AT_FDCWD, path); });
+  visit_in(directory, name, refresh_program);
 }
 
 // The loader tells where it searches for that caller: by its run path and LD_LIBRARY_PATH too.
 void revalidate_library(const char* name, void* caller) {
   const KeptErrno kept;
-  if (std::strchr(name, '/') != nullptr) return revalidate_if_needed(AT_FDCWD, name);
+  if (std::strchr(name, '/') != nullptr) return refresh_program(name);
   Dl_info place{};
   void* library = nullptr;
   Dl_serinfo size{};
@@ -64,7 +64,7 @@ void before_search(const char* name, const char* directories) {
   for (const char* next = directories; !is_found; ++next) {
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
-      revalidate_if_needed(AT_FDCWD, path);
+      refresh_program(path);
       note_program(path);
       struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
@@ -78,7 +78,7 @@ void before_search(const char* name, const char* directories) {
 }  // namespace ferry::image
 
 extern "C" [[gnu::used]] void* ferry_before_dlopen(const char* name, void* caller) {
-  if (name != nullptr && ferry::image::cache_may_be_outdated())
+  if (name != nullptr && ferry::image::move_count() > 0)
     ferry::image::revalidate_library(name, caller);
   if (name != nullptr && std::strchr(name, '/') != nullptr) ferry::image::note_program(name);
   return reinterpret_cast<void*>(FERRY_NEXT(dlopen));

@@ -41,6 +41,9 @@ void revalidate_if_needed(int directory, const char* name);
 // After an open: drops the outdated pages that this host may have cached of the file.
 void drop_outdated_pages(int descriptor);
 
+// Both of those, before the kernel or the loader opens a program or a library.
+void refresh_program(const char* name);
+
 // The same as revalidate_if_needed(), for the whole duration of a call that takes the path. A move
 // may happen before the kernel looks the path up.
 class FreshPath {
