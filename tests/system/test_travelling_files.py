@@ -292,11 +292,25 @@ def test_a_removed_directory_does_not_come_back(ferry, cluster, case):
     steps.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exclusive-file-by-raw-call: no call shows O_EXCL")
 def test_a_file_that_a_raw_call_has_made_with_o_tmpfile_and_o_excl_gets_no_name(ferry, cluster):
     steps = Steps(ferry, cluster(2, private_directory=ferry.directory),
                   "libc = ctypes.CDLL(None); file = libc.syscall(2, b'.', os.O_TMPFILE | os.O_EXCL | os.O_RDWR, 0o600)",
                   "print('linkat', libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, b'name', 0x400))")
-    steps.job.ferry("move", 0, "--to", "host1")
+    assert "--accept nameless-files" in steps.job.ferry("move", 0, "--to", "host1").stderr
     steps.finish()
     assert "linkat -1" in steps.job.stdout
+
+
+def test_a_move_within_an_open_with_o_tmpfile_is_neither_refused_nor_wrong(ferry, cluster):
+    loop = """
+import threading
+libc, named = ctypes.CDLL(None), []
+def try_names():
+    while threading.main_thread().is_alive():
+        file = os.open('.', os.O_TMPFILE | os.O_EXCL | os.O_RDWR)
+        if libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, b'name', 0x400) == 0: named.append(file)
+        os.close(file)
+threading.Thread(target=try_names).start()"""
+    steps = Steps(ferry, cluster(2, private_directory=ferry.directory), loop, "assert not named")
+    steps.move(*4 * ["host1", "host0"])
+    steps.finish()

@@ -73,10 +73,23 @@ Result<std::vector<Lock>> locks_of(const FdInfo& seen, const Target& target) {
   return locks;
 }
 
-bool has_exclusive_mark(const FdInfo& seen) {
-  if (!seen.name.ends_with(fmt::format("/#{} (deleted)", seen.status.st_ino))) return false;
+bool is_opening_tmpfile(int pid) {
+  return std::ranges::any_of(
+      list_notes(pid).value_or(std::vector<std::filesystem::path>()),
+      [](const std::filesystem::path& note) { return note.extension() == opening_note_suffix; });
+}
+
+// A running process may set the mark and remove its note between two looks.
+FileTable::Linking linking_of(const FdInfo& seen) {
+  using enum FileTable::Linking;
+  if (!seen.name.ends_with(fmt::format("/#{} (deleted)", seen.status.st_ino))) return allowed;
   const Result<Fd> file = borrow(seen.pidfd, seen.number);
-  return file && fcntl(file->get(), F_GETSIG) == exclusive_mark;
+  if (!file) return allowed;
+  const auto mark = [&] { return fcntl(file->get(), F_GETSIG); };
+  const auto is_marked = [&] { return mark() == exclusive_mark || mark() == linkable_mark; };
+  if (is_from_tmpfile(fcntl(file->get(), F_GETFL)) && !is_marked() && !is_opening_tmpfile(seen.pid) && !is_marked())
+    return unknown;
+  return mark() == exclusive_mark ? barred : allowed;
 }
 
 class DescriptorInspector {
@@ -137,7 +150,7 @@ class DescriptorInspector {
           .written = (seen.flags & O_ACCMODE) != O_RDONLY,
           .write_only = (seen.flags & O_ACCMODE) == O_WRONLY,
           .flags = seen.flags,
-          .is_exclusive = has_exclusive_mark(seen)};
+          .linking = linking_of(seen)};
       return OpenFile{FERRY_TRY(files_.add_open(opened)), offset};
     }
     if (!of_kernel && !S_ISDIR(mode) &&

@@ -31,7 +31,8 @@ Result<Fd> OpenFiles::take(Id id, const FileRestorer& files) {
   const bool is_first_writer =
       (entry.flags & O_ACCMODE) == O_RDWR && opened_for_update_.insert(entry.file).second;
   Fd opened = FERRY_TRY(files.open_descriptor(entry.file, entry.flags, is_first_writer));
-  if (files.is_exclusive(entry.file)) mark_exclusive(opened.get());
+  const bool is_exclusive = files.is_exclusive(entry.file);
+  if (is_exclusive || is_from_tmpfile(entry.flags)) mark_tmpfile(opened.get(), is_exclusive);
   return opened;
 }
 

@@ -114,7 +114,7 @@ Result<bool> FileTable::is_replacement(FileIndex index, std::uint64_t inode_befo
 }
 
 Result<FileIndex> FileTable::add_open(const Opened& opened) {
-  const auto& [source, path, status, inode_before_look, written, write_only, flags, is_exclusive] =
+  const auto& [source, path, status, inode_before_look, written, write_only, flags, linking] =
       opened;
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
@@ -133,7 +133,8 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   files_[index].written |= written;
   files_[index].open_write_only |= write_only;
   files_[index].held = true;
-  if (is_exclusive) files_[index].nameless.may_get_a_name = false;
+  if (linking == Linking::barred) files_[index].nameless.may_get_a_name = false;
+  if (linking == Linking::unknown && !reachable) unknown_linking_ = path;
   const bool needs_a_name =
       kind == FileKind::unlinked && (flags & O_NOFOLLOW) != 0 && files_[index].nameless.flags == 0;
   if (is_from_tmpfile(flags) || needs_a_name) files_[index].nameless.flags = flags;
@@ -211,7 +212,13 @@ FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
   return known->second;
 }
 
-Result<> FileTable::check_stand_ins(const AcceptedLosses& accepted) const {
+Result<> FileTable::check_nameless(const AcceptedLosses& accepted) const {
+  if (!unknown_linking_.empty()) {
+    FERRY_TRY(accepted.check(Loss::nameless_files,
+                             "it has made {} with O_TMPFILE by a raw system call, so ferry cannot "
+                             "tell whether linkat may name it",
+                             unknown_linking_));
+  }
   for (const auto& [index, users] : memory_users_) {
     const File& file = files_[index];
     const auto is_its_stand_in = [&](const auto& each) {

@@ -21,6 +21,8 @@ class FileTable {
   FileTable(int pid, std::string scratch_path, std::set<Inode>& replacements)
       : pid_(pid), scratch_path_(std::move(scratch_path)), replacements_(&replacements) {}
 
+  enum class Linking : std::uint8_t { allowed, barred, unknown };  // see exclusive_mark.h
+
   struct Opened {
     std::string link;  // in /proc
     std::string path;
@@ -29,7 +31,7 @@ class FileTable {
     bool written = false;
     bool write_only = false;
     int flags = 0;
-    bool is_exclusive = false;  // see exclusive_mark.h
+    Linking linking = Linking::allowed;
   };
   // Add descriptors before mappings, because an unlinked file can be read only through a
   // descriptor.
@@ -55,8 +57,9 @@ class FileTable {
   // All private mappings of one file get the same one.
   FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
 
-  // Once all mappings are added: an error if some process can write to a file that has a stand-in.
-  Result<> check_stand_ins(const AcceptedLosses& accepted) const;
+  // Once all mappings are added: an error if some process can write to a file that has a stand-in,
+  // or if it is unknown whether linkat can name a file.
+  Result<> check_nameless(const AcceptedLosses& accepted) const;
 
   // `link` leads to the directory through /proc.
   Result<> add_directory(const std::string& path, const std::string& link, bool working,
@@ -106,6 +109,7 @@ class FileTable {
   std::string scratch_path_;
   std::set<Inode>* replacements_;
   Result<> all_readable_;  // or the first error that may have hidden a file
+  std::string unknown_linking_;  // the path of such a file
   std::vector<File> files_;
   std::vector<std::string> sources_;  // for each file, where the host can open it
   std::vector<HeldDirectory> directories_;

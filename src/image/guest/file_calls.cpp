@@ -14,6 +14,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <tuple>
 
 #include "image/files/exclusive_mark.h"
 #include "image/guest/coordination.h"
@@ -34,7 +35,6 @@ void note_opened(int descriptor, int flags, Duration before) {
   drop_outdated_pages(descriptor);
   if ((flags & (O_WRONLY | O_TRUNC | O_EXCL | O_PATH)) == 0) note_open_for_read(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
-  if ((flags & (O_TMPFILE | O_EXCL)) == (O_TMPFILE | O_EXCL)) mark_exclusive(descriptor);
   if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
     note_open_for_update(descriptor, before);
   } else if ((flags & O_ACCMODE) != O_RDONLY) {
@@ -54,12 +54,34 @@ void note_created(int directory, const char* name, int flags) {
   if ((flags & O_CREAT) != 0) note_lookup(directory, name);
 }
 
+// A move before the mark takes the file for one that can be named, so the open is made again.
+template <class Open, class Close>
+int opening_tmpfile(bool is_exclusive, Open open, Close close) {
+  while (true) {
+    const OpeningNote note;
+    const std::uint64_t moves = move_count();
+    const int descriptor = open();
+    if (descriptor < 0) return descriptor;
+    mark_tmpfile(descriptor, is_exclusive);
+    if (!is_exclusive || moves == move_count()) return descriptor;
+    close(descriptor);
+  }
+}
+
+template <class Open>
+FILE* opening_tmpfile_stream(Open open) {
+  FILE* stream = nullptr;
+  opening_tmpfile(true, [&] { return (stream = open()) != nullptr ? fileno(stream) : -1; },
+                  [&](int) { std::ignore = fclose(stream); });
+  return stream;
+}
+
 template <class Open>
 int opening(int directory, const char* name, int flags, Open open) {
   const FreshPath fresh(directory, name);
   note_opening(directory, name, flags);
   const Duration before = file_time();
-  const int descriptor = open();
+  const int descriptor = (flags & (O_TMPFILE | O_PATH)) == O_TMPFILE ? opening_tmpfile((flags & O_EXCL) != 0, open, close) : open();
   if (descriptor >= 0) note_opened(descriptor, flags, before);
   if (descriptor >= 0) note_created(directory, name, flags);
   return descriptor;
@@ -205,9 +227,7 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
     return FERRY_NEXT(mmap##size)(address, bytes, protection, flags, descriptor, offset);          \
   }                                                                                                \
   FILE* tmpfile##size() {                                                                          \
-    FILE* const stream = FERRY_NEXT(tmpfile##size)();                                              \
-    if (stream != nullptr) mark_exclusive(fileno(stream));                                         \
-    return stream;                                                                                 \
+    return opening_tmpfile_stream([] { return FERRY_NEXT(tmpfile##size)(); }); \
   }                                                                                                \
   int mkstemp##size(char* pattern) {                                                               \
     return making_temporary(pattern, [&] { return FERRY_NEXT(mkstemp##size)(pattern); });          \

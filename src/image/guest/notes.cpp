@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/kernel_time.h"
+#include "image/files/exclusive_mark.h"
 #include "image/files/notes.h"
 #include "image/guest/coordination.h"
 #include "image/guest/crowded_directory.h"
@@ -261,6 +262,17 @@ void forget_name(int directory, const char* name) {
   const KeptErrno kept;
   Path path;
   forget(find_path(directory, name, path), path);
+}
+
+OpeningNote::OpeningNote() {
+  const KeptErrno kept;
+  note_.append("{}/{}{}", notes_directory, syscall(SYS_gettid), opening_note_suffix);
+  syscall(SYS_symlink, "opening", note_.c_str());
+}
+
+OpeningNote::~OpeningNote() {
+  const KeptErrno kept;
+  syscall(SYS_unlink, note_.c_str());
 }
 
 NotedRemoval::NotedRemoval(int directory, const char* name) {

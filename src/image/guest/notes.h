@@ -38,6 +38,17 @@ void note_original(int directory, const char* name, bool follows_link);
 // After it has been removed or renamed.
 void forget_name(int directory, const char* name);
 
+// Around an open with O_TMPFILE. See files/exclusive_mark.h.
+class OpeningNote {
+ public:
+  OpeningNote();
+  OpeningNote(const OpeningNote&) = delete;
+  ~OpeningNote();
+
+ private:
+  ShortPath note_;
+};
+
 // Does note_original() and forget_name() around a call that removes or renames the name.
 class NotedRemoval {
  public:

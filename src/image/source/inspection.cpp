@@ -84,7 +84,7 @@ class TreeInspector {
       FERRY_TRY(check_no_ipc_objects(neighbour, rank_.accepted));
     FERRY_TRY(for_each_process(&TreeInspector::add_descriptors));
     FERRY_TRY(for_each_process(&TreeInspector::add_mappings));
-    FERRY_TRY(found_.table.check_stand_ins(rank_.accepted));
+    FERRY_TRY(found_.table.check_nameless(rank_.accepted));
     FERRY_TRY(for_each_process(&TreeInspector::add_working_directory));
     send_shared_memory_once(found_.processes);
     FERRY_TRY(describe_files());
