@@ -14,6 +14,7 @@
 #include "image/descriptors/table.h"
 #include "image/files/devices.h"
 #include "image/files/exclusive_mark.h"
+#include "image/files/nameless.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/lent_memfd.h"
@@ -87,7 +88,8 @@ FileTable::Linking linking_of(const FdInfo& seen) {
   if (!file) return allowed;
   const auto mark = [&] { return fcntl(file->get(), F_GETSIG); };
   const auto is_marked = [&] { return mark() == exclusive_mark || mark() == linkable_mark; };
-  if (is_from_tmpfile(fcntl(file->get(), F_GETFL)) && !is_marked() && !is_opening_tmpfile(seen.pid) && !is_marked())
+  if (is_from_tmpfile(fcntl(file->get(), F_GETFL)) && !is_marked() &&
+      !is_opening_tmpfile(seen.pid) && !is_marked())
     return unknown;
   return mark() == exclusive_mark ? barred : allowed;
 }

@@ -1,6 +1,7 @@
 #include "image/descriptors/open_files.h"
 
 #include "image/files/exclusive_mark.h"
+#include "image/files/nameless.h"
 
 namespace ferry::image {
 

@@ -108,7 +108,7 @@ class FileTable {
   int pid_;
   std::string scratch_path_;
   std::set<Inode>* replacements_;
-  Result<> all_readable_;  // or the first error that may have hidden a file
+  Result<> all_readable_;        // or the first error that may have hidden a file
   std::string unknown_linking_;  // the path of such a file
   std::vector<File> files_;
   std::vector<std::string> sources_;  // for each file, where the host can open it

@@ -71,8 +71,9 @@ int opening_tmpfile(bool is_exclusive, Open open, Close close) {
 template <class Open>
 FILE* opening_tmpfile_stream(Open open) {
   FILE* stream = nullptr;
-  opening_tmpfile(true, [&] { return (stream = open()) != nullptr ? fileno(stream) : -1; },
-                  [&](int) { std::ignore = fclose(stream); });
+  opening_tmpfile(
+      true, [&] { return (stream = open()) != nullptr ? fileno(stream) : -1; },
+      [&](int) { std::ignore = fclose(stream); });
   return stream;
 }
 
@@ -81,7 +82,9 @@ int opening(int directory, const char* name, int flags, Open open) {
   const FreshPath fresh(directory, name);
   note_opening(directory, name, flags);
   const Duration before = file_time();
-  const int descriptor = (flags & (O_TMPFILE | O_PATH)) == O_TMPFILE ? opening_tmpfile((flags & O_EXCL) != 0, open, close) : open();
+  const int descriptor = (flags & (O_TMPFILE | O_PATH)) == O_TMPFILE
+                             ? opening_tmpfile((flags & O_EXCL) != 0, open, close)
+                             : open();
   if (descriptor >= 0) note_opened(descriptor, flags, before);
   if (descriptor >= 0) note_created(directory, name, flags);
   return descriptor;
@@ -227,7 +230,7 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
     return FERRY_NEXT(mmap##size)(address, bytes, protection, flags, descriptor, offset);          \
   }                                                                                                \
   FILE* tmpfile##size() {                                                                          \
-    return opening_tmpfile_stream([] { return FERRY_NEXT(tmpfile##size)(); }); \
+    return opening_tmpfile_stream([] { return FERRY_NEXT(tmpfile##size)(); });                     \
   }                                                                                                \
   int mkstemp##size(char* pattern) {                                                               \
     return making_temporary(pattern, [&] { return FERRY_NEXT(mkstemp##size)(pattern); });          \

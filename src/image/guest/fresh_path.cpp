@@ -67,7 +67,8 @@ void revalidate_if_needed(int directory, const char* name) {
 }
 
 // An NFS client keeps outdated pages if any process on its host has the file open for writing, and
-// they never expire. FUSE does with `kernel_cache`. So this goes on for as long as the process stays.
+// they never expire. FUSE does with `kernel_cache`. So this goes on for as long as the process
+// stays.
 void drop_outdated_pages(int descriptor) {
   if (move_count() == 0) return;
   const KeptErrno kept;
@@ -77,7 +78,7 @@ void drop_outdated_pages(int descriptor) {
   const FileId pages = pages_of(status);
   if (done.contains(pages)) return;
   if (struct statfs kind{}; fstatfs(descriptor, &kind) == 0 &&
-      (kind.f_type == NFS_SUPER_MAGIC || kind.f_type == FUSE_SUPER_MAGIC))
+                            (kind.f_type == NFS_SUPER_MAGIC || kind.f_type == FUSE_SUPER_MAGIC))
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   done.insert(pages);
 }

@@ -64,7 +64,8 @@ void note_open_for_read(int descriptor) {
       !S_ISREG(status.stx_mode) || !is_first_sight(status))
     return;
   Path path;
-  if (!locate_as_opened(descriptor, path) || is_system_path(path.view(), status.stx_uid != 0)) return;
+  if (!locate_as_opened(descriptor, path) || is_system_path(path.view(), status.stx_uid != 0))
+    return;
   if (is_cache(path.view()) && !is_bytecode_cache(path.view()) && has_room_for_cache_notes())
     write_note(note_for(path.view(), cached_note_suffix), path);
   if (!add_to_filter(path.view())) write_note(note_for(path.view(), read_note_suffix), path);
