@@ -23,8 +23,8 @@ class Disk:
         host.shell(f"rmdir {point}/lost+found; chmod 777 {point}; sync -f {point}")
 
     def _mount(self):
-        """With so rare commits, nothing is safe by luck."""
-        self._host.shell(f"mount -o loop,commit=600,noauto_da_alloc {self._store}/image {self._point}")
+        """With so rare commits, nothing is safe by luck. A late zeroing of the inode tables would free room in the store."""
+        self._host.shell(f"mount -o loop,commit=600,noauto_da_alloc,noinit_itable {self._store}/image {self._point}")
         self._root = os.open(f"/proc/{self._host.pid}/root{self._point}", os.O_RDONLY)
 
     def hang(self):
