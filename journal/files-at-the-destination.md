@@ -34,7 +34,7 @@ descriptors is compared with the frozen one: numbers, flags, types, offsets, dup
 | **After a grant, before the destination acts on it** | Kept. The protocol already lets a destination concede then, as it does if the new process was killed |
 
 The price is that the instant in which the destination's death stops the job grows by one `rename` for each file.
-Directories are made before the vote, with mode 1700, and an abort removes them unless a process has begun to use one.
+Directories are made before the vote, private and marked as unfinished, and an abort removes them unless a process has begun to use one.
 
 Two mistakes on the way. The search for such a process compared paths, so the rank's own frozen copy, in other mounts
 on the same machine, kept every directory alive; it now compares inodes. And the keeper called `unlink` on each directory's path when it ended,

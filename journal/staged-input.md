@@ -56,7 +56,7 @@ that equals what the rank found. The question is how to know what it found, once
 
 | Option | |
 |---|---|
-| Size and time of the original | Fails after plain `cp`, which gives each node another time. Kept for files over 64 MiB |
+| Size and time of the original | Fails after plain `cp`, which gives each node another time. Also [destroys another file](bugs/large-original.md) that has the same |
 | Size alone, if the copy is older than the job | Would destroy another rank's restart file that has the same name and size |
 | The agent digests the working directory before the launch | Delays every start, and misses other directories |
 | A hard link to the original | Does not survive a write in place |

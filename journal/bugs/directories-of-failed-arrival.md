@@ -5,8 +5,8 @@ still had the directory, the move succeeded, and its mode became 700.
 
 **Cause.** An arrival makes its directories under their real names, and only its agent and keeper knew which those were. After a boot they passed for the node's own.
 
-**Fix.** They have the mode 1700 until they are published. A later arrival removes such a directory if it is older than the agent and holds only the hidden files of a dead arrival.
+**Fix.** They have [a mark](directory-of-mode-1700.md) until they are published. A later arrival removes such a directory if it is older than the agent and holds only the hidden files of a dead arrival.
 
-**Cost.** One more `chmod` for each new directory. An empty directory to which the user has given that mode can be removed too.
+**Cost.** Two more calls for each new directory.
 
 **Test.** `tests/system/test_power_loss.py -k bars_no_later_move`.

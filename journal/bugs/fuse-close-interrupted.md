@@ -6,8 +6,10 @@
 
 **Fix.** The tracer looks at each thread's system call just before it stops the thread, and waits while that sleeps in `close`. After 5 s the move fails.
 
-**Still open.** A `close` that begins in the microseconds between the look and the stop is still interrupted. ptrace has no stop that waits for the end of a call, and no test can hit that gap at will.
+**Still open.** A `close` that begins in the microseconds between the look and the stop is still interrupted. ptrace has no stop that waits for the end of a call.
+A flag that holds the wrappers of `close` back would only move the gap, to between the flag and the call. A count of the closes under way would close it, but `fclose` may wait
+for a pipe or another thread, and a cancellation or a fork would leave the count wrong, so that the rank could never move. Neither has been built.
 
 **Cost.** One more read in `/proc` for each thread and stop; not measured.
 
-**Test.** `process/fuse-close-interrupted`.
+**Test.** `process/fuse-close-interrupted`. `process/fuse-close-in-the-gap` holds the agent in the gap with strace, and is expected to fail.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.own_disks import hosts  # noqa: F401
+from harness.own_disks import OwnDisks, hosts  # noqa: F401
 from harness.steps import Steps
 from test_local_directories import start_beside
 
@@ -37,9 +37,7 @@ def test_input_below_a_directory_that_no_listing_shows_is_compared(ferry, hosts,
 
 @pytest.mark.parametrize("path", [".modelrc", ".model/settings"])
 def test_settings_in_a_home_directory_below_the_working_one_are_compared(ferry, namespaces, path):
-    from harness import Cluster
     ferry.environment["HOME"] = f"{ferry.directory}/user"
-    from harness.own_disks import OwnDisks
     hosts = ferry.own(OwnDisks(ferry, 3, slots=3))
     for name, text in zip(hosts.names, "aba"):
         hosts.stage([name], f"mkdir -p user/.model; echo {text} >user/{path}; touch user/.history-{name}")
