@@ -18,6 +18,23 @@ Three more ways were weighed, the first two by a trial with two bindfs mounts of
 - To stop the job whenever parted ranks both have a file open for writing. That would also end jobs whose ranks write at offsets of their own, which kept all
   lines in the trial. It needs a poll of all nodes at each open, and has not been built.
 
+A second attempt was to make the two nodes agree, by what the library could add to each open or call of a parted rank. Two ranks appended lines on the lab's NFS,
+first in turns and then both at once. Versions 3 and 4 did alike.
+
+| The library adds | Lines kept of 10, in turns | Of 200, at once |
+|---|---|---|
+| Nothing | 5 | 100 |
+| `O_DSYNC` | 5 | 119 to 121 |
+| `O_DIRECT` | NFS refuses it with `O_APPEND` | |
+| `O_DIRECT`, and a seek to the end in place of `O_APPEND` | 10 | 133 to 136 |
+| `O_DSYNC`, and a fresh size before each write | 10 | 134 to 136 |
+| `O_DSYNC`, and a lock around each write | 10 | 200 |
+
+So nothing that can be done at the open is enough. Only a lock around each write is, and that cannot be added: stdio writes by calls that no wrapper sees, the lock would
+collide with the program's own, and the server may have no locks. It would also cost several requests for each write to any file, since no rank knows which are shared.
+The server cannot serve to detect the second writer either: a lock as a sign collides in the same way, and a file as a sign would stay behind after `_exit`.
+What is left is the stop after a poll, above. It is possible, but it would end healthy jobs, such as those whose ranks all open a log that only one of them writes.
+
 **Cost.** One more request to the server for each open for writing.
 
 **Test.** `limits/shared-log-opened-later`. What is still open is `tests/system/test_file_servers.py -k first_open`, which is
