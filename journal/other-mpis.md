@@ -37,6 +37,35 @@ by itself:
   ferry takes that for a wait. Fences that do wait should sleep, so it was left.
 - Open MPI 5's many `MPI_Comm_idup` at once often do not end, natively as on ferry.
 
+## After the bounds on queues
+
+The parts rma, pt2pt, coll, datatype, io and threads of MPICH 4.2.3's suite ran once more, on a machine with four times more busy threads than cores and with 40 s for each run.
+Left out were runs that need MPICH's own settings, over 16 ranks or over 3 GB, and programs that an MPI cannot build. The programs with pools of datatypes ran with two each.
+For the runs with moves, some MPI calls were delayed, so that a short program lasted for a few moves. Each run that failed was repeated under the MPI's own launcher.
+
+| MPI | Runs | Passed with no move | Passed with moves | Moves | Fail natively too | Time out natively too |
+|---|---|---|---|---|---|---|
+| Open MPI 4 | 620 | 601 | 601 | 1,783 | 13 | 6 |
+| MPICH | 651 | 645 | 645 | 1,733 | 3 | 3 |
+| Intel MPI | 652 | | 640 | 1,845 | 9 | 3 |
+| Open MPI 5 | 646 | | 621 | 2,186 | 16 | 5 |
+
+The provider then [stopped offering injects](bugs/isend-waits-for-absent-rank.md). These runs came after that, with the parts comm, attr, init, part and session, and without the three slowest programs:
+
+| MPI | Runs | Passed | Moves | Fail natively too | Time out natively too |
+|---|---|---|---|---|---|
+| Open MPI 4 | 688 | 665 | 2,330 | 16 | 5 |
+| MPICH | 766 | 761 | none | 5 | 0 |
+| Intel MPI | 767 | 754 | 2,043 | 13 | 0 |
+
+Six runs in the two tables passed natively and not on ferry:
+
+| Program | Cause |
+|---|---|
+| `mt_iprobe_sendrecv`, Open MPI 5 | The library's probe reads a message after it has unlocked its queue, while another thread may receive it. Repeated, it failed natively in 8 of 10 runs |
+| `comm_idup_isend`, Open MPI 4 | Several `MPI_Comm_idup` at once. Repeated, it did not end natively in 5 of 12 runs, and on ferry never |
+| `sendflood` and two runs of `dup_leak_test`, Open MPI 5; `ctxsplit`, Open MPI 4 | Slow on shared cores. With more time and no move, `sendflood` passed in 60 s, the shorter `dup_leak_test` in 34 s and `ctxsplit` in 46 s; natively they took 5, 2 and 17 s. The longer `dup_leak_test` was not repeated |
+
 ## A BTL for Open MPI 5
 
 | Way | Verdict |
