@@ -56,6 +56,17 @@ Two later runs with the defaults, on six shared cores, came after the changes in
 The one failure was the test's: an order met the job's end, and the test did not know that wording of it. All warnings came from staged restarts. The two that were
 printed named restart files that the rank does not use and that the destination lacked.
 
+## Six applications, two users
+
+After the comparison of [local directories](local-directories.md) came LAMMPS, `ph.x -nk 2`, and a Python model with mpi4py and NumPy. Each case runs as
+root and as nobody. With a shared working directory, whole nodes also drain onto nodes that have ranks.
+
+One run with `--moves 10` had 54 cases, at a load of 100 to 250 on 32 cores: 126 jobs, 1,420 drains to a spare, 317 onto ranks, and 4,943 moves. No result that was
+compared differed. One case failed, for [an attempt that was refused and then repeated](bugs/renamed-file-taken-for-input.md). On local disks, 559 moves of a single rank were
+[refused, as they must be](new-refusals.md).
+
+With that fix, 13 cases on local disks ran once more by hand, with ext4 in place of tmpfs, and a home directory, `TMPDIR` and `/dev/shm` for each node. All passed: 295 drains and 818 moves.
+
 ## What did not hold in the first runs
 
 - An OpenFOAM rank was listing a time step's directory, as it does to purge it, when ferry looked. A position in a directory means nothing in its copy, so that attempt
