@@ -5,9 +5,9 @@ only the second was suspended.
 
 **Cause.** The nodes that ran on took the suspended ones for lost.
 
-**Fix.** Under Slurm a root that misses ranks asks `squeue`. While the first allocation, or one that `ferry watch` has requested, is suspended,
-the node timeout starts anew. An allocation that was made by hand counts if its name begins like that of the job's step.
+**Fix.** Under Slurm a root that misses ranks asks `squeue`. While one of the job's allocations is suspended, the node timeout starts anew.
 
 **Cost.** Up to six queries in a node timeout from each root that misses ranks. A loss during a suspension is noticed only after it.
+A node's report names its allocation.
 
-**Test.** `control/first-allocation-suspended` and `control/second-allocation-suspended`.
+**Test.** `control/first-allocation-suspended`, `control/second-allocation-suspended` and `control/allocation-by-hand-suspended`.

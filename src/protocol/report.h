@@ -80,6 +80,7 @@ struct NodeReport {
   std::uint32_t stalls_ready = all_stalls;  // of its drain
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
+  std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
   bool operator==(const NodeReport&) const = default;
 };
 

@@ -122,6 +122,7 @@ struct Job::Parts {
                                 .incarnation = context.incarnation,
                                 .pid = getpid(),
                                 .boot = boot_number()};
+    report.allocation = own_allocation();
     report.ranks = ranks.reports();
     report.quitting = drain_on_sigterm.has_value();
     report.networks = link_broker.paths().networks_in_use();

@@ -9,6 +9,11 @@
 
 namespace ferry::agent {
 
+std::uint32_t own_allocation() {
+  const char* id = std::getenv("SLURM_JOB_ID");
+  return parse_number<std::uint32_t>(id != nullptr ? id : "").value_or(0);
+}
+
 SuspensionWatch::SuspensionWatch(Context& context, Tree& tree)
     : context_(context), tree_(tree), timer_(context.loop) {
   if (context.spec.agents.launcher != protocol::Launcher::slurm) return;
@@ -35,12 +40,16 @@ void SuspensionWatch::poll() {
                         hear);
 }
 
-// The names of the allocations that `ferry watch` requests begin like that of the job's step.
+// A new root may lack a node's report. But the names of the allocations that `ferry watch` requests
+// begin like that of the job's step.
 bool SuspensionWatch::is_of_this_job(std::string_view line) const {
   const std::vector<std::string_view> words = split(line, " ");
   const protocol::AgentOptions& agents = context_.spec.agents;
-  return words.size() >= 2 &&
-         (words[0] == agents.allocation || words[1].starts_with(agents.step_name));
+  if (words.size() < 2) return false;
+  if (words[0] == agents.allocation || words[1].starts_with(agents.step_name)) return true;
+  return std::ranges::any_of(tree_.guess_overview().nodes, [&](const protocol::NodeView& node) {
+    return parse_number<std::uint32_t>(words[0]) == node.report.allocation;
+  });
 }
 
 }  // namespace ferry::agent

@@ -6,6 +6,8 @@
 
 namespace ferry::agent {
 
+std::uint32_t own_allocation();  // 0 outside Slurm
+
 class SuspensionWatch {
  public:
   SuspensionWatch(Context& context, Tree& tree);

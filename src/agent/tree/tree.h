@@ -34,6 +34,7 @@ class Tree {
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
   bool has_met_the_job() const { return membership_->has_been_in_tree(); }
   bool is_root() const { return !membership_->parent(); }
+  protocol::tree::Overview guess_overview() const { return membership_->guess_overview(); }
   void excuse_silence() { membership_.apply(std::mem_fn(&Member::excuse_silence)); }
   bool is_close_to_job_exit() const { return membership_->is_close_to_job_exit(); }
 
