@@ -40,7 +40,9 @@ int main(void) {
   CHECK(pipe(channel) == 0);
   char* locked = guarded(map(3 * page, anonymous, -1));
   CHECK(mlock2(locked, 3 * page, MLOCK_ONFAULT) == 0);
-  char* program = guarded(map(3 * page, MAP_PRIVATE, open("/proc/self/exe", O_RDONLY)));
+  const int file = open("/proc/self/exe", O_RDONLY);
+  char* program = guarded(map(3 * page, MAP_PRIVATE, file));
+  CHECK(close(file) == 0);
   char* large = map(large_bytes, anonymous, -1);  // enough for a pre-copy
   fill(large, large_bytes, 1);
   be_moved();

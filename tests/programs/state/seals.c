@@ -20,7 +20,9 @@ int main(void) {
   char* shared = map(page, MAP_SHARED | MAP_ANONYMOUS, -1);
   fill(shared, page, 2);
   CHECK(mprotect(shared, page, PROT_READ) == 0 && seal(shared, page));
-  char* program = map(page, MAP_PRIVATE, open("/proc/self/exe", O_RDONLY));
+  const int file = open("/proc/self/exe", O_RDONLY);
+  char* program = map(page, MAP_PRIVATE, file);
+  CHECK(close(file) == 0);
   CHECK(seal(program, page));
   be_moved();
 
