@@ -6,8 +6,8 @@
 
 **Fix.** The source records the pid, and the same process of the rebuilt tree makes the pair, listens or connects.
 
-**Still open.** If that process has ended, the first that holds an end stands in. A refusal would bar every program that has outlived the wrapper that made its sockets, though few ever ask.
+A process that has ended is [started again](credentials-of-ended-peer.md) for that.
 
 **Cost.** Two more batches of system calls for each connection; not measured. The image has a new field.
 
-**Test.** `limits/credentials-of-unix-peer` and `limits/credentials-in-process-tree`. `limits/credentials-of-ended-peer` is expected to fail.
+**Test.** `limits/credentials-of-unix-peer` and `limits/credentials-in-process-tree`.

@@ -6,8 +6,8 @@
 
 **Fix.** The destination makes the copy under a hidden name, opens it with the descriptor's flags, and removes the name at once.
 
-**Still open.** Only one descriptor of a file is opened so. The image lists the flags with the file, and has room for one set.
+Only one descriptor of a file is opened so. A second one [refuses the move](flags-of-second-descriptor.md).
 
 **Cost.** Three more system calls for such a file.
 
-**Test.** `limits/flags-of-deleted-file`. `limits/flags-of-second-descriptor` is expected to fail.
+**Test.** `limits/flags-of-deleted-file`.

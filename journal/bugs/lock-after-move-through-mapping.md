@@ -8,7 +8,8 @@ the lock already was [refused](lock-through-mapping.md). That barred every progr
 **Fix.** The kernel joins two mappings only if they have the same open file. So the frozen process copies a page of the mapping with `mremap`, maps the following page
 from the descriptor beside it, and asks `mremap` whether the two are one. The destination makes the mapping from that descriptor.
 
-**Still open.** The question cannot be asked if two pages from one descriptor stay apart, which a file system decides, and of [some other mappings](lock-through-written-mapping.md).
+The question cannot be asked if two pages from one descriptor stay apart, which a file system decides, and of [some other mappings](lock-through-written-mapping.md).
+Those [refuse the move](mapping-of-unknown-descriptor.md).
 
 **Cost.** Seven system calls in the freeze for each pair of a mapping and an open descriptor of one file; not measured. One of them is an `mmap`, which may wait for a file server. The image has a new field.
 

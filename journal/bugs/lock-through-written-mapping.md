@@ -9,9 +9,9 @@ anew after its pages had arrived.
 still lacks them is killed. Dirty tracking and the pre-copy cover no mapping of a file, and a twin is compared afterwards. The destination opens the descriptor's file first, makes the mapping from it,
 and keeps it for the descriptor. The second mapping is gone.
 
-**Still open.** `MREMAP_DONTUNMAP` unlocks a mapping in `mlock` and fails on a sealed one, and guards or a NUMA policy keep the copy from joining. A lock on such a file refuses the move, and one that is first
-taken later ends with its descriptor.
+`MREMAP_DONTUNMAP` unlocks a private mapping in `mlock` and fails on a sealed one, and guards or a NUMA policy keep the copy from joining. Such a mapping
+[refuses the move](mapping-of-unknown-descriptor.md).
 
 **Cost.** Five batches of system calls in the freeze for each pair of a mapping and an open descriptor of one file, in place of two; not measured.
 
-**Test.** `limits/lock-through-written-mapping` and `limits/written-mapping-keeps-its-pages`. `limits/lock-through-mapping-in-mlock` is expected to fail.
+**Test.** `limits/lock-through-written-mapping` and `limits/written-mapping-keeps-its-pages`.

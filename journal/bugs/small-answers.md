@@ -8,8 +8,7 @@ had no names.
 **Fix.** A file with `O_NOFOLLOW` is opened by its name, and checked to be the same. A descriptor from `O_TMPFILE` is the one that makes the copy. The wrappers of `open` and `tmpfile` mark
 `O_EXCL` on the open file with `F_SETSIG`, and the copy of such a file, or of a deleted one, is made with `O_EXCL`. For a connection, the new process listens on the old path for a moment and connects to itself.
 
-**Still open.** `O_EXCL` is unknown without the marked descriptor, and so is a name that a file from `O_TMPFILE` has had. See also [deleted files](flags-of-deleted-file.md) and
-[`SO_PEERCRED`](credentials-of-unix-peer.md).
+**Still open.** `O_EXCL` is unknown without the marked descriptor, and so is a name that a file from `O_TMPFILE` has had.
 
 **Cost.** `F_GETSIG` of a marked file gives `SIGIO` in place of 0, which means the same signal. The image has new fields for nameless files and sockets.
 

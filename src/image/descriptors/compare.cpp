@@ -11,10 +11,10 @@
 namespace ferry::image {
 namespace {
 
-// A file that has lost or got a name cannot have the first two again. The kernel sets O_LARGEFILE
-// on every file that open() returns, while the C library defines it as 0.
+// The kernel sets O_LARGEFILE on every file that open() returns, while the C library defines it as
+// 0.
 constexpr int kernel_large_file = 0100000;
-constexpr int ignored_flags = O_NOFOLLOW | O_TMPFILE | kernel_large_file;
+constexpr int ignored_flags = opening_flags | kernel_large_file;
 
 class Comparison {
  public:
@@ -27,6 +27,7 @@ class Comparison {
       return fail_errno("cannot look at the new descriptor {}", frozen_.number);
     const auto flags = static_cast<int>(leading_number(value_after(info_, "flags"), 8));
     FERRY_TRY(expect("flags", frozen_.flags & ~ignored_flags, flags & ~ignored_flags));
+    FERRY_TRY(check_opening_flags(flags));
     if (!std::holds_alternative<OpenExternalFd>(frozen_.target)) {
       FERRY_TRY(expect("type", frozen_.type, status_.st_mode & S_IFMT));
       FERRY_TRY(expect("device", frozen_.special_device, status_.st_rdev));
@@ -39,6 +40,13 @@ class Comparison {
     if (frozen == rebuilt) return {};
     return fail("its descriptor {} has the {} {:#x}, and would have {:#x} at the destination",
                 frozen_.number, what, frozen, rebuilt);
+  }
+
+  // A file that has lost its name cannot always be opened with them again.
+  Result<> check_opening_flags(int rebuilt) const {
+    const Result<> same = expect("flags", frozen_.flags, rebuilt);
+    if (((frozen_.flags ^ rebuilt) & opening_flags) == 0) return {};
+    return sources_.accepted.check(Loss::attributes, "{}", same.error().message);
   }
 
   Result<> expect_offset(std::int64_t offset) const {

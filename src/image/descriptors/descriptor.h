@@ -58,10 +58,9 @@ struct SocketEnd {
   std::uint8_t shut_down = 0;  // bit 0: for reading; bit 1: for writing
   bool is_reset = false;       // its peer was closed with data unread
   std::vector<Bytes> unread;
-  std::string name;          // of a connection: the path of the listener that accepted it
-  bool is_accepted = false;  // that name is this end's, and not its peer's
-  std::int32_t peer_pid =
-      0;  // from SO_PEERCRED, as the rank sees it; zero if it is not in the tree
+  std::string name;           // of a connection: the path of the listener that accepted it
+  bool is_accepted = false;   // that name is this end's, and not its peer's
+  std::int32_t peer_pid = 0;  // from SO_PEERCRED, as the rank sees it; that process may have ended
 };
 
 // A Unix socket in the rank's TMPDIR, where only the tree can reach it. No connection waits.
@@ -71,6 +70,7 @@ struct ListeningSocket {
   std::int32_t type = 0;
   std::uint32_t backlog = 0;
   Duration accept_timeout{};
+  std::int32_t peer_pid = 0;  // likewise: who has called listen
 };
 
 struct EventCounter {

@@ -130,21 +130,6 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   return {};
 }
 
-Result<> check_no_lock_on_mapped_file(FileIndex mapped, const Descriptor& descriptor,
-                                      const AcceptedLosses& accepted) {
-  if (std::get<OpenFile>(descriptor.target).file != mapped) return {};
-  for (const Lock& lock : descriptor.locks) {
-    if (lock.kind == Lock::Kind::of_process) continue;
-    Result<> outcome = accepted.check(Loss::attributes,
-                                      "it has both locked and mapped {}, and after a move the "
-                                      "mapping would not keep the lock once the file is closed",
-                                      lock.path);
-    if (!outcome) outcome.error().transient = true;
-    return outcome;
-  }
-  return {};
-}
-
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
   const std::string duplicate_info = FERRY_TRY(info_of_duplicate(seen));
   std::vector<Lock> locks;

@@ -5,7 +5,6 @@
 
 #include <functional>
 
-#include "base/loss.h"
 #include "image/descriptors/descriptor.h"
 #include "image/trace/calls.h"
 
@@ -21,11 +20,6 @@ Result<std::string> read_proc_locks();
 Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
                                        const std::vector<Descriptor>& descriptors,
                                        const ReadLockList& read_list = read_proc_locks);
-
-// For a file whose mapping may have been made from that descriptor, and would not be again. The
-// error is transient, as the lock may guard a critical section.
-Result<> check_no_lock_on_mapped_file(FileIndex mapped, const Descriptor& descriptor,
-                                      const AcceptedLosses& accepted);
 
 enum class Locking { none, lasting, passing };
 

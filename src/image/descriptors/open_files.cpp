@@ -10,13 +10,10 @@ void OpenFiles::add(std::int32_t pid, const std::vector<Descriptor>& descriptors
     const Id id{pid, descriptor.number};
     if (const auto* open = std::get_if<OpenFile>(&descriptor.target))
       entries_[id] = {open->file, descriptor.flags & (lasting_flags | opening_flags)};
-    if (const auto* shared = std::get_if<SharedDescriptor>(&descriptor.target))
-      shared_[id] = {shared->pid, shared->number};
   }
 }
 
 Result<Fd> OpenFiles::open_early(Id id, const FileRestorer& files) {
-  if (shared_.contains(id)) id = shared_[id];
   Fd opened = FERRY_TRY(take(id, files));
   Fd duplicate(fcntl(opened.get(), F_DUPFD_CLOEXEC, 0));
   if (!duplicate) return fail_errno("cannot open the file of descriptor {}", id.second);

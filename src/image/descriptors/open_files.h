@@ -24,7 +24,7 @@ class OpenFiles {
 
   void add(std::int32_t pid, const std::vector<Descriptor>& descriptors);
 
-  // For a descriptor that has an OpenFile, or shares one. The result is a duplicate.
+  // For a descriptor that has an OpenFile. The result is a duplicate.
   Result<Fd> open_early(Id id, const FileRestorer& files);
 
   // Once for each descriptor that has an OpenFile.
@@ -38,7 +38,6 @@ class OpenFiles {
   };
 
   std::map<Id, Entry> entries_;
-  std::map<Id, Id> shared_;
   std::set<FileIndex> opened_for_update_;
 };
 

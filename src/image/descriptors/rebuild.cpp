@@ -81,9 +81,7 @@ class Opener {
   static Result<Fd> open_target(const Duplicate&) { return fail("a duplicate cannot be opened"); }
   Result<Fd> open_target(const PipeEnd& end) { return tree_.pipes.open(end, flags_); }
   Result<Fd> open_target(const SocketEnd& end) { return tree_.sockets.open(end, tree_.all); }
-  static Result<Fd> open_target(const ListeningSocket& listener) {
-    return make_unbound_socket(listener);
-  }
+  Result<Fd> open_target(const ListeningSocket& listener) { return tree_.sockets.open(listener); }
   Result<Fd> open_target(const EventTimer& timer) const {
     return make_event_source(timer, sources_.elapsed);
   }
@@ -119,8 +117,6 @@ Result<> restore_descriptors(Tracee& restore_target, std::int32_t own_pid,
   for (const Descriptor& descriptor : descriptors) {
     if (const auto* epoll = std::get_if<Epoll>(&descriptor.target))
       restore_watches(calls, descriptor.number, *epoll);
-    if (const auto* listener = std::get_if<ListeningSocket>(&descriptor.target))
-      FERRY_TRY(restore_listening(calls, descriptor.number, *listener));
   }
   FERRY_TRY(calls.run());
   return compare_descriptors(restore_target.pid(), descriptors, sources);

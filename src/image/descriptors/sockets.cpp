@@ -254,9 +254,6 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
                 .is_reset = has_pending_error(socket.get()),
                 .name = name.empty() ? unix_name(socket.get(), getpeername).value_or("") : name,
                 .is_accepted = !name.empty()};
-  const auto maker =
-      std::ranges::find(all, option_of<ucred>(socket.get(), SO_PEERCRED).pid, &FdInfo::pid);
-  if (maker != all.end()) end.peer_pid = maker->own_pid;
   const auto peer = std::ranges::find(all, fmt::format("socket:[{}]", end.peer), &FdInfo::name);
   if (frozen && end.peer != 0 && peer == all.end()) return foreign();
   if (leading_number(value_after(seen.info, "scm_fds")) > 0) {
@@ -266,39 +263,63 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
   return end;
 }
 
-Result<Fd> make_unbound_socket(const ListeningSocket& listener) {
-  Fd made(socket(AF_UNIX, listener.type | SOCK_CLOEXEC, 0));
-  if (!made) return fail_errno("cannot make a socket for {}", listener.path);
-  set_option(made.get(), SO_RCVTIMEO, to_timeval(listener.accept_timeout));
-  return made;
+// Only the process sees the pid of one that has ended as the rank does.
+Result<> read_peer_pids(Tracee& tracee, std::vector<Descriptor>& descriptors) {
+  for (Descriptor& descriptor : descriptors) {
+    auto* const end = std::get_if<SocketEnd>(&descriptor.target);
+    auto* const listener = std::get_if<ListeningSocket>(&descriptor.target);
+    if (end == nullptr && listener == nullptr) continue;
+    Calls calls(tracee);
+    const Address peer = calls.place(ucred{});
+    calls.add("ask for a socket's peer", SYS_getsockopt, descriptor.number, SOL_SOCKET, SO_PEERCRED,
+              peer, calls.place(socklen_t{sizeof(ucred)}));
+    FERRY_TRY(calls.run());
+    (end != nullptr ? end->peer_pid : listener->peer_pid) = calls.fetch<ucred>(peer).pid;
+  }
+  return {};
 }
 
-// The copy of TMPDIR has a file of that name, to which no socket can be bound.
-Result<> restore_listening(Calls& calls, int number, const ListeningSocket& listener) {
+// Only a process of the rank has that path. The copy of TMPDIR has a file of that name, to which no
+// socket can be bound.
+Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& process) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (!is_in_scratch(listener.path) || listener.path.size() > sizeof address.sun_path)
     return fail("the image's sockets are malformed");
   std::ranges::copy(listener.path, address.sun_path);
+  Fd made(socket(AF_UNIX, listener.type | SOCK_CLOEXEC, 0));
+  if (!made) return fail_errno("cannot make a socket for {}", listener.path);
+  set_option(made.get(), SO_RCVTIMEO, to_timeval(listener.accept_timeout));
+  const SocketOwner owner = FERRY_TRY(process(listener.peer_pid));
+  Calls calls(owner.tracee);
+  const int number = FERRY_TRY(owner.fd_passer.pass(calls, made.get()));
   const Address path = calls.place_text(listener.path);
   const std::string purpose = "listen on " + listener.path;
   calls.add(purpose, SYS_unlink, path);
   calls.add(purpose, SYS_bind, number, calls.place(address), sizeof address);
   calls.add(purpose, SYS_chmod, path, listener.mode);
   calls.add(purpose, SYS_listen, number, listener.backlog);
+  owner.fd_passer.close(calls, number);
+  FERRY_TRY(calls.run());
+  listeners_[listener.path] = std::move(made);
   return {};
 }
 
+Result<Fd> SocketMaker::open(const ListeningSocket& listener) {
+  if (auto made = listeners_.extract(listener.path)) return std::move(made.mapped());
+  return fail("the image's sockets are malformed");
+}
+
 Result<> SocketMaker::connect(const SocketEnd& end, const std::vector<Descriptor>& all,
-                              const std::function<SocketOwner(std::int32_t)>& process) {
+                              const FindOwner& process) {
   if (connections_.contains(end.peer)) return {};
-  const SocketOwner other = process(end.peer_pid);
+  const SocketOwner other = FERRY_TRY(process(end.peer_pid));
   if (end.name.empty()) {
     connections_[end.self] = FERRY_TRY(make_pair_in(other.tracee, end.type));
     return {};
   }
   if (!is_in_scratch(end.name)) return fail("the image's sockets are malformed");
   const SocketEnd* const peer = find_end(all, end.peer);
-  const SocketOwner own = process(peer != nullptr ? peer->peer_pid : 0);
+  const SocketOwner own = FERRY_TRY(process(peer != nullptr ? peer->peer_pid : 0));
   auto ends = FERRY_TRY(end.is_accepted ? make_named_connection(end.name, end.type, own, other)
                                         : make_named_connection(end.name, end.type, other, own));
   if (end.is_accepted) std::swap(ends.first, ends.second);

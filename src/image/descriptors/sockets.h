@@ -16,21 +16,26 @@ bool is_transient(const FdInfo& seen);
 // An error for any other socket.
 Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen);
 
-// The host makes the socket, and the process binds it, since only the process has that path.
-Result<Fd> make_unbound_socket(const ListeningSocket& listener);
-Result<> restore_listening(Calls& calls, int number, const ListeningSocket& listener);
+// Fills in the peer_pid of a frozen process's sockets.
+Result<> read_peer_pids(Tracee& tracee, std::vector<Descriptor>& descriptors);
 
+// SO_PEERCRED shows who has made a connection or has listened, so the same processes do that again.
 class SocketMaker {
  public:
-  // Call this for all ends before open(), in the same order. SO_PEERCRED shows who has made a
-  // connection, so the same processes make it again. `process` gives one by its pid, or for zero.
+  using FindOwner = std::function<Result<SocketOwner>(std::int32_t pid)>;  // any one for zero
+
+  // Call these for all sockets before open(), in the same order.
+  Result<> listen(const ListeningSocket& listener, const FindOwner& process);
   Result<> connect(const SocketEnd& end, const std::vector<Descriptor>& all,
-                   const std::function<SocketOwner(std::int32_t)>& process);
+                   const FindOwner& process);
+
+  Result<Fd> open(const ListeningSocket& listener);
   Result<Fd> open(const SocketEnd& end, const std::vector<Descriptor>& all);
 
  private:
   std::map<std::uint64_t, std::pair<Fd, Fd>> connections_;  // by the first end
   std::map<std::uint64_t, Fd> second_ends_;
+  std::map<std::string, Fd> listeners_;
 };
 
 }  // namespace ferry::image

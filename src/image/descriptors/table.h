@@ -44,6 +44,7 @@ struct DescriptorSources {
   const FileRestorer& files;
   TreeDescriptors& tree;
   Duration elapsed;  // since the freeze
+  AcceptedLosses accepted;
 };
 
 // Restores everything but the locks. `fd_passer` must already have moved its own descriptor out of

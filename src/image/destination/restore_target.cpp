@@ -23,12 +23,6 @@ OpenMappedFile opener_of(const FileRestorer& files) {
   return std::bind_front(&FileRestorer::open, &files);
 }
 
-void set_signal_action(Calls& calls, int signal, sighandler_t handler) {
-  const SignalActions::value_type action{reinterpret_cast<std::uint64_t>(handler)};
-  calls.add("set a signal's action", SYS_rt_sigaction, signal, calls.place(action), 0,
-            sizeof(std::uint64_t));
-}
-
 // A process with a gateway has run a vDSO in the parking area, where each kernel has its own place.
 Result<> check_handlers(const RemoteMemory& memory, const Image& image, Range parked_vdso) {
   const FirstVdso& first = image.mm_fields.vdso;
@@ -45,6 +39,12 @@ Result<> check_handlers(const RemoteMemory& memory, const Image& image, Range pa
 }
 
 }  // namespace
+
+void set_signal_action(Calls& calls, int signal, sighandler_t handler) {
+  const SignalActions::value_type action{reinterpret_cast<std::uint64_t>(handler)};
+  calls.add("set a signal's action", SYS_rt_sigaction, signal, calls.place(action), 0,
+            sizeof(std::uint64_t));
+}
 
 Result<> RestoreTarget::empty(const MmapBase& mmap_base) {
   FERRY_TRY(tracee_.stop());
@@ -98,9 +98,7 @@ Result<> RestoreTarget::make_room(const Image& image, const FileRestorer& files,
   FERRY_TRY(check_protections(protections_in(image.resources.layout), process_.accepted));
   FERRY_TRY(restore_attributes(tracee_, image.attributes));
   const Ranges kept = early_part_kept_in(image.resources.layout);
-  const auto open_descriptor = [&](std::int32_t number) {
-    return open_files.open_early({image.pid, number}, files);
-  };
+  const auto open_descriptor = [&](DescriptorId id) { return open_files.open_early(id, files); };
   FERRY_TRY(change_layout(image.resources.layout, kept, {opener_of(files), open_descriptor}));
   if (kept.empty()) smaps_.prepare(tracee_.pid(), image.resources.layout);
   return {};
@@ -191,6 +189,7 @@ Result<> RestoreTarget::finish(const Image& image, const NodeMap& node_map,
   FERRY_TRY(restore_threads(image));
   FERRY_TRY(restore_numa_policies(image, node_map));
   FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
+  sources.accepted = process_.accepted;
   sources.elapsed = now() - image.frozen_at.monotonic;
   return restore_descriptors(tracee_, image.pid, image.resources.descriptors, sources, fd_passer_);
 }

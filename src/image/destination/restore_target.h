@@ -9,6 +9,9 @@
 
 namespace ferry::image {
 
+// If the signal is then ignored, this also discards one that is pending.
+void set_signal_action(Calls& calls, int signal, sighandler_t handler);
+
 // The methods are the steps of a restore, in order.
 class RestoreTarget {
  public:

@@ -48,12 +48,6 @@ Result<> call(Tracee& restore_target, const char* purpose, long number, Argument
   return {};
 }
 
-// For a signal that is ignored by default, this also discards one that is pending.
-void set_default_action(Calls& calls, int signal) {
-  calls.add("set a signal's action", SYS_rt_sigaction, signal,
-            calls.place(SignalActions::value_type{}), 0, sizeof(std::uint64_t));
-}
-
 // A limit of 1 also keeps a core from the program that core_pattern may name.
 Result<> end_as_zombie(Tracee& restore_target, const TreeNode& node) {
   const int status = *node.wait_status;
@@ -61,7 +55,7 @@ Result<> end_as_zombie(Tracee& restore_target, const TreeNode& node) {
   calls.add("name a process", SYS_prctl, PR_SET_NAME, calls.place_text(node.name));
   calls.attempt(SYS_prlimit64, 0, RLIMIT_CORE, calls.place(Limit{1, 1}), 0);
   if (WIFSIGNALED(status) && WTERMSIG(status) != SIGKILL)
-    set_default_action(calls, WTERMSIG(status));
+    set_signal_action(calls, WTERMSIG(status), SIG_DFL);
   FERRY_TRY(calls.run());
   return restore_target.end_with(status);
 }
@@ -127,8 +121,10 @@ Result<> TargetTree::complete(const TreeImage& image) {
     if (!processes_.contains(node.pid)) FERRY_TRY(add(node, image.nodes));
   }
   FERRY_TRY(form_groups(image.nodes));
+  FERRY_TRY(make_sockets(image));
   FERRY_TRY(make_zombies(image.nodes));
-  for (const Image& each : image.processes) open_files_.add(each.pid, each.resources.descriptors);
+  for (const Image& each : image.processes)
+    descriptors_.open_files.add(each.pid, each.resources.descriptors);
   return compare(image.nodes);
 }
 
@@ -158,7 +154,7 @@ Result<> TargetTree::make_zombies(const TreeNodes& nodes) {
     }
     if (!processes_.contains(node.parent)) return malformed();
     Calls calls(processes_.at(node.parent).tracee());
-    set_default_action(calls, SIGCHLD);
+    set_signal_action(calls, SIGCHLD, SIG_DFL);
     FERRY_TRY(calls.run());
   }
   return {};
@@ -204,25 +200,47 @@ Result<> TargetTree::for_each(const TreeImage& image,
   return {};
 }
 
-// A process that holds an end stands in for one that has made the connection and has ended.
-Result<> TargetTree::connect_sockets(const Image& holder, TreeDescriptors& descriptors) {
-  const auto maker = [&](std::int32_t pid) {
-    return processes_.at(processes_.contains(pid) ? pid : holder.pid).as_socket_owner();
+// A process that has ended is started again for a moment, as a child of the first.
+Result<SocketOwner> TargetTree::socket_owner(std::int32_t pid) {
+  const std::int32_t first = lineage_.front().pid;
+  if (pid == 0) pid = first;
+  if (!processes_.contains(pid))
+    processes_.emplace(pid, FERRY_TRY(processes_.at(first).fork({.pid = pid, .parent = first})));
+  return processes_.at(pid).as_socket_owner();
+}
+
+// While SIGCHLD is ignored, the kernel reaps a child and adds nothing to its parent's usage.
+Result<> TargetTree::end_socket_owner(std::int32_t pid) {
+  Calls calls(processes_.at(lineage_.front().pid).tracee());
+  set_signal_action(calls, SIGCHLD, SIG_IGN);
+  FERRY_TRY(calls.run());
+  FERRY_TRY(processes_.at(pid).tracee().end_with(0));
+  processes_.erase(pid);
+  set_signal_action(calls, SIGCHLD, SIG_DFL);
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+Result<> TargetTree::make_sockets(const TreeImage& image) {
+  std::ranges::copy(all_descriptors(image), std::back_inserter(descriptors_.all));
+  std::set<std::int32_t> ended;
+  const auto owner = [&](std::int32_t pid) {
+    if (pid != 0 && find_node(image.nodes, pid) == nullptr) ended.insert(pid);
+    return socket_owner(pid);
   };
-  for (const Descriptor& descriptor : holder.resources.descriptors) {
+  for (const Descriptor& descriptor : descriptors_.all) {
+    if (const auto* listener = std::get_if<ListeningSocket>(&descriptor.target))
+      FERRY_TRY(descriptors_.sockets.listen(*listener, owner));
     if (const auto* end = std::get_if<SocketEnd>(&descriptor.target))
-      FERRY_TRY(descriptors.sockets.connect(*end, descriptors.all, maker));
+      FERRY_TRY(descriptors_.sockets.connect(*end, descriptors_.all, owner));
+    for (const std::int32_t pid : std::exchange(ended, {})) FERRY_TRY(end_socket_owner(pid));
   }
   return {};
 }
 
 Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
                             const std::vector<ExternalFd>& external_fds, const NodeMap& node_map) {
-  TreeDescriptors descriptors{.open_files = std::exchange(open_files_, {})};
-  std::ranges::copy(all_descriptors(image), std::back_inserter(descriptors.all));
-  FERRY_TRY(for_each(image, [&](RestoreTarget&, const Image& each) {
-    return connect_sockets(each, descriptors);
-  }));
+  TreeDescriptors descriptors = std::exchange(descriptors_, {});
   std::vector<const RemoteMemory*> memories;
   FERRY_TRY(for_each(image, [&](RestoreTarget& restore_target, const Image& each) {
     descriptors.host_pids[each.pid] = restore_target.tracee().pid();

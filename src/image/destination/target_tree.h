@@ -18,11 +18,11 @@ class TargetTree {
   // The keeper has started the first process, with the other end of `lending_socket`.
   Result<> start(const TreeNodes& lineage, Fd lending_socket);
   RestoreTarget& main() { return processes_.at(lineage_.back().pid); }
-  // Starts the rest, zombies too, and compares the tree with the image's.
+  // Starts the rest, zombies too, makes their sockets, and compares the tree with the image's.
   Result<> complete(const TreeImage& image);
   RestoreTarget& process(const Image& image) { return processes_.at(image.pid); }
   std::vector<int> host_pids();
-  OpenFiles& open_files() { return open_files_; }  // until finish()
+  OpenFiles& open_files() { return descriptors_.open_files; }  // until finish()
 
   // Runs `step` for each of the image's processes. An error says which one has failed.
   Result<> for_each(const TreeImage& image,
@@ -37,13 +37,15 @@ class TargetTree {
   Result<> add(const TreeNode& node, const TreeNodes& all);
   Result<> form_groups(const TreeNodes& nodes);
   Result<> make_zombies(const TreeNodes& nodes);
-  Result<> connect_sockets(const Image& holder, TreeDescriptors& descriptors);
+  Result<SocketOwner> socket_owner(std::int32_t pid);
+  Result<> end_socket_owner(std::int32_t pid);
+  Result<> make_sockets(const TreeImage& image);
   Result<> compare(const TreeNodes& nodes) const;
 
   Process::State& rank_;
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
-  OpenFiles open_files_;
+  TreeDescriptors descriptors_;                      // from complete() to finish()
 };
 
 }  // namespace ferry::image

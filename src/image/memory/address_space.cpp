@@ -158,7 +158,7 @@ class FileLender {
   }
 
  private:
-  using Key = std::tuple<FileIndex, int, std::optional<std::int32_t>>;
+  using Key = std::tuple<FileIndex, int, std::optional<DescriptorId>>;
 
   Calls& calls_;
   const MappedFiles& files_;

@@ -23,7 +23,7 @@ using OpenMappedFile = std::function<Result<Fd>(FileIndex index, int flags)>;
 struct MappedFiles {
   OpenMappedFile open;
   // The very open file that the descriptor of this number will have. A twin needs none.
-  std::function<Result<Fd>(std::int32_t number)> open_descriptor;
+  std::function<Result<Fd>(DescriptorId)> open_descriptor;
 };
 
 // Unmaps all but the stub and what is `kept`, and parks the vDSO beside that. Returns where its

@@ -11,6 +11,10 @@ namespace ferry::image {
 // Which of a mapping's pages the destination cannot get from a file.
 enum class Contents : std::uint8_t { none, changed_pages, all_pages };
 
+// Stands for an open file by its first descriptor in the tree: the pid that the rank sees, and the
+// number.
+using DescriptorId = std::pair<std::int32_t, std::int32_t>;
+
 struct Mapping {
   Range range;
   std::int32_t protection = 0;
@@ -25,7 +29,7 @@ struct Mapping {
   bool may_have_holes = false;
   Ranges holes;                            // filled in by find_holes()
   NumaPolicy numa_policy;                  // known only in the freeze
-  std::optional<std::int32_t> descriptor;  // likewise: the open one that it was made from
+  std::optional<DescriptorId> descriptor;  // likewise: the open one that it was made from
   Contents contents = Contents::none;
   std::uint64_t bytes_sent_whole = 0;  // for all_pages: the bytes up to the end of its file
   std::uint64_t used_bytes = 0;        // what its pages will take at the destination

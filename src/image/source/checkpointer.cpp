@@ -245,9 +245,8 @@ struct Checkpointer::State {
       if (replay) replay->hide_own_mappings(found.processes.front().resources.layout);
       return freezer.tree().capture(found);
     }));
-    if (!trial)
-      FERRY_TRY(freezer.trace(
-          [&] { return find_mapped_descriptors(freezer.tree(), captured, process.accepted); }));
+    FERRY_TRY(freezer.trace(
+        [&] { return find_mapped_descriptors(freezer.tree(), captured, process.accepted); }));
     FERRY_TRY(freezer.tree().add_known_files(captured, found));
     image = std::move(captured);
     files = std::move(found.table);

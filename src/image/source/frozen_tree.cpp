@@ -5,6 +5,7 @@
 
 #include "base/timeouts/image.h"
 #include "image/descriptors/locks.h"
+#include "image/descriptors/sockets.h"
 #include "image/file_ids/guest_memory.h"
 
 namespace ferry::image {
@@ -140,6 +141,7 @@ Result<Image> FrozenTree::capture_process(InspectedProcess& process, const Inspe
   Image image = FERRY_TRY(frozen.capture(found.table));
   image.resources = std::move(process.resources);
   FERRY_TRY(frozen.finish_layout(image, found.files));
+  FERRY_TRY(read_peer_pids(frozen.tracee(), image.resources.descriptors));
   // Whoever has paused the main process is outside the rank, and will continue this copy.
   if (frozen.tracee().has_stop_signal() && !process.member.is_main)
     return fail_transient("a signal has stopped it");

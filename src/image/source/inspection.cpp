@@ -13,6 +13,7 @@
 #include "image/files/names.h"
 #include "image/files/originals.h"
 #include "image/files/own_directories.h"
+#include "image/lent_memfd.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
 #include "image/source/ipc_objects.h"
@@ -27,8 +28,9 @@ std::vector<File> mapped_data_files(const Layout& layout, const FileList& list) 
   for (const Mapping& mapping : layout.mappings) {
     if (!mapping.file) continue;
     const File& file = list.files.at(*mapping.file);
-    const bool has_name = file.kind == FileKind::named || file.kind == FileKind::scratch;
-    if (has_name && !file.executed && !file.path.starts_with("/usr/"))
+    const bool can_be_opened = file.kind != FileKind::shared_memory &&
+                               file.kind != FileKind::stand_in && file.path != lent_memfd_path;
+    if (can_be_opened && !file.executed && !file.path.starts_with("/usr/"))
       found.emplace(*mapping.file, file);
   }
   const auto files = std::views::values(found);

@@ -4,33 +4,25 @@
 
 #include <csignal>
 
-#include "image/descriptors/locks.h"
+#include "image/lent_memfd.h"
 #include "image/memory/vm_flags.h"
 
 namespace ferry::image {
 namespace {
 
-using DescriptorId = std::pair<std::int32_t, std::int32_t>;  // the pid and the number
-
-// A process's descriptor, with the first in the tree that has the same open file.
-struct Candidate {
-  std::int32_t number = 0;
-  DescriptorId first;
-};
-
-// Only such a mapping joins a new one.
-bool is_plain(const Mapping& mapping, const Layout& layout, const File& file) {
+// Only such a mapping joins a new one. To copy a page of a private one would unlock that.
+bool is_plain(const Mapping& mapping) {
   const auto has = [&](std::string_view flag) { return has_flag(mapping.vm_flags, flag); };
-  return (file.kind == FileKind::named || file.kind == FileKind::scratch ||
-          file.kind == FileKind::unlinked) &&
-         mapping.contents != Contents::all_pages && mapping.numa_policy.mode == 0 &&
-         !layout.locks_future_mappings && mapping.guards.empty() &&
-         (has("ac") || has("nr") || has("ms") || !has("wr")) &&
-         std::ranges::none_of(std::array{"lo", "lf", "sl", "de", "ht", "gu", "mg", "uw"}, has);
+  return mapping.contents != Contents::all_pages && mapping.numa_policy.mode == 0 &&
+         mapping.guards.empty() && (has("ac") || has("nr") || has("ms") || !has("wr")) &&
+         (has("ms") || !has("lo")) &&
+         std::ranges::none_of(std::array{"sl", "de", "ht", "gu", "mg", "uw"}, has);
 }
 
-// mremap refuses to span two mappings with EFAULT, and finds no room to grow one.
+// mremap refuses to span two mappings with EFAULT, and finds no room to grow one. The second call
+// has the answer.
 void ask_whether_joined(Calls& calls, Address place) {
+  calls.attempt(SYS_munlock, place, 2 * page_bytes);
   calls.attempt(SYS_mremap, place, 2 * page_bytes, 3 * page_bytes, 0);
 }
 
@@ -49,7 +41,7 @@ Result<std::optional<bool>> map_two_pages(Tracee& tracee, const Mapping& mapping
   for (const int advice : mapping.advice) calls.attempt(SYS_madvise, place, 2 * page_bytes, advice);
   FERRY_TRY(calls.run());
   if (calls.result(0) == -EACCES || calls.result(0) == -EBADF) return false;
-  if (calls.result(1) < 0 || calls.result(2) != -ENOMEM) return std::nullopt;
+  if (calls.result(1) < 0 || calls.result(3) != -ENOMEM) return std::nullopt;
   return true;
 }
 
@@ -100,7 +92,7 @@ Result<std::optional<bool>> joins_second_page(Tracee& tracee, const Mapping& map
   ask_whether_joined(calls, place);
   FERRY_TRY(calls.run());
   if (calls.result(0) < 0) return std::nullopt;
-  return calls.result(1) == -ENOMEM;
+  return calls.result(2) == -ENOMEM;
 }
 
 // Nothing if that cannot be found out.
@@ -116,64 +108,119 @@ Result<std::optional<bool>> is_made_from(Tracee& tracee, const Mapping& mapping,
   return answer;
 }
 
+// The process borrows another one's descriptor for the question, if the kernel lets it.
+Result<std::optional<bool>> is_made_from_other(Tracee& tracee, const Mapping& mapping,
+                                               DescriptorId id) {
+  Calls calls(tracee);
+  calls.attempt(SYS_pidfd_open, id.first, 0);
+  const auto pidfd = static_cast<int>(FERRY_TRY(calls.run()));
+  calls.attempt(SYS_pidfd_getfd, pidfd, id.second, 0);
+  calls.attempt(SYS_close, pidfd);
+  FERRY_TRY(calls.run());
+  const auto number = static_cast<int>(calls.result(0));
+  if (number < 0) return std::nullopt;
+  Result<std::optional<bool>> answer = is_made_from(tracee, mapping, number);
+  calls.attempt(SYS_close, number);
+  FERRY_TRY(calls.run());
+  return answer;
+}
+
+// Any close would end those.
+bool has_posix_lock(const Image& process, const File& file) {
+  const auto is_on_file = [&](const Lock& lock) {
+    return lock.kind == Lock::Kind::of_process && lock.inode == file.stamp.inode;
+  };
+  return std::ranges::any_of(process.resources.descriptors, [&](const Descriptor& descriptor) {
+    return std::ranges::any_of(descriptor.locks, is_on_file);
+  });
+}
+
+// An open file from which a mapping may have been made.
+struct Candidate {
+  DescriptorId first;                  // in the tree
+  std::optional<std::int32_t> number;  // in the mapping's process
+};
+
 class Finder {
  public:
   Finder(const TreeImage& image, const AcceptedLosses& accepted)
       : files_(image.files.files), accepted_(accepted) {
     for (const Image& process : image.processes) {
       for (const Descriptor& descriptor : process.resources.descriptors) {
-        if (!std::holds_alternative<OpenFile>(descriptor.target)) continue;
-        open_files_[{process.pid, descriptor.number}] = &descriptor;
-        if (!descriptor.locks.empty()) locking_.emplace(process.pid, descriptor.number);
+        if (std::holds_alternative<OpenFile>(descriptor.target))
+          open_files_[{process.pid, descriptor.number}] = &descriptor;
       }
     }
   }
 
   Result<> find_all(Tracee& tracee, Image& process) const {
     std::map<FileIndex, std::vector<Candidate>> candidates = candidates_of(process);
-    Layout& layout = process.resources.layout;
-    for (Mapping& mapping : layout.mappings) {
-      if (!mapping.file) continue;
-      std::set<DescriptorId> in_doubt = locking_;
-      if (is_plain(mapping, layout, files_.at(*mapping.file)))
-        FERRY_TRY(find(tracee, mapping, candidates[*mapping.file], in_doubt));
-      for (const DescriptorId& id : in_doubt)
-        FERRY_TRY(check_no_lock_on_mapped_file(*mapping.file, *open_files_.at(id), accepted_));
+    for (Mapping& mapping : process.resources.layout.mappings) {
+      if (mapping.file && files_.at(*mapping.file).path != lent_memfd_path)
+        FERRY_TRY(find(tracee, process, mapping, candidates[*mapping.file]));
     }
     return {};
   }
 
  private:
+  // Its own come first. It may also have inherited a mapping, and closed the descriptor. But the C
+  // library opens code and the system's data all the time, and keeps neither open.
   std::map<FileIndex, std::vector<Candidate>> candidates_of(const Image& process) const {
     std::map<FileIndex, std::vector<Candidate>> candidates;
+    auto others = open_files_;
     for (const Descriptor& descriptor : process.resources.descriptors) {
       DescriptorId first{process.pid, descriptor.number};
       if (const auto* shared = std::get_if<SharedDescriptor>(&descriptor.target))
         first = {shared->pid, shared->number};
-      if (const auto open = open_files_.find(first); open != open_files_.end())
-        candidates[std::get<OpenFile>(open->second->target).file].push_back(
-            {descriptor.number, first});
+      if (const auto open = others.extract(first))
+        candidates[std::get<OpenFile>(open.mapped()->target).file].push_back(
+            {first, descriptor.number});
+    }
+    for (const auto& [first, descriptor] : others) {
+      const FileIndex index = std::get<OpenFile>(descriptor->target).file;
+      const File& file = files_.at(index);
+      if (!descriptor->locks.empty() || !(file.executed || file.path.starts_with("/usr/")))
+        candidates[index].push_back({first});
     }
     return candidates;
   }
 
-  static Result<> find(Tracee& tracee, Mapping& mapping, const std::vector<Candidate>& candidates,
-                       std::set<DescriptorId>& in_doubt) {
-    for (const auto& [number, first] : candidates) {
-      const std::optional<bool> answer = FERRY_TRY(is_made_from(tracee, mapping, number));
-      if (answer) in_doubt.erase(first);
-      if (answer != true) continue;
-      mapping.descriptor = number;
-      in_doubt.clear();
-      break;
+  Result<> find(Tracee& tracee, const Image& process, Mapping& mapping,
+                const std::vector<Candidate>& candidates) const {
+    if (candidates.empty()) return {};
+    const File& file = files_.at(*mapping.file);
+    if (!is_plain(mapping)) return refuse(file);
+    bool is_in_doubt = false;
+    for (const auto& [first, number] : candidates) {
+      std::optional<bool> answer;
+      if (number) {
+        answer = FERRY_TRY(is_made_from(tracee, mapping, *number));
+      } else if (!has_posix_lock(process, file)) {
+        answer = FERRY_TRY(is_made_from_other(tracee, mapping, first));
+      }
+      if (answer == true) {
+        mapping.descriptor = first;
+        return {};
+      }
+      is_in_doubt |= !answer;
     }
-    return {};
+    return is_in_doubt ? refuse(file) : Result<>();
+  }
+
+  // The error is transient, since the file may soon be closed.
+  Result<> refuse(const File& file) const {
+    Result<> outcome = accepted_.check(
+        Loss::attributes,
+        "ferry cannot tell from which descriptor it has mapped {}, and a file that is both locked "
+        "and mapped would lose its lock when it is closed",
+        file.path);
+    if (!outcome) outcome.error().transient = true;
+    return outcome;
   }
 
   const std::vector<File>& files_;
   const AcceptedLosses& accepted_;
   std::map<DescriptorId, const Descriptor*> open_files_;
-  std::set<DescriptorId> locking_;
 };
 
 }  // namespace

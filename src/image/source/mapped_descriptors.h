@@ -7,8 +7,8 @@
 
 namespace ferry::image {
 
-// On the tracer's thread. Fills in Mapping::descriptor. An error if a lock may last through a
-// mapping of which that cannot be found out.
+// On the tracer's thread. Fills in Mapping::descriptor. An error if that cannot be found out
+// for a mapping of a file that is open, since a lock may be taken at any time.
 Result<> find_mapped_descriptors(FrozenTree& tree, TreeImage& image,
                                  const AcceptedLosses& accepted);
 
