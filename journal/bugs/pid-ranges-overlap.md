@@ -7,8 +7,8 @@
 **Fix.** Ranges no longer overlap. Up to 128 ranks share the pids out evenly. A larger job has at least 128 ranges, which its ranks take in turn, so that neighbours have different ones.
 A process that may not signal its keeper writes to a named pipe.
 
-**Still open.** With 32,768 pids, ranks that are 128 apart share a range, and meet if they are on one node. No numbering avoids that for every job: 2,048 ranks would have 14 pids each, fewer than many have threads.
+Ranks that start on one node [never share a range](pids-of-large-job.md), however many they are.
 
 **Cost.** With that `pid_max`, a rank of a job of 128 or more comes back to the pid of an earlier child after about 250 others, where it was 1,000. A full node under `mpirun` repeats its pids as soon.
 
-**Test.** `limits/pid-ranges-overlap`, `limits/pids-as-another-user` and `PidRange.NeighboursNeverShareARange`. `limits/pids-of-large-job` is expected to fail.
+**Test.** `limits/pid-ranges-overlap`, `limits/pids-as-another-user` and `PidRange.NeighboursNeverShareARange`.

@@ -36,7 +36,8 @@ keeper::Identity first_identity(const Launch& launch) {
           .scratch_is_tmpdir = !has_own_tmpdir(launch.environment),
           .clocks = host_clock_offsets(),
           .started = read_clock(CLOCK_REALTIME_COARSE),
-          .job_pids = pids_of_job(launch)};
+          .job_pids = pids_of_job(launch),
+          .seat = launch.seat.value_or(keeper::Seat{launch.index})};
 }
 
 bool is_thread_ending(int thread) {

@@ -10,6 +10,7 @@
 
 #include "base/fd.h"
 #include "image/files/leftovers.h"
+#include "image/keeper/pid_range.h"
 
 namespace ferry::image {
 
@@ -38,7 +39,8 @@ struct Launch {
   std::uint64_t job = 0;  // with `index`, chooses a pid that no other process of the job has
   std::uint32_t index = 0;
   std::uint32_t count = 1;  // of the job's processes, which divide the other pids among them
-  bool movable = true;      // false: a plain child process, in no namespace
+  std::optional<keeper::Seat> seat;  // chooses its share of them; by default `index` does
+  bool movable = true;               // false: a plain child process, in no namespace
 };
 
 // Kills the process and its descendants when it is destroyed, and when the host dies.

@@ -47,6 +47,17 @@ void report_binding(const std::string& rank, const CpuClaim& claim, const Fd& er
   (void)write_all(errors.get(), as_bytes(fmt::format("ferry: {} {}\n", rank, state)));
 }
 
+image::keeper::Seat seat_of(const protocol::JobSpec& spec, Rank rank) {
+  image::keeper::Seat seat;
+  std::vector<std::uint32_t> ranks_on_node(spec.node_count());
+  for (Rank other = 0; other < spec.rank_count(); ++other) {
+    const NodeId node = spec.first_nodes[other];
+    seat.neighbours = std::max(seat.neighbours, ++ranks_on_node.at(node));
+    if (std::pair(node, other) < std::pair(spec.first_nodes[rank], rank)) ++seat.index;
+  }
+  return seat;
+}
+
 image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
   return {.arguments = spec.program_of(rank).arguments,
           .environment = environment_of(spec, rank),
@@ -54,6 +65,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
           .job = spec.id,
           .index = rank,
           .count = spec.rank_count(),
+          .seat = seat_of(spec, rank),
           .movable = !spec.native};
 }
 

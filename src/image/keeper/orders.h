@@ -32,6 +32,7 @@ struct Identity {
   ClockOffsets clocks;
   Duration started{};  // Unix time
   JobPids job_pids;
+  Seat seat;
 };
 
 // The settings by which the kernel lays out an address space. A keeper that gets these as its two

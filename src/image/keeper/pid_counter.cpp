@@ -30,8 +30,8 @@ Result<> write_last_pid(std::int32_t pid) {
 }  // namespace
 
 Result<PidRange> publish_pid_range(const Identity& identity) {
-  const JobPids job = identity.job_pids;
-  const PidRange range = pid_range_of(job, identity.pid - job.first, FERRY_TRY(read_pid_max()));
+  const PidRange range = pid_range_of(identity.job_pids, identity.seat.index,
+                                      FERRY_TRY(read_pid_max()), identity.seat.neighbours);
   std::error_code unknown;
   const std::string text =
       fmt::format("{} {} {} {}", range.first, range.count, range.pid_max,

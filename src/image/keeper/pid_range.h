@@ -15,6 +15,12 @@ struct JobPids {
   std::uint32_t count = 1;
 };
 
+// Where a process starts, if the job's processes are listed node by node.
+struct Seat {
+  std::uint32_t index = 0;
+  std::uint32_t neighbours = 1;  // the most that start on one node
+};
+
 // At pid_max the kernel goes on from here.
 constexpr std::int32_t pid_after_wrap = 300;
 
@@ -60,11 +66,12 @@ struct PidRange {
 };
 
 // In a small range a rank's children soon have the pids of its earlier ones, so a large job has
-// fewer ranges than ranks. Neighbours never share one, since they start on one node. Ranks that do
-// begin at different places in it.
-inline PidRange pid_range_of(JobPids job, std::uint32_t index, std::int32_t pid_max) {
+// fewer ranges than ranks. Ranks that start on one node never share one. Those that do begin at
+// different places in it.
+inline PidRange pid_range_of(JobPids job, std::uint32_t index, std::int32_t pid_max,
+                             std::uint32_t ranks_on_a_node = 1) {
   constexpr std::int64_t ample_pids = 1000;
-  constexpr std::int64_t neighbours = 128;
+  const std::int64_t neighbours = std::max(128U, ranks_on_a_node);
   const std::int64_t free = free_pids(job, pid_max);
   if (const std::int64_t share = free / std::bit_ceil(job.count); share >= ample_pids)
     return {first_pid_of_range(job, index, pid_max), static_cast<std::int32_t>(share), pid_max};
