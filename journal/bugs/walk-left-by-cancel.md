@@ -6,8 +6,8 @@
 
 **Fix.** The walk runs below a frame with a personality routine of its own, which the system's unwinder calls and which needs no unwinder. Each callback's wrapper puts its own function back.
 
-**Still open.** `longjmp` calls nothing on its way. The C library's own hook for it is a list on the stack, which an exception would leave dangling.
+`longjmp` needs [a hook of its own](walk-left-by-longjmp.md).
 
 **Cost.** None.
 
-**Test.** `process/walk-left-by-cancel` and `process/walk-left-by-exception`. `process/walk-left-by-longjmp` is expected to fail.
+**Test.** `process/walk-left-by-cancel` and `process/walk-left-by-exception`.
