@@ -7,8 +7,8 @@
 **Fix.** Code that has `semop`, `msgsnd`, `msgrcv` or `shmat` among its dynamic symbols, and not the call that gets such an id, can only have it from elsewhere. If the node has an object of that kind
 that the user may use, the move needs `--accept ipc-objects`. For `shmat` only the program counts, since UCX divides the two calls between its libraries.
 
-**Still open.** Code that has both calls may use an outsider's id too. But Perl and ALSA have all of them, so a refusal would bar a rank under a Perl wrapper for any object that an earlier job has left.
+Code that has both calls may use an outsider's id too: see [outsiders-id-beside-own](outsiders-id-beside-own.md).
 
 **Cost.** Three reads in `/proc` for each process and inspection, and one of each library's symbol names if the node has such an object; not measured.
 
-**Test.** `limits/outsiders-semaphore-id`. `limits/outsiders-id-beside-own` is expected to fail.
+**Test.** `limits/outsiders-semaphore-id`.

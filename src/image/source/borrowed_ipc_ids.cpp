@@ -56,16 +56,21 @@ Result<std::string> read_symbol_names(const RemoteMemory& memory, Address addres
   return names;
 }
 
+// The program counts even if it gets ids too. That cannot hold for libraries and the system's
+// programs, since the C library and Perl have all the calls.
 Result<bool> borrows_ids(int pid, const Kind& kind) {
   const RemoteMemory memory = FERRY_TRY(RemoteMemory::open(pid));
   const std::optional<GuestMemory> guest = GuestMemory::find(memory);
   if (!guest) return false;
+  bool counts_with_getter = !FERRY_TRY(read_link(proc_path(pid, "exe"))).starts_with("/usr/bin/");
   for (const Address map : FERRY_TRY(list_link_maps(memory, guest->usage().first_link_map))) {
     const std::string names = read_symbol_names(memory, map).value_or("");
     const auto has = [&](std::string_view name) {
       return names.find(fmt::format("{0}{1}{0}", '\0', name)) != names.npos;
     };
-    if (std::ranges::any_of(kind.users, has) && !has(kind.getter)) return true;
+    if (std::ranges::any_of(kind.users, has) && (counts_with_getter || !has(kind.getter)))
+      return true;
+    counts_with_getter = false;
     if (!kind.in_libraries) break;
   }
   return false;

@@ -1,5 +1,5 @@
-// The id of a System V object is only a number until it is used. But code that uses ids of one kind
-// and has no call to get one must have them from elsewhere, such as a file or its environment.
+// The id of a System V object is only a number until it is used. So code that uses ids of one kind
+// may have any that the node has, from a file or its environment.
 #pragma once
 
 #include <string>

@@ -66,7 +66,7 @@ Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted) {
   if (unused.empty()) return {};
   return accepted.check(
       Loss::ipc_objects,
-      "it uses ids that it is given, and may know the {}, which stays on its node", unused);
+      "it has calls that take an id, and may know the {}, which stays on its node", unused);
 }
 
 Result<> check_no_ipc_objects(const NeighbourRank& neighbour, const AcceptedLosses& accepted) {
