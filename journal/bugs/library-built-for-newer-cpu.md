@@ -7,8 +7,8 @@
 **Fix.** A library is decoded too, unless it can choose its code: it has a `CPUID` instruction or an indirect function. Those below `/lib` and `/usr/lib` are left out, since they run on all of the system's CPUs.
 Of 269 libraries of four MPIs, numerical code and the system, none was taken for one that needs more than SSE2.
 
-**Still open.** A library that runs `CPUID` may have been built by `-march=native` all the same. Its code looks like that of OpenBLAS, and a refusal would bar every such move.
+A library that runs `CPUID` may have been [built by `-march=native` all the same](library-that-asks-its-cpu.md).
 
 **Cost.** Such libraries are decoded at each start, on nodes that have more than the common features. One that lets another library choose for it needs `--accept cpu`.
 
-**Test.** `limits/library-built-for-newer-cpu`. `limits/library-that-asks-its-cpu` is expected to fail.
+**Test.** `limits/library-built-for-newer-cpu`.

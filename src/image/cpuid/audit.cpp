@@ -140,7 +140,8 @@ bool mask_file(const link_map& file) {
     std::size_t sites = 0;
     const bool is_masked = mask_segment(code, unwind_table, segment.p_flags, readable, sites);
     if (hides_features && (segment.p_flags & PF_R) != 0 &&
-        (*file.l_name == '\0' || (sites == 0 && may_be_built_for_this_cpu(file))))
+        (*file.l_name == '\0' || (may_be_built_for_this_cpu(file) &&
+                                  (sites == 0 || is_compiled_for_avx(code, unwind_table)))))
       report_built_in_features(code, unwind_table);
     return is_masked;
   });

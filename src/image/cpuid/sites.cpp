@@ -168,6 +168,25 @@ Function function_around(const std::byte* place, ByteView code, const std::byte*
   return {{start_of(next[-1]), end}, function_size(table + next[-1].description)};
 }
 
+template <class Visit>
+void decode_function(const UnwindEntry& entry, ByteView code, const std::byte* table, Visit visit) {
+  const std::byte* next = table + entry.function;
+  const std::byte* const end = next + function_size(table + entry.description);
+  if (next < code.data() || end > code.data() + code.size()) return;
+  ZydisDecoder decoder;
+  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  for (ZydisDecodedInstruction found;
+       ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, next, end - next, &found));
+       next += found.length)
+    visit(found);
+}
+
+// Fences and prefetches are in these sets too, and have no other encoding.
+bool is_sse(const ZydisDecodedInstruction& found) {
+  return (found.meta.isa_set == ZYDIS_ISA_SET_SSE || found.meta.isa_set == ZYDIS_ISA_SET_SSE2) &&
+         found.meta.category != ZYDIS_CATEGORY_MISC;
+}
+
 }  // namespace
 
 std::optional<std::vector<Site>> find_sites(const Function& function,
@@ -195,23 +214,42 @@ std::optional<std::vector<Site>> find_sites(const Function& function,
 
 // Compilers use TZCNT for any CPU, since older ones take it for BSF.
 std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table) {
-  ZydisDecoder decoder;
-  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   std::array<bool, ZYDIS_ISA_SET_MAX_VALUE + 1> is_used{};
   for (const UnwindEntry& entry : entries_of(unwind_table)) {
-    const std::byte* next = unwind_table + entry.function;
-    const std::byte* const end = next + function_size(unwind_table + entry.description);
-    if (next < code.data() || end > code.data() + code.size()) continue;
-    for (ZydisDecodedInstruction found;
-         ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, next, end - next, &found));
-         next += found.length)
+    decode_function(entry, code, unwind_table, [&](const ZydisDecodedInstruction& found) {
       is_used[found.meta.isa_set] |= found.mnemonic != ZYDIS_MNEMONIC_TZCNT;
+    });
   }
   std::set<std::string_view> names;
   for (std::size_t set = 0; set < is_used.size(); ++set) {
     if (is_used[set]) names.insert(ZydisISASetGetString(static_cast<ZydisISASet>(set)));
   }
   return names;
+}
+
+// The functions that ask the CPU may come from the compiler's own library. A sample is enough.
+bool is_compiled_for_avx(ByteView code, const std::byte* unwind_table) {
+  constexpr std::size_t avx_per_sse_min = 10;
+  constexpr std::size_t sample_bytes = mebibyte;
+  const auto entries = entries_of(unwind_table);
+  std::size_t avx_functions = 0;
+  std::size_t sse_functions = 0;
+  for (std::size_t i = 0; i < entries.size(); i += 1 + code.size() / sample_bytes) {
+    const UnwindEntry& entry = entries[i];
+    if (function_size(unwind_table + entry.description) > sample_bytes) continue;
+    bool has_avx = false;
+    bool has_sse = false;
+    bool asks = false;
+    decode_function(entry, code, unwind_table, [&](const ZydisDecodedInstruction& found) {
+      has_avx |= found.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX ||
+                 found.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX;
+      has_sse |= is_sse(found);
+      asks |= found.mnemonic == ZYDIS_MNEMONIC_CPUID;
+    });
+    if (has_avx) ++avx_functions;
+    if (has_sse && !has_avx && !asks) ++sse_functions;
+  }
+  return avx_functions > avx_per_sse_min * sse_functions;
 }
 
 std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table) {

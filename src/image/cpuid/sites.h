@@ -41,6 +41,10 @@ std::optional<std::vector<Site>> find_sites(const Function& function,
 // The instruction sets of the functions that the unwind table describes, by Zydis's names.
 std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table);
 
+// Whether nearly all its functions that use vector registers have AVX's encoding. A compiler gives
+// that to all code for such a CPU, while code that chooses by the CPU has functions with SSE's too.
+bool is_compiled_for_avx(ByteView code, const std::byte* unwind_table);
+
 // Those functions in `code` that contain CPUID's two bytes. `unwind_table` is the loaded
 // .eh_frame_hdr, or null.
 std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table);
