@@ -6,8 +6,8 @@
 
 **Fix.** As a program of 16 MiB or more exits, the preloaded library leaves a note of its own mark. The agent adds that to the processes that ran beside it.
 
-**Still open.** A static program, a fork without `exec`, and a process that ends by `_exit` or a signal leave no note. Brief helpers that run at once count as the largest of them.
+Other children get [a note from their parent](peak-in-brief-fork.md). Brief helpers that run at once count as the largest of them.
 
 **Cost.** One read in `/proc` at each program's exit, and a listing of a small directory with each sample.
 
-**Test.** `memory/peak-in-brief-child`. `memory/peak-in-brief-fork` is expected to fail.
+**Test.** `memory/peak-in-brief-child`.

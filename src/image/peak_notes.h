@@ -1,5 +1,6 @@
 // The kernel forgets a process's peak of memory when the process ends, and a host that takes
 // samples misses a brief one. So a program of some size leaves a note of its peak as it exits.
+// A child that cannot do so gets one from the parent that waits for it.
 #pragma once
 
 #include <string_view>
@@ -7,7 +8,7 @@
 namespace ferry::image {
 
 // The note is a symbolic link in `guest_mount`. Its name has this prefix and the pid that the rank
-// sees. Its target is the peak in KiB, without the pages of files.
+// sees, which is 0 in a parent's note. Its target is the peak in KiB, without the pages of files.
 constexpr std::string_view peak_note_prefix = "peak-";
 
 }  // namespace ferry::image

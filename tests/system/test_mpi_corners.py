@@ -120,6 +120,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         pmpi_win_get_attr_f08_ pmpir_win_get_attr_f08_
         __asan_default_options bind fsetxattr lsetxattr setxattr fgetxattr getxattr lgetxattr
         dlopen
+        pclose wait waitid waitpid
         madvise
         semop semtimedop semctl msgsnd msgrcv shmat mq_open __mq_open_2
         close close_range closefrom closedir fclose rewinddir msgget sem_open sem_unlink semget shm_open shm_unlink shmget

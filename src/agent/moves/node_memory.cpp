@@ -43,8 +43,9 @@ std::map<std::uint64_t, std::uint64_t> take_peak_notes(int keeper_pid) {
   for (; !error && note != decltype(note)(); note.increment(error)) {
     const std::string name = note->path().filename();
     if (!name.starts_with(image::peak_note_prefix)) continue;
-    peaks[image::leading_number(name.substr(image::peak_note_prefix.size()))] =
-        image::leading_number(image::read_link(note->path()).value_or("")) * kibibyte;
+    std::uint64_t& peak = peaks[image::leading_number(name.substr(image::peak_note_prefix.size()))];
+    peak = std::max(peak,
+                    image::leading_number(image::read_link(note->path()).value_or("")) * kibibyte);
     unlink(note->path().c_str());
   }
   return peaks;
@@ -145,13 +146,15 @@ void NodeMemory::sample() {
   }
 }
 
-// Each ran beside the processes that were sampled before it ended. It may itself still be exiting.
+// Each ran beside the processes that were sampled before it ended, and beside the main one, which
+// may be too young for that. It may itself still be exiting.
 void NodeMemory::add_ended_programs(Rank rank, const std::vector<int>& sampled_pids) {
   const auto process = ranks_.process(rank);
   Peak& peak = peaks_[rank];
   if (!process || peak.is_replaying) return;
   for (const auto& note : take_peak_notes(process->keeper_pid())) {
     std::vector<int> others = sampled_pids;
+    if (std::ranges::count(others, process->pid()) == 0) others.push_back(process->pid());
     std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });
     peak.bytes = std::max(peak.bytes, measure(others).bytes + note.second);
   }

@@ -16,6 +16,7 @@
 #include "image/guest/before_child.h"
 #include "image/guest/lookups.h"
 #include "image/guest/next.h"
+#include "image/guest/peak_note.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
 
@@ -137,7 +138,9 @@ FERRY_SPAWN(posix_spawn, nullptr)
 FERRY_SPAWN(posix_spawnp, std::getenv("PATH"))
 
 int system(const char* command) {
-  return in_preloaded_shell(command, [](const char* line) { return FERRY_NEXT(system)(line); });
+  return in_preloaded_shell(command, [](const char* line) {
+    return ferry::image::noting_child_peak([&] { return FERRY_NEXT(system)(line); });
+  });
 }
 
 FILE* popen(const char* command, const char* mode) {

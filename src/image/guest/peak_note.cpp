@@ -1,12 +1,20 @@
 // Preloaded into every program of a rank: see image/peak_notes.h.
-#include <fcntl.h>
+#include "image/guest/peak_note.h"
 
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 
+#include "base/timeouts/memory.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
 #include "image/guest/note_text.h"
 #include "image/peak_notes.h"
+#include "image/trace/stub.h"
 
 namespace ferry::image {
 namespace {
@@ -19,22 +27,84 @@ long kibibytes_in(const char* status, const char* label) {
   return line != nullptr ? std::atol(line + std::strlen(label)) : 0;
 }
 
+constexpr long noted_kibibytes_min = 16 * mebibyte / kibibyte;
+
+struct OwnMark {
+  long kibibytes = 0;
+  long file_kibibytes = 0;  // at present
+};
+
 // getrusage would count the process that this one was before its exec.
-[[gnu::destructor]] void note_peak() {
-  constexpr long noted_kibibytes_min = 16 * mebibyte / kibibyte;
-  if (getpid() != program_pid) return;
-  const KeptErrno kept;
+OwnMark read_own_mark() {
   const long file = syscall(SYS_openat, AT_FDCWD, "/proc/self/status", O_RDONLY | O_CLOEXEC);
-  if (file < 0) return;
+  if (file < 0) return {};
   const PathBuffer status;
   status.data()[std::max(0L, syscall(SYS_read, file, status.data(), PATH_MAX - 1))] = '\0';
   syscall(SYS_close, file);
-  const long peak =
-      kibibytes_in(status.data(), "\nVmHWM:") - kibibytes_in(status.data(), "\nRssFile:");
-  if (peak < noted_kibibytes_min) return;
-  syscall(SYS_symlink, ShortPath().append("{}", peak).c_str(),
-          ShortPath().append("{}/{}{}", guest_mount, peak_note_prefix, program_pid).c_str());
+  return {kibibytes_in(status.data(), "\nVmHWM:"), kibibytes_in(status.data(), "\nRssFile:")};
+}
+
+void write_peak_note(pid_t pid, long kibibytes) {
+  if (kibibytes < noted_kibibytes_min) return;
+  syscall(SYS_symlink, ShortPath().append("{}", kibibytes).c_str(),
+          ShortPath().append("{}/{}{}-{}", guest_mount, peak_note_prefix, pid, kibibytes).c_str());
+}
+
+[[gnu::destructor]] void note_peak() {
+  if (getpid() != program_pid) return;
+  const KeptErrno kept;
+  const OwnMark own = read_own_mark();
+  write_peak_note(program_pid, own.kibibytes - own.file_kibibytes);
 }
 
 }  // namespace
+
+ChildrenUse read_children_use() {
+  rusage usage{};
+  syscall(SYS_getrusage, RUSAGE_CHILDREN, &usage);
+  const auto ms_of = [](timeval time) { return time.tv_sec * 1000 + time.tv_usec / 1000; };
+  return {usage.ru_maxrss, usage.ru_minflt, ms_of(usage.ru_utime) + ms_of(usage.ru_stime),
+          usage.ru_nvcsw};
+}
+
+// A child's mark starts at its parent's size, so only what lies above that is surely its own. Its
+// page faults show the rest. But a script's add up over its commands, for each of which it waits.
+// So they do not count for a child that has waited often, and has lasted long enough to be sampled.
+void note_peak_of_children(const ChildrenUse& before) {
+  constexpr long brief_cpu_ms_max = 2 * timeouts::peak_memory_sample_interval / 1ms;
+  constexpr long few_waits_max = 100;
+  const ChildrenUse after = read_children_use();
+  if (after.faults <= before.faults || after.peak_kibibytes < noted_kibibytes_min) return;
+  const KeptErrno kept;
+  long peak = 0;
+  if (after.cpu_ms - before.cpu_ms <= brief_cpu_ms_max ||
+      after.waits - before.waits <= few_waits_max)
+    peak = (after.faults - before.faults) * long{page_bytes / kibibyte};
+  if (after.peak_kibibytes > before.peak_kibibytes)
+    peak = std::max(peak, after.peak_kibibytes - read_own_mark().kibibytes);
+  write_peak_note(0, std::min(peak, after.peak_kibibytes));
+}
+
 }  // namespace ferry::image
+
+using ferry::image::noting_child_peak;
+
+#pragma GCC visibility push(default)
+
+pid_t waitpid(pid_t which, int* status, int options) {
+  return noting_child_peak([&] { return FERRY_NEXT(waitpid)(which, status, options); });
+}
+
+pid_t wait(int* status) {
+  return waitpid(-1, status, 0);
+}
+
+int waitid(idtype_t kind, id_t which, siginfo_t* info, int options) {
+  return noting_child_peak([&] { return FERRY_NEXT(waitid)(kind, which, info, options); });
+}
+
+int pclose(FILE* stream) {
+  return noting_child_peak([&] { return FERRY_NEXT(pclose)(stream); });
+}
+
+#pragma GCC visibility pop
