@@ -25,6 +25,10 @@ std::string path_of(const SeenFile& file) {
   return {file.path.data(), strnlen(file.path.data(), file.path.size())};
 }
 
+bool may_be_truncated(std::string_view path) {
+  return path.size() + 1 >= std::tuple_size_v<decltype(SeenFile::path)>;
+}
+
 // Lists each file once, under the first place that leads to it.
 class Collector {
  public:
@@ -58,6 +62,7 @@ class Collector {
   // the host that has the file.
   void add_seen(const SeenFile& file) {
     const std::string place = place_of(path_of(file));
+    has_left_out_files_ |= may_be_truncated(path_of(file));
     const bool follows_link = file.follows_link != 0;
     const auto status = reader_.status_of(place, follows_link);
     if (!status) {
@@ -77,6 +82,7 @@ class Collector {
 
   // Likewise for the entries of a directory, as long as `entries_left` lasts.
   void add_entries(int pid, const std::string& directory, std::size_t& entries_left) {
+    has_left_out_files_ |= may_be_truncated(directory);
     const auto own = reader_.status_of(place_of(directory), true);
     if (!own || !listed_.insert(id_of(*own)).second ||
         reader_.is_networked(place_of(directory), id_of(*own).device))
@@ -87,7 +93,10 @@ class Collector {
       add_entry(directory + "/" + entry->path().filename().native());
       --entries_left;
     }
+    has_left_out_files_ |= entries_left == 0 && !is_system_path(directory, false);
   }
+
+  bool has_left_out_files() const { return has_left_out_files_; }
 
   KnownFiles finish() && {
     std::ranges::move(absent_, std::back_inserter(known_.files));
@@ -127,6 +136,7 @@ class Collector {
   std::set<FileId> ids_;
   std::set<FileId> listed_;
   std::set<std::string> parents_;
+  bool has_left_out_files_ = false;
 };
 
 void add_file_list(const FileList& list, Collector& collector) {
@@ -169,10 +179,8 @@ Result<> add_seen_files(const GuestMemory& guest, Collector& collector) {
   return {};
 }
 
-// Once the ring has lost files, any file where the process works may be among them.
-Result<> add_local_files(int pid, const GuestMemory& guest, const FileList& list,
-                         Collector& collector) {
-  if (guest.usage().seen_count <= std::tuple_size_v<decltype(GuestState::seen)>) return {};
+// Once the records have lost files, any file where the process works may be among them.
+Result<> add_local_files(int pid, const FileList& list, Collector& collector) {
   const LocalListing listing = FERRY_TRY(walk_areas(pid, list.local.areas, file_rules_max / 2));
   for (const ListedDirectory& directory : listing.directories) {
     collector.add_with_parents(directory.path);
@@ -185,10 +193,14 @@ Result<> add_local_files(int pid, const GuestMemory& guest, const FileList& list
 // readdir gives an entry's inode number too.
 Result<> add_listed_entries(int pid, const GuestMemory& guest, Collector& collector) {
   std::size_t entries_left = listed_entries_max;
-  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories())) {
-    if (entries_left > 0) collector.add_entries(pid, path_of(directory), entries_left);
-  }
+  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories()))
+    collector.add_entries(pid, path_of(directory), entries_left);
   return {};
+}
+
+bool has_overflowed(const FileUsage& usage) {
+  return usage.seen_count > std::tuple_size_v<decltype(GuestState::seen)> ||
+         usage.listed_count > std::tuple_size_v<decltype(GuestState::listed)>;
 }
 
 Result<> check_no_library(int pid) {
@@ -238,7 +250,8 @@ Result<std::optional<KnownFiles>> capture_known_files(const RemoteMemory& memory
   if (list != nullptr) add_scratch_directory(pid, collector);
   FERRY_TRY(add_seen_files(*guest, collector));
   FERRY_TRY(add_listed_entries(pid, *guest, collector));
-  if (list != nullptr) FERRY_TRY(add_local_files(pid, *guest, *list, collector));
+  if (list != nullptr && (collector.has_left_out_files() || has_overflowed(guest->usage())))
+    FERRY_TRY(add_local_files(pid, *list, collector));
   if (list != nullptr) add_deleted_mapped_files(*list, collector);
   return std::move(collector).finish();
 }
