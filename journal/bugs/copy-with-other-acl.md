@@ -10,7 +10,8 @@ for equal, and reported success.
 below one directory, from which every directory on the way has a default ACL of that shape. Otherwise the kernel's `EINVAL` stands, and `cp` says so.
 
 **Still open.** A directory within such a tree may name another group with the same rights. Only a process outside the namespace could tell,
-and the rank's children have no way to ask one.
+and the rank's children have no way to ask one. That would take a process for each rank, or a service of the agent's, and has not been built. To succeed only within one directory
+would make `cp -rp` fail in every project's tree.
 
 **Cost.** `cp -p` between two such trees now fails even if they name the same group. Reading or setting such an ACL costs a call for each directory above the file that has one.
 

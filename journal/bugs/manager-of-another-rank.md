@@ -11,4 +11,8 @@ rank there. An abstract address would, but every user of the node could then rea
 where it was asked for cannot move: on a file server the destination could not take its name before the commit. That would bar every rank with a
 manager or a fork server, to serve a use that fails under `mpirun` too as soon as the job has two nodes.
 
+A trial bound the socket where it was asked for. The second rank got its answer, and the drain was then refused for both ranks. Nor would it help to bind it so only once
+another rank calls: one that first calls after a move would fail, although the drain had succeeded. A program that gives the manager an `address` of its own works as under `mpirun`, and is
+refused by name.
+
 **Test.** `process/manager-of-another-rank`, which is expected to fail.

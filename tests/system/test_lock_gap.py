@@ -99,3 +99,14 @@ def test_a_reader_that_waits_for_another_ranks_lock(ranks):
         has_run = ranks.is_done(order)
     ranks.finish()
     assert has_run
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stranger-takes-lock: no kernel hands a lock over")
+def test_no_stranger_gets_the_lock_while_it_changes_hosts(ranks):
+    ranks.must(0, FLOCK)
+    command = ranks.open_gap()
+    has_read = can_read(ranks.data)
+    ranks.resume_destination()
+    command.wait()
+    ranks.finish()
+    assert not has_read
