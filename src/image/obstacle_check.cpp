@@ -14,7 +14,7 @@ bool is_file_or_directory(const std::string& link, std::string_view name) {
   struct statx status{};
   if (!name.starts_with('/')) return false;
   if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0) return true;
-  return S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode);
+  return (S_ISREG(status.stx_mode) && !is_message_queue(link, name)) || S_ISDIR(status.stx_mode);
 }
 
 }  // namespace

@@ -49,6 +49,17 @@ def test_a_semaphore_of_a_process_outside_the_job_refuses_a_move_once_the_rank_h
     ranks.finish()
 
 
+def test_an_open_message_queue_without_a_name_is_an_obstacle(ferry):
+    ranks = start(ferry, ferry.start, "--local", 2, "-n", 1, "--spares", 1)
+    name = f"b'/{secrets.token_hex(8)}'"
+    ranks.must(0, f"queue = c.mq_open({name}, os.O_RDWR | os.O_CREAT, 0o600, None); assert c.mq_unlink({name}) == 0")
+    assert "it has the POSIX message queue" in reason_to_stay(ranks, "local1")
+    ranks.job.wait_for(lambda: "message queue" in (ranks.job.rank(0)["obstacle"] or ""), "the obstacle")
+    ranks.must(0, "os.close(queue)")
+    assert reason_to_stay(ranks, "local1") == ""
+    ranks.finish()
+
+
 @pytest.fixture
 def hosts(cluster):
     hosts = cluster(2)

@@ -1,6 +1,7 @@
 // Reading the table of descriptors at the source.
 #include <fcntl.h>
 #include <linux/kcmp.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -136,6 +137,8 @@ class DescriptorInspector {
     if (seen.name.starts_with("pipe:")) return capture_pipe(seen, all_, frozen_);
     if (S_ISSOCK(seen.status.st_mode)) return capture_socket(seen, all_, frozen_);
     if (S_ISFIFO(seen.status.st_mode)) return fail("it has the named pipe {} open", seen.name);
+    if (S_ISREG(seen.status.st_mode) && is_message_queue(seen.link, seen.name))
+      return fail("it has the POSIX message queue {} open", seen.name);
     return file_or_path(seen);
   }
 
@@ -172,6 +175,14 @@ class DescriptorInspector {
 };
 
 }  // namespace
+
+// The name comes first, since statfs may wait for a file server.
+bool is_message_queue(const std::string& link, std::string_view name) {
+  constexpr long mqueue_magic = 0x1980'0202;
+  struct statfs kind{};
+  return (name.rfind('/') == 0 || name.starts_with("/dev/mqueue/")) &&
+         statfs(link.c_str(), &kind) == 0 && kind.f_type == mqueue_magic;
+}
 
 Result<std::vector<FdInfo>> list_descriptors(const TreeMember& member, int pidfd,
                                              const std::vector<ExternalFdMark>& external_fds,

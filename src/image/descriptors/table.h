@@ -12,6 +12,9 @@
 
 namespace ferry::image {
 
+// For a descriptor's link in /proc, and its target. Such a queue passes for a regular file.
+bool is_message_queue(const std::string& link, std::string_view name);
+
 // The caller keeps `pidfd` open for as long as it uses the result. Transient descriptors are left
 // out: a frozen main process may have none, and its forks have no use for those that they inherit.
 Result<std::vector<FdInfo>> list_descriptors(const TreeMember& member, int pidfd,
