@@ -41,6 +41,7 @@ std::optional<LinkCheck::Probe> LinkCheck::on_sample(const Sample& sample, Insta
   if (!check_) {
     if (others_.size() < 2 || !is_check_due(now)) return std::nullopt;
     check_ = Check{others_};
+    if (finding_) check_->sound_reference = finding_->round.reference();
     usual_working_ = 1 - sample.waiting;
   }
   return begin_round(now);
@@ -85,10 +86,14 @@ std::optional<LinkCheck::Probe> LinkCheck::on_result(NodeId from, const LinkProb
 void LinkCheck::judge(Round round, Instant now) {
   const auto defect = find_defect(round.own(), round.reference(), sample_.traffic);
   if (!defect) {
+    // A bad peer has spoilt the reference, so the round shows nothing.
+    const std::optional<LinkQuality>& sound = check_->sound_reference;
+    if (sound && find_defect(round.own(), *sound, sample_.traffic)) return;
     finding_.reset();
     if (++check_->good_rounds < good_rounds_to_end) return;
     was_ever_well_ = true;
   } else {
+    check_->sound_reference = round.reference();
     if (++check_->bad_rounds < bad_rounds_to_find) return;
     finding_ = Finding{*defect, std::move(round)};
   }

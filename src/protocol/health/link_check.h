@@ -56,6 +56,7 @@ class LinkCheck {
     std::size_t rounds = 0;     // those begun; at most rounds_max
     int bad_rounds = 0;
     int good_rounds = 0;
+    std::optional<LinkQuality> sound_reference;  // of the last bad round
   };
   struct Finding {
     std::string defect;

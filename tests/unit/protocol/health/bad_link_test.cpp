@@ -135,6 +135,16 @@ TEST(BadLink, TwoNodesAndASpareAreEnough) {
   EXPECT_THAT(cluster.drains, ElementsAre(Pair(1, 2)));
 }
 
+TEST(BadLink, ABadSpareHidesNoBadNodeOfASmallJob) {
+  for (NodeId bad = 0; bad < 4; ++bad) {
+    Cluster cluster(4, 1);
+    cluster.nodes[bad].link = cluster.nodes[4].link = lossy;
+    cluster.network_time = 2;
+    cluster.run_for(2min);
+    EXPECT_THAT(cluster.suspected, ElementsAre(bad));
+  }
+}
+
 TEST(LinkCheck, APeerThatNeverAnswersIsReplaced) {
   LinkCheck check(0, {1, 2, 3});
   const Instant start(24h);
