@@ -1,6 +1,7 @@
 #include "cli/reach.h"
 
 #include <map>
+#include <set>
 
 #include "agent/request.h"
 #include "base/log.h"
@@ -45,8 +46,11 @@ class Search {
   }
 
   void give_up(NodeId node, Error error) {
-    // Another key means that another job's agent has the port now.
     const int number = error.error_number;
+    // The port of an agent that is just dying takes a call and then resets it.
+    if ((number == ECONNRESET || number == EPIPE) && called_again_.insert(node).second)
+      return call(node);
+    // Another key means that another job's agent has the port now.
     if (number == ECONNREFUSED || number == ESRCH || number == EACCES) ++gone_;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
@@ -76,6 +80,7 @@ class Search {
   OnReached done_;
   net::Timer next_call_;
   std::map<NodeId, net::Pending> calls_;
+  std::set<NodeId> called_again_;
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
   std::string first_error_;  // the error of the first node that failed

@@ -186,6 +186,21 @@ def test_the_key_is_in_a_private_file_and_nowhere_else(ferry):
     finish(ferry, job)
 
 
+def test_a_call_that_a_dying_agent_resets_clears_its_contact(ferry):
+    job = ferry.start("sh", "-c", UNTIL_STOPPED)
+    job.wait_for_output("ready")
+    agent = job.status()["nodes"][0]["pid"]
+    port = wait_until(lambda: re.search(r"port (\d+)", next(ferry.home.glob("logs/local0.*")).read_text()), "the log")[1]
+    os.kill(agent, signal.SIGSTOP)
+    wait_until(lambda: "State:\tT" in Path(f"/proc/{agent}/status").read_text(), "the agent to stop")
+    job.process.kill()
+    status = ferry.spawn(FERRY, "status")
+    wait_until(lambda: ferry.execute("ss", "-Hltn", f"sport = :{port}").stdout.split()[1] != "0", "the call")
+    os.kill(agent, signal.SIGKILL)
+    assert "is not running" in status.wait().stderr
+    assert not list(ferry.home.glob("jobs/*"))
+
+
 def test_commands_pick_a_job_by_name_and_clear_stale_contacts(ferry):
     first, second = (ferry.start("--job", name, "sh", "-c", UNTIL_STOPPED) for name in "ab")
     for job in first, second:
