@@ -16,7 +16,9 @@ Each could lose data, change a result or end the job. The list is taken from the
 | [A program](bugs/built-for-newer-cpu.md) or [library](bugs/library-built-for-newer-cpu.md) with instructions that the destination lacks | `cpu` |
 | A rank with [keys of its own](bugs/own-keyring.md) | `credentials` |
 | A rank beside one that has [a System V object](bugs/semaphore-id-by-message.md) | `ipc-objects` |
-| A lock on [a mapped file](bugs/lock-through-mapping.md), if ferry cannot tell whether the mapping holds it | `attributes` |
+| A file that is both open and [mapped](bugs/lock-through-mapping.md), if ferry cannot tell from which descriptor: with `mlock`, seals, guards or a NUMA policy, or on a file system that joins no mappings | `attributes` |
+| A deleted file whose second descriptor would lose `O_NOFOLLOW` | `attributes` |
+| A program with calls that take a System V id, on a node that has such an object | `ipc-objects` |
 | A written local file with [several hard links](bugs/hard-link-to-staged-file.md), or one that [cannot be read](bugs/unreadable-file-counts-as-removed.md) | None |
 | Sockets, hard links, named pipes or over 4,096 files in [a `TMPDIR` that the job has set](bugs/tmpdir-of-job-script.md) | None; unset it |
 | A rank with an open file that [a raw system call has made with `O_TMPFILE`](bugs/exclusive-file-by-raw-call.md) | `nameless-files` |

@@ -178,12 +178,17 @@ def test_a_nameless_file_is_refused_only_while_another_rank_uses_it(ferry, serve
 
 @pytest.mark.xfail(strict=True, reason="nothing shows at the time of the move that both will write the file")
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
-def test_writers_that_first_open_a_file_after_they_are_parted_lose_no_line(ferry, cluster):
+@pytest.mark.parametrize("earlier_name", [None, "old-log"])
+def test_writers_that_first_open_a_file_after_they_are_parted_lose_no_line(ferry, cluster, earlier_name):
     hosts = cluster(2)
     server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
     for name in hosts.names:
         hosts.network.hosts[name].shell(f"bindfs -o attr_timeout=600 {server} {directory} >/dev/null")
     ranks = start(ferry, hosts, directory, "-n", 2, "--spares", 1)
+    if earlier_name:
+        for rank in 0, 1:
+            ranks.must(rank, f"open('{earlier_name}', 'a').close()")
+        ranks.must(0, f"os.rename('{earlier_name}', 'log')")
     ranks.job.ferry("move", 1, "--to", "host1")
     for rank in 0, 1:
         ranks.must(rank, "file = os.open('log', os.O_WRONLY | os.O_CREAT)")
