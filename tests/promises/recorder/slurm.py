@@ -69,10 +69,9 @@ class Slurm:
         size = ["--quiet", f"--nodes={len(nodes)}", "--exclusive"]
         if self.plan["slurm"] == "salloc":
             return ["env", "SALLOC_NO_KILL=set", "salloc", *size, FERRY, *words]
+        words = [words[0], "--assume-no-kill", *words[1:]]  # without accounting, ferry does not believe the script
         script = DIRECTORY / "job"
         script.write_text(f"#!/bin/sh\n#SBATCH --no-kill\nexec {shlex.join(map(str, [FERRY, *words]))}\n")
         for path in output, errors:
             path.chmod(0o666)
-        files = ["--open-mode=append", f"--output={output}", f"--error={errors}"]
-        # Without accounting, ferry does not believe the script's line.
-        return ["env", "SBATCH_NO_KILL=set", "sbatch", "--wait", *size, *files, script]
+        return ["sbatch", "--wait", *size, "--open-mode=append", f"--output={output}", f"--error={errors}", script]
