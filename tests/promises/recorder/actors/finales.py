@@ -170,3 +170,21 @@ def patience(job, rng, threads):
     """Lasts until an actor calls for calm."""
     job.calm.wait()
     job.settle(threads)
+
+
+def farewell(job, rng, threads):
+    """The launcher is cut off or stopped just as the job ends, for less than the node timeout."""
+    job.settle(threads)
+    job.calm.clear()
+    job.stop()
+    await_log_line(job, rf"rank {rng.choice([0, job.plan['ranks'] - 2, job.plan['ranks'] - 1])}: ended", 5)
+    how, seconds = rng.choice(["cut", "deaf", "mute", "pause"]), rng.choice([1, 4, 8, 14])
+    with job.fault("launcher away", how=how) as event:
+        send([job.launcher.pid], signal.SIGSTOP)  # holds the instant
+        event["in_time"] = job.launcher.poll() is None
+        deaf, mute = between(job, job.nodes, ["head"]), between(job, ["head"], job.nodes)
+        job.lab.drop("farewell", *{"cut": [deaf, mute], "deaf": [deaf], "mute": [mute], "pause": []}[how])
+        send([job.launcher.pid] * (how != "pause"), signal.SIGCONT)
+        time.sleep(seconds)
+        job.lab.drop("farewell")
+        send([job.launcher.pid], signal.SIGCONT)

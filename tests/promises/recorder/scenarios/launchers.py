@@ -54,3 +54,10 @@ def preempted(rng):
     """Slurm suspends or signals the job, or the login node is cut off, during moves"""
     return _under_slurm(rng, node_timeout=12, seconds=20,
                         actors=rng.choice([["preemptor", "mover"], ["signaller", "reclaimer"], ["castaway"]]))
+
+
+@scenario
+def farewells(rng):
+    """The launcher is cut off or stopped just as the job ends"""
+    return dict(_LIGHT, active=2, spares=1, node_timeout=20, seconds=3, linger=rng.choice([0, 30, 150]), power_off=0,
+                features=some(rng, "loud"), finale="farewell", actors=some(rng, "reclaimer"))
