@@ -13,6 +13,12 @@ def breaks(promise, needs_exit_0=True):
     return add
 
 
+def require_present_launcher(record):
+    """Otherwise the end of a job counts against P86."""
+    if any(event["what"] == "launcher away" for event in record.of("fault")):
+        raise LookupError
+
+
 def replace_word(lines, at, index, word):
     words = lines[at].split(" ")
     words[index] = word

@@ -1,7 +1,7 @@
 """Forgeries of launchers, silent nodes and Slurm."""
 
 from ..base import named_nodes
-from .common import breaks, first_commit, spoil_value
+from .common import breaks, first_commit, require_present_launcher, spoil_value
 
 
 def _under_slurm(record):
@@ -19,6 +19,7 @@ def needless_node_must_stay_on(record):
 
 @breaks(11)
 def shutdown_ended_the_job(record):
+    require_present_launcher(record)
     record.events.append({"kind": "shutdown", "node": "n0", "time": record.of("launcher")[-1]["end"] - 1})
     record.of("launcher")[-1]["status"] = 143
 

@@ -2,7 +2,7 @@
 
 from .. import Checker
 from ..base import attempts, named_nodes, option
-from .common import breaks, first_commit, own_lines, repeat_ticket, replace_word, spoil_value
+from .common import breaks, first_commit, own_lines, repeat_ticket, replace_word, require_present_launcher, spoil_value
 
 
 @breaks(1)
@@ -79,6 +79,7 @@ def rank_on_drained_node(record):
 
 @breaks(12)
 def job_ended(record):
+    require_present_launcher(record)
     record.of("launcher")[-1]["status"] = 125
     record.printed[-1]["stderr"].clear()
 
