@@ -159,14 +159,20 @@ def clock_jumped(record):
     record.beats[0][-1][3] = "0"
 
 
+def _spoil_file(record, name):
+    if record.plan["caching"]:  # there it counts against P81
+        raise LookupError
+    spoil_value(record, name)
+
+
 @breaks(74)
 def file_changed(record):
-    spoil_value(record, "journal")
+    _spoil_file(record, "journal")
 
 
 @breaks(75)
 def file_came_back(record):
-    spoil_value(record, "flag")
+    _spoil_file(record, "flag")
 
 
 @breaks(76)
