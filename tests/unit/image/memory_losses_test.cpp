@@ -193,6 +193,25 @@ with open(path, 'wb') as file: file.write(bytes([5]) * 2 * PAGE)
 descriptor = os.open(path, os.O_RDONLY)
 )";
 
+TEST(MemoryLosses, ASealedOrGuardedMappingOfAnOpenFileMovesIfThatIsAccepted) {
+  if (!kernel_has_mseal() || !kernel_shows_guards()) GTEST_SKIP() << "the kernel lacks one of them";
+  for (const auto& [change, flag] : {std::pair("call('mseal', BASE, 2 * PAGE, 0)", "sl"),
+                                     std::pair("call('madvise', BASE + PAGE, PAGE, 102)", "gu")}) {
+    Hosted hosted = memory_script(maps_a_deleted_file + fmt::format(R"(
+allocate(BASE, 2 * PAGE, mmap.MAP_PRIVATE, descriptor); {}
+ready(); input(); print('{}' in flags(BASE), ctypes.string_at(BASE, 1)[0])
+)",
+                                                                    change, flag));
+    EXPECT_THAT(error_of(Checkpointer(*hosted.process).try_capture()),
+                HasSubstr("cannot tell from which descriptor"));
+    Move attempt(hosted);
+    accept(hosted, "attributes");
+    must(attempt.copy(Route()));
+    must(attempt.commit());
+    EXPECT_EQ(finish(hosted), "True 5\n");
+  }
+}
+
 TEST(MemoryLosses, AChangedMappingOfADeletedFileMovesIfThatIsAccepted) {
   Hosted hosted = memory_script(maps_a_deleted_file + R"(
 allocate(BASE, 2 * PAGE, mmap.MAP_PRIVATE, descriptor); os.close(descriptor); os.unlink(path)
