@@ -83,6 +83,7 @@ def test_links_reset_at_random_lose_nothing(ferry):
     trial.finish()
 
 
+@pytest.mark.many_pipes
 def test_256_ranks_share_two_cores(ferry):
     allowed = sorted(os.sched_getaffinity(0))
     cores = ",".join(map(str, random.sample(allowed, min(2, len(allowed)))))

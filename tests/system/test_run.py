@@ -39,6 +39,7 @@ def test_ranks_start_in_equal_blocks(ferry):
     ferry.check_nothing_left()
 
 
+@pytest.mark.many_pipes
 def test_the_job_reaches_nodes_many_levels_down(ferry):
     finished = ferry.run("--local", 300, "-n", 300, "sh", "-c", "echo $FERRY_RANK").ok()
     assert sorted(map(int, finished.lines())) == list(range(300))

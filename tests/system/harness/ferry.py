@@ -16,7 +16,14 @@ from .processes import (TIMEOUT_SECONDS, Running, family_of, keepers_in, process
                         send_signal, wait_until)
 
 NOBODY = 65534
-AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+DAEMON = 1
+
+
+def as_user(user):
+    return ["setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
+
+
+AS_NOBODY = as_user(NOBODY)
 
 
 @functools.cache
@@ -67,8 +74,8 @@ class Job(Running):
 class Ferry:
     """Root's tests run ferry as the user nobody, unless `privileged`: ferry must need no rights."""
 
-    def __init__(self, privileged=False, program=FERRY, parent=None):
-        self.program = program
+    def __init__(self, privileged=False, program=FERRY, parent=None, user=NOBODY):
+        self.program, self._user = program, user
         self.unprivileged = not privileged and _can_become_nobody()
         self.root = self.give(Path(tempfile.mkdtemp(prefix="ferry-test-", dir=parent)))
         self.home, self.temporary, self.directory, self._logs = (
@@ -82,7 +89,7 @@ class Ferry:
     def give(self, path):
         """Makes a file the job's user's."""
         if self.unprivileged:
-            os.chown(path, NOBODY, NOBODY)
+            os.chown(path, self._user, self._user)
         return path
 
     def make_directory(self, path):
@@ -97,7 +104,7 @@ class Ferry:
         if not inside and command[0] == self.program:
             self._check_jobs_are_local()
         # The directory is entered last: entering a host's mounts leaves it.
-        words = [*inside, *(AS_NOBODY if self.unprivileged else []),
+        words = [*inside, *(as_user(self._user) if self.unprivileged else []),
                  "env", f"--chdir={cwd or self.directory}", *command]
         return kind(words, self._log_stem(command), env={**self.environment, **(env or {})}, **options)
 

@@ -25,4 +25,5 @@ def use_and_close(request, instance, *others):
 @pytest.fixture
 def ferry(request):
     """A private home for ferry. A test that leaves a process behind fails."""
-    yield from use_and_close(request, Ferry(privileged=request.node.get_closest_marker("privileged") is not None))
+    marks = {mark.name for mark in request.node.iter_markers()}
+    yield from use_and_close(request, Ferry("privileged" in marks, user=DAEMON if "many_pipes" in marks else NOBODY))
