@@ -2,7 +2,7 @@
 
 import pytest
 
-from . import Ferry
+from .ferry import DAEMON, NOBODY, Ferry
 
 FAILED = pytest.StashKey[bool]()
 
