@@ -4,7 +4,8 @@
 
 **Cause.** Those records left files out in silence. Only the [ring of seen files](cap-file-ids.md) fell back on the rank's directories.
 
-**Fix.** All three fall back on them too.
+**Fix.** In part: a long path falls back on them too. The same was tried for the listings, and undone. Every Python with an environment on the node's disk
+then had that walked in the freeze, which took 40 MB at the source and got the job of `memory/spool-within-memory-limit` killed.
 
 **Still open.** A raw system call, io_uring and a static program see the real numbers, and nothing revalidates a file server's cache for them or for the loader. No fix is possible without
 stopping the rank at each such call: no call sets an inode's number, and nothing shows at the move that a process has asked. Files beyond the first 131,072 keep no numbers either,
@@ -12,4 +13,4 @@ since a refusal for the size of a tree would bar a Python environment on a node'
 
 **Cost.** The freeze of such a rank walks those directories once more.
 
-**Test.** `limits/ids-of-long-listing`, `limits/ids-of-many-listings` and `limits/ids-of-long-path`. `limits/ids-by-raw-call` is expected to fail.
+**Test.** `limits/ids-of-long-path`. `limits/ids-of-long-listing`, `limits/ids-of-many-listings` and `limits/ids-by-raw-call` are expected to fail.

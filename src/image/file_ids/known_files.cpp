@@ -93,7 +93,6 @@ class Collector {
       add_entry(directory + "/" + entry->path().filename().native());
       --entries_left;
     }
-    has_left_out_files_ |= entries_left == 0 && !is_system_path(directory, false);
   }
 
   bool has_left_out_files() const { return has_left_out_files_; }
@@ -193,14 +192,14 @@ Result<> add_local_files(int pid, const FileList& list, Collector& collector) {
 // readdir gives an entry's inode number too.
 Result<> add_listed_entries(int pid, const GuestMemory& guest, Collector& collector) {
   std::size_t entries_left = listed_entries_max;
-  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories()))
-    collector.add_entries(pid, path_of(directory), entries_left);
+  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories())) {
+    if (entries_left > 0) collector.add_entries(pid, path_of(directory), entries_left);
+  }
   return {};
 }
 
 bool has_overflowed(const FileUsage& usage) {
-  return usage.seen_count > std::tuple_size_v<decltype(GuestState::seen)> ||
-         usage.listed_count > std::tuple_size_v<decltype(GuestState::listed)>;
+  return usage.seen_count > std::tuple_size_v<decltype(GuestState::seen)>;
 }
 
 Result<> check_no_library(int pid) {
