@@ -198,7 +198,7 @@ std::size_t Endpoint::poll(Lane lane, std::span<Completion> completions) {
 }
 
 void Endpoint::keep_long_messages_eager() {
-  call_unlogged([&] { engine_.keep_long_messages_eager(); });
+  Engine::keep_long_messages_eager();
 }
 
 void Endpoint::note_kept(Rank sender, std::size_t bytes) {

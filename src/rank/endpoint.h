@@ -101,7 +101,7 @@ class Endpoint {
 
   // For an MPI library whose programs may count on long messages being buffered. Otherwise those
   // stay with their senders while this rank is crowded.
-  void keep_long_messages_eager();
+  static void keep_long_messages_eager();
 
   // For an MPI library that does its own matching: it keeps a received message as unexpected, or
   // the program has taken such a one. These messages then hold their senders back like any others.

@@ -108,7 +108,6 @@ void Engine::receive_claimed(void* claim, MutableByteView buffer, void* context)
 }
 
 void Engine::keep_long_messages_eager() {
-  const Lock lock(mutex_);
   wants_offers_ = false;
 }
 

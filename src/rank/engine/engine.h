@@ -7,6 +7,7 @@
 //   unpolled_orders.cpp  that thread's part in one-sided calls
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "rank/engine/agent_line.h"
@@ -34,7 +35,7 @@ class Engine final : protocol::channel::Host {
   std::optional<ProbeResult> peek(Lane lane, const Pattern& pattern, bool claim);
   void receive_claimed(void* claim, MutableByteView buffer, void* context);
   std::size_t poll(Lane lane, std::span<Completion> completions);
-  void keep_long_messages_eager();
+  static void keep_long_messages_eager();
   void note_kept(Rank sender, std::size_t bytes);
   void note_taken(Rank sender, std::size_t bytes);
 
@@ -114,7 +115,7 @@ class Engine final : protocol::channel::Host {
   Wakeup program_wakeup_;
   unsigned calls_since_progress_ = 0;
   bool core_is_shared_ = false;
-  bool wants_offers_ = true;
+  static inline std::atomic<bool> wants_offers_ = true;
 
   Wakeup service_wakeup_;
   Instant service_wakes_at_ = Instant::min();

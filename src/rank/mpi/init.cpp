@@ -99,11 +99,12 @@ int start_library(const char* name, Arguments... arguments) {
   if (!pmi::job_is_native()) hardware.emplace();
   std::optional<SegmentDirectory> segments;
   if (pmi::job_is_native() && version.starts_with("Open MPI")) segments.emplace();
+  // Under its own launcher, Intel MPI buffers messages of 256 KiB without limit. Other ranks may
+  // send them before this one's call has returned.
+  if (!version.starts_with("Open MPI") && !version.starts_with("MPICH"))
+    Endpoint::keep_long_messages_eager();
   const int status = original(arguments...);
   pmi::end_start_up();
-  // Under its own launcher, Intel MPI buffers messages of 256 KiB without limit.
-  if (!version.starts_with("Open MPI") && !version.starts_with("MPICH"))
-    Endpoint::instance().keep_long_messages_eager();
   let_malloc_keep_some_memory();
   return status;
 }
