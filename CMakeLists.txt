@@ -3,6 +3,8 @@ project(ferry VERSION 0.1.0 LANGUAGES C CXX ASM)
 
 option(FERRY_BUILD_EXAMPLES "Build the examples and the benchmarks" ON)
 option(FERRY_BUILD_TESTS "Build the tests" ON)
+# Finds memory errors and races; the slowdown was not measured. Off, since such a build is for tests
+# and cannot be packaged. `make sanitize` turns it on. See journal/security.md.
 set(FERRY_SANITIZE "" CACHE STRING "Sanitizers, as -fsanitize takes them")
 
 include(cmake/Settings.cmake)

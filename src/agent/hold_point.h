@@ -60,6 +60,8 @@ class HoldPoint {
  private:
   // The path of POINT.held. Empty unless the point is armed.
   static std::string claim(std::string_view point, const std::function<std::string()>& describe) {
+    // This lets a fault hit an exact moment; no gain in speed. Off, since a file in that directory
+    // can hold a rank frozen for good. Set it only in tests. See journal/fault-testing.md.
     static const char* const directory = std::getenv("FERRY_HOLD_POINTS");
     if (directory == nullptr || point.empty()) return "";
     const std::string armed = std::filesystem::path(directory) / point;

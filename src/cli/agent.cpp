@@ -143,8 +143,14 @@ Action declare_agent(Syntax& syntax) {
   syntax.option(
       "--key", "FILE", options->key_file,
       "The key shared with 'ferry run'; - reads standard input (default $FERRY_HOME/key)");
+  // Frees the caller once the agent listens; no gain in speed. Off, since a service manager expects
+  // its child to stay. Turn it on from a shell or over ssh. See journal/launch.md.
   syntax.flag("--background", options->background, "Return once it listens, and go on as a daemon");
+  // Leaves no agent behind; no gain in speed. Off, since a standing agent serves job after job.
+  // Launchers turn it on. See journal/launch.md.
   syntax.flag("--one-job", options->one_job, "For launchers: print the port, serve one job, exit");
+  // Keeps the key from crossing a network in the clear; no gain in speed. Off, since somebody must
+  // answer. Launchers turn it on. See journal/bugs/root-key-through-srun.md.
   syntax.flag("--ask-key", options->asks_key,
               "For launchers: print a public key, and read the key encrypted to it");
   syntax.option("--munged", "CREDENTIAL", options->munged_secret,

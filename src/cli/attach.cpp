@@ -54,10 +54,17 @@ Result<int> attach(const Contact& contact, const AttachOptions& options) {
 Action declare_attach(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.job_option(options->job);
+  // These two show whose line it is; no gain in speed. Off, as under mpirun, since they change the
+  // output. Turn one on to debug. No journal entry.
   syntax.flag("-l,--prepend-rank", options->prepend_rank, "Begin each line with [RANK]");
   syntax.flag("--tag-output", options->tag_output, "Begin each line with [1,RANK]<stdout>:");
+  // Lets rank 0 read on after its launcher has died; no gain in speed. Off, since ferry cannot
+  // check that this input follows on the old one, and a wrong one changes the result. Turn it on
+  // with exactly the bytes that rank 0 has not got. See journal/output.md.
   syntax.flag("--rest-of-input", options->rest_of_input,
               "Feed rank 0 from this standard input, whatever it has read from so far");
+  // Keeps the events beyond the job's end; no gain in speed. Off, since it needs a file. Give one
+  // for a detached job. See journal/history.md.
   syntax.option("--event-log", "FILE", options->event_log,
                 "Append the job's events to this file, from the first that it remembers");
   return [options]() -> Result<int> {

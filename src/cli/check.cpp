@@ -76,6 +76,7 @@ int run(const Options& options) {
 Action declare_check(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.option("--job", "NAME", options->job, "Ignored: the answer holds for every job");
+  // A stable form for scripts; no gain in speed. Off, since people read the text. No journal entry.
   syntax.flag("--json", options->json, "Print the findings for scripts");
   return [options] { return run(*options); };
 }

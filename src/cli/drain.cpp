@@ -115,12 +115,20 @@ Action declare_drain(Syntax& syntax) {
   const auto options = std::make_shared<DrainOptions>();
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The nodes to empty, by name or as in node[01-04]");
+  // Needs no key and no job's name; no gain in speed. Off, since it acts on every job of the host.
+  // Turn it on in a node's own shutdown or health script. See journal/other-users.md.
   syntax.flag("--here", options->here,
               "Drain this host in every job that runs on it; for root, in those of all users");
   syntax.option("--to", "NODE,...", options->to, "Move the ranks to these nodes and no others");
   options->declare_move_options(syntax);
+  // Frees the caller; the drain is no faster. Off, since status 0 then does not mean that the node
+  // is empty. Turn it on in a caller with a time limit, such as Slurm's health check. See
+  // journal/slurm-needed-nodes.md.
   syntax.flag("--no-wait", options->no_wait,
               "Return once the drain has begun; `ferry status` shows when the node is drained");
+  // Gives status 0 for a node that the job still needs; no gain in speed. Off, since scripts switch
+  // a node off on that status. Turn it on if the node only has to be empty. See
+  // journal/slurm-needed-nodes.md.
   syntax.flag("--stay-on", options->stay_on,
               "The nodes will keep their power, so succeed even if the job needs them");
   options->declare_basics(syntax);

@@ -55,6 +55,8 @@ std::string as_json_lines(const History& history) {
 Action declare_history(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   options->source.declare(syntax);
+  // These two are stable forms for scripts; no gain in speed. Off, since people read the table.
+  // Turn on the second to save a log for --event-log. journal/history.md is on the events.
   syntax.flag("--json", options->json, "Print the moves and the other events as JSON");
   syntax.flag("--json-lines", options->json_lines, "Print them as an event log");
   return [options] {

@@ -93,6 +93,9 @@ Action declare_rejoin(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The job's name for this host (default Slurm's, or the host's own)");
+  // Lets a supervisor watch the agent; no gain in speed. Off, since the command would not return.
+  // Turn it on in a service or a container that ends with its command. See
+  // journal/returning-nodes.md.
   syntax.flag("--foreground", options->foreground,
               "Stay until the agent exits, as is the default in a Slurm allocation");
   options->declare_basics(syntax);

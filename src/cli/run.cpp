@@ -55,10 +55,16 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
                 "Start each agent, and so its ranks, under this command, such as a container's");
   syntax.option("--key", "FILE", job.key_file,
                 "The key of agents that already run (default $FERRY_HOME/key)");
+  // Gives drains an empty node, so that no node gets crowded; that gain was not measured. None by
+  // default, since a spare is paid for and idle. Ask for one if nodes may be drained: a job cannot
+  // grow. See journal/launch.md.
   syntax.option("--spares", "M", job.spares,
                 "The last M nodes start empty (default $FERRY_SPARES)");
   syntax.option("--slots", "N", job.slots,
                 "Slots of each node that states none (default no limit)");
+  // Lets a drain under Slurm exit 0; no gain in speed. Off, since without --no-kill a node's
+  // shutdown ends the job. Turn it on if sbatch or salloc had that option and sacct cannot show it.
+  // See journal/slurm-needed-nodes.md.
   syntax.flag("--assume-no-kill", job.assume_no_kill,
               "The job has Slurm's --no-kill, though ferry cannot see that");
   syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
@@ -66,20 +72,37 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
 }
 
 void declare_ranks(Syntax& syntax, RunOptions& job) {
+  // Lets ranks move between CPUs with other features. Off, since it hides the newer ones, at a cost
+  // that was not measured, and patches code as it loads (libLLVM: 0.15 s for 0.04 s). Turn it on if
+  // the nodes' CPUs differ. See journal/common-cpu.md.
   syntax.flag("--common-cpu", job.common_cpu,
               "Use only the CPU features that all nodes share, so ranks can move to any");
+  // Gives the library's own transports: 8 bytes took 0.55 us for 0.80 within a node, on a busy
+  // machine and older code. Off, since no rank can then move. Turn it on to compare, or to tell
+  // ferry's faults from the program's. See journal/where-the-layer-sits.md.
   syntax.flag("--native", job.native, "Use MPI's own transports, with no migration");
 }
 
 void declare_auto_drain_config(Syntax& syntax, Options& options) {
+  // With a busy loop on one of 16 nodes, steps were back within 5% after 20 to 21 s. Off, since a
+  // drain uses up a spare and stalls the job, and early rules drained nodes for no gain. Turn it on
+  // for a long job with spares on shared nodes. See journal/slow-nodes.md.
   syntax.flag("--auto-drain", options.auto_drain_config.auto_drain,
               "Drain a node that holds the job back, onto a spare that is clearly faster");
+  // Drains a failing node unattended; that gain was not measured. Off, since only the site knows
+  // the signs, and a wrong command drains every node. Give one where disks or reclaims give
+  // warning. See journal/site-files.md.
   syntax.option("--health-command", "COMMAND", options.auto_drain_config.health_command,
                 "Run this shell command on each node, and drain one where it fails");
   syntax.option("--health-period", "SECONDS", options.health_seconds,
                 "The pause between two runs of the health command (default 5)");
+  // Lets refused moves go on, also those that nobody ordered; no gain in speed. Off, since the loss
+  // can change the result. Name one if the program is known not to depend on it. See
+  // journal/new-refusals.md.
   syntax.option("--accept", "LOSS,...", options.accept,
                 "Let every move of the job cause this loss; a refusal gives the name");
+  // Keeps the events beyond the job's end and the 2,000 that agents remember; no gain in speed.
+  // Off, since it needs a file. Give one for a long job. See journal/history.md.
   syntax.option("--event-log", "FILE", options.event_log,
                 "Append each move, drain and suspicion to this file, as a line of JSON");
   syntax.option("--log-dir", "DIR", options.job.log_directory,
@@ -103,12 +126,20 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const Options& options)
 }
 
 void declare_rejoin_config(Syntax& syntax, Options& options) {
+  // Lets the node's owner have it before the job ends; that gain was not measured. Off, since the
+  // allocation shrinks for good, and later steps need `ferry slurm-env`. Turn it on where owners
+  // reclaim nodes. See journal/returning-nodes.md.
   syntax.flag("--hand-back", options.hand_back,
               "Under Slurm, give up each node that was emptied for its DRAIN or FAIL state");
+  // With auto, a reclaim does not use up a spare for good; that gain was not measured. Off under
+  // Slurm, since it submits jobs in the user's name. Turn it on if more reclaims are expected than
+  // there are spares. See journal/returning-nodes.md.
   syntax.choice("--rejoin", {"auto", "manual"}, options.rejoin,
                 "Whether nodes that have left return by themselves (default auto only under ssh)");
   syntax.option("--rejoin-options", "OPTIONS", options.rejoin_options,
                 "More options for the sbatch that requests a node again");
+  // Saves the stall of a move back; that gain was not measured. Off, since a crowded node sets the
+  // pace of all. Turn it on if ranks must stay where they were put. See journal/returning-nodes.md.
   syntax.flag("--no-spread", options.no_spread,
               "Leave ranks on a crowded node, even when another has room again");
 }
@@ -279,9 +310,14 @@ Action declare_launch(Syntax& syntax, void (*declare_dialect)(Syntax&, LaunchLin
                 "Links between nodes; auto takes RDMA where both ends have it, and rdma refuses to "
                 "start without");
   syntax.choice("--stdin", {"0", "none"}, options->input, "The rank that reads standard input");
+  // Bounds a job that hangs; no gain in speed. Off, since ferry cannot know how long a job needs.
+  // Give it in tests, and where no scheduler sets a limit. No journal entry.
   syntax.option("--timeout", "SECONDS", options->timeout_seconds,
                 "Stop the job after this long, with exit status 110");
   declare_rejoin_config(syntax, *options);
+  // Frees the terminal and its host; no gain in speed. Off, since scripts expect mpirun's output
+  // and exit status. Turn it on to log out during a job. journal/output.md says who keeps the
+  // output meanwhile.
   syntax.flag("--detach", options->detach, "Return once the job has started; see 'ferry attach'");
   syntax.option("--keep-output", "SECONDS", options->keep_seconds,
                 "How long a job that ends with no launcher waits for one (default a day)");

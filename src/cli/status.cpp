@@ -53,6 +53,8 @@ Result<int> show_status(const Options& options) {
 Action declare_status(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   syntax.job_option(options->job);
+  // These two change only what is shown; no gain in speed. Off, since most callers want one short
+  // summary. Turn on the first in a script, and the second to follow a drain. No journal entry.
   syntax.flag("--json", options->json, "Print every node and rank, for scripts");
   syntax.flag("--watch", options->watch, "Show each change, until the job ends");
   return [options] { return show_status(*options); };

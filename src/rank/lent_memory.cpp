@@ -74,6 +74,9 @@ LentMemory& LentMemory::instance() {
 }
 
 LentMemory::Block LentMemory::allocate(std::size_t bytes) {
+  // This shortens the freeze of a rank with large windows: 0.08 s for 1.5 s, with an idle one of
+  // 1 GB. Off, since every call is then a message: NWChem took 1.44 of its native time, and takes
+  // 0.96 to 0.98. Set it if windows are large and seldom used. See journal/one-sided.md.
   if (std::getenv("FERRY_PRIVATE_WINDOWS") != nullptr) return {};
   bytes = whole_pages(bytes);
   const Lock lock(mutex_);

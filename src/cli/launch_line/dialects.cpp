@@ -83,6 +83,9 @@ Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
   return is_srun ? Result<>() : read_timeout_variable(line);
 }
 
+// The switches in these tables are those of mpirun and srun. They let a launch line stay as it is;
+// no gain in speed was measured. Each is off where its launcher has it off: turn it on as one would
+// there. See journal/launch-lines.md.
 void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spelling spelling,
              const std::vector<std::string>& defaults) {
   for (const LauncherOption& option : table) {

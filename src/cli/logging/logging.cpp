@@ -137,6 +137,8 @@ Result<LogOptions> read_log_options(const std::string& directory) {
   std::error_code error;
   if (!directory.empty()) options.directory = std::filesystem::absolute(directory, error);
   if (error) return fail("bad --log-dir: {}", error.message());
+  // "debug" adds detail; its cost was not measured. Off, since the log is bounded and ranks then
+  // write to their standard error. Set it to trace a fault. See journal/logs.md.
   const char* name = std::getenv("FERRY_LOG");
   if (name == nullptr || *name == '\0') return options;
   const auto* found = std::ranges::find(level_names, name);

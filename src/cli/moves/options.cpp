@@ -21,17 +21,27 @@ Result<move::Method> parse_method(const std::string& name) {
 
 void MoveArguments::declare_basics(Syntax& syntax) {
   syntax.job_option(job);
+  // A stable form for scripts; no gain in speed. Off, since people read the text. No journal entry.
   syntax.flag("--json", json, "Print the result as JSON");
 }
 
 void MoveArguments::declare_move_options(Syntax& syntax) {
+  // Bounds the wait; no gain in speed. Off, since a slow copy that makes progress should finish.
+  // Give it if the node goes down at a known time. See journal/hung-file-systems.md.
   syntax.option("--timeout", "SECONDS", timeout_seconds,
                 "Give up after this long; ranks that have not moved by then run on where they are");
+  // Leaves room on the link for others; that gain was not measured. Off, since a slower copy
+  // freezes the rank for longer. Give it on a link that others need. No journal entry of its own;
+  // journal/state-copy.md has the times of copies.
   syntax.option("--bandwidth", "RATE", bandwidth,
                 "Cap all that leaves one node, as in 1250MB/s or 10Gbit/s");
   syntax.option("--method", "NAME", method,
                 "auto, stop-and-copy, pre-copy or replay; auto chooses from what it measures");
+  // Shows refusals ahead of need; no gain in speed. Off, since it moves nothing. Turn it on before
+  // planned maintenance. See journal/obstacles.md.
   syntax.flag("--dry-run", dry_run, "Make every check and say what would move where");
+  // Lets a refused move go on; no gain in speed. Off, since the loss can change the result. Name
+  // one if the program is known not to depend on it. See journal/new-refusals.md.
   syntax.option("--accept", "LOSS,...", accept,
                 "Move ranks although they would lose this; a refusal gives the name");
   syntax.option("--reason", "TEXT", reason, "Why, for whoever reads `ferry history`");

@@ -141,6 +141,9 @@ struct Checkpointer::State {
   }
 
   Result<DirtyTracker> track_writes(const Ranges& pages) {
+    // This takes the path of kernels before 6.7; no gain was measured. Off, since tracking tells
+    // the closing rounds and a snapshot what has changed. Set it to test that path, or if a
+    // kernel's tracking is faulty. See journal/state-copy.md.
     if (std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr)
       return fail("FERRY_NO_WRITE_TRACKING is set");
     Frozen& main = *FERRY_TRY(freezer.stop_one(main_pid));
