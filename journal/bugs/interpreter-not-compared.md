@@ -4,8 +4,7 @@
 
 **Cause.** The kernel and the loader open those by calls that no wrapper sees, and they were no longer mapped at the time of the move.
 
-**Fix.** Each program that a rank starts notes its own file and its libraries. `dlclose` notes the library that it closes.
-Libraries that came with one from `dlopen` still count only while they are mapped.
+**Fix.** Each program that a rank starts notes its own file and its libraries. Those of `dlopen` [followed later](library-found-by-search.md).
 
 **Cost.** A few system calls for each library outside the system's directories, when a program starts; not measured.
 

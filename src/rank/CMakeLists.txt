@@ -13,7 +13,8 @@ function(ferry_module name)
   set(exports ${PROJECT_SOURCE_DIR}/src/rank/exports.map)
   add_library(lib${name} MODULE ${ARGN})
   target_link_options(lib${name} PRIVATE -static-libstdc++ -static-libgcc
-    LINKER:--version-script=${exports},--gc-sections,--as-needed,-z,nodelete,-z,defs)
+    LINKER:--version-script=${exports},--gc-sections,--as-needed,-z,nodelete,-z,defs
+    LINKER:--hash-style=gnu)
   set_target_properties(lib${name} PROPERTIES OUTPUT_NAME ${name} LINKER_LANGUAGE CXX
     LIBRARY_OUTPUT_DIRECTORY ${FERRY_LIB_DIR} LINK_DEPENDS ${exports})
 endfunction()

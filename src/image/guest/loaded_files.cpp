@@ -4,6 +4,9 @@
 #include <fcntl.h>
 #include <link.h>
 
+#include <atomic>
+#include <cstring>
+
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
 #include "image/guest/lookups.h"
@@ -13,28 +16,40 @@ namespace ferry::image {
 namespace {
 
 void note_if_local(const char* name) {
-  if (is_system_path(name, false)) return;
-  const KeptErrno kept;
+  if (std::strchr(name, '/') == nullptr || is_system_path(name, false)) return;
   if (Path path; locate(AT_FDCWD, name, path)) note_program(name);
 }
 
-// The keeper's child keeps its files for as long as the rank lives.
-[[gnu::constructor]] void note_loaded_files() {
+// The loader itself. It is never unloaded, and all that dlopen loads is listed behind it.
+const link_map* loader = nullptr;
+std::atomic<std::uint64_t> loads_noted = 0;
+
+[[gnu::constructor]] void note_first_files() {
   const KeptErrno kept;
-  if (syscall(SYS_getppid) == 1) return;
   if (Path program; program.read_link("/proc/self/exe")) note_if_local(program.c_str());
   for (const link_map* library = _r_debug.r_map; library != nullptr; library = library->l_next) {
-    if (std::string_view(library->l_name).find('/') != std::string_view::npos)
-      note_if_local(library->l_name);
+    note_if_local(library->l_name);
+    if (library->l_addr == _r_debug.r_ldbase) loader = library;
   }
+}
+
+// dlopen notes only the library that it is asked for, and not those that come with it.
+[[gnu::destructor]] void note_later_files() {
+  const KeptErrno kept;
+  for (const link_map* library = loader; library != nullptr; library = library->l_next)
+    note_if_local(library->l_name);
+}
+
+// Runs under the loader's lock, so no other thread changes the list.
+int note_if_loaded_more(dl_phdr_info* first, std::size_t /*bytes*/, void* /*unused*/) {
+  if (loads_noted.exchange(first->dlpi_adds) != first->dlpi_adds) note_later_files();
+  return 1;
 }
 
 }  // namespace
 }  // namespace ferry::image
 
-// dlopen may have found the library by a search.
 [[gnu::visibility("default")]] int dlclose(void* library) noexcept {
-  if (const link_map* map = nullptr; dlinfo(library, RTLD_DI_LINKMAP, &map) == 0)
-    ferry::image::note_if_local(map->l_name);
+  dl_iterate_phdr(ferry::image::note_if_loaded_more, nullptr);
   return FERRY_NEXT(dlclose)(library);
 }

@@ -35,14 +35,16 @@ void visit_in(std::string_view directory, const char* name, Visit visit) {
   visit(path);
 }
 
-void revalidate_in(std::string_view directory, const char* name) {
-  visit_in(directory, name, refresh_program);
+void before_use(const char* path) {
+  refresh_program(path);
+  note_program(path);
 }
 
 // The loader tells where it searches for that caller: by its run path and LD_LIBRARY_PATH too.
-void revalidate_library(const char* name, void* caller) {
+// It passes over some files, such as those for other CPUs, so all of that name count.
+void before_load(const char* name, void* caller) {
   const KeptErrno kept;
-  if (std::strchr(name, '/') != nullptr) return refresh_program(name);
+  if (std::strchr(name, '/') != nullptr) return before_use(name);
   Dl_info place{};
   void* library = nullptr;
   Dl_serinfo size{};
@@ -52,7 +54,7 @@ void revalidate_library(const char* name, void* caller) {
   std::vector<Dl_serinfo> search(size.dls_size / sizeof size + 1, size);
   if (dlinfo(library, RTLD_DI_SERINFO, search.data()) != 0) return;
   const Dl_serpath* const directories = search.front().dls_serpath;
-  for (unsigned i = 0; i < size.dls_cnt; ++i) revalidate_in(directories[i].dls_name, name);
+  for (unsigned i = 0; i < size.dls_cnt; ++i) visit_in(directories[i].dls_name, name, before_use);
 }
 
 }  // namespace
@@ -64,8 +66,7 @@ void before_search(const char* name, const char* directories) {
   for (const char* next = directories; !is_found; ++next) {
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
-      refresh_program(path);
-      note_program(path);
+      before_use(path);
       struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;
@@ -78,9 +79,7 @@ void before_search(const char* name, const char* directories) {
 }  // namespace ferry::image
 
 extern "C" [[gnu::used]] void* ferry_before_dlopen(const char* name, void* caller) {
-  if (name != nullptr && ferry::image::move_count() > 0)
-    ferry::image::revalidate_library(name, caller);
-  if (name != nullptr && std::strchr(name, '/') != nullptr) ferry::image::note_program(name);
+  if (name != nullptr) ferry::image::before_load(name, caller);
   return reinterpret_cast<void*>(FERRY_NEXT(dlopen));
 }
 

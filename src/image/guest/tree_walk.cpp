@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "image/guest/kept_errno.h"
 #include "image/guest/state.h"
 
 using Hook = _pthread_cleanup_buffer;
@@ -17,6 +18,9 @@ extern "C" void _pthread_cleanup_pop(Hook* hook, int executes);
 
 // Returns walk(context). The unwinder calls ferry_leave_walk() if it leaves this function's frame.
 extern "C" [[gnu::visibility("hidden")]] int ferry_call_walk(void* context, int (*walk)(void*));
+// The same with ferry_leave_hookless_walk().
+extern "C" [[gnu::visibility("hidden")]] int ferry_call_hookless_walk(void* context,
+                                                                      int (*walk)(void*));
 
 namespace ferry::image {
 namespace {
@@ -44,12 +48,29 @@ void end_innermost_walk() {
     end_once(own->__arg);
 }
 
+bool is_on_threads_stack(const void* place) {
+  static thread_local void* start = nullptr;
+  static thread_local std::size_t bytes = 0;
+  const KeptErrno kept;
+  if (pthread_attr_t own; start == nullptr && pthread_getattr_np(pthread_self(), &own) == 0) {
+    pthread_attr_getstack(&own, &start, &bytes);
+    pthread_attr_destroy(&own);
+  }
+  return reinterpret_cast<std::uintptr_t>(place) - reinterpret_cast<std::uintptr_t>(start) < bytes;
+}
+
 }  // namespace
 
 int call_tree_walk(void* context, int (*walk)(void*)) {
   bool has_ended = false;
   Hook own{};
   begin_tree_walk();
+  // A coroutine's stack may be freed in the middle of a walk, so the list must not lead there.
+  if (!is_on_threads_stack(__builtin_frame_address(0))) {
+    const int result = ferry_call_hookless_walk(context, walk);
+    end_tree_walk();
+    return result;
+  }
   _pthread_cleanup_push(&own, end_once, &has_ended);
   const int result = ferry_call_walk(context, walk);
   take_hook([&](const Hook& hook) { return &hook == &own; });
@@ -67,14 +88,21 @@ extern "C" [[gnu::used]] _Unwind_Reason_Code ferry_leave_walk(int /*version*/,
   return _URC_CONTINUE_UNWIND;
 }
 
+extern "C" [[gnu::used]] _Unwind_Reason_Code ferry_leave_hookless_walk(int /*version*/,
+                                                                       _Unwind_Action actions) {
+  if ((actions & _UA_CLEANUP_PHASE) != 0) ferry::image::end_tree_walk();
+  return _URC_CONTINUE_UNWIND;
+}
+
 // 0x1b encodes the routine's address as 32 bits, relative to their own place.
 asm(".pushsection .text\n"
-    ".hidden ferry_call_walk, ferry_leave_walk\n"
-    ".globl ferry_call_walk\n"
-    ".type ferry_call_walk, @function\n"
-    "ferry_call_walk:\n"
+    ".irp kind, walk, hookless_walk\n"
+    ".hidden ferry_call_\\kind, ferry_leave_\\kind\n"
+    ".globl ferry_call_\\kind\n"
+    ".type ferry_call_\\kind, @function\n"
+    "ferry_call_\\kind:\n"
     ".cfi_startproc\n"
-    ".cfi_personality 0x1b, ferry_leave_walk\n"
+    ".cfi_personality 0x1b, ferry_leave_\\kind\n"
     "sub $8, %rsp\n"
     ".cfi_def_cfa_offset 16\n"
     "call *%rsi\n"
@@ -82,4 +110,5 @@ asm(".pushsection .text\n"
     ".cfi_def_cfa_offset 8\n"
     "ret\n"
     ".cfi_endproc\n"
+    ".endr\n"
     ".popsection");

@@ -4,8 +4,8 @@
 
 #include "base/fork_gate.h"
 #include "base/overloaded.h"
-#include "base/thread_without_signals.h"
 #include "base/timeouts/rank.h"
+#include "rank/background_thread.h"
 #include "rank/engine/engine.h"
 #include "rank/lent_memory.h"
 #include "rank/replay/log.h"
@@ -13,7 +13,7 @@
 namespace ferry::rank {
 
 void Engine::start_service() {
-  service_ = start_thread_without_signals([this] { serve(); });
+  service_ = start_background_thread([this] { serve(); });
   pthread_setname_np(service_.native_handle(), "ferry");
 }
 

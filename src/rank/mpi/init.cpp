@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/mpi/absent_calls.h"
 #include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/hidden_placement.h"
 #include "rank/mpi/libraries.h"
@@ -51,6 +52,7 @@ void prepare_library(const std::string& version) {
   static bool prepared = false;
   if (std::exchange(prepared, true)) return;
   pmi::name_library(name_in(version));
+  hide_absent_calls();
   if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4();
   if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5();
   if (version.starts_with("Open MPI")) pmi::refuse_library("is not of the series 4 or 5");
@@ -67,7 +69,8 @@ template <class... Arguments>
 auto* find_original(const char* name) {
   auto* original = find_next<int(Arguments...)>(name);
   if (original == nullptr) {
-    pmi::refuse(fmt::format("the program calls {} but has loaded no MPI library", name));
+    pmi::refuse(
+        fmt::format("the program calls {} but has loaded no MPI library that has it", name));
   }
   return original;
 }

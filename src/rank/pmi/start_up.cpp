@@ -1,5 +1,7 @@
 #include "rank/pmi/start_up.h"
 
+#include <stdio_ext.h>
+
 #include <array>
 #include <atomic>
 #include <cstdio>
@@ -48,8 +50,9 @@ void name_library(std::string_view name) {
 }
 
 void begin_start_up() {
-  // Programs expect line buffering, because mpirun gives them a terminal.
-  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  // Programs expect line buffering, because mpirun gives them a terminal. A buffer of one byte
+  // shows that the program has asked for none.
+  if (__fbufsize(stdout) != 1) std::setvbuf(stdout, nullptr, _IOLBF, 0);
   // Some libraries give up by calling exit().
   std::atexit(stop_if_ferry_was_missed);
 }

@@ -8,8 +8,8 @@
 #include <cstdlib>
 
 #include "base/fd.h"
-#include "base/thread_without_signals.h"
 #include "image/guest/next.h"
+#include "rank/background_thread.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/pmi/line.h"
@@ -64,7 +64,7 @@ std::string answer(const std::string& line) {
   refuse_dynamic_processes();
 }
 
-void serve(Fd socket) {
+void serve(const Fd& socket) {
   std::string unanswered;
   std::array<char, 4 * kibibyte> buffer;
   for (ssize_t count = 0; (count = read(socket.get(), buffer.data(), buffer.size())) != 0;) {
@@ -88,7 +88,7 @@ void serve_on_descriptor() {
   // Set these again, because a wrapper may have changed them.
   setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
   setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
-  start_thread_without_signals(serve, std::move(ends->second)).detach();
+  start_background_thread([socket = std::move(ends->second)] { serve(socket); }).detach();
 }
 
 // Intercepts MPICH's request to abort. MPICH writes that request, does not wait for an answer, and

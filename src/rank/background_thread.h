@@ -1,0 +1,26 @@
+// ferry's threads in a rank. A process whose main has called pthread_exit ends with its last
+// thread, so the C library must not count these.
+#pragma once
+
+#include <dlfcn.h>
+
+#include <atomic>
+
+#include "base/thread_without_signals.h"
+
+namespace ferry::rank {
+
+template <class Run>
+std::thread start_background_thread(Run run) {
+  // Null before glibc 2.34.
+  auto* const count =
+      static_cast<unsigned*>(dlvsym(RTLD_DEFAULT, "__nptl_nthreads", "GLIBC_PRIVATE"));
+  std::thread thread = start_thread_without_signals([count, run = std::move(run)]() mutable {
+    run();
+    if (count != nullptr) ++std::atomic_ref(*count);
+  });
+  if (count != nullptr) --std::atomic_ref(*count);
+  return thread;
+}
+
+}  // namespace ferry::rank

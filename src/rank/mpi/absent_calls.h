@@ -1,0 +1,10 @@
+// libferry.so wraps calls that older MPI libraries lack. A program that asks whether such a call
+// exists, by a weak symbol or by dlsym, must get the library's answer.
+#pragma once
+
+namespace ferry::rank::mpi {
+
+// Call this once the MPI library is loaded.
+void hide_absent_calls();
+
+}  // namespace ferry::rank::mpi
