@@ -13,7 +13,10 @@ void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
   variables.require("MPIR_CVAR_NOLOCAL", "1");
   variables.require("MPIR_CVAR_ENABLE_GPU", "0");
   variables.require("MPIR_CVAR_CH4_NUM_VCIS", "1");
+  // Above this size MPICH would use remote writes, which the provider lacks. MPICH 5 has renamed
+  // it.
   variables.require("MPIR_CVAR_CH4_OFI_EAGER_MAX_MSG_SIZE", "-1");
+  variables.require("MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD", "-1");
   // The provider implements remote memory with messages, and MPICH's own messages are faster.
   for (const char* feature : {"RMA", "ATOMICS", "SCALABLE_ENDPOINTS", "PT2PT_NOPACK", "HMEM"}) {
     variables.require(std::string("MPIR_CVAR_CH4_OFI_ENABLE_") + feature, "0");
