@@ -23,7 +23,30 @@ Transport* transport = nullptr;  // stays, as sessions may start MPI again
 bool carries_own_messages = false;
 constexpr std::uint32_t above_open_mpis_own = 64 * 1024 + 1;
 
+Matcher ob1;
+
+int add_communicator(Communicator* communicator) {
+  const int status = ob1.add_communicator(communicator);
+  if (status == success) transport->early_fragments().note_added(communicator);
+  return status;
+}
+
+int remove_communicator(Communicator* communicator) {
+  transport->early_fragments().note_removed(communicator);
+  return ob1.remove_communicator(communicator);
+}
+
+// Each start of MPI fills in the calls anew, after it starts the transport and before it adds
+// peers.
+void watch_communicators() {
+  if (library.matcher->add_communicator == add_communicator) return;
+  ob1 = *library.matcher;
+  library.matcher->add_communicator = add_communicator;
+  library.matcher->remove_communicator = remove_communicator;
+}
+
 int add_peers(Module*, std::size_t count, Process** processes, Peer* peers, void* reachable) {
+  watch_communicators();
   for (std::size_t index = 0; index < count; ++index) {
     if (processes[index]->rank == Endpoint::instance().rank() && !carries_own_messages) continue;
     peers[index] = peer_of(processes[index]->rank);
@@ -126,6 +149,10 @@ bool add_component() {
   library.handlers = find_next<Handler>("mca_btl_base_active_message_trigger");
   library.pack = find_next<std::remove_pointer_t<decltype(library.pack)>>("opal_convertor_pack");
   library.set_bit = find_next<int(void*, int)>("opal_bitmap_set_bit");
+  library.matcher = find_next<Matcher>("mca_pml");
+  library.communicators = find_next_symbol("ompi_comm_hash");
+  library.look_up =
+      find_next<std::remove_pointer_t<decltype(library.look_up)>>("opal_hash_table_get_value_ptr");
   component.start = start;
   component.progress = [] { return transport->progress(); };
   allocator_component.start = [](bool, void*, void*, void*) { return &unexpected_allocator(); };

@@ -19,6 +19,7 @@ enum class Peer : std::uintptr_t { unreachable };
 
 struct Module;
 struct Convertor;
+struct Communicator;
 
 struct Class {
   std::array<void*, 7> unused;
@@ -151,11 +152,29 @@ struct Framework {
   ComponentHeader** built_in_components;  // null ends the list
 };
 
+// On a communicator from a session, the first fragments for a peer have this kind and this header.
+constexpr std::uint8_t named_kind = 0x4a;
+struct NamingHeader {
+  std::uint64_t unused;
+  std::array<std::uint64_t, 2> name;  // the communicator's extended context id
+  std::uint64_t unused_by_ferry;
+};
+
+// The calls of the chosen PML, which is ob1.
+struct Matcher {
+  std::array<void*, 4> unused;
+  int (*add_communicator)(Communicator*);
+  int (*remove_communicator)(Communicator*);
+};
+
 // The library's own symbols.
 struct Library {
   Handler* handlers = nullptr;  // by kind
   int (*pack)(Convertor*, iovec* pieces, std::uint32_t* count, std::size_t* bytes) = nullptr;
   int (*set_bit)(void* bitmap, int index) = nullptr;
+  Matcher* matcher = nullptr;
+  void* communicators = nullptr;  // a hash table, by name
+  int (*look_up)(void* table, const void* key, std::size_t key_bytes, Communicator**) = nullptr;
 };
 
 }  // namespace ferry::rank::mpi::open_mpi_5

@@ -171,24 +171,37 @@ void Transport::end_read(const Completion& completion) {
                   ended.context, ended.data, success);
 }
 
+void Transport::call_handler(Rank sender, std::uint8_t kind, MutableByteView fragment) {
+  const Handler& handler = library_.handlers[kind];
+  const Segment segment{fragment.data(), fragment.size()};
+  const Arrival arrival{peer_of(sender), &segment, 1, kind, handler.own};
+  const Rank outer_sender = std::exchange(current_sender, sender);
+  handler.handle(this, &arrival);
+  current_sender = outer_sender;
+}
+
 void Transport::hand_over(const Completion& completion) {
   const auto kind = static_cast<std::uint8_t>(completion.label.data);
+  const Rank sender = completion.label.peer;
+  const MutableByteView fragment(completion.buffer.data(), completion.message_bytes);
   if (kind == question_kind) {
-    answer(completion.label.peer, completion.buffer);
-  } else {
-    const Handler& handler = library_.handlers[kind];
-    const Segment segment{completion.buffer.data(), completion.message_bytes};
-    const Arrival arrival{peer_of(completion.label.peer), &segment, 1, kind, handler.own};
-    const Rank outer_sender = std::exchange(current_sender, completion.label.peer);
-    handler.handle(this, &arrival);
-    current_sender = outer_sender;
+    answer(sender, fragment);
+  } else if (kind != named_kind || !early_fragments_.keep_if_early(sender, fragment)) {
+    call_handler(sender, kind, fragment);
   }
   receive_into(emptied_buffer_.exchange(completion.buffer.data()));
+}
+
+int Transport::hand_over_due() {
+  for (EarlyFragments::Fragment& fragment : early_fragments_.take_due())
+    call_handler(fragment.sender, named_kind, fragment.bytes);
+  return 1;
 }
 
 // Takes one completion at a time, because a handler may wait for the next one.
 int Transport::progress() {
   if (emptied_buffer_ != nullptr) receive_into(emptied_buffer_.exchange(nullptr));
+  if (early_fragments_.has_due()) return hand_over_due();
   Completion completion;
   if (endpoint_.poll(Lane::tagged, {&completion, 1}) == 0) return 0;
   if (completion.context == this) {

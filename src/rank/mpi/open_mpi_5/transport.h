@@ -6,6 +6,7 @@
 
 #include "rank/endpoint.h"
 #include "rank/heap.h"
+#include "rank/mpi/open_mpi_5/early_fragments.h"
 #include "rank/mpi/open_mpi_5/interface.h"
 #include "rank/mutex.h"
 
@@ -45,6 +46,8 @@ class Transport : public Module {
                   const Read& pending);
   int progress();
 
+  EarlyFragments& early_fragments() { return early_fragments_; }
+
  private:
   struct Fragment;
   static constexpr std::size_t unawaited_bytes_max = 8 * mebibyte;
@@ -59,9 +62,12 @@ class Transport : public Module {
   void end_send(Fragment& fragment);
   void end_read(const Completion& completion);
   void hand_over(const Completion& completion);
+  void call_handler(Rank sender, std::uint8_t kind, MutableByteView fragment);
+  int hand_over_due();
   void answer(Rank peer, ByteView question);
 
   const Library library_;
+  EarlyFragments early_fragments_{library_};
   Endpoint& endpoint_ = Endpoint::instance();
   Mutex mutex_;  // for the heap
   Heap heap_;
