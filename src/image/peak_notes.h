@@ -11,4 +11,9 @@ namespace ferry::image {
 // sees, which is 0 in a parent's note. Its target is the peak in KiB, without the pages of files.
 constexpr std::string_view peak_note_prefix = "peak-";
 
+// A parent estimates a child's peak from its page faults. The faults beyond a program's own peak
+// are repeats, for memory that it freed and took again. A link with this prefix and the parent's
+// pid has the faults of the last child and its descendants, and how many of those were repeats.
+constexpr std::string_view repeat_note_prefix = "repeats-";
+
 }  // namespace ferry::image

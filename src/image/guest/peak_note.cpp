@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -50,11 +51,57 @@ void write_peak_note(pid_t pid, long kibibytes) {
           ShortPath().append("{}/{}{}-{}", guest_mount, peak_note_prefix, pid, kibibytes).c_str());
 }
 
+constexpr long page_kibibytes = page_bytes / kibibyte;
+constexpr long noted_faults_min = noted_kibibytes_min / page_kibibytes;
+
+long own_faults() {
+  rusage usage{};
+  syscall(SYS_getrusage, RUSAGE_SELF, &usage);
+  return usage.ru_minflt;
+}
+
+const long faults_before_exec = own_faults();
+
+// What this process's children have reported. A fork starts anew.
+std::atomic<pid_t> repeats_owner = 0;
+std::atomic<long> repeats_of_children = 0;
+
+long add_repeats(long faults) {
+  if (const pid_t self = getpid(); repeats_owner.exchange(self) != self) repeats_of_children = 0;
+  return repeats_of_children += faults;
+}
+
+ShortPath repeat_note_for(pid_t parent) {
+  return ShortPath().append("{}/{}{}", guest_mount, repeat_note_prefix, parent);
+}
+
+void write_repeat_note(long repeats) {
+  if (repeats < noted_faults_min) return;
+  const ShortPath note = repeat_note_for(getppid());
+  const long faults = own_faults() + read_children_use().faults;
+  syscall(SYS_unlink, note.c_str());
+  syscall(SYS_symlink, ShortPath().append("{} {}", faults, repeats).c_str(), note.c_str());
+}
+
+// `system` does not say which child has ended. So a note counts only if its total fits.
+long take_repeat_note(long child_faults) {
+  const ShortPath note = repeat_note_for(getpid());
+  ShortPath target;
+  if (child_faults < noted_faults_min || !target.read_link(note.c_str())) return 0;
+  syscall(SYS_unlink, note.c_str());
+  char* rest = nullptr;
+  const long later_faults = child_faults - std::strtol(target.c_str(), &rest, 10);
+  return later_faults >= 0 && later_faults < noted_faults_min ? std::atol(rest) : 0;
+}
+
 [[gnu::destructor]] void note_peak() {
   if (getpid() != program_pid) return;
   const KeptErrno kept;
   const OwnMark own = read_own_mark();
   write_peak_note(program_pid, own.kibibytes - own.file_kibibytes);
+  if (own.kibibytes == 0) return;
+  const long repeats = own_faults() - faults_before_exec - own.kibibytes / page_kibibytes;
+  write_repeat_note(add_repeats(std::max(0L, repeats)));
 }
 
 }  // namespace
@@ -68,18 +115,23 @@ ChildrenUse read_children_use() {
 }
 
 // A child's mark starts at its parent's size, so only what lies above that is surely its own. Its
-// page faults show the rest. But a script's add up over its commands, for each of which it waits.
-// So they do not count for a child that has waited often, and has lasted long enough to be sampled.
+// page faults show the rest, less those that it has reported as repeats. But a script's add up over
+// its commands, for each of which it waits. So they do not count for a child that has waited often,
+// and has lasted long enough to be sampled.
 void note_peak_of_children(const ChildrenUse& before) {
   constexpr long brief_cpu_ms_max = 2 * timeouts::peak_memory_sample_interval / 1ms;
   constexpr long few_waits_max = 100;
   const ChildrenUse after = read_children_use();
-  if (after.faults <= before.faults || after.peak_kibibytes < noted_kibibytes_min) return;
+  const long faults = after.faults - before.faults;
+  if (faults <= 0) return;
   const KeptErrno kept;
+  const long repeats = take_repeat_note(faults);
+  write_repeat_note(add_repeats(repeats));  // now, since a shell ends by _exit
+  if (after.peak_kibibytes < noted_kibibytes_min) return;
   long peak = 0;
   if (after.cpu_ms - before.cpu_ms <= brief_cpu_ms_max ||
       after.waits - before.waits <= few_waits_max)
-    peak = (after.faults - before.faults) * long{page_bytes / kibibyte};
+    peak = (faults - repeats) * page_kibibytes;
   if (after.peak_kibibytes > before.peak_kibibytes)
     peak = std::max(peak, after.peak_kibibytes - read_own_mark().kibibytes);
   write_peak_note(0, std::min(peak, after.peak_kibibytes));
