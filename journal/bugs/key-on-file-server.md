@@ -1,17 +1,18 @@
-# A `FERRY_HOME` on a file server shows the job's key to the network
+# A `FERRY_HOME` on a file server showed the job's key to the network
 
-**Symptom.** The contact file holds the job's key, and goes to the server like any other file. Whoever reads that traffic can run code in the job.
+**Symptom.** The contact file held the job's key, and went to the server like any other file. Whoever read that traffic could run code in the job.
 
 **Cause.** The default is `~/.ferry`, and most home directories are on NFS without encryption.
 
-**Fix.** None. Three were weighed, and none was built:
+**Fix.** The contact file has a ticket in place of the key. The launcher and the agents keep the key on their own hosts. A command elsewhere proves that it is the
+user's by making a file in `$FERRY_HOME/jobs`, whose name is a new public key, and an agent encrypts the job's key to that. [Security](../../docs/security.md#keys) has the rules.
+The key has a file of its own even on a local disk, since that disk may be exported.
 
-| Way | Why not |
-|---|---|
-| Keep the key on each host's own disk | `ferry rejoin` on a node that has rebooted, and commands on another login node, have only the shared file |
-| Encrypt it by MUNGE | It exists only under Slurm, and a credential is meant to last an hour at most |
-| Let a command prove itself by writing a public key there | Every command would need a healthy file server, at the agent too. And plain NFS lets a forger write as any user |
+A root key that the user has put on a file server is still read from there. It crossed the network when it was written.
 
-A local `FERRY_HOME` avoids the bug, at the cost of the first row.
+**Cost.** A command on another host takes one more call. It must be able to make an empty file in `$FERRY_HOME`, and some agent must see that directory. An agent that is
+killed can leave 64 bytes in `/dev/shm`. The contact file has changed, and there are two new messages.
 
-**Test.** `security/key-on-file-server`, which is expected to fail.
+**Test.** `security/key-on-file-server`, `security/key-on-login-node`, and `test_security.py -k gets_the_key`.
+
+**Found by.** A review of security.

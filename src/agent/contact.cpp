@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "agent/job_key.h"
 #include "base/directories.h"
 #include "base/fd.h"
 #include "base/json.h"
@@ -17,10 +18,6 @@
 
 namespace ferry::agent {
 namespace {
-
-std::string jobs_directory() {
-  return ferry_home() + "/jobs";
-}
 
 std::string to_text(const Contact& contact) {
   Json nodes = Json::array();
@@ -36,7 +33,7 @@ std::string to_text(const Contact& contact) {
   }
   const Json json = {{"job", contact.name},
                      {"id", format_job_id(contact.credentials.job)},
-                     {"key", contact.credentials.key.to_hex()},
+                     {"ticket", contact.credentials.key.ticket().to_hex()},
                      {"nodes", nodes}};
   return to_line(json);
 }
@@ -92,7 +89,8 @@ Result<Contact> parse_contact(std::string_view text) try {
   const Json json = Json::parse(text);
   Contact contact{.name = json.at("job")};
   contact.credentials.job = parse_number<JobId>(json.at("id").get<std::string>(), 16).value_or(0);
-  contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("key").get<std::string>()));
+  contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("ticket").get<std::string>()));
+  contact.credentials.is_ticket = true;
   for (const Json& node : json.at("nodes")) {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     const auto slots = parse_number<std::uint32_t>(node.at("slots").dump());
@@ -109,27 +107,37 @@ Result<Contact> parse_contact(std::string_view text) try {
   return fail("{}", error.what());
 }
 
+std::string jobs_directory() {
+  return ferry_home() + "/jobs";
+}
+
 std::string contact_path(JobId job) {
   return fmt::format("{}/{}.json", jobs_directory(), format_job_id(job));
 }
 
-Result<bool> write_contact(const Contact& contact) {
-  const std::string path = contact_path(contact.credentials.job);
-  if (read_contact(path)) return false;  // a loss of power may have left it empty
-  FERRY_TRY(make_private_directories(jobs_directory()));
+Result<> replace_file(const std::string& path, std::string_view text) {
   const std::string draft = fmt::format("{}.{:x}", path, random_number());
   const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
-  if (write_all(file.get(), as_bytes(to_text(contact))) &&
-      rename(draft.c_str(), path.c_str()) == 0) {
+  if (write_all(file.get(), as_bytes(text)) && rename(draft.c_str(), path.c_str()) == 0) {
     sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // no launch waits for a busy disk
-    return true;
+    return {};
   }
   auto failure = fail_errno("cannot write {}", path);
   unlink(draft.c_str());
   return failure;
 }
 
+Result<bool> write_contact(const Contact& contact) {
+  const std::string path = contact_path(contact.credentials.job);
+  FERRY_TRY(make_private_directories(jobs_directory()));
+  (void)store_key(contact.credentials);  // or else commands ask an agent
+  if (read_contact(path)) return false;  // a loss of power may have left it empty
+  FERRY_TRY(replace_file(path, to_text(contact)));
+  return true;
+}
+
 void remove_contact(JobId job) {
+  remove_key(job);
   unlink(contact_path(job).c_str());
 }
 
@@ -139,6 +147,11 @@ std::vector<Contact> read_contacts() {
   for (const auto& entry : std::filesystem::directory_iterator(jobs_directory(), no_directory)) {
     if (entry.path().extension() != ".json") continue;
     if (auto contact = read_contact(entry.path())) contacts.push_back(std::move(*contact));
+  }
+  for (Contact& contact : contacts) {
+    const JobId job = contact.credentials.job;
+    const Result<net::Key> key = load_key(job);
+    if (key && key->has_ticket(contact.credentials.key)) contact.credentials = {job, *key};
   }
   return contacts;
 }

@@ -1,5 +1,6 @@
 // Contact files: how a command finds a job's agents, and proves that it may talk to them.
 //
+// The file holds no key, since it may lie on a file server; see job_key.h.
 // The launcher and every agent write the same file, $FERRY_HOME/jobs/ID.json, so commands work on
 // any of the job's nodes, with or without a shared file system, and after the launcher has gone.
 #pragma once
@@ -28,14 +29,17 @@ Result<net::Key> load_root_key(const std::string& path);
 
 std::string format_job_id(JobId job);
 
-Result<Contact> parse_contact(std::string_view text);
+Result<Contact> parse_contact(std::string_view text);  // its credentials are a ticket
 
+std::string jobs_directory();
 std::string contact_path(JobId job);
+
+Result<> replace_file(const std::string& path, std::string_view text);  // at once, with mode 600
 
 Result<bool> write_contact(const Contact& contact);  // false if a whole file is there
 void remove_contact(JobId job);
 
-// This user's contacts, including stale ones.
+// This user's contacts, including stale ones. Each has a ticket if this host lacks its key.
 std::vector<Contact> read_contacts();
 
 }  // namespace ferry::agent

@@ -3,9 +3,11 @@
 #include <map>
 #include <set>
 
+#include "agent/job_key.h"
 #include "agent/request.h"
 #include "base/log.h"
 #include "base/timeouts/commands.h"
+#include "net/key_delivery.h"
 
 namespace ferry::cli {
 namespace {
@@ -14,11 +16,13 @@ constexpr std::size_t calls_max = 128;
 
 class Search {
  public:
-  Search(net::Loop& loop, Contact contact, std::vector<NodeId> candidates, OnReached done)
+  Search(net::Loop& loop, Contact contact, std::vector<NodeId> candidates, OnReached done,
+         protocol::LaunchRequest request = protocol::Ping{})
       : loop_(loop),
         contact_(std::move(contact)),
         candidates_(std::move(candidates)),
         done_(std::move(done)),
+        request_(std::move(request)),
         next_call_(loop) {
     next_call_.after(0s, [this] { widen(); });
   }
@@ -34,14 +38,17 @@ class Search {
 
   void call(NodeId node) {
     calls_[node] = agent::request(loop_, contact_.nodes.at(node).address, contact_.credentials,
-                                  protocol::Ping{}, timeouts::agent_ping,
+                                  request_, timeouts::agent_ping,
                                   [this, node](const auto& answer) { hear(node, answer); });
   }
 
   void hear(NodeId node, const Result<agent::Response>& answer) {
     if (!answer) return give_up(node, answer.error());
+    if (const auto* declined = std::get_if<protocol::Declined>(&answer->reply))
+      return give_up(node, {declined->reason});
     const auto* serving = std::get_if<protocol::Serving>(&answer->reply);
-    if (serving != nullptr && serving->this_job) return finish(Reached{node, answer->connection});
+    if (serving == nullptr || serving->this_job)
+      return finish(Reached{node, answer->connection, answer->reply});
     give_up(node, {"its agent does not serve the job", ESRCH});
   }
 
@@ -52,6 +59,7 @@ class Search {
       return call(node);
     // Another key means that another job's agent has the port now.
     if (number == ECONNREFUSED || number == ESRCH || number == EACCES) ++gone_;
+    absence_ = number == ESRCH ? EAGAIN : number == ECONNREFUSED ? number : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }
@@ -64,7 +72,8 @@ class Search {
       agent::remove_contact(contact_.credentials.job);
       return tl::unexpected(Error{fmt::format("job {} is not running", contact_.name), ESRCH});
     }
-    if (candidates_.size() == 1) return fail("cannot reach {}", first_error_);
+    if (candidates_.size() == 1)
+      return tl::unexpected(Error{"cannot reach " + first_error_, absence_});
     return fail("cannot reach any node of job {}; {}", contact_.name, first_error_);
   }
 
@@ -78,11 +87,13 @@ class Search {
   Contact contact_;
   std::vector<NodeId> candidates_;
   OnReached done_;
+  protocol::LaunchRequest request_;
   net::Timer next_call_;
   std::map<NodeId, net::Pending> calls_;
   std::set<NodeId> called_again_;
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
+  int absence_ = 0;          // the error number of a search for one node
   std::string first_error_;  // the error of the first node that failed
 };
 
@@ -134,6 +145,38 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
   }
 }
 
+Result<Contact> choose_job(const std::string& name) {
+  const std::vector<Contact> contacts = contacts_named(name);
+  if (contacts.size() == 1) return contacts.front();
+  const auto [answering, unreachable] = probe(contacts);
+  if (answering.size() > 1)
+    return fail("several jobs run; pick one with --job: {}", list(answering));
+  if (answering.empty() && unreachable.size() == 1) return unreachable.front();
+  warn_of_unreachable(unreachable);
+  if (!answering.empty()) return answering.front();
+  if (!unreachable.empty()) return fail("cannot reach any node of the jobs {}", list(unreachable));
+  return fail("no job {}is running (looked in {})", name.empty() ? "" : "named " + name + " ",
+              agent::ferry_home());
+}
+
+// Whoever has read the ticket could answer too, but not with a key that fits it.
+Result<net::Key> fetch_key(const Contact& contact) {
+  const net::KeyReceiver receiver;
+  const protocol::AskKey question{receiver.public_key()};
+  FERRY_TRY(agent::publish(contact.credentials.job, question.public_key));
+  net::Loop loop;
+  const Result<Reached> reached = await<Reached>(loop, [&](auto done) {
+    return std::make_shared<Search>(loop, contact, contact.all_nodes(), done, question);
+  });
+  agent::withdraw(contact.credentials.job, question.public_key);
+  if (!reached) return tl::unexpected(reached.error());
+  const auto* answer = std::get_if<protocol::EncryptedKey>(&reached->reply);
+  Result<net::Key> key = receiver.decrypt(answer != nullptr ? answer->delivery : "");
+  if (key && key->has_ticket(contact.credentials.key)) return key;
+  return fail("the answer from {} is not the key of job {}", contact.nodes[reached->node].name,
+              contact.name);
+}
+
 }  // namespace
 
 bool is_over(const Contact& contact) {
@@ -148,17 +191,10 @@ bool job_answers(const std::string& name) {
 }
 
 Result<Contact> find_job(const std::string& name) {
-  const std::vector<Contact> contacts = contacts_named(name);
-  if (contacts.size() == 1) return contacts.front();
-  const auto [answering, unreachable] = probe(contacts);
-  if (answering.size() > 1)
-    return fail("several jobs run; pick one with --job: {}", list(answering));
-  if (answering.empty() && unreachable.size() == 1) return unreachable.front();
-  warn_of_unreachable(unreachable);
-  if (!answering.empty()) return answering.front();
-  if (!unreachable.empty()) return fail("cannot reach any node of the jobs {}", list(unreachable));
-  return fail("no job {}is running (looked in {})", name.empty() ? "" : "named " + name + " ",
-              agent::ferry_home());
+  Contact contact = FERRY_TRY(choose_job(name));
+  if (contact.credentials.is_ticket)
+    contact.credentials = {contact.credentials.job, FERRY_TRY(fetch_key(contact))};
+  return contact;
 }
 
 // A node may die after it has answered the Ping and before it sends the spec. The other nodes are

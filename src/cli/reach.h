@@ -3,14 +3,16 @@
 
 #include "agent/contact.h"
 #include "net/connection.h"
+#include "protocol/launch_messages.h"
 
 namespace ferry::cli {
 
 using agent::Contact;
 
 // Finds a job by name or id. With an empty name, finds the only job that runs. It asks the agents
-// only if several contact files match, so the job may still turn out to be over. A job that answers
-// is preferred to unreachable jobs, whose files may be left from a loss of power.
+// only if several contact files match or this host lacks the key, so the job may still turn out to
+// be over. A job that answers is preferred to unreachable jobs, whose files may be left from a loss
+// of power.
 Result<Contact> find_job(const std::string& name);
 
 // A job whose nodes are unreachable may still run, so it counts as running.
@@ -37,11 +39,14 @@ Result<T> await(net::Loop& loop, Start start) {
 struct Reached {
   NodeId node = 0;
   std::shared_ptr<net::Connection> connection;
+  protocol::LaunchReply reply;
 };
 using OnReached = std::function<void(Result<Reached>)>;
 
 // Connects to the first candidate that answers. Earlier candidates get a head start. If every node
 // of the job says that the job is over, the contact file is removed and the error number is ESRCH.
+// Otherwise, for one candidate, it is ECONNREFUSED if that has no agent, and EAGAIN if its agent
+// has not joined the job.
 [[nodiscard]] net::Pending reach_agent(net::Loop& loop, const Contact& contact,
                                        std::vector<NodeId> candidates, OnReached done);
 [[nodiscard]] net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done);

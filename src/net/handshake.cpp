@@ -11,9 +11,11 @@ class Call {
        Duration timeout, std::function<void(Result<TlsSocket>)> done, Packets packets)
       : claim_{credentials.key}, done_(std::move(done)), timer_(loop) {
     const Instant deadline = Clock::now() + timeout;
-    const auto on_connected = [=, this, &loop, job = credentials.job](Result<Fd> socket) {
+    const auto on_connected = [=, this, &loop, job = credentials.job,
+                               by_ticket = credentials.is_ticket](Result<Fd> socket) {
       if (!socket) return finish(tl::unexpected(socket.error()));
       claim_.callee = Callee::of(job, target.listed, socket->get());
+      claim_.callee.by_ticket = by_ticket;
       shake_hands(loop, std::move(*socket), own, to_string(target.dialed()), deadline);
     };
     connecting_ = connect_to(loop, target, timeout, on_connected, packets);

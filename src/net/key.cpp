@@ -89,6 +89,16 @@ Key Key::for_job(JobId job) const {
   return key;
 }
 
+Key Key::ticket() const {
+  Key key;
+  key.bytes_ = sign("ticket", {});
+  return key;
+}
+
+bool Key::has_ticket(const Key& ticket) const {
+  return equal_in_constant_time(this->ticket().bytes_, ticket.bytes_);
+}
+
 Signature Key::permit_for(JobId job) const {
   return sign("permit", encode(job));
 }

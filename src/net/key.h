@@ -26,6 +26,10 @@ class Key {
   ByteView bytes() const { return bytes_; }
   Key for_job(JobId job) const;
 
+  // Of a job's key. It may lie on a file server, because it opens only a request for that key.
+  Key ticket() const;
+  bool has_ticket(const Key& ticket) const;
+
   // The permit to give that job to agents. The job's own key must not be enough for that, because
   // it is stored in files and outlasts the job.
   Signature permit_for(JobId job) const;
@@ -45,7 +49,8 @@ std::string digest_of_permit(const Signature& permit);
 // What it takes to talk to a job's agents.
 struct Credentials {
   JobId job = 0;
-  Key key;  // the job's own
+  Key key;  // the job's own, or its ticket
+  bool is_ticket = false;
 };
 
 // What an agent is started with. One that rejoins a running job has only that job's key, because

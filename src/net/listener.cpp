@@ -68,6 +68,11 @@ class Listener::Unauthenticated {
   void admit(Introduced caller) {
     const Handlers& handlers = listener_.handlers_;
     const Introduction& who = caller.other;
+    if (tls_acceptor_.callee.by_ticket) {
+      return handlers.on_ticket(
+          tls_acceptor_.callee,
+          std::make_shared<Connection>(listener_.loop_, std::move(caller.socket)));
+    }
     if (who.role == Introduction::Role::stream) {
       return handlers.on_stream(tls_acceptor_.callee, who.node, who.ticket,
                                 make_stream(std::move(caller.socket)));

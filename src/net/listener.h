@@ -15,8 +15,8 @@ constexpr std::size_t link_hello_bytes = 128;
 
 class Listener {
  public:
-  // For all handlers but on_link, the caller has proved the key of the callee's job. That job need
-  // not be the one that runs here, and the callee need not be this node.
+  // For all handlers but the last two, the caller has proved the key of the callee's job. That job
+  // need not be the one that runs here, and the callee need not be this node.
   struct Handlers {
     std::function<void(const Callee&, NodeId caller, Incarnation, std::shared_ptr<Connection>)>
         on_node;
@@ -24,6 +24,7 @@ class Listener {
     std::function<void(const Callee&, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>)>
         on_stream;
     std::function<void(Fd socket, ByteView unchecked_hello)> on_link;
+    std::function<void(const Callee&, std::shared_ptr<Connection>)> on_ticket;
   };
 
   Listener(Loop& loop, Fd socket, const AgentKey& key, Handlers handlers);

@@ -11,6 +11,8 @@ namespace {
 
 // The identity that goes with the key is the Callee, a line for each field. It is no secret.
 constexpr std::string_view identity_prefix = "ferry-job-";
+constexpr std::string_view ticket_prefix = "ferry-ask-";
+static_assert(ticket_prefix.size() == identity_prefix.size());
 
 // An identity has 256 bytes at most, and a host's name alone may have nearly as many.
 std::string short_form(const Address& address) {
@@ -33,8 +35,9 @@ unsigned copy_key(const Key& key, unsigned char* out, unsigned capacity) {
 unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned identity_capacity,
                    unsigned char* key, unsigned key_capacity) {
   const auto& [job_key, callee] = *static_cast<const TlsSocket::Claim*>(SSL_get_app_data(session));
+  const std::string_view prefix = callee.by_ticket ? ticket_prefix : identity_prefix;
   const std::string text =
-      fmt::format("{}{}\n{}\n{}", identity_prefix, callee.job, callee.address, callee.endpoint);
+      fmt::format("{}{}\n{}\n{}", prefix, callee.job, callee.address, callee.endpoint);
   identity[text.copy(identity, identity_capacity - 1)] = '\0';
   return copy_key(job_key, key, key_capacity);
 }
@@ -42,9 +45,12 @@ unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned 
 unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsigned key_capacity) {
   auto& tls_acceptor = *static_cast<TlsSocket::TlsAcceptor*>(SSL_get_app_data(session));
   const std::string_view text = identity != nullptr ? identity : "";
-  if (!text.starts_with(identity_prefix)) return 0;
+  const bool by_ticket = text.starts_with(ticket_prefix);
+  if (!by_ticket && !text.starts_with(identity_prefix)) return 0;
   tls_acceptor.callee = parse_callee(text.substr(identity_prefix.size()));
-  return copy_key(tls_acceptor.key.for_job(tls_acceptor.callee.job), key, key_capacity);
+  tls_acceptor.callee.by_ticket = by_ticket;
+  const Key job_key = tls_acceptor.key.for_job(tls_acceptor.callee.job);
+  return copy_key(by_ticket ? job_key.ticket() : job_key, key, key_capacity);
 }
 
 SSL_CTX* make_context() {

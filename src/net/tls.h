@@ -15,8 +15,9 @@ namespace ferry::net {
 // to another agent cannot change it.
 struct Callee {
   JobId job = 0;
-  std::string address;   // as the job lists the node, in the form that is_listed_at() compares
-  std::string endpoint;  // remote_endpoint() at the caller
+  std::string address;     // as the job lists the node, in the form that is_listed_at() compares
+  std::string endpoint;    // remote_endpoint() at the caller
+  bool by_ticket = false;  // the caller has the job's ticket in place of its key
 
   static Callee of(JobId job, const Address& address, int socket);
   bool is_listed_at(const Address& listed) const;

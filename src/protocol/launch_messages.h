@@ -47,12 +47,22 @@ struct AskInterfaces {
 };
 struct AskAddresses {};  // answered by Addresses
 
+// From a caller with a ticket. Answered by EncryptedKey, Declined, or Serving if the job is not
+// here.
+struct AskKey {
+  std::string public_key;
+};
+
 // Answered by PathTried, which returns the padding.
 struct TryPath {
   Bytes padding;
 };
 
 struct Accepted {};
+
+struct EncryptedKey {
+  std::string delivery;
+};
 
 struct PathTried {
   std::string ends;  // of the connection, as the called agent sees them
@@ -77,8 +87,8 @@ struct Serving {
 };
 
 using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
-                                   AskInterfaces, TryPath, AskAddresses>;
+                                   AskInterfaces, TryPath, AskAddresses, AskKey>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
-                                 PathTried, Addresses>;
+                                 PathTried, Addresses, EncryptedKey>;
 
 }  // namespace ferry::protocol

@@ -60,7 +60,7 @@ void read_contact(Input& input) {
       R"("job")", R"("1f")", '"' + net::Key().to_hex() + '"', R"("n0")", R"("host")", "7600", "4"};
   values[input.below(values.size())] = as_text(input.bytes(input.below(80)));
   const std::string text = fmt::format(
-      R"({{"job":{},"id":{},"key":{},"nodes":[{{"name":{},"host":{},"port":{},"slots":{}}}]}})",
+      R"({{"job":{},"id":{},"ticket":{},"nodes":[{{"name":{},"host":{},"port":{},"slots":{}}}]}})",
       values[0], values[1], values[2], values[3], values[4], values[5], values[6]);
   Bytes bytes(as_bytes(text).begin(), as_bytes(text).end());
   input.damage(bytes);

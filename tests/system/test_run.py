@@ -179,7 +179,9 @@ def test_the_job_outlives_the_launcher_and_lets_go_of_its_pipes(ferry):
 def test_the_key_is_in_a_private_file_and_nowhere_else(ferry):
     job = start_mpi_job(ferry, "--local", 2)
     (contact,) = ferry.home.glob("jobs/*")
-    assert [stat.S_IMODE(path.stat().st_mode) for path in (contact, contact.parent)] == [0o600, 0o700]
+    (key,) = ferry.home.glob(f"keys/{contact.stem}")
+    for file in (contact, key):
+        assert [stat.S_IMODE(path.stat().st_mode) for path in (file, file.parent)] == [0o600, 0o700]
     for pid in ferry.processes():
         shown = b"".join(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
         for secret in re.findall(rb"[0-9a-f]{64}", shown):

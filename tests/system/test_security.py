@@ -1,6 +1,7 @@
 """Nobody without the job's key can start, move, read or talk to a rank, or disturb the job."""
 
 import contextlib
+import hmac
 import json
 import os
 import re
@@ -23,7 +24,8 @@ REFUSAL_BYTES = 45
 
 def contact_of(ferry, name="traffic"):
     contacts = (json.loads(path.read_text()) for path in ferry.home.glob("jobs/*.json"))
-    return next(contact for contact in contacts if contact["job"] == name)
+    contact = next(contact for contact in contacts if contact["job"] == name)
+    return {**contact, "key": (ferry.home / "keys" / contact["id"]).read_text()}
 
 
 def epochs(job):
@@ -52,9 +54,15 @@ def test_commands_need_the_key_of_the_very_job(ferry, standing):
 
     home = ferry.make_directory(ferry.root / "stranger")
     forged = ferry.make_directory(home / "jobs") / "forged.json"
+    keys = ferry.make_directory(home / "keys")
 
     def attempt(claims, *words):
-        forged.write_text(json.dumps({**contact, **claims}))
+        claimed = {**contact, **claims}
+        key, key_file = claimed.pop("key"), keys / claimed["id"]
+        key_file.write_text(key)
+        ferry.give(key_file).chmod(0o600)
+        claimed["ticket"] = hmac.new(bytes.fromhex(key), b"\6\0\0\0ticket", "sha256").hexdigest()
+        forged.write_text(json.dumps(claimed))
         return ferry.command(*words, env={"FERRY_HOME": str(ferry.give(forged).parent.parent)})
 
     attempt({}, "status").ok()
@@ -66,6 +74,23 @@ def test_commands_need_the_key_of_the_very_job(ferry, standing):
     assert trial.job.ferry("status", "--json", "--job", "traffic").json()["ranks"][0]["epoch"] == 0
     trial.finish()
     neighbour.wait().ok()
+
+
+def test_a_contact_file_gets_the_key_only_for_one_who_can_write_beside_the_agents_own(ferry):
+    job = ferry.start("--job", "traffic", "--local", 2, "--spares", 1, ENDS, "never").wait_running()
+    (contact,) = ferry.home.glob("jobs/*")
+    assert contact_of(ferry)["key"] not in contact.read_text()
+    home = ferry.make_directory(ferry.root / "eavesdropper")
+    copy = ferry.make_directory(home / "jobs") / contact.name
+    copy.write_text(contact.read_text())
+    ferry.give(copy)
+    for words in (["status"], ["attach"], ["stop"], ["drain", "local0"]):
+        refused = ferry.command(*words, env={"FERRY_HOME": str(home)})
+        assert refused.status != 0 and "does not see this host's" in refused.stderr, words
+    assert epochs(job) == [0]
+    (ferry.directory / "stop").touch()
+    job.wait().ok()
+    assert not list(ferry.home.glob("keys/*"))
 
 
 def replay(tap, call):

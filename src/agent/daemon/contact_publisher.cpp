@@ -4,14 +4,36 @@
 
 #include <utility>
 
+#include "agent/job_key.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
+#include "net/key_delivery.h"
 
 namespace ferry::agent {
 
 ContactPublisher::ContactPublisher(net::Loop& loop, Contact contact)
     : state_(std::make_shared<WorkerState>(std::move(contact))), deadline_(loop), worker_(loop) {
   write(false);
+}
+
+ContactPublisher::~ContactPublisher() {
+  remove_key_from_memory(state_->contact.credentials.job);
+}
+
+void ContactPublisher::deliver_key(const std::string& public_key,
+                                   std::function<void(Result<std::string>)> done) {
+  constexpr std::size_t deliveries_max = 256;
+  if (deliveries_ == deliveries_max)
+    return done(fail("{} other commands wait for the job's key there", deliveries_max));
+  Result<std::string> delivery = net::encrypt_key(state_->contact.credentials.key, public_key);
+  if (!delivery) return done(std::move(delivery));
+  ++deliveries_;
+  worker_.run([job = state_->contact.credentials.job,
+               public_key] { return check_published(job, public_key); },
+              [this, delivery, done = std::move(done)](const Result<>& published) {
+                --deliveries_;
+                done(published ? delivery : tl::unexpected(published.error()));
+              });
 }
 
 void ContactPublisher::restore() {

@@ -10,6 +10,10 @@ namespace ferry::agent {
 class ContactPublisher {
  public:
   ContactPublisher(net::Loop& loop, Contact contact);  // writes the file
+  ~ContactPublisher();
+
+  // The job's key, encrypted to that public key, if the job's user has published that.
+  void deliver_key(const std::string& public_key, std::function<void(Result<std::string>)> done);
 
   // If it is missing. Does nothing while an earlier call is under way.
   void restore();
@@ -27,9 +31,10 @@ class ContactPublisher {
   void write(bool is_restoring);
 
   std::shared_ptr<WorkerState> state_;
-  bool writing_ = false;   // the worker has a write; it never has two
-  bool removing_ = false;  // remove() was called; no write follows
-  net::Task on_removed_;   // empty before remove(), and once it has been called
+  bool writing_ = false;        // the worker has a write; it never has two
+  bool removing_ = false;       // remove() was called; no write follows
+  net::Task on_removed_;        // empty before remove(), and once it has been called
+  std::size_t deliveries_ = 0;  // that the worker has
   net::Timer deadline_;
   net::Worker worker_;
 };

@@ -138,6 +138,7 @@ net::Listener::Handlers Daemon::listener_handlers() {
           [this](Fd socket, ByteView hello) {
             if (job_) job_->adopt_link(std::move(socket), hello);
           },
+      .on_ticket = std::bind_front(&Daemon::adopt_other_command, this),
   };
 }
 
@@ -167,11 +168,22 @@ void Daemon::adopt_other_command(const net::Callee& callee, ConnectionPointer co
       [this, callee, place](net::Topic topic, ByteView bytes) {
         auto request = decode<protocol::LaunchRequest>(bytes);
         if (topic == net::Topic::launch && request) {
+          if (callee.by_ticket) return handle_ticket(callee, *place, *request);
           return handle_launch_request(callee, *place, std::move(*request));
         }
         other_commands_.erase(place);
       },
       [this, place](const Error&) { other_commands_.erase(place); });
+}
+
+// Whoever reads a file server's traffic has the ticket. So it gets no other request through.
+void Daemon::handle_ticket(const net::Callee& callee, const ConnectionPointer& connection,
+                           const protocol::LaunchRequest& request) {
+  Job* job = start_if_reserved(callee);
+  const auto* question = std::get_if<protocol::AskKey>(&request);
+  if (job == nullptr || question == nullptr)
+    return reply(*connection, protocol::Serving{job != nullptr});
+  job->deliver_key(question->public_key, connection);
 }
 
 void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer connection,

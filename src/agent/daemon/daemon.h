@@ -42,6 +42,8 @@ class Daemon {
   Job* start_if_reserved(const net::Callee& callee);
 
   void adopt_other_command(const net::Callee& callee, ConnectionPointer connection);
+  void handle_ticket(const net::Callee& callee, const ConnectionPointer& connection,
+                     const protocol::LaunchRequest& request);
   void handle_launch_request(const net::Callee& callee, ConnectionPointer connection,
                              protocol::LaunchRequest request);
   void consider(const net::Callee& callee, ConnectionPointer connection, protocol::Offer offer);

@@ -360,6 +360,17 @@ void Job::adopt_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stre
   parts_->moves.on_stream(caller, ticket, std::move(stream));
 }
 
+void Job::deliver_key(const std::string& public_key, std::weak_ptr<net::Connection> caller) {
+  parts_->contact.deliver_key(public_key,
+                              [caller = std::move(caller)](const Result<std::string>& delivery) {
+                                const auto connection = caller.lock();
+                                if (!connection) return;
+                                if (delivery)
+                                  return reply(*connection, protocol::EncryptedKey{*delivery});
+                                reply(*connection, protocol::Declined{delivery.error().message});
+                              });
+}
+
 std::vector<protocol::Interface> Job::tell_interfaces(NodeId asker) const {
   return parts_->link_broker.paths().tell_interfaces(asker);
 }

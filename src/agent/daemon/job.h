@@ -37,6 +37,7 @@ class Job {
   void adopt_command(std::shared_ptr<net::Connection> connection);
   void adopt_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream);
   void adopt_link(Fd socket, ByteView unchecked_hello);
+  void deliver_key(const std::string& public_key, std::weak_ptr<net::Connection> caller);
   std::vector<protocol::Interface> tell_interfaces(NodeId asker) const;
 
  private:

@@ -1,6 +1,7 @@
 """Another user of a node, and somebody who looks for secrets. Each writes down what it has got."""
 
 import contextlib
+import hmac
 import json
 import re
 import socket
@@ -39,7 +40,10 @@ def _give_wrong_keys(job, host):
     """The stranger knows all about the job but its key."""
     contact, home = _contact(job), host.path("/run/stranger")
     (home / "jobs").mkdir(parents=True, exist_ok=True)
-    (home / "jobs" / contact.name).write_text(json.dumps({**json.loads(contact.read_text()), "key": "5a" * 32}))
+    ticket = hmac.new(b"\x5a" * 32, b"\6\0\0\0ticket", "sha256").hexdigest()
+    (home / "jobs" / contact.name).write_text(json.dumps({**json.loads(contact.read_text()), "ticket": ticket}))
+    (home / "keys").mkdir(exist_ok=True)
+    (home / "keys" / contact.stem).write_text("5a" * 32)
     (home / "key").write_text("5a" * 32)
     subprocess.run(f"chown -R {STRANGER} {home}; chmod -R go= {home}", shell=True, check=True)
 
@@ -96,7 +100,8 @@ def _memory(pid):
 
 def spy(job, rng):
     """As root: looks for the keys in command lines, environments, logs and one rank's memory."""
-    keys = [(ROOT / "key").read_text(), json.loads(_contact(job).read_text())["key"]]
+    root_key, number = (ROOT / "key").read_text(), int(_contact(job).stem, 16)
+    keys = [root_key, hmac.new(bytes.fromhex(root_key), b"\3\0\0\0job" + number.to_bytes(8, "little"), "sha256").hexdigest()]
     forms = [form for key in keys for form in (key.encode(), bytes.fromhex(key))]
     host = job.hosts[rng.choice(job.occupied())]
     places = {f"{name} of {pid}": [] for pid in host.processes() for name in ("cmdline", "environ")}

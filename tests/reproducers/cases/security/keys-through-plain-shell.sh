@@ -11,7 +11,7 @@ END
 chmod +x "$SCRATCH/rsh"
 NODES=(--host 127.0.0.10,127.0.0.11,127.0.0.12 --spares 1 --ssh "$SCRATCH/rsh" --key key --rejoin manual)
 start -n 2 ./program
-job_key=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["key"])' <"$FERRY_HOME"/jobs/*.json)
+job_key=$(<"$FERRY_HOME/keys/$(basename -s .json "$FERRY_HOME"/jobs/*.json)")
 drain 1 --stay-on
 port=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["nodes"][1]["port"])' <"$FERRY_HOME"/jobs/*.json)
 kill -KILL "$(status nodes 1 pid)"

@@ -1,0 +1,92 @@
+#include "agent/job_key.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "agent/contact.h"
+#include "base/directories.h"
+#include "base/fd.h"
+#include "image/files/notes.h"
+
+namespace ferry::agent {
+namespace {
+
+std::string path_in_memory(JobId job) {
+  return fmt::format("/dev/shm/ferry-key-{}", format_job_id(job));
+}
+
+std::string keys_directory() {
+  return ferry_home() + "/keys";
+}
+
+// A file server may have the key in its own $FERRY_HOME/keys. Its clients never open that.
+bool is_home_local() {
+  struct statfs kind{};
+  return (statfs(keys_directory().c_str(), &kind) == 0 ||
+          (errno == ENOENT && statfs(ferry_home().c_str(), &kind) == 0)) &&
+         image::is_local_file_system(kind.f_type);
+}
+
+std::string path_on_disk(JobId job) {
+  return fmt::format("{}/{}", keys_directory(), format_job_id(job));
+}
+
+std::string published_path(JobId job, const std::string& public_key) {
+  return fmt::format("{}/{}.{}", jobs_directory(), format_job_id(job), public_key);
+}
+
+bool is_for_owner_alone(const struct stat& status) {
+  return status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
+}  // namespace
+
+Result<> store_key(const net::Credentials& credentials) {
+  const Result<net::Key> stored = load_key(credentials.job);
+  if (stored && stored->has_ticket(credentials.key.ticket())) return {};
+  if (!is_home_local())
+    return replace_file(path_in_memory(credentials.job), credentials.key.to_hex());
+  FERRY_TRY(make_private_directories(keys_directory()));
+  return replace_file(path_on_disk(credentials.job), credentials.key.to_hex());
+}
+
+Result<net::Key> load_key(JobId job) {
+  return net::Key::load(is_home_local() ? path_on_disk(job) : path_in_memory(job));
+}
+
+void remove_key(JobId job) {
+  remove_key_from_memory(job);
+  unlink(path_on_disk(job).c_str());
+}
+
+void remove_key_from_memory(JobId job) {
+  unlink(path_in_memory(job).c_str());
+}
+
+Result<> publish(JobId job, const std::string& public_key) {
+  FERRY_TRY(open_file(published_path(job, public_key), O_WRONLY | O_CREAT | O_EXCL));
+  return {};
+}
+
+void withdraw(JobId job, const std::string& public_key) {
+  unlink(published_path(job, public_key).c_str());
+}
+
+// Whoever may write to the directory could give that name to any file of the user.
+Result<> check_published(JobId job, const std::string& public_key) {
+  const Fd directory = FERRY_TRY(open_file(jobs_directory(), O_PATH | O_DIRECTORY));
+  struct stat status{};
+  if (fstat(directory.get(), &status) != 0 || !is_for_owner_alone(status))
+    return fail("other users may write to {0}; run chmod 700 {0}", jobs_directory());
+  const std::string name = fmt::format("{}.{}", format_job_id(job), public_key);
+  if (fstatat(directory.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0)
+    return fail(
+        "its agent does not see this host's {}; give the command on a node of the job, or where "
+        "`ferry run` was given",
+        jobs_directory());
+  return {};
+}
+
+}  // namespace ferry::agent

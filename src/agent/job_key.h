@@ -1,0 +1,22 @@
+// How commands get a job's key, which must never go to a file server or come from one.
+//
+// The launcher and every agent store it on their own host: in $FERRY_HOME/keys if that is on the
+// host's own disk, and otherwise in /dev/shm. A command elsewhere publishes a new public key, as
+// the name of an empty file in $FERRY_HOME/jobs. Only the job's user can make that file, so an
+// agent that finds it gives the command the job's key, encrypted to that public key.
+#pragma once
+
+#include "net/key.h"
+
+namespace ferry::agent {
+
+Result<> store_key(const net::Credentials& credentials);
+Result<net::Key> load_key(JobId job);
+void remove_key(JobId job);
+void remove_key_from_memory(JobId job);  // waits for no disk
+
+Result<> publish(JobId job, const std::string& public_key);
+void withdraw(JobId job, const std::string& public_key);
+Result<> check_published(JobId job, const std::string& public_key);
+
+}  // namespace ferry::agent
