@@ -6,8 +6,8 @@ message. The job ended with 0.
 **Cause.** The relay passed for a forwarded port, which [a listed address may be](relay-on-second-network.md). Frames are not authenticated.
 
 **Fix.** An agent that is offered a job through another address looks whose sockets its host has there. It declines if one is of any user but
-root and its own. A relay on another host, or one that takes a forwarder's port after the launch, is still trusted like the network:
-`security/frame-changed-in-flight` stands for those.
+root and its own. One that [starts later](relay-after-launch.md) stops the job. A relay on another host is still trusted like the network:
+`security/frame-changed-in-flight` stands for that.
 
 **Cost.** A proxy on the node must run as root or as the job's user, and as the latter if the agent is in a user namespace.
 

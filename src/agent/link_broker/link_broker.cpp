@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "net/port_owner.h"
 
 namespace ferry::agent {
 
@@ -40,6 +41,16 @@ void LinkBroker::answer(Fd socket, ByteView unchecked_hello) {
   const Hello hello = *decode<Hello>(unchecked_hello);
   if (!hello_fits(context_.credentials.key, hello, net::ends_at_callee(socket.get())))
     return refuse_relayed(make_remote_line(std::move(socket)), hello, *call);
+  // The port that was forwarded at the launch may have changed hands since.
+  const std::string caller = net::remote_endpoint(socket.get());
+  if (const auto user = is_tied(hello) ? std::nullopt : net::find_other_user_at(caller)) {
+    if (call->callee.location.node != context_.self) return;
+    return tree_.stop_job(
+        {protocol::exit_stopped_by_ferry,
+         fmt::format(
+             "messages for node {} come through a process of user {}, who could change them",
+             context_.spec.nodes[context_.self].name, *user)});
+  }
   take_call(make_remote_line(std::move(socket)), hello, *call);
   run();
 }

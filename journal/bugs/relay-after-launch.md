@@ -1,0 +1,13 @@
+# Another user who took a forwarder's port after the launch could change messages
+
+**Symptom.** The job ended with 0 and a changed text.
+
+**Cause.** An agent [looked for other users' relays](relay-at-listed-address.md) only when it was offered the job.
+
+**Fix.** For each link whose hello is not tied to its connection, the called agent looks who owns the other end. It stops the job if that is another user of its host. A first attempt only closed the link, and the job then hung.
+
+**Cost.** Behind NAT or a forwarded port, one reading of `/proc/net/tcp` for each link.
+
+**Test.** `security/relay-after-launch`.
+
+**Found by.** The fixer of the earlier relay, by reading.
