@@ -29,9 +29,8 @@ bool may_be_shut_down(const Contact& contact) {
   });
 }
 
-}  // namespace
-
-Result<int> attach(const Contact& contact, const AttachOptions& options) {
+// `then` is left with what this process has to do once it is no launcher any more.
+Result<int> follow(const Contact& contact, const AttachOptions& options, net::Task& then) {
   EventLog log = FERRY_TRY(EventLog::open(options.event_log));
   protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   const protocol::tree::Facts facts = FERRY_TRY(inquire(contact)).facts;
@@ -41,6 +40,7 @@ Result<int> attach(const Contact& contact, const AttachOptions& options) {
   net::Loop loop;
   Foreground foreground(loop, spec, contact.credentials, std::move(log), facts.launcher);
   if (is_suspended(facts)) foreground.console().signal(SIGCONT);
+  foreground.console().let_job_outlast_reader();
   if (options.rest_of_input) foreground.console().declare_rest_of_input();
   const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {
     if (number != SIGTERM || !may_be_shut_down(contact)) return foreground.take_signal(number);
@@ -48,7 +48,19 @@ Result<int> attach(const Contact& contact, const AttachOptions& options) {
         {128 + SIGTERM,
          "this node may lose power, so SIGTERM ends only this launcher; the job goes on"});
   });
-  return foreground.follow();
+  const int exit_status = foreground.follow();
+  if (foreground.has_stepped_down())
+    then = std::bind_front(hold_allocation, spec, contact.credentials);
+  return exit_status;
+}
+
+}  // namespace
+
+Result<int> attach(const Contact& contact, const AttachOptions& options) {
+  net::Task then;
+  Result<int> exit_status = follow(contact, options, then);
+  if (then) then();
+  return exit_status;
 }
 
 Action declare_attach(Syntax& syntax) {

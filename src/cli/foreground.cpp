@@ -23,6 +23,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                [this](const protocol::JobExit& job_exit, Console::DetachOutcome detach_outcome) {
                  job_exit_ = job_exit;
                  detach_outcome_ = detach_outcome;
+                 has_stepped_down_ = detach_outcome == Console::DetachOutcome::job_goes_on;
                  if (detach_outcome == Console::DetachOutcome::job_over)
                    agent::remove_contact(job_);
                  loop_.stop();

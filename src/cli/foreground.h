@@ -24,6 +24,8 @@ class Foreground {
   void leave(protocol::JobExit job_exit);
 
   Console::DetachOutcome detach_outcome() const { return detach_outcome_; }
+  // Whether this launcher was replaced, or could not write.
+  bool has_stepped_down() const { return has_stepped_down_; }
   Console& console() { return console_; }
 
  private:
@@ -39,6 +41,7 @@ class Foreground {
   net::Timer suspension_;
   std::optional<Instant> interrupted_;
   std::optional<protocol::JobExit> job_exit_;
+  bool has_stepped_down_ = false;
   Console::DetachOutcome detach_outcome_ = Console::DetachOutcome::job_over;
 };
 

@@ -244,7 +244,8 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
   return exit_status;
 }
 
-int launch_and_follow(const Options& options, Plan plan, EventLog log) {
+// `then` is left with what this process has to do once it is no launcher any more.
+int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task& then) {
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -269,7 +270,10 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log) {
     return 0;
   }
   foreground.emplace(loop, launch.spec(), launch.credentials(), std::move(log));
-  return follow(loop, options, launch, *foreground);
+  const int exit_status = follow(loop, options, launch, *foreground);
+  if (foreground->has_stepped_down())
+    then = std::bind_front(hold_allocation, launch.spec(), launch.credentials());
+  return exit_status;
 }
 
 int run(Options& options) {
@@ -291,7 +295,9 @@ int run(Options& options) {
   for (const std::string& note : notes) say("{}", note);
   log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
            spec.rank_count(), spec.node_count());
-  const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log));
+  net::Task then;
+  const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log), then);
+  if (then) then();
   log_info("launcher exits with status {}", exit_status);
   return exit_status;
 }

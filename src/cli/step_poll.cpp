@@ -1,11 +1,26 @@
 #include "cli/step_poll.h"
 
+#include <csignal>
+#include <thread>
+
 #include "agent/run_program.h"
 #include "base/log.h"
 #include "base/timeouts/commands.h"
+#include "cli/reach.h"
+#include "cli/slurm/query.h"
 #include "cli/slurm/steps.h"
 
 namespace ferry::cli {
+namespace {
+
+// A host that is cut off from the nodes may be cut off from the controller too.
+bool may_have_agents(const Result<std::string>& steps, const protocol::JobSpec& spec) {
+  if (steps) return slurm::lists_agents(*steps, spec);
+  return steps.error().error_number == 0 &&
+         steps.error().message.find("Invalid job id") == std::string::npos;
+}
+
+}  // namespace
 
 StepPoll::StepPoll(net::Loop& loop, const protocol::JobSpec& spec, Console& console)
     : loop_(loop), spec_(spec), console_(console), timer_(loop) {
@@ -25,16 +40,29 @@ void StepPoll::poll() {
                                [this](const Result<std::string>& steps) { hear(steps); });
 }
 
-// A host that is cut off from the nodes may be cut off from the controller too.
 void StepPoll::hear(const Result<std::string>& steps) {
-  const bool waits = steps ? slurm::lists_agents(*steps, spec_)
-                           : steps.error().error_number == 0 &&
-                                 steps.error().message.find("Invalid job id") == std::string::npos;
+  const bool waits = may_have_agents(steps, spec_);
   console_.keep_waiting(waits);
   if (waits && Clock::now() > in_touch_at_ + spec_.node_timeout &&
       !std::exchange(has_warned_, true))
     say("the job's ranks are out of reach; waiting for as long as Slurm may still run them");
   squeue_.reset();
+}
+
+// Slurm's controller is asked only while no agent answers.
+void hold_allocation(const protocol::JobSpec& spec, const net::Credentials& credentials) {
+  const bool is_inside = slurm::variable("SLURM_JOB_ID") == spec.agents.allocation;
+  if (spec.agents.launcher != protocol::Launcher::slurm || !is_inside) return;
+  std::signal(SIGPIPE, SIG_IGN);
+  say("this command stays until the job is over, since its exit could end the allocation");
+  const Contact contact{spec.name, credentials, spec.nodes};
+  net::Loop loop;
+  const auto reach = [&](auto done) { return reach_any_agent(loop, contact, done); };
+  const auto ask_slurm = [&](auto done) {
+    return agent::run_program(loop, slurm::steps_arguments(spec.agents.allocation), done);
+  };
+  while (await<Reached>(loop, reach) || may_have_agents(await<std::string>(loop, ask_slurm), spec))
+    std::this_thread::sleep_for(timeouts::slurm_step_poll_interval);
 }
 
 }  // namespace ferry::cli

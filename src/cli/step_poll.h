@@ -23,4 +23,8 @@ class StepPoll {
   net::Timer timer_;
 };
 
+// For a launcher that has stepped down. Within the job's allocation, returns only once the job's
+// agents are gone.
+void hold_allocation(const protocol::JobSpec& spec, const net::Credentials& credentials);
+
 }  // namespace ferry::cli

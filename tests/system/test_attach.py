@@ -166,6 +166,14 @@ def test_the_user_can_give_the_rest_of_a_file_that_has_changed(ferry):
     assert (ferry.directory / "copy").read_bytes() == data
 
 
+def test_a_job_outlasts_the_reader_of_attach(ferry):
+    detach(ferry, "--local", 2, "-n", 2, CHATTER)
+    left = ferry.execute("bash", "-c", f"set -o pipefail; {FERRY} attach | head -1")
+    assert left.status == 125 and "the job goes on" in left.stderr
+    (ferry.directory / "stop").touch()
+    ferry.command("attach").ok()
+
+
 def test_attach_replaces_a_living_launcher_and_passes_signals_on(ferry):
     first = ferry.start("--local", 2, "-n", 2, CHATTER).wait_running()
     first.process.send_signal(signal.SIGUSR1)

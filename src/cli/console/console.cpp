@@ -53,6 +53,7 @@ struct Console::State {
   agent::Membership membership;
   bool released = false;
   bool has_dropped_output = false;
+  bool ends_with_reader = true;
   // The mesh's callbacks outlive this object.
   std::shared_ptr<void> alive = std::make_shared<bool>();
 };
@@ -124,10 +125,10 @@ void Console::State::print() {
   }
 }
 
-// A reader that closes the pipe ends the job, as in any pipeline. A full disk or a lost terminal
-// ends only the launcher, and the output waits for the next launcher.
+// A reader that closes the pipe of `ferry run` ends the job, as in any pipeline. A full disk or a
+// lost terminal ends only the launcher, and the output waits for the next launcher.
 void Console::State::on_written(const Result<std::size_t>& outcome) {
-  if (!outcome && outcome.error().error_number != EPIPE) {
+  if (!outcome && (outcome.error().error_number != EPIPE || !ends_with_reader)) {
     return leave(
         fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
                     outcome.error().message));
@@ -167,6 +168,10 @@ Console::~Console() = default;
 
 void Console::declare_rest_of_input() {
   state_->feed.declare_rest();
+}
+
+void Console::let_job_outlast_reader() {
+  state_->ends_with_reader = false;
 }
 
 void Console::signal(int number) {

@@ -26,6 +26,9 @@ class Console {
   // The user says that this standard input continues where rank 0's input has stopped.
   void declare_rest_of_input();
 
+  // A reader that closes the pipe then ends only this launcher.
+  void let_job_outlast_reader();
+
   // The signal reaches every rank once.
   void signal(int number);
 
