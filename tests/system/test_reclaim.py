@@ -34,6 +34,24 @@ def test_sigterm_to_every_agent_ends_the_job_and_moves_nothing(ferry):
     ferry.check_nothing_left()
 
 
+def test_standing_agents_can_be_restarted_one_after_the_other(ferry, standing):
+    nodes = standing(3)
+    job = ferry.start(*nodes.options(), "-n", 2, *NEVER_ENDS).wait_running()
+    for index in range(3):
+        assert nodes.stop(index, signal.SIGTERM).status == 0
+        nodes.start(index)
+    (ferry.directory / "stop").touch()
+    job.wait().ok()
+
+
+def test_sigterm_to_every_standing_agent_ends_the_job_once_no_spare_has_come_back(ferry, standing):
+    nodes = standing(2)
+    job = ferry.start(*nodes.options(), "-n", 1, "--spares", 1, "--node-timeout", 5, *NEVER_ENDS).wait_running()
+    nodes.stop(1, signal.SIGTERM)
+    nodes.stop(0, signal.SIGTERM)
+    assert job.wait().status == 128 + signal.SIGTERM
+
+
 def test_after_sigterm_ranks_with_nowhere_to_go_run_on_until_there_is_room(ferry):
     trial = Trial(ferry, "-n 4 --local 3 --spares 1 --slots 2")
     trial.job.drain("local2")

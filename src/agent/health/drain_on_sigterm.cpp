@@ -9,9 +9,10 @@ namespace ferry::agent {
 namespace {
 
 // A node that is out of touch may only be cut off. So it counts, unless it is known to have no
-// ranks, and is closed or has had the node timeout to come back.
-bool wants_to_go_on(const protocol::NodeView& node, bool may_come_back) {
-  if (node.report.quitting) return false;
+// ranks, and is closed or has had the node timeout to come back. A standing agent that has quit
+// may be restarting, so its node gets that time too.
+bool wants_to_go_on(const protocol::NodeView& node, bool may_come_back, bool is_standing) {
+  if (node.report.quitting) return may_come_back && is_standing && node.report.ranks.empty();
   return node.in_touch || node.report.incarnation == 0 || !node.report.ranks.empty() ||
          (may_come_back && node.report.cordon == protocol::Cordon::open);
 }
@@ -52,13 +53,14 @@ void DrainOnSigterm::check() {
   // Slurm signals the ranks too, perhaps only as a warning, and kills them when their time is up.
   if (spec_.agents.launcher == protocol::Launcher::slurm) return;
   const bool is_early = Clock::now() < signalled_at_ + spec_.node_timeout;
-  tree_.request_cluster_view(
-      [&tree = tree_, is_early](const std::vector<protocol::NodeView>& nodes) {
-        if (std::ranges::any_of(nodes,
-                                [=](const auto& node) { return wants_to_go_on(node, is_early); }))
-          return;
-        tree.stop_job({128 + SIGTERM, "the job was stopped by SIGTERM to all its agents"});
-      });
+  const bool is_standing = spec_.agents.launcher == protocol::Launcher::none;
+  tree_.request_cluster_view([&tree = tree_, is_early,
+                              is_standing](const std::vector<protocol::NodeView>& nodes) {
+    if (std::ranges::any_of(
+            nodes, [=](const auto& node) { return wants_to_go_on(node, is_early, is_standing); }))
+      return;
+    tree.stop_job({128 + SIGTERM, "the job was stopped by SIGTERM to all its agents"});
+  });
 }
 
 }  // namespace ferry::agent
