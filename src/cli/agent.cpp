@@ -14,6 +14,7 @@
 #include "cli/launch/launchers.h"
 #include "cli/launch/shell_words.h"
 #include "cli/logging/logging.h"
+#include "cli/rejoin/drained_boot.h"
 #include "cli/slurm/munge.h"
 #include "cli/subcommands.h"
 
@@ -62,7 +63,8 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
   key.only_job = parse_number<JobId>(options.rejoin, 16);
   if (!key.only_job)
     return fail("--rejoin takes a job's id in hex digits, not '{}'", options.rejoin);
-  if (parse_number<std::uint64_t>(options.unless_boot, 16) == agent::boot_number())
+  const auto drained_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
+  if (drained_boot == agent::boot_number() || (drained_boot > 0U && is_boot_drained()))
     return fail("it was drained, and has not rebooted since; `ferry undrain` brings it back");
   return key;
 }

@@ -6,6 +6,7 @@
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
+#include "cli/rejoin/agent_restart.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -43,6 +44,27 @@ bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Erro
   return report.cordon == protocol::Cordon::drained;
 }
 
+// A drained node that has rebooted would soon be brought back, and would then take ranks. So it is
+// brought back now, and drained. An agent that is on its way fails the drain.
+Result<> forestall_return(const Contact& contact, NodeId node, const move::DrainOrder& order,
+                          Instant limit, Result<move::Completion>& completion) {
+  const int absence = completion.error().error_number;
+  if (order.move_options.dry_run || (absence != ECONNREFUSED && absence != EAGAIN)) return {};
+  const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  if (spec.agents.launcher != protocol::Launcher::ssh || !spec.rejoin_config.automatic) return {};
+  const std::uint64_t boot =
+      FERRY_TRY(fetch_cluster_view(contact, limit)).nodes.at(node).report.boot;
+  net::Loop loop;
+  net::Timer deadline(loop);
+  (void)await<pid_t>(loop, [&](auto done) {
+    if (limit != never) deadline.at(limit, [done] { done(fail("timed out")); });
+    return restart_agent(loop, spec, contact.credentials, restart_command(spec, node, boot), done);
+  });
+  completion = dispatch(contact, {{node, order}}, limit).at(node);
+  if (completion || completion.error().error_number == ECONNREFUSED) return {};
+  return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
+}
+
 void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order, Summary& summary) {
   const bool is_drained = order.wait && !order.move_options.dry_run;
   const std::string state = fmt::format("{} {} drained", node.name,
@@ -65,8 +87,13 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
                                 : dispatch(contact, to_each(nodes, order), limit);
   for (auto& [node, completion] : completions) {
     if (!completion && is_drained_already(contact, node, limit, completion.error())) {
-      summary.add_if_unanswered(contact.nodes[node].name, completion.error());
-      completion = move::Completion{};
+      if (const Result<> kept_away = forestall_return(contact, node, order, limit, completion);
+          !kept_away) {
+        completion = tl::unexpected(kept_away.error());
+      } else if (!completion) {
+        summary.add_if_unanswered(contact.nodes[node].name, completion.error());
+        completion = move::Completion{};
+      }
     }
     if (summary.add(contact, node, completion)) add_state(contact.nodes[node], order, summary);
   }

@@ -25,6 +25,13 @@ def events(job, kind):
     return [event for event in job.ferry("history", "--json").ok().json()["events"] if event["event"] == kind]
 
 
+def proc_cmdline(pid):
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return b""
+
+
 def kill_agent(job, node):
     pid = job.node(node)["pid"]
     job.kill_node(node)
@@ -157,6 +164,27 @@ class TestSsh:
         job.ferry("undrain", "host1").ok()
         job.move([0], "host1")
         trial.finish()
+
+    @pytest.mark.parametrize("here", [False, True], ids=["by-name", "here"])
+    def test_a_drain_between_a_reboot_and_the_return_keeps_the_node_drained(self, ferry, hosts, here):
+        job = hosts.start("-n", 2, "--host", "host[0-1]", CHATTER).wait_running()
+        job.drain("host1")
+        watch = [pid for pid in ferry.processes() if b"\0watch\0" in proc_cmdline(pid)]
+        send_signal(watch, signal.SIGSTOP)
+        hosts.power_off("host1")
+        hosts.power_on("host1")
+        if here:
+            hosts.network.hosts["host1"].shell(f"mkdir /run/lock; {FERRY} drain --here")
+        else:
+            job.ferry("drain", "host1").ok()
+        send_signal(watch, signal.SIGCONT)
+        log = ferry.home / "logs/watch.log"
+        job.wait_for(lambda: events(job, "rejoined") or log.exists() and "has not rebooted" in log.read_text(), "an attempt")
+        job.wait_for(lambda: job.node("host1")["state"] == "drained", "host1 to be drained")
+        assert len(events(job, "rejoined")) == (0 if here else 1)
+        assert job.ferry("move", 0, "--to", "host1").status == 1
+        (ferry.directory / "stop").touch()
+        job.wait().ok()
 
     def test_rejoin_on_the_node_itself(self, ferry, hosts):
         trial = Trial(ferry, "-n 2 --host host[0-2] --spares 1 --rejoin manual", start=hosts.start)

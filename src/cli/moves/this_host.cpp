@@ -10,6 +10,7 @@
 #include "base/packet.h"
 #include "base/timeouts/commands.h"
 #include "cli/moves/local_agents.h"
+#include "cli/rejoin/drained_boot.h"
 
 namespace ferry::cli {
 namespace {
@@ -139,6 +140,7 @@ class Orders {
 
 void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summary) {
   raise_descriptor_limit();
+  note_drained_boot(false);
   const Result<LocalAgents> agents = find_local_agents();
   if (!agents) return summary.add_failure(agents.error().message);
   Orders orders(order, summary);
@@ -150,6 +152,7 @@ void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summ
         "it, from a pid namespace that shows it; `ss -xap | grep {}` names them",
         agents->unreachable, agent::drain_socket_prefix));
   } else if (!orders.reached_any()) {
+    note_drained_boot(true);
     summary.add_remark("no job runs on this host");
   }
 }

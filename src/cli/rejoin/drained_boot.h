@@ -1,0 +1,14 @@
+// `ferry drain --here` also holds for the jobs that this host has left, and that would bring it
+// back because it has rebooted. It has no way to reach them, so it leaves an empty file for this
+// boot.
+#pragma once
+
+namespace ferry::cli {
+
+// The file is in /run/lock, which some systems keep for root. /tmp may hang, so it stands in only
+// where no job waits for the command.
+void note_drained_boot(bool may_use_disk);
+
+bool is_boot_drained();  // by root or by this user
+
+}  // namespace ferry::cli
