@@ -7,7 +7,27 @@
 
 namespace ferry::agent {
 
+// The claim comes first, so of two jobs that book at once at least one sees the other.
 std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::MemoryNeeds& needs) {
+  claim(needs.bytes_to_book());
+  auto refusal = try_to_book(rank, needs);
+  claim();
+  return refusal;
+}
+
+void Bookings::release(Rank rank) {
+  bookings_.erase(rank);
+  claim();
+}
+
+void Bookings::claim(std::uint64_t more_bytes) {
+  for (const auto& [rank, booking] : bookings_)
+    more_bytes += booking.memory_bytes + booking.needs.growth_bytes();
+  move_context_.memory.claim_for_arrivals(more_bytes);
+}
+
+std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
+                                                              const move::MemoryNeeds& needs) {
   using enum move::RetryPolicy;
   const protocol::NodeSpec& node = move_context_.context.spec.nodes[move_context_.context.self];
   const auto refuse = [&](const std::string& why, move::RetryPolicy policy) {
@@ -48,7 +68,8 @@ std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::Me
 // Equal nodes never have quite the same amount free.
 void Bookings::compare_with_source(const move::SourceRoom& source) {
   constexpr std::uint64_t parts_of_tolerance = 64;
-  const std::uint64_t room = free_memory_bytes() + source.bytes / parts_of_tolerance;
+  const std::uint64_t room =
+      move_context_.memory.available_beside_other_jobs() + source.bytes / parts_of_tolerance;
   replacement_.reset();
   if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
 }

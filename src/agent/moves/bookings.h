@@ -23,7 +23,7 @@ class Bookings {
   // Names the process that will use the memory. What that process already uses is no longer free,
   // so it is subtracted from the booking.
   void assign(Rank rank, int pid) { bookings_.at(rank).pid = pid; }
-  void release(Rank rank) { bookings_.erase(rank); }
+  void release(Rank rank);
 
   std::uint32_t free_slots() const;
   std::uint64_t free_memory_bytes() const;
@@ -42,6 +42,8 @@ class Bookings {
     std::uint64_t surplus_bytes = 0;  // for their shared memory and their files in memory
   };
 
+  std::optional<move::DestinationAborted> try_to_book(Rank rank, const move::MemoryNeeds& needs);
+  void claim(std::uint64_t more_bytes = 0);
   void compare_with_source(const move::SourceRoom& source);
   bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
   void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);

@@ -1,5 +1,7 @@
 #include "agent/moves/memory.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -48,33 +50,43 @@ std::uint64_t left_in_group(const Hierarchy& hierarchy, const std::string& direc
   return *limit - std::min(*limit, used);
 }
 
-// A batch system may set its limit on any group above ours.
-std::uint64_t left_in_group_and_parents(const Hierarchy& hierarchy, const std::string& root,
-                                        std::string_view path) {
-  std::string directory = root + hierarchy.mount;
-  std::uint64_t left = left_in_group(hierarchy, directory);
-  for (const std::string_view name : split(path, "/")) {
-    directory.append("/").append(name);
-    left = std::min(left, left_in_group(hierarchy, directory));
-  }
-  return left;
-}
-
-}  // namespace
-
-std::uint64_t available_memory_bytes(const std::string& root) {
-  const auto machine = read_number(root + "/proc/meminfo", "MemAvailable:");
-  std::uint64_t left = machine ? *machine * kibibyte : unlimited;
+// From the top down. A batch system may set its limit on any group above ours.
+template <class Visit>
+void for_each_group(const std::string& root, Visit visit) {
   const std::string groups = read_file(root + "/proc/self/cgroup").value_or("");
   for (const std::string_view line : split(groups, "\n")) {
     for (const Hierarchy& hierarchy : hierarchies) {
       const std::size_t at = line.find(hierarchy.marker);
       if (at == line.npos) continue;
-      const std::string_view path = line.substr(at + hierarchy.marker.size());
-      left = std::min(left, left_in_group_and_parents(hierarchy, root, path));
+      std::string directory = root + hierarchy.mount;
+      visit(hierarchy, directory);
+      for (const std::string_view name : split(line.substr(at + hierarchy.marker.size()), "/"))
+        visit(hierarchy, directory.append("/").append(name));
     }
   }
+}
+
+}  // namespace
+
+std::uint64_t available_memory_bytes(const std::string& root) {
+  std::uint64_t left = machine_available_bytes(root);
+  for_each_group(root, [&](const Hierarchy& hierarchy, const std::string& directory) {
+    left = std::min(left, left_in_group(hierarchy, directory));
+  });
   return left;
+}
+
+std::uint64_t machine_available_bytes(const std::string& root) {
+  const auto kibibytes = read_number(root + "/proc/meminfo", "MemAvailable:");
+  return kibibytes ? *kibibytes * kibibyte : unlimited;
+}
+
+std::uint64_t limited_group() {
+  struct stat status{};
+  for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
+    if (left_in_group(hierarchy, directory) != unlimited) stat(directory.c_str(), &status);
+  });
+  return status.st_ino;
 }
 
 // Slurm's zero means all that the node has.

@@ -11,6 +11,11 @@ namespace ferry::agent {
 // swapping.
 std::uint64_t available_memory_bytes(const std::string& root = "");
 
+std::uint64_t machine_available_bytes(const std::string& root = "");
+
+// The inode of this process's innermost control group with a limit of memory. 0 if there is none.
+std::uint64_t limited_group();
+
 // What --mem or --mem-per-cpu gives this node, if the agent runs under Slurm with either.
 std::optional<std::uint64_t> slurm_memory_limit_bytes();
 

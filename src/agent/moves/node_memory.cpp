@@ -77,7 +77,10 @@ std::function<std::uint64_t()> memory_gauge(const Context& context) {
 }
 
 NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
-    : ranks_(ranks), polled_limit_(polled_limit_of(context)), sampler_(context.loop) {
+    : ranks_(ranks),
+      polled_limit_(polled_limit_of(context)),
+      claim_(context.spec.id),
+      sampler_(context.loop) {
   if (!context.spec.native)
     sampler_.every(timeouts::peak_memory_sample_interval, [this] { sample(); });
 }
@@ -86,10 +89,32 @@ std::function<std::uint64_t()> NodeMemory::gauge() const {
   return gauge_under(polled_limit_);
 }
 
+// The other jobs' ranks may grow or shrink between the readings, so the worse of two counts.
+std::uint64_t NodeMemory::available_beside_other_jobs() const {
+  const MemoryClaim::Growth before = claim_.of_other_jobs();
+  const std::uint64_t available = available_bytes();
+  const std::uint64_t on_machine = machine_available_bytes();
+  const MemoryClaim::Growth after = claim_.of_other_jobs();
+  return std::min(less(available, std::max(before.in_group_bytes, after.in_group_bytes)),
+                  less(on_machine, std::max(before.on_machine_bytes, after.on_machine_bytes)));
+}
+
+void NodeMemory::claim_for_arrivals(std::uint64_t bytes) {
+  if (std::exchange(arriving_bytes_, bytes) < bytes) publish_claim();
+}
+
+void NodeMemory::publish_claim() {
+  std::uint64_t bytes = arriving_bytes_;
+  for (const protocol::RankReport& report : ranks_.reports()) {
+    if (!report.exited && peaks_.contains(report.rank)) bytes += peaks_[report.rank].bytes;
+  }
+  claim_.publish(bytes, arriving_bytes_ + sampled_growth_bytes_);
+}
+
 // A rank may grow or shrink between the readings, so the worse of two counts.
 std::uint64_t NodeMemory::spare_bytes() {
   const std::uint64_t growth_before = growth_bytes();
-  const std::uint64_t available = available_bytes();
+  const std::uint64_t available = available_beside_other_jobs();
   return less(available, std::max(growth_before, growth_bytes()));
 }
 
@@ -129,6 +154,7 @@ void NodeMemory::end_replay(Rank rank) {
 void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
   const Use use = measure(rank);
   Peak& peak = peaks_[rank] = {std::max(peak_bytes, use.bytes)};
+  publish_claim();
   if (use.mark_bytes <= peak.bytes + mark_noise_bytes) return;
   peak.false_mark_bytes = use.raw_mark_bytes + mark_noise_bytes;
 }
@@ -136,14 +162,16 @@ void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
 // A new process counts only from its second sample on, since until its exec it shows its parent's
 // size once more.
 void NodeMemory::sample() {
+  sampled_growth_bytes_ = 0;
   for (const protocol::RankReport& report : ranks_.reports()) {
     if (report.exited) continue;
     std::vector<int> pids = pids_of(report.rank);
     const std::vector<int> earlier = std::exchange(peaks_[report.rank].sampled_pids, pids);
     std::erase_if(pids, [&](int pid) { return std::ranges::count(earlier, pid) == 0; });
-    update_peak(report.rank, measure(pids));
+    sampled_growth_bytes_ += update_peak(report.rank, measure(pids));
     add_ended_programs(report.rank, pids);
   }
+  publish_claim();
 }
 
 // Each ran beside the processes that were sampled before it ended, and beside the main one, which

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agent/hosting/ranks.h"
+#include "agent/moves/memory_claim.h"
 #include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
@@ -23,6 +24,12 @@ class NodeMemory {
 
   // Slurm counts a page once for each process that has it.
   bool is_polled() const { return polled_limit_.has_value(); }
+
+  // What would be left with the ranks of other jobs at their peaks.
+  std::uint64_t available_beside_other_jobs() const;
+  // Tells those jobs how much is promised to arriving ranks. They learn of a fall only at adopt()
+  // or the next sample, so an arrival is never left out.
+  void claim_for_arrivals(std::uint64_t bytes);
 
   // What would be left with every rank at its peak.
   std::uint64_t spare_bytes();
@@ -60,6 +67,7 @@ class NodeMemory {
   Use measure(const std::vector<int>& pids) const;
   std::uint64_t update_peak(Rank rank, const Use& use);  // returns how far the rank is below it
   void sample();
+  void publish_claim();
   void add_ended_programs(Rank rank, const std::vector<int>& sampled_pids);
   std::uint64_t growth_bytes();
 
@@ -67,6 +75,9 @@ class NodeMemory {
   std::optional<std::uint64_t> polled_limit_;
   std::map<Rank, Peak> peaks_;
   protocol::move::SourceRoom room_;  // at the latest order
+  MemoryClaim claim_;
+  std::uint64_t arriving_bytes_ = 0;
+  std::uint64_t sampled_growth_bytes_ = 0;
   net::Timer sampler_;  // finds the peaks of children that end, and those that a false mark hides
 };
 

@@ -1,0 +1,14 @@
+# A drain put the ranks of two jobs where their peaks did not fit
+
+**Symptom.** `ferry drain --here` moved two jobs' ranks, with peaks of 610 MiB each, to a node with 900 MiB. The OOM killer ended one job.
+
+**Cause.** A destination knew only the peaks and the bookings of its own job.
+
+**Fix.** Each agent publishes the sum of its ranks' peaks and its bookings, as the name of a Unix socket. The agents of other jobs count what is not in use yet against the machine,
+and against their own limit if that is the same control group. An agent publishes a booking before it checks it.
+
+**Cost.** One descriptor for each agent, and a few readings of `/proc/net/unix` for each move. Two jobs that book at once can both be refused where one would fit. Agents in different network namespaces do not see each other.
+
+**Test.** `memory/peaks-of-two-jobs`.
+
+**Found by.** A tester of the operator's commands.

@@ -1,0 +1,89 @@
+#include "agent/moves/memory_claim.h"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include "agent/moves/memory.h"
+#include "base/text.h"
+#include "image/proc.h"
+
+namespace ferry::agent {
+namespace {
+
+constexpr std::string_view prefix = "@ferry-claim-";
+constexpr std::size_t measured_claims_max = 64;  // the others count with the growth that they state
+
+struct Claim {
+  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes;
+};
+
+std::optional<Claim> parse_claim(std::string_view line) {
+  const std::size_t at = line.find(prefix);
+  if (at == line.npos) return std::nullopt;
+  std::vector<std::uint64_t> numbers;
+  for (const std::string_view word : split(line.substr(at + prefix.size()), "-"))
+    numbers.push_back(parse_number<std::uint64_t>(word, 16).value_or(0));
+  if (numbers.size() != 6) return std::nullopt;
+  return Claim{numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5]};
+}
+
+// The growth that a claim states may be a second old.
+std::uint64_t measure_growth(const Claim& claim) {
+  const auto agent = static_cast<int>(claim.pid);
+  std::uint64_t bytes = claim.peak_mebibytes * mebibyte;
+  for (const int pid : image::with_descendants(agent)) {
+    if (pid != agent) bytes -= std::min(bytes, private_memory_bytes(pid));
+  }
+  return bytes;
+}
+
+std::uint64_t own_pid_namespace() {
+  struct stat status{};
+  stat("/proc/self/ns/pid", &status);
+  return status.st_ino;
+}
+
+}  // namespace
+
+MemoryClaim::MemoryClaim(JobId job)
+    : job_(job), group_(limited_group()), pid_namespace_(own_pid_namespace()) {
+  publish(0, 0);
+}
+
+void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes) {
+  std::string name =
+      fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", prefix, job_, group_, pid_namespace_, getpid(),
+                  peak_bytes / mebibyte, growth_bytes / mebibyte);
+  if (name == name_) return;
+  auto pair = make_socket_pair(SOCK_STREAM);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t size = offsetof(sockaddr_un, sun_path) + 1 +
+                           name.copy(address.sun_path + 1, sizeof address.sun_path - 1, 1);
+  if (!pair || bind(pair->first.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0)
+    return;
+  socket_ = std::move(pair->first);
+  name_ = std::move(name);
+}
+
+MemoryClaim::Growth MemoryClaim::of_other_jobs() const {
+  Growth growth;
+  std::size_t measured = 0;
+  const std::string sockets = read_file("/proc/net/unix").value_or("");
+  for (const std::string_view line : split(sockets, "\n")) {
+    const std::optional<Claim> claim = parse_claim(line);
+    if (!claim || claim->job == job_) continue;
+    // /proc may hide the processes of other users.
+    const bool can_measure = claim->pid_namespace == pid_namespace_ &&
+                             ++measured <= measured_claims_max &&
+                             private_memory_bytes(static_cast<int>(claim->pid)) > 0;
+    const std::uint64_t bytes =
+        can_measure ? measure_growth(*claim) : claim->growth_mebibytes * mebibyte;
+    growth.on_machine_bytes += bytes;
+    if (claim->group == group_) growth.in_group_bytes += bytes;
+  }
+  return growth;
+}
+
+}  // namespace ferry::agent
