@@ -38,11 +38,17 @@ struct PersistentSend {
   Handle communicator_of_one = 0;  // of the program's request; 0 where none is needed
 };
 
+struct CommunicatorOfOne {
+  Handle handle = 0;
+  std::size_t users = 0;
+};
+
 struct BufferedSends {
   const Constants constants = find_constants();
   SendCopies copies{constants.packed_type};
   std::mutex mutex;
-  std::map<Handle, PersistentSend> persistent;  // by the program's request
+  std::map<Handle, PersistentSend> persistent;      // by the program's request
+  std::map<Handle, CommunicatorOfOne> in_sessions;  // by the communicator of their users' messages
   std::atomic<bool> has_persistent = false;
 
   Handle handle_at(const void* place) const {
@@ -122,8 +128,19 @@ Handle new_communicator_of_one(Handle parent) {
 // request sends an empty message to this rank, on this communicator.
 Handle communicator_of_one_for(const Message& message) {
   if (sends().constants.self_communicator == 0) return 0;
-  const Handle common = common_communicator_of_one();
-  return common != 0 ? common : new_communicator_of_one(message.communicator);
+  if (const Handle common = common_communicator_of_one()) return common;
+  const std::scoped_lock lock(sends().mutex);
+  CommunicatorOfOne& of_one = sends().in_sessions[message.communicator];
+  if (of_one.users++ == 0) of_one.handle = new_communicator_of_one(message.communicator);
+  return of_one.handle;
+}
+
+void release_communicator_of_one(const Message& message) {
+  const std::scoped_lock lock(sends().mutex);
+  const auto found = sends().in_sessions.find(message.communicator);
+  if (found == sends().in_sessions.end() || --found->second.users > 0) return;
+  FERRY_MPI(_Comm_free, &found->second.handle);
+  sends().in_sessions.erase(found);
 }
 
 // The library has just made its own request.
@@ -185,9 +202,8 @@ int start_each(int count, void* requests) {
 void forget_persistent(const void* request) {
   std::optional<PersistentSend> send = find_persistent(request, true);
   if (!send) return;
+  release_communicator_of_one(send->message);
   FERRY_MPI(_Request_free, &send->own_request);
-  Handle& of_one = send->communicator_of_one;
-  if (of_one != 0 && of_one != common_communicator_of_one()) FERRY_MPI(_Comm_free, &of_one);
 }
 
 int copy_no_attribute(Handle /*communicator*/, int /*key*/, void* /*state*/, void* /*value*/,
