@@ -63,12 +63,24 @@ void CompletionQueue::push(const fi_cq_err_entry& entry) {
   backlog_size_ = backlog_.size();
 }
 
-void CompletionQueue::poll_into_backlog() {
+bool CompletionQueue::poll_into_backlog() {
   std::array<Completion, batch_entries> batch;
-  for (const Completion& completion :
-       std::span(batch.data(), endpoint_.poll(Lane::tagged, batch))) {
+  const std::span found(batch.data(), endpoint_.poll(Lane::tagged, batch));
+  for (const Completion& completion : found) {
     if (is_for_reader(completion)) push(entry_for(completion));
   }
+  return !found.empty();
+}
+
+void CompletionQueue::put_first(const void* context) {
+  std::size_t searched = 0;
+  do {
+    const std::scoped_lock lock(mutex_);
+    const auto rest = backlog_.begin() + static_cast<long>(std::min(searched, backlog_.size()));
+    const auto own = std::ranges::find(rest, backlog_.end(), context, &fi_cq_err_entry::op_context);
+    if (own != backlog_.end()) return (void)std::rotate(backlog_.begin(), own, own + 1);
+    searched = backlog_.size();
+  } while (poll_into_backlog());
 }
 
 ssize_t CompletionQueue::read(void* entries, std::size_t count) {

@@ -27,7 +27,12 @@ class CompletionQueue : public fid_cq {
   bool is_full() const { return backlog_size_ >= backlog_entries_max; }
 
   // Makes progress for a caller that may never find the queue empty, and so never poll.
-  void poll_into_backlog();
+  // False if there was no completion.
+  bool poll_into_backlog();
+
+  // If that operation has ended, the next read returns its completion. After a cancellation MPICH
+  // reads once, and then frees the request.
+  void put_first(const void* context);
 
   MultiReceive& multi_receive() { return multi_receive_; }
 

@@ -116,9 +116,10 @@ ssize_t Port::read(fi_addr_t peer, std::uint64_t key, std::uint64_t offset, Muta
 
 // Only a receive can be cancelled; anything else completes as it would have.
 ssize_t Port::cancel(void* context) {
-  if (endpoint_.cancel_receive(Lane::tagged, context)) return 0;
-  if (queue_->multi_receive().cancel(context)) {
+  if (!endpoint_.cancel_receive(Lane::tagged, context) && queue_->multi_receive().cancel(context)) {
     queue_->push({.op_context = context, .flags = FI_RECV | FI_MSG, .err = FI_ECANCELED});
+  } else {
+    queue_->put_first(context);
   }
   return 0;
 }
