@@ -59,6 +59,7 @@ void FileWorker::abandon() {
   hang_ = Error{fmt::format("{} has not answered{}; check its disk or file server",
                             longest_.path.empty() ? "a file system" : longest_.path, time),
                 ETIME};
+  if (longest_.looks == 0) hang_->message = "earlier work of ferry has not ended yet; try again";
   watch_->abandoned = true;
   for (const Expected& each : expected_) *each.wanted = false;
   failure_timer_.after(0s, [this] { fail_next(); });

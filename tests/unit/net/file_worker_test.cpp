@@ -60,6 +60,18 @@ TEST_F(FileWorkerTest, AbandonsBlockedWorkAndNamesItsPath) {
   EXPECT_TRUE(*knew);
 }
 
+TEST_F(FileWorkerTest, BlamesNoFileSystemForWorkThatIsOnlyBusy) {
+  const auto may_end = std::make_shared<std::atomic<bool>>(false);
+  worker.run([may_end] {
+    while (!*may_end) continue;
+  });
+  worker.abandon();
+  const Result<> outcome = run([] { return Result<>(); });
+  *may_end = true;
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("has not ended yet"));
+}
+
 TEST_F(FileWorkerTest, StartsNoWorkBehindAHangButCleansUp) {
   EXPECT_FALSE(run([path = path] { return open_file(path, O_RDONLY).map([](Fd) {}); }));
   const auto steps = std::make_shared<std::string>();
