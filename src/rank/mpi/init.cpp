@@ -2,6 +2,7 @@
 // so the scripts and children that inherit the preload are not disturbed. Fortran calls the PMPI
 // names.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -119,8 +120,16 @@ int initialize(const char* name, Arguments... arguments) {
   return status;
 }
 
+// A serial tool may have a stub in place of MPI, as sequential MUMPS does. Every true MPI has the
+// profiling interface. A stub is still an error in the rank's own command, whose parent is
+// process 1.
+bool is_serial_tool() {
+  return find_next_symbol("PMPI_Init") == nullptr && getppid() != 1;
+}
+
 template <class... Arguments>
 int initialize_world(const char* name, Arguments... arguments) {
+  if (is_serial_tool()) return find_original<Arguments...>(name)(arguments...);
   const int status = initialize(name, arguments...);
   if (status == 0) end_buffered_sends_at_finalize();
   return status;
@@ -128,7 +137,7 @@ int initialize_world(const char* name, Arguments... arguments) {
 
 int finalize(const char* name) {
   const int status = find_next<int()>(name)();
-  if (!has_sessions) pmi::leave_job_together();
+  if (wrapped && !has_sessions) pmi::leave_job_together();
   return status;
 }
 

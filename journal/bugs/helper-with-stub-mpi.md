@@ -1,0 +1,14 @@
+# A serial tool with a stub of MPI could not run in a rank
+
+**Symptom.** A tool that is linked to sequential MUMPS's `libmpiseq` failed as a rank's child. Run by a wrapper before the model, it stopped the job with 125.
+
+**Cause.** The preloaded `MPI_Init` took any definition behind it for an MPI, so the tool tried to join the job as the rank.
+
+**Fix.** In a process without `PMPI_Init`, which every true MPI has, `MPI_Init` and `MPI_Finalize` go straight to the stub. A stub in the rank's own command is still refused, since each rank would run as a job of its own.
+That command is known by its parent, so a tool that replaces its wrapper by `exec`, or has lost its parent, is refused too.
+
+**Cost.** One lookup of a symbol.
+
+**Test.** `mpi/helper-with-stub-mpi`.
+
+**Found by.** A tester of the MPI layer.
