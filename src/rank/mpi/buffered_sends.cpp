@@ -92,8 +92,11 @@ std::optional<int> begin_copy(const Message& message, void* request) {
                    message.tag, message.communicator, request);
 }
 
-// 0 in a program that uses only sessions, which has no MPI_COMM_SELF.
+// 0 in a program that uses only sessions, or has called MPI_Finalize. It has no MPI_COMM_SELF.
 Handle common_communicator_of_one() {
+  int is_finalized = 0;
+  FERRY_MPI(_Finalized, &is_finalized);
+  if (is_finalized != 0) return 0;
   static const Handle communicator = [] {
     int has_self = 0;
     Handle made = 0;
