@@ -8,6 +8,9 @@ constexpr const char* provider_name = "ferry";
 // A decimal number. Open MPI 4 reads it under this name.
 constexpr const char* job_number_variable = "FLUX_JOB_ID";
 
+// When the job began, in nanoseconds of Unix time. MPI_Wtime counts from there on all ranks.
+constexpr const char* time_origin_variable = "FERRY_WTIME_ORIGIN";
+
 // MPI_APPNUM: which of the job's programs the rank runs. The rank's agent sets it.
 constexpr const char* application_variable = "FERRY_APPNUM";
 

@@ -9,6 +9,7 @@
 #include "base/fd.h"
 #include "base/installation.h"
 #include "base/text.h"
+#include "base/time.h"
 #include "cli/mpi/libraries.h"
 #include "cli/mpi/static_linking.h"
 #include "protocol/mpi_variables.h"
@@ -52,13 +53,14 @@ void select_provider(Variables& variables) {
 }
 
 Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec,
-                                                  const protocol::Part& part) {
+                                                  const protocol::Part& part, Duration began) {
   Variables variables(part.environment);
   // Left by a launcher that started ferry itself; MPI would try to join that launcher's job.
   for (const char* prefix : {"PMI_", "PMIX_", protocol::native_placement_variable}) {
     variables.remove_prefixed(prefix);
   }
   FERRY_TRY(preload_library(variables));
+  variables.require(protocol::time_origin_variable, std::to_string(began.count()));
   if (spec.native) {
     variables.require(protocol::native_placement_variable, placement_in_runs(spec.first_nodes));
   } else {
@@ -86,8 +88,9 @@ Result<> set_up_environments(protocol::JobSpec& spec) {
   std::set<std::pair<std::uint32_t, std::string>> programs;
   for (const auto& program : spec.programs) programs.emplace(program.part, program.arguments[0]);
   for (const auto& [part, name] : programs) FERRY_TRY(refuse_static_mpi(spec.parts[part], name));
+  const Duration began = unix_time();
   for (protocol::Part& part : spec.parts)
-    part.environment = FERRY_TRY(rank_environment(spec, part));
+    part.environment = FERRY_TRY(rank_environment(spec, part, began));
   return {};
 }
 
