@@ -11,6 +11,7 @@
 #include "image/files/directory_tree.h"
 #include "image/files/lock_gate_file.h"
 #include "image/files/notes.h"
+#include "image/files/sync.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -54,6 +55,20 @@ int make_item(int pid, const ScratchItem& item) {
   if (!item.first_name.empty()) return link(seen_by(pid, item.first_name).c_str(), path.c_str());
   if (item.file.link) return symlink(item.file.link->target.c_str(), path.c_str());
   return mknod(path.c_str(), item.type | S_IRUSR | S_IWUSR, 0);
+}
+
+// The notes are in memory. Most ranks have nothing in their TMPDIR, and then no disk is waited for.
+Result<> sync_items(const std::vector<ScratchItem>& items, int pid) {
+  std::set<std::string> files;
+  std::set<std::string> directories;
+  for (const ScratchItem& item : items) {
+    const std::string& path = item.file.path;
+    if (is_mount_point(path) || !is_at_or_below(path, scratch_mount)) continue;
+    directories.insert(parent_of(path));
+    if (item.has_contents()) files.insert(seen_by(pid, path));
+  }
+  FERRY_TRY(sync_files(files));
+  return sync_directories(pid, directories);
 }
 
 }  // namespace
@@ -106,6 +121,7 @@ Result<> receive_scratch(Stream& stream, const std::vector<ScratchItem>& items, 
 // A directory's own permissions come last, because they may block access to its contents.
 Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
                           const MetadataPolicy& policy) {
+  FERRY_TRY(sync_items(items, pid));
   for (const auto& [file, type, first_name] : std::views::reverse(items)) {
     const std::string path = seen_by(pid, file.path);
     if (!file.link) FERRY_TRY(apply_metadata({path, file.path, true}, file.metadata, policy));

@@ -24,6 +24,8 @@ Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path);
 // until restrict_scratch().
 Result<> receive_scratch(Stream& stream, const std::vector<ScratchItem>& items, int pid);
 Usage usage_of(const std::vector<ScratchItem>& items, const std::string& directory);
+
+// Also syncs the files, since the source keeps no copy of them.
 Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
                           const MetadataPolicy& policy);
 
