@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/timeouts/image.h"
 #include "image/files/closed.h"
+#include "image/files/leftover_keys.h"
 #include "image/files/local_listing.h"
 #include "image/files/originals.h"
 #include "image/files/own_directories.h"
@@ -39,7 +40,7 @@ LocalUse read_lookups(int pid) {
 
 // The directory at `path`, or else the nearest above it.
 File nearest_directory(int pid, std::string path) {
-  struct stat status{};
+  struct stat status {};
   while ((lstat(seen_by(pid, path).c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) &&
          path.size() > 1)
     path = parent_of(path);
@@ -121,7 +122,7 @@ void add_sharing(int pid, const NeighbourRank& neighbour, const std::set<std::st
 
 // `mkdir -p` tries to make every directory on its way, and each gets a note.
 bool is_made_by(int pid, const std::string& path) {
-  struct stat status{};
+  struct stat status {};
   return !is_common_directory(path) && !is_system_path(path, true) &&
          lstat(seen_by(pid, path).c_str(), &status) == 0 &&
          describe_directory(pid, path, status).made;
@@ -170,9 +171,10 @@ std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
                                          const std::vector<LeftDirectory>& directories) {
   std::vector<std::string> paths;
   paths.reserve(directories.size() + 2 * copies.size());
-  for (const LeftDirectory& directory : directories) paths.push_back(directory.path);
+  for (const LeftDirectory& directory : directories)
+    paths.push_back(key_of_directory(directory.path, directory.birth));
   for (const LeftCopy& copy : copies) {
-    paths.push_back(copy.path);
+    paths.push_back(key_of_copy(copy.path, copy.written ? copy.stamp : Stamp()));
     if (copy.written) paths.push_back(stale_path(copy));
   }
   return paths;
@@ -239,10 +241,16 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
   for (auto& [device, sharing] : by_device) view.sharing.push_back(std::move(sharing));
   for (const std::string& path : theirs.written) add_exempt(path);
   for (const std::string& path : theirs.directories) add_exempt(path);
-  for (const std::string& path : neighbour.left_paths) exempt_.insert(note_hash(path));
+  for (struct stat status{}; const std::string& key : neighbour.left_paths) {
+    const std::string path = path_of_key(key);
+    const bool travels = look_at(seen_by(pid_, path).c_str(), &status) == 0;
+    exempt_.insert(note_hash(travels ? path : key));
+  }
   const auto removed = list_originals(neighbour.pid, {}, NotesExtent::all);
-  for (const Original& original : removed.value_or(std::vector<Original>()))
-    exempt_.insert(note_hash(original.path));
+  for (const Original& original : removed.value_or(std::vector<Original>())) {
+    exempt_.insert(note_hash(key_of_original(original.path, original.size)));
+    exempt_.insert(note_hash(key_of_original(original.path, original.size, original.digest)));
+  }
 }
 
 Result<LocalView> LocalSurvey::finish(const FileList& list) && {
@@ -270,7 +278,7 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
     if (copy.written) exempt_.insert(note_hash(stale_path(copy)));
   }
   for (const LeftDirectory& left : list.left_directories) {
-    if (left.removed) exempt_.insert(note_hash(left.path));
+    if (left.removed) exempt_.insert(note_hash(key_of_directory(left.path, left.birth)));
   }
   view.listing = std::move(walked_);
   view.listing.exempt.assign(exempt_.begin(), exempt_.end());

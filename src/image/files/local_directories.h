@@ -28,7 +28,7 @@ struct LocalUse {
 // Of another rank, through any of its processes.
 LocalUse read_local_use(int pid, const std::set<std::string>& near);
 
-// For Process::left_paths().
+// For Process::left_paths(): the keys of leftover_keys.h, and the paths of stale copies.
 std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
                                          const std::vector<LeftDirectory>& directories);
 

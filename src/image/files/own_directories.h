@@ -5,6 +5,11 @@
 
 namespace ferry::image {
 
+// Identifies a directory. An inode number alone is reused, and also occurs on other hosts, but
+// together with the time of birth it is unique. The time is zero if the file system does not keep
+// it.
+Birth birth_of(const std::string& path);
+
 // At the source.
 OwnDirectory describe_directory(int pid, const std::string& path, const struct stat& status);
 void mark_made_during_earlier_stays(std::vector<OwnDirectory>& listed,
