@@ -21,8 +21,29 @@ std::optional<Original> read_original(const std::filesystem::path& note) {
   return found;
 }
 
+std::optional<Original> find_original(int pid, const std::string& path) {
+  for (const std::string_view suffix : {original_note_suffix, removed_note_suffix}) {
+    const std::string note = fmt::format("{}/{:x}{}", notes_directory, note_hash(path), suffix);
+    if (auto found = read_original(seen_by(pid, note))) return found;
+  }
+  return std::nullopt;
+}
+
+Original with_directory(int pid, Original original) {
+  if (struct stat directory{};
+      stat(parent_of(seen_by(pid, original.path)).c_str(), &directory) == 0)
+    std::tie(original.directory_device, original.directory_inode) = inode_of(directory);
+  return original;
+}
+
+// As the process's own move decides it: see FileTable::add_unchanged().
+bool is_written_by(int pid, const File& file) {
+  return read_notes_of(pid, {file.path}).written.contains(file.path) ||
+         (file.stamp.size == 0 && open_for_writing(pid).contains(file.path));
+}
+
 bool is_absent(const std::string& path) {
-  struct stat status{};
+  struct stat status {};
   return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
 }
 
@@ -61,11 +82,19 @@ Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& f
     const std::string source = seen_by(pid, original->path);
     const bool removed = note.native().ends_with(removed_note_suffix) && is_absent(source);
     if (!removed && !written.contains(original->path)) continue;
-    if (struct stat directory{}; stat(parent_of(source).c_str(), &directory) == 0)
-      std::tie(original->directory_device, original->directory_inode) = inode_of(directory);
-    originals.push_back(std::move(*original));
+    originals.push_back(with_directory(pid, std::move(*original)));
   }
   return originals;
+}
+
+void add_changes_by(int neighbour_pid, FileList& list) {
+  for (File& file : list.files) {
+    if (file.kind != FileKind::named || file.written || file.networked || file.executed) continue;
+    const std::optional<Original> original = find_original(neighbour_pid, file.path);
+    if (!original || !is_written_by(neighbour_pid, file)) continue;
+    file.written = true;
+    list.originals.push_back(with_directory(neighbour_pid, *original));
+  }
 }
 
 bool is_digest_child(int pid) {

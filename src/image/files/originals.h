@@ -13,6 +13,11 @@ namespace ferry::image {
 Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& files,
                                              NotesExtent extent);
 
+// At the source: a file that a neighbour has changed, or may yet change, counts as written for its
+// readers too, and has the same original. Otherwise they would go on with the destination's copy,
+// which the neighbour's arrival replaces.
+void add_changes_by(int neighbour_pid, FileList& list);
+
 // Such a child does not prevent a move. Its parent's thread cannot be stopped until the child has
 // done its work, and needs nothing more from the child after that.
 bool is_digest_child(int pid);

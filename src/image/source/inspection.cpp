@@ -41,7 +41,7 @@ std::vector<File> mapped_data_files(const Layout& layout, const FileList& list) 
 // read.
 void forget_removed(int pid, std::vector<HeldDirectory>& directories) {
   std::erase_if(directories, [&](const HeldDirectory& held) {
-    struct stat status{};
+    struct stat status {};
     return !held.working && stat(seen_by(pid, held.file.path).c_str(), &status) != 0;
   });
 }
@@ -170,6 +170,11 @@ class TreeInspector {
     const bool is_sample = !frozen_ && !list.crowded_directories.empty();
     list.originals = FERRY_TRY(
         list_originals(pid_, list.files, is_sample ? NotesExtent::sample : NotesExtent::all));
+    // A neighbour that may stay here must keep its file, which a written one's departure takes
+    // away.
+    if (!rank_.accepted.has(Loss::local_sharing)) {
+      for (const LocalNeighbour& each : rank_.neighbours) add_changes_by(each.pid, list);
+    }
     list.held_directories = table.directories();
     if (!frozen_) forget_removed(pid_, list.held_directories);
     list.directories = FERRY_TRY(describe_directories(list));
