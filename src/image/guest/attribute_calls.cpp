@@ -34,9 +34,11 @@ bool changes_times(const struct stat& status) {
 template <class Changes>
 void note_if(Changes changes, int descriptor) {
   const KeptErrno kept;
-  struct stat status{};
-  if (syscall(SYS_fstat, descriptor, &status) == 0 && S_ISREG(status.st_mode) && changes(status))
-    note_open(descriptor);
+  struct stat status {};
+  if (syscall(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode) || !changes(status))
+    return;
+  if (Path path; locate(descriptor, path)) note_original(AT_FDCWD, path.c_str(), false);
+  note_open(descriptor);
 }
 
 template <class Changes>
@@ -78,6 +80,12 @@ int utimensat(int directory, const char* name, const timespec times[2], int flag
   const FreshPath fresh(directory, name);
   note_if(changes_times, directory, name, flags);
   return FERRY_NEXT(utimensat)(directory, name, times, flags);
+}
+
+int lutimes(const char* name, const timeval times[2]) noexcept {
+  const FreshPath fresh(name);
+  note_if(changes_times, AT_FDCWD, name, AT_SYMLINK_NOFOLLOW);
+  return FERRY_NEXT(lutimes)(name, times);
 }
 
 int fchmod(int descriptor, mode_t mode) noexcept {
