@@ -33,7 +33,7 @@ class PathRevalidation {
     std::memcpy(path_.data(), name, size_);
   }
 
-  // Stops at the first name that is missing.
+  // Stops at the first name that is missing, or is no directory.
   void run() {
     revalidate(path_[0] == '/' ? "/" : "", AT_EMPTY_PATH);
     for (int links = 0; links < links_max && (start_ += std::strspn(here(), "/")) < size_;) {
@@ -42,7 +42,7 @@ class PathRevalidation {
       look_up_anew(here());
       const mode_t mode = revalidate(path_.data(), separator == '\0' ? AT_NO_AUTOMOUNT : 0);
       path_[end] = separator;
-      if (mode == 0 || (S_ISLNK(mode) && !expand_link(end))) return;
+      if (S_ISLNK(mode) ? !expand_link(end) : !S_ISDIR(mode)) return;
       S_ISLNK(mode) ? ++links : start_ = end;
     }
   }
@@ -65,7 +65,7 @@ class PathRevalidation {
 
   // Returns the file's mode, or zero.
   mode_t revalidate(const char* name, int flags) {
-    struct statx status{};
+    struct statx status {};
     const auto fetch = [&](int sync) {
       return syscall(SYS_statx, directory_, name, flags | sync | AT_SYMLINK_NOFOLLOW,
                      STATX_TYPE | STATX_INO | STATX_SIZE, &status) == 0;

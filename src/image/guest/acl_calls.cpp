@@ -15,6 +15,7 @@
 #include "image/guest/acl_origin.h"
 #include "image/guest/next.h"
 #include "image/guest/path_buffer.h"
+#include "image/guest/state.h"
 
 namespace {
 
@@ -45,6 +46,13 @@ std::optional<mode_t> mode_to_match(const char* present, const char* wanted, std
     if (shift) mode |= there.e_perm << *shift;
   }
   return mode;
+}
+
+const char* path_of(const char* path) {
+  return path;
+}
+const char* path_of(int /*descriptor*/) {
+  return nullptr;
 }
 
 // Of the last ACL with unmapped ids that this thread has read.
@@ -85,11 +93,13 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
 
 #define FERRY_ACL_CALLS(prefix, Target, mode_prefix)                                             \
   ssize_t prefix##getxattr(Target target, const char* name, void* value, size_t room) noexcept { \
+    const ferry::image::FreshPath fresh(path_of(target));                                        \
     return noting_origin(target, name, value, room,                                              \
                          FERRY_NEXT(prefix##getxattr)(target, name, value, room));               \
   }                                                                                              \
   int prefix##setxattr(Target target, const char* name, const void* value, size_t size,          \
                        int flags) noexcept {                                                     \
+    const ferry::image::FreshPath fresh(path_of(target));                                        \
     const int result = FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags);           \
     if (result == 0 || errno != EINVAL || flags != 0 || !has_last_origin(target, value, size))   \
       return result;                                                                             \
@@ -99,7 +109,7 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
           return FERRY_NEXT(prefix##getxattr)(target, name, room, bytes);                        \
         },                                                                                       \
         [&](mode_t mode) {                                                                       \
-          struct stat status{};                                                                  \
+          struct stat status {};                                                                 \
           if (mode_prefix##stat(target, &status) != 0) return -1;                                \
           return mode_prefix##chmod(target, (status.st_mode & ALLPERMS & ~ACCESSPERMS) | mode);  \
         });                                                                                      \

@@ -4,6 +4,9 @@
 #include <dirent.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -26,6 +29,13 @@ using ferry::image::FreshPath;
   Result function parameters {                                 \
     const FreshPath fresh(directory, name);                    \
     return FERRY_NEXT(function)(directory, name, __VA_ARGS__); \
+  }
+
+// The answer describes the node, so the name gets no note.
+#define FERRY_FILE_SYSTEM_CALL(function)                             \
+  int function(const char* name, struct function* status) noexcept { \
+    ferry::image::revalidate_if_needed(AT_FDCWD, name);              \
+    return FERRY_NEXT(function)(name, status);                       \
   }
 
 // Revalidates the path up to the first wildcard. glob opens the directories below that, which
@@ -52,9 +62,20 @@ FERRY_PATH_CALL(DIR*, opendir, (Name name), name)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, readlink, (Name name, char* room, size_t size) noexcept, name, room, size)
+FERRY_PATH_CALL(ssize_t, __readlink_chk, (Name name, char* room, size_t size, size_t bound) noexcept, name, room, size, bound)
+FERRY_PATH_CALL(ssize_t, listxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
+FERRY_PATH_CALL(ssize_t, llistxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
+FERRY_PATH_CALL(int, removexattr, (Name name, Name attribute) noexcept, name, attribute)
+FERRY_PATH_CALL(int, lremovexattr, (Name name, Name attribute) noexcept, name, attribute)
+FERRY_PATH_CALL_AT(ssize_t, __readlinkat_chk, (int directory, Name name, char* room, size_t size, size_t bound) noexcept, room, size, bound)
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int directory, Name name, char* room, size_t size) noexcept, room, size)
 FERRY_PATH_CALL_AT(int, fchownat, (int directory, Name name, uid_t user, gid_t group, int flags) noexcept, user, group, flags)
 // clang-format on
+
+FERRY_FILE_SYSTEM_CALL(statfs)
+FERRY_FILE_SYSTEM_CALL(statfs64)
+FERRY_FILE_SYSTEM_CALL(statvfs)
+FERRY_FILE_SYSTEM_CALL(statvfs64)
 
 FERRY_GLOB()
 FERRY_GLOB(64)
