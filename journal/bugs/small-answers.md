@@ -8,8 +8,7 @@ had no names.
 **Fix.** A file with `O_NOFOLLOW` is opened by its name, and checked to be the same. A descriptor from `O_TMPFILE` is the one that makes the copy. The wrappers of `open` and `tmpfile` mark
 `O_EXCL` on the open file with `F_SETSIG`, and the copy of such a file, or of a deleted one, is made with `O_EXCL`. For a connection, the new process listens on the old path for a moment and connects to itself.
 
-**Still open.** The kernel does not show that a file from `O_TMPFILE` has had a name (`limits/nameless-file-named-twice`, expected to fail). The wrapper of `linkat` could change the mark;
-that has not been tried. A file without a marked descriptor [refuses the move](exclusive-file-by-raw-call.md).
+The mark changes when the file [gets a name](nameless-file-named-twice.md). A file without a marked descriptor [refuses the move](exclusive-file-by-raw-call.md).
 
 **Cost.** `F_GETSIG` of a marked file gives `SIGIO` in place of 0, which means the same signal. The image has new fields for nameless files and sockets.
 

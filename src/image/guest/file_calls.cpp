@@ -18,6 +18,7 @@
 
 #include "image/files/exclusive_mark.h"
 #include "image/guest/coordination.h"
+#include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/lookups.h"
 #include "image/guest/new_names.h"
@@ -66,6 +67,22 @@ int opening_tmpfile(bool is_exclusive, Open open, Close close) {
     if (!is_exclusive || moves == move_count()) return descriptor;
     close(descriptor);
   }
+}
+
+// The kernel lets a file from O_TMPFILE get its first name only once.
+template <class Link>
+int naming(int directory, const char* name, int flags, Link link) {
+  struct stat status {};
+  const auto look = [&] {
+    const KeptErrno kept;
+    return syscall(SYS_newfstatat, directory, name, &status, flags & AT_EMPTY_PATH) == 0;
+  };
+  const bool is_nameless = flags != 0 && look() && status.st_nlink == 0;
+  const int result = link();
+  if (result != 0 || !is_nameless || !look()) return result;  // a move changes the numbers
+  const KeptErrno kept;
+  for_each_descriptor_of(status, [](int descriptor) { mark_tmpfile(descriptor, true); });
+  return result;
 }
 
 template <class Open>
@@ -156,7 +173,7 @@ int making(int directory, const char* name, Make make, mode_t shared_type = 0) {
 
 void note_new_name(int old_directory, const char* old_name, int directory, const char* name) {
   const int error = errno;
-  struct stat status{};
+  struct stat status {};
   const bool exists =
       syscall(SYS_newfstatat, old_directory, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
   errno = error;
@@ -258,7 +275,8 @@ int fclose(FILE* stream) {
 }
 
 int mkdir(const char* name, mode_t mode) noexcept {
-  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, S_IFDIR);
+  return making(
+      AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, S_IFDIR);
 }
 
 int mkdirat(int directory, const char* name, mode_t mode) noexcept {
@@ -304,7 +322,9 @@ int linkat(int old_directory, const char* old_name, int directory, const char* n
            int flags) noexcept {
   const FreshPath fresh(old_directory, old_name);
   return making(directory, name, [&] {
-    return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
+    return naming(old_directory, old_name, flags, [&] {
+      return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
+    });
   });
 }
 

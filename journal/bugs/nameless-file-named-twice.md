@@ -1,0 +1,15 @@
+# After a move, `linkat` could name a file from `O_TMPFILE` a second time
+
+**Symptom.** A rank named such a file, removed the name, and moved. Another `linkat` succeeded, where it would have failed with `ENOENT`.
+
+**Cause.** The first link clears a flag in the inode that the kernel shows nowhere, and [the mark](small-answers.md) stayed as the open had set it.
+
+**Fix.** When `linkat` has named a file without links, its wrapper marks each of the process's descriptors of that file as exclusive.
+
+**Still open.** A raw system call passes no wrapper, and a process that does not share the descriptor cannot mark it. The only probe is a link, which changes the file for good.
+
+**Cost.** One more system call for each `linkat` with flags, and a listing of the descriptors if it names such a file.
+
+**Test.** `limits/nameless-file-named-twice`. `limits/nameless-file-named-by-raw-call` is expected to fail.
+
+**Found by.** The fixer of an earlier bug, by reading.
