@@ -91,20 +91,41 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
   return {};
 }
 
-bool is_on_local_disk(const std::string& path, const Mounts& mounts) {
+std::string_view type_at(const std::string& path, const Mounts& mounts) {
   const Mount* nearest = nullptr;
   for (const Mount& mount : mounts) {
     if (is_within(path, mount.point) &&
         (nearest == nullptr || mount.point.size() >= nearest->point.size()))
       nearest = &mount;
   }
-  return nearest != nullptr && std::ranges::count(local_types, nearest->type) > 0;
+  return nearest != nullptr ? nearest->type : std::string_view();
+}
+
+bool is_on_local_disk(const std::string& path, const Mounts& mounts) {
+  return std::ranges::count(local_types, type_at(path, mounts)) > 0;
 }
 
 Mounts network_mounts(Mounts mounts) {
   std::erase_if(mounts, std::not_fn(is_network));
   std::erase_if(mounts, is_made_by_keeper);
   return mounts;
+}
+
+// To open an automounter's point would mount it.
+Result<WritableMounts> writable_mounts() {
+  WritableMounts writable;
+  const std::string mountinfo = FERRY_TRY(read_proc(getpid(), "mountinfo"));
+  for (const std::string_view line : lines_of(mountinfo)) {
+    for (const Mount& mount : parse_mounts(line)) {
+      const auto holds_it = [&](const char* top) { return is_within(mount.point, top); };
+      if (!words_of(line)[5].starts_with("rw") || mount.type == "autofs" ||
+          std::ranges::any_of(std::array{"/proc", "/sys"}, holds_it))
+        continue;
+      const bool is_local = std::ranges::count(local_types, mount.type) > 0;
+      (is_local ? writable.local : writable.others).insert(mount.point);
+    }
+  }
+  return writable;
 }
 
 Result<> check_mounted(const Mounts& needed, const Mounts& mounts, const AcceptedLosses& accepted) {

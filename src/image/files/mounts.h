@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <set>
 
 #include "base/loss.h"
 
@@ -24,11 +25,19 @@ Result<Mounts> read_mounts(int pid);
 // unmounted some since.
 Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const AcceptedLosses& accepted);
 
-// Goes by the type of the mount, and so asks no file server.
+// These go by the type of the mount, and so ask no file server.
+std::string_view type_at(const std::string& path, const Mounts& mounts);
 bool is_on_local_disk(const std::string& path, const Mounts& mounts);
 
 // The mounts that other machines can mount as well.
 Mounts network_mounts(Mounts mounts);
+
+// The mount points of this host below which a program can store files. Asks no file system.
+struct WritableMounts {
+  std::set<std::string> local;
+  std::set<std::string> others;
+};
+Result<WritableMounts> writable_mounts();
 
 // Fails if one of the source's network file systems is missing among this host's `mounts`. The
 // process may have no file open there now, but may write its next restart file there later.

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "image/files/mounts.h"
 #include "image/lent_memfd.h"
 #include "image/memory/vm_flags.h"
 
@@ -189,7 +190,7 @@ class Finder {
                 const std::vector<Candidate>& candidates) const {
     if (candidates.empty()) return {};
     const File& file = files_.at(*mapping.file);
-    if (!is_plain(mapping)) return refuse(file);
+    if (!is_plain(mapping)) return settle_doubt(tracee, file);
     bool is_in_doubt = false;
     for (const auto& [first, number] : candidates) {
       std::optional<bool> answer;
@@ -204,11 +205,15 @@ class Finder {
       }
       is_in_doubt |= !answer;
     }
-    return is_in_doubt ? refuse(file) : Result<>();
+    return is_in_doubt ? settle_doubt(tracee, file) : Result<>();
   }
 
+  // On overlayfs a mapping has an open file of its own, in the layer below, and so keeps no lock.
   // The error is transient, since the file may soon be closed.
-  Result<> refuse(const File& file) const {
+  Result<> settle_doubt(const Tracee& tracee, const File& file) const {
+    if (file.kind != FileKind::memfd &&
+        type_at(file.path, FERRY_TRY(read_mounts(tracee.pid()))) == "overlay")
+      return {};
     Result<> outcome = accepted_.check(
         Loss::attributes,
         "ferry cannot tell from which descriptor it has mapped {}, and a file that is both locked "
