@@ -9,6 +9,7 @@ Each could lose data, change a result or end the job. The list is taken from the
 | Onto a node whose local directories differ, also in [a program](bugs/program-not-compared.md), [behind a link](bugs/link-to-another-disk.md) or in [a listed home directory](bugs/listed-home-directory.md) | `local-files` |
 | Onto a node without room for [the rank's peak](bugs/booking-ignores-peak-memory.md) | `peak-memory` |
 | A drain of a node with [the only copy of an exited rank's file](bugs/exited-ranks-output.md), or [its `TMPDIR`](bugs/exited-ranks-tmpdir.md) | `exited-files` |
+| A drain's exit 0, if [a mount cannot be synced](bugs/static-helper-not-synced.md) | `unsynced-mounts` |
 | A rank with [a failed write](bugs/write-error-swallowed.md) in an open file | `write-errors` |
 | Parting [two writers of one file](bugs/cap-shared-log.md) on a file server, after many other files | `nfs-writers` |
 | A rank with [a nameless file](bugs/nameless-files.md) that another may use | `nameless-files` |

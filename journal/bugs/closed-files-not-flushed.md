@@ -9,8 +9,7 @@ power, the data was gone. On Lustre, GPFS and CephFS a plain `write` and `close`
 **Fix.** The preloaded library notes each network file system on which a file is opened for writing. The source calls `syncfs` on
 those, on that of each open output and on that of the working directory: after the inspection, after a pre-copy and in the freeze.
 A drain does the same for exited ranks before it hands them over. The call runs on a thread of its own, and is given up after 15 s
-in which the host writes out nothing or the file system does not answer. Other mounts are not touched, so what a static helper
-writes on one of them is not covered.
+in which the host writes out nothing or the file system does not answer. Other mounts are synced [at the end of a drain](static-helper-not-synced.md).
 
 **Cost.** `syncfs` also writes out what other programs have left dirty on that file system. In the freeze that is only what has
 been written since the last call.

@@ -1,13 +1,22 @@
-# What a static helper has written to another file server is not synced
+# What a static helper had written was not synced
 
-**Symptom.** A rank's static helper writes and closes a file on a file system whose `close` does not flush, such as Lustre. The rank has no
-other file there, and does not work there. A drain succeeds without a `syncfs`, so a loss of power can cost that file.
+**Symptom.** A rank's static helper wrote and closed a file on a file system whose `close` does not flush, such as Lustre, or on the node's disk. The rank had no
+other file there. A drain succeeded without a `syncfs`, so a loss of power could cost that file. So it was with a raw system call.
 
-**Cause.** The source syncs [the file systems that the preloaded library has noted](closed-files-not-flushed.md), and a static program does not load it.
+**Cause.** The source synced only [the file systems that the preloaded library has noted](closed-files-not-flushed.md).
 
-**Fix.** None has been tried yet. The library could note that the rank has started a static program, and the source would then sync every file server
-that is mounted for writing. One that hangs would then hold up the drain, although the rank has never used it.
+**Fix.** When its ranks have left, a drained node syncs every file server that it has mounted for writing, all at once. That needs no note. One whose top directory does not open
+within 2 s is passed over with a warning in the log. The library also notes the start of a static program. Then every mount must answer, the node's own disks too, or the drain exits 1
+and names `--accept unsynced-mounts`. The ranks have moved by then, so a mount that hangs holds none of them back.
 
-**Cost.** None yet.
+**Still open.** A file server that does not answer, and a node's own disk, if nothing shows that the job may have written there: after raw system calls, or a static program that is the rank's first process.
+Every way to ask a mount for its dirty pages needs an open file there, or root's debugfs, and `sync` waits for all mounts. To fail for every silent mount would break the rule that a drain needs no
+file server that the job does not use (`test_a_drain_goes_on_while_the_file_system_of_the_logs_hangs`).
 
-**Test.** `process/static-helper-not-synced`, which is expected to fail.
+**Cost.** The end of a drain waits for all that any program has left dirty on those mounts, and 2 s if one is silent. Each start of a program reads its ELF header, and lists the
+process's descriptors, since a second one would end its locks on that file. Neither is measured.
+
+**Test.** `process/static-helper-not-synced`, `process/static-helper-on-own-disk`, `process/static-helper-on-silent-server` and `process/raw-write-not-synced`.
+`process/raw-write-to-silent-server` is expected to fail.
+
+**Found by.** The fixer of an earlier bug, by reading.

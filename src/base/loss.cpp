@@ -40,6 +40,7 @@ constexpr std::array table{
     Row{Loss::nfs_writers, "nfs-writers"},
     Row{Loss::write_errors, "write-errors"},
     Row{Loss::exited_files, "exited-files"},
+    Row{Loss::unsynced_mounts, "unsynced-mounts"},
 };
 
 std::string known_names() {

@@ -34,6 +34,7 @@ enum class Loss : std::uint8_t {
   nfs_writers,
   write_errors,
   exited_files,
+  unsynced_mounts,
 };
 
 std::string_view name_of(Loss loss);

@@ -10,6 +10,7 @@
 #include "base/timeouts/job.h"
 #include "image/borrow.h"
 #include "image/files/exited_files.h"
+#include "image/files/written_file_systems.h"
 
 namespace ferry::agent {
 
@@ -99,6 +100,7 @@ void Ranks::end_if_over(Rank rank) {
       ending_ && !hosted->is_spared()
           ? ""
           : warning_of_killed(describe(rank), hosted->process->process_names());
+  count_departure(*hosted);
   hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
@@ -106,6 +108,13 @@ void Ranks::end_if_over(Rank rank) {
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank, warning);
   handlers_.on_change(rank);
+}
+
+void Ranks::count_departure(const Hosted& hosted) {
+  ++departures_.count;
+  if (!departures_.static_program.empty()) return;
+  if (const Fd notes = image::hold_notes(hosted.process->keeper_pid()))
+    departures_.static_program = image::noted_static_program(notes);
 }
 
 // A keeper that hangs on the disk of its scratch directory must not keep the job from ending.

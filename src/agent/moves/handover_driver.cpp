@@ -8,9 +8,12 @@ Result<std::string> HandoverDriver::advance(bool unasked, const AcceptedLosses& 
   drain::Duties duties = sample();
   duties.syncing_files = !exited_files_.sync();
   duties.files_failure = exited_files_.failure(accepted);
+  duties.syncing_mounts = !duties.syncing_files && !mounts_.sync();
+  if (duties.files_failure.empty()) duties.files_failure = mounts_.failure(accepted);
   auto [waiting_for, send, must_retire, failure] = handover_.advance(duties);
   if (!failure.empty()) {
     exited_files_.reset();
+    mounts_.forget_failure();
     return fail("{}", failure);
   }
   if (send) exited_rank_sender_.emplace(move_context_, exited_files_, send->rank, send->attempt);
@@ -51,6 +54,7 @@ void HandoverDriver::retire(bool unasked) {
 void HandoverDriver::undo() {
   exited_rank_sender_.reset();
   exited_files_.reset();
+  mounts_.forget_failure();
   if (!handover_.undo()) return;
   move_context_.tree.rejoin();
   move_context_.link_broker.rejoin();

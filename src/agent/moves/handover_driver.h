@@ -3,6 +3,7 @@
 
 #include "agent/moves/exited_rank.h"
 #include "agent/moves/incoming.h"
+#include "agent/moves/mount_sync.h"
 #include "agent/moves/witness_post.h"
 #include "protocol/drain/handover.h"
 
@@ -18,6 +19,7 @@ class HandoverDriver {
         witness_(witness),
         incoming_(incoming),
         exited_files_(move_context),
+        mounts_(move_context),
         poll_(move_context.context.loop) {}
 
   // What it waits for, or an empty text once the node may lose power.
@@ -33,6 +35,7 @@ class HandoverDriver {
   const std::map<move::MoveId, Incoming>& incoming_;
   drain::Handover handover_;
   ExitedFiles exited_files_;
+  MountSync mounts_;
   std::optional<ExitedRankSender> exited_rank_sender_;
   net::Timer poll_;
 };

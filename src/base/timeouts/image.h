@@ -76,6 +76,9 @@ constexpr Duration attribute_cache_margin = 1s;
 // How long a sync may make no progress before ferry gives it up, and between looks at its progress.
 constexpr Duration sync_stall = 15s;
 constexpr Duration sync_poll_interval = 250ms;
+// How long a drain waits for a file server that no rank is known to have used to open its top
+// directory. Sites have many mounts, and one that is away must not fail every drain.
+constexpr Duration unused_mount_answer = 2s;
 
 // ---- File locks.
 

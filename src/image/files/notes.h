@@ -69,6 +69,9 @@ constexpr NoteTable new_file_notes{".created", 128};
 // system where it has opened a file for writing. Its name is the hash of that path.
 constexpr std::string_view file_system_note_suffix = ".file-system";
 
+// Likewise: the first static program that the process has started.
+constexpr const char* static_program_note = "static.program";
+
 inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
 }

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/catching.h"
+#include "base/log.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/image.h"
 #include "image/files/directory_tree.h"
@@ -47,7 +48,7 @@ class SyncProgress {
     if (!answer_.valid()) ask();
     const std::uint64_t written = std::min(count_pages("nr_written "), written_max_);
     if (written >= written_ + progress_pages_min &&
-        answer_.wait_for(Duration()) == std::future_status::ready) {
+        answer_.wait_for(timeouts::sync_poll_interval) == std::future_status::ready) {
       written_ = written;
       since_ = Clock::now();
       answer_ = {};
@@ -58,7 +59,7 @@ class SyncProgress {
  private:
   void ask() {
     answer_ = start_detached([path = path_] {
-      struct statfs status{};
+      struct statfs status {};
       statfs(path.c_str(), &status);
     });
   }
@@ -77,20 +78,28 @@ std::string name_of(const std::string& path) {
   return path.starts_with("/proc/") ? path.substr(path.find("/root") + 5) : path;
 }
 
-Result<> while_it_progresses(const std::string& path, const std::function<Result<>()>& work) {
-  return catching([&]() -> Result<> {
-    SyncProgress progress(path);
-    std::future<Result<>> outcome = start_detached(work);
-    while (outcome.wait_for(timeouts::sync_poll_interval) != std::future_status::ready) {
-      if (!progress.has_stalled()) continue;
+// A sync on a thread of its own.
+class RunningSync {
+ public:
+  RunningSync(const std::string& path, const std::function<Result<>()>& work)
+      : path_(path), progress_(path), outcome_(start_detached(work)) {}
+
+  Result<> wait_while_it_progresses() {
+    while (outcome_.wait_for(timeouts::sync_poll_interval) != std::future_status::ready) {
+      if (!progress_.has_stalled()) continue;
       return tl::unexpected(
           Error{fmt::format("cannot write out {}: its file system has made no progress for {} s",
-                            name_of(path), timeouts::sync_stall / 1s),
+                            name_of(path_), timeouts::sync_stall / 1s),
                 ETIME});
     }
-    return outcome.get();
-  });
-}
+    return outcome_.get();
+  }
+
+ private:
+  std::string path_;
+  SyncProgress progress_;
+  std::future<Result<>> outcome_;
+};
 
 // The directory itself, or else the nearest above it that can be read.
 Result<Fd> open_nearest(std::filesystem::path path) {
@@ -115,6 +124,43 @@ Result<> sync_file_system(const std::string& path) {
   const Fd directory = FERRY_TRY(open_nearest(path));
   if (!is_networked(directory.get()) || syncfs(directory.get()) == 0) return {};
   return fail_errno("cannot write out the files in {}", name_of(path));
+}
+
+// No program of this user's can have written there, or else the mount is gone for good.
+bool has_nothing_to_sync(int error_number) {
+  return std::ranges::count(std::array{EACCES, EPERM, ENOENT, ESTALE, ENOTCONN, ECONNABORTED},
+                            error_number) > 0;
+}
+
+// Containers have such mounts, of devices and sockets too.
+Result<> sync_bound_file(const std::string& point) {
+  struct stat status {};
+  if (stat(point.c_str(), &status) != 0 || !S_ISREG(status.st_mode) ||
+      access(point.c_str(), W_OK) != 0)
+    return {};
+  return sync_file(point, point);
+}
+
+// Only sync() reaches a file system whose top can be entered but not read.
+Result<> sync_mount(const std::string& point, std::promise<void>& answer) {
+  const Result<Fd> top = open_file(point, O_RDONLY | O_DIRECTORY);
+  answer.set_value();
+  const int error = top ? 0 : top.error().error_number;
+  if (error == EACCES && access(point.c_str(), X_OK) == 0) sync();
+  if (error == ENOTDIR) return sync_bound_file(point);
+  if (top ? syncfs(top->get()) == 0 : has_nothing_to_sync(error)) return {};
+  return fail("cannot write out the files in {}: {}", point, std::strerror(top ? errno : error));
+}
+
+struct MountJob {
+  std::string point;
+  std::future<void> answer;
+  RunningSync sync;
+};
+
+MountJob start_sync_of_mount(const std::string& point) {
+  const auto answer = std::make_shared<std::promise<void>>();
+  return {point, answer->get_future(), {point, [=] { return sync_mount(point, *answer); }}};
 }
 
 }  // namespace
@@ -161,9 +207,32 @@ Result<> sync_files(const std::set<std::string>& paths) {
 }
 
 Result<> sync_file_systems(const std::set<std::string>& paths) {
-  for (const std::string& path : paths)
-    FERRY_TRY(while_it_progresses(path, [path] { return sync_file_system(path); }));
-  return {};
+  return catching([&]() -> Result<> {
+    for (const std::string& path : paths) {
+      RunningSync running(path, [path] { return sync_file_system(path); });
+      FERRY_TRY(running.wait_while_it_progresses());
+    }
+    return {};
+  });
+}
+
+Result<> sync_mount_points(const std::set<std::string>& points, IfSilent if_silent) {
+  return catching([&] {
+    std::vector<MountJob> jobs;
+    std::ranges::transform(points, std::back_inserter(jobs), start_sync_of_mount);
+    const Instant answers_due = Clock::now() + timeouts::unused_mount_answer;
+    Result<> outcome;
+    for (auto& [point, answer, running] : jobs) {
+      if (if_silent == IfSilent::pass_over &&
+          answer.wait_until(answers_due) != std::future_status::ready) {
+        log_warning("{} does not answer, and is not synced; no rank is known to have used it",
+                    point);
+      } else if (Result<> synced = running.wait_while_it_progresses(); outcome) {
+        outcome = std::move(synced);
+      }
+    }
+    return outcome;
+  });
 }
 
 }  // namespace ferry::image

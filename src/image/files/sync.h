@@ -37,4 +37,8 @@ Result<> sync_files(const std::set<std::string>& paths);
 // progress, and leaves a thread behind in that call.
 Result<> sync_file_systems(const std::set<std::string>& paths);
 
+// Likewise for these mounts of any kind, all at once, so that one which hangs holds up no other.
+enum class IfSilent : bool { pass_over, fail };  // about one that does not let itself be opened
+Result<> sync_mount_points(const std::set<std::string>& points, IfSilent if_silent);
+
 }  // namespace ferry::image

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 
+#include "image/files/mounts.h"
 #include "image/files/notes.h"
+#include "image/files/sync.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -33,6 +35,20 @@ Result<std::set<std::string>> noted_file_systems(const std::string& notes) {
   }
   if (error) return fail("cannot list the file systems that it has written: {}", error.message());
   return paths;
+}
+
+std::string noted_static_program(const Fd& notes) {
+  return read_link(path_to(notes.get()) + "/" + static_program_note).value_or("");
+}
+
+Result<> sync_mounts(const std::string& static_program) {
+  WritableMounts mounts = FERRY_TRY(writable_mounts());
+  if (static_program.empty()) return sync_mount_points(mounts.others, IfSilent::pass_over);
+  mounts.others.merge(mounts.local);
+  const Result<> synced = sync_mount_points(mounts.others, IfSilent::fail);
+  if (synced) return {};
+  return fail("a rank has run the static program {}, which may have written anywhere: {}",
+              static_program, synced.error().message);
 }
 
 }  // namespace ferry::image

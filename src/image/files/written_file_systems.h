@@ -13,4 +13,13 @@ Result<std::set<std::string>> written_file_systems(int pid, const FileList& list
 // Only those that have a note in that directory, by their plain paths.
 Result<std::set<std::string>> noted_file_systems(const std::string& notes);
 
+// From image::hold_notes(): a static program that the process has started, or an empty text. This
+// one does not block.
+std::string noted_static_program(const Fd& notes);
+
+// Raw system calls and static programs leave no notes. So this syncs every file server that the
+// host has mounted for writing and that answers. With a `static_program` each must answer, and the
+// host's own disks are synced too.
+Result<> sync_mounts(const std::string& static_program);
+
 }  // namespace ferry::image

@@ -19,6 +19,7 @@
 #include "image/guest/peak_note.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
+#include "image/guest/static_program.h"
 
 namespace {
 
@@ -38,6 +39,7 @@ template <class Start>
 int preloaded(const char* path, Words environment, Start start) {
   ferry::image::refresh_program(path);
   ferry::image::note_program(path);
+  ferry::image::note_if_static(path);
   std::size_t count = 0;
   const char* libraries = "";
   for (; environment != nullptr && environment[count] != nullptr; ++count) {

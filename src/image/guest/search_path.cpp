@@ -19,6 +19,7 @@
 #include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
+#include "image/guest/static_program.h"
 
 namespace ferry::image {
 namespace {
@@ -70,6 +71,7 @@ void before_search(const char* name, const char* directories) {
       struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;
+      if (is_found) note_if_static(path);
     });
     next += directory.size();
     if (*next == '\0') return;

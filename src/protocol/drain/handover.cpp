@@ -18,6 +18,7 @@ std::string find_duty_to_others(const Duties& duties) {
   }
   if (duties.discards_an_arrival) return "the files of an aborted move to be removed";
   if (duties.syncing_files) return "the files of exited ranks to be written out";
+  if (duties.syncing_mounts) return "its file systems to be written out";
   if (duties.witnesses_a_vote) return "the votes that it witnesses to end";
   return duties.close_to_job_exit ? "ranks that have long been out of touch" : "";
 }

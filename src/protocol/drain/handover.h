@@ -24,7 +24,8 @@ struct Duties {
   std::vector<RankReport> exited;  // the ranks that are left here, which have all exited
   bool sending_exited_rank = false;
   bool syncing_files = false;  // those of the ranks that have exited
-  // Why those files need the node. It holds only once the exited ranks have been handed over.
+  bool syncing_mounts = false;
+  // Why the job's files need the node. It holds only once the exited ranks have been handed over.
   std::string files_failure;
 };
 

@@ -1,0 +1,62 @@
+#include "image/guest/static_program.h"
+
+#include <elf.h>
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "image/guest/descriptors_of_file.h"
+#include "image/guest/kept_errno.h"
+#include "image/guest/note_text.h"
+
+namespace ferry::image {
+namespace {
+
+template <class Header>
+bool read_at(long file, std::uint64_t offset, Header& header) {
+  return syscall(SYS_pread64, file, &header, sizeof header, offset) == sizeof header;
+}
+
+// A program of 32 bits does not load this library either.
+bool is_static(long file) {
+  Elf64_Ehdr elf{};
+  if (!read_at(file, 0, elf) || std::memcmp(elf.e_ident, ELFMAG, SELFMAG) != 0) return false;
+  if (elf.e_ident[EI_CLASS] != ELFCLASS64) return true;
+  Elf64_Phdr segment{};
+  for (std::size_t i = 0; i < elf.e_phnum; ++i) {
+    if (!read_at(file, elf.e_phoff + i * sizeof segment, segment) || segment.p_type == PT_INTERP)
+      return false;
+  }
+  return true;
+}
+
+// To close another descriptor of the file would end the process's POSIX locks on it.
+bool is_static(const char* path, const struct stat& status) {
+  long known = -1;
+  for_each_descriptor_of(status, [&](int descriptor) { known = descriptor; });
+  const long file = known >= 0 ? known : syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+  const bool answer = is_static(file);
+  if (file != known) syscall(SYS_close, file);
+  return answer;
+}
+
+// The C library's own, which Python and ldd run to look for libraries.
+bool writes_nothing(std::string_view path) {
+  return path.ends_with("/ldconfig") || path.ends_with("/ldconfig.real") ||
+         path.ends_with("/ld-linux-x86-64.so.2") || path.ends_with("/ld-linux.so.2");
+}
+
+}  // namespace
+
+void note_if_static(const char* path) {
+  const KeptErrno kept;
+  struct stat status {};
+  if (syscall(SYS_stat, path, &status) != 0 || !S_ISREG(status.st_mode) || writes_nothing(path))
+    return;
+  if (is_static(path, status)) {
+    write_note(ShortPath().append("{}/{}", notes_directory, static_program_note),
+               Path().append("{}", path));
+  }
+}
+
+}  // namespace ferry::image
