@@ -40,7 +40,7 @@ LocalUse read_lookups(int pid) {
 
 // The directory at `path`, or else the nearest above it.
 File nearest_directory(int pid, std::string path) {
-  struct stat status {};
+  struct stat status{};
   while ((lstat(seen_by(pid, path).c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) &&
          path.size() > 1)
     path = parent_of(path);
@@ -122,7 +122,7 @@ void add_sharing(int pid, const NeighbourRank& neighbour, const std::set<std::st
 
 // `mkdir -p` tries to make every directory on its way, and each gets a note.
 bool is_made_by(int pid, const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   return !is_common_directory(path) && !is_system_path(path, true) &&
          lstat(seen_by(pid, path).c_str(), &status) == 0 &&
          describe_directory(pid, path, status).made;

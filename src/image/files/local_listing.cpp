@@ -81,10 +81,10 @@ Result<std::vector<std::string>> read_directory(
 Result<std::vector<std::string>> names_in(const std::string& path, const std::string& source,
                                           std::size_t names_max = SIZE_MAX) {
   FERRY_TRY(check_not_abandoned());
-  struct stat directory {};
+  struct stat directory{};
   stat(source.c_str(), &directory);
   const auto is_strangers = [&](const fs::path& each) {
-    struct stat status {};
+    struct stat status{};
     return (directory.st_mode & S_ISVTX) != 0 && look_at(each.c_str(), &status) == 0 &&
            status.st_uid != geteuid() &&
            (status.st_uid != directory.st_uid || is_common_directory(path));
@@ -122,13 +122,13 @@ Result<LocalEntry> read_entry(const std::string& source, std::string name, struc
 }
 
 bool is_mount_point(const std::string& path) {
-  struct statx status {};
+  struct statx status{};
   statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
   return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 File directory_at(int pid, const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   look_at(seen_by(pid, path).c_str(), &status);
   const bool is_directory = S_ISDIR(status.st_mode);
   return {.path = path, .stamp = stamp_of(status), .device = is_directory ? status.st_dev : 0};
@@ -188,8 +188,8 @@ std::set<Inode> written_by_outsiders() {
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
     if (access(seen_by(pid, notes_directory).c_str(), F_OK) == 0) continue;
     for (const auto& [path, link] : open_for_writing(pid)) {
-      struct statx found {};
-      struct stat opened {};
+      struct statx found{};
+      struct stat opened{};
       if (path.starts_with('/') && lstat(link.c_str(), &opened) == 0 &&
           (opened.st_mode & S_IRUSR) == 0 &&
           statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &found) == 0)
@@ -234,7 +234,7 @@ class Comparison {
   Result<> compare(const std::string& directory, const LocalEntry& theirs) {
     const std::string path = joined(directory, theirs.name);
     if (is_exempt(path)) return {};
-    struct stat status {};
+    struct stat status{};
     LocalEntry ours = FERRY_TRY(read_entry(directory, theirs.name, status));
     // The destination may have a symbolic link where the source has the file itself.
     if (S_ISLNK(ours.type) && theirs.type != 0 && !S_ISLNK(theirs.type) &&
@@ -404,7 +404,7 @@ Result<std::vector<std::string>> compare_listing(const LocalListing& listing, co
 }
 
 int look_at(const char* path, struct stat* status) {
-  struct statx found {};
+  struct statx found{};
   const int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
   if (statx(AT_FDCWD, path, flags, STATX_BASIC_STATS, &found) != 0) return -1;
   status->st_dev = makedev(found.stx_dev_major, found.stx_dev_minor);
@@ -417,7 +417,7 @@ int look_at(const char* path, struct stat* status) {
 }
 
 Duration time_of_change(const std::string& path) {
-  struct statx status {};
+  struct statx status{};
   statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_CTIME, &status);
   return to_duration(timespec{status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec});
 }

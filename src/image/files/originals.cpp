@@ -43,7 +43,7 @@ bool is_written_by(int pid, const File& file) {
 }
 
 bool is_absent(const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
 }
 

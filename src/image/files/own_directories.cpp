@@ -26,7 +26,7 @@ bool is_here(const LeftDirectory& directory) {
 }
 
 bool is_directory(const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   return lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode);
 }
 
@@ -76,7 +76,7 @@ std::string stays_private(const File& file) {
 }  // namespace
 
 Birth birth_of(const std::string& path) {
-  struct statx status {};
+  struct statx status{};
   if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &status) != 0)
     return {};
   if ((status.stx_mask & STATX_BTIME) == 0) return {status.stx_ino};
@@ -86,7 +86,7 @@ Birth birth_of(const std::string& path) {
 // The process's notes also name directories that it only tried to make, as `mkdir -p` does.
 OwnDirectory describe_directory(int pid, const std::string& path, const struct stat& status) {
   const Birth birth = birth_of(seen_by(pid, path));
-  struct stat stay {};
+  struct stat stay{};
   stat(seen_by(pid, scratch_mount).c_str(), &stay);
   const Duration arrived_at = to_duration(stay.st_ctim);
   return {.file = {.path = path, .stamp = stamp_of(status), .device = status.st_dev},

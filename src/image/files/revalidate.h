@@ -65,7 +65,7 @@ class PathRevalidation {
 
   // Returns the file's mode, or zero.
   mode_t revalidate(const char* name, int flags) {
-    struct statx status {};
+    struct statx status{};
     const auto fetch = [&](int sync) {
       return syscall(SYS_statx, directory_, name, flags | sync | AT_SYMLINK_NOFOLLOW,
                      STATX_TYPE | STATX_INO | STATX_SIZE, &status) == 0;

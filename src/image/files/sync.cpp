@@ -59,7 +59,7 @@ class SyncProgress {
  private:
   void ask() {
     answer_ = start_detached([path = path_] {
-      struct statfs status {};
+      struct statfs status{};
       statfs(path.c_str(), &status);
     });
   }
@@ -134,7 +134,7 @@ bool has_nothing_to_sync(int error_number) {
 
 // Containers have such mounts, of devices and sockets too.
 Result<> sync_bound_file(const std::string& point) {
-  struct stat status {};
+  struct stat status{};
   if (stat(point.c_str(), &status) != 0 || !S_ISREG(status.st_mode) ||
       access(point.c_str(), W_OK) != 0)
     return {};

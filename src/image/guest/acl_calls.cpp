@@ -109,7 +109,7 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
           return FERRY_NEXT(prefix##getxattr)(target, name, room, bytes);                        \
         },                                                                                       \
         [&](mode_t mode) {                                                                       \
-          struct stat status {};                                                                 \
+          struct stat status{};                                                                  \
           if (mode_prefix##stat(target, &status) != 0) return -1;                                \
           return mode_prefix##chmod(target, (status.st_mode & ALLPERMS & ~ACCESSPERMS) | mode);  \
         });                                                                                      \

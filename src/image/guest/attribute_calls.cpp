@@ -34,7 +34,7 @@ bool changes_times(const struct stat& status) {
 template <class Changes>
 void note_if(Changes changes, int descriptor) {
   const KeptErrno kept;
-  struct stat status {};
+  struct stat status{};
   if (syscall(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode) || !changes(status))
     return;
   if (Path path; locate(descriptor, path)) note_original(AT_FDCWD, path.c_str(), false);

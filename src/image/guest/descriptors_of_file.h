@@ -12,7 +12,7 @@ namespace ferry::image {
 template <class Visit>
 void for_each_descriptor_of(const struct stat& status, Visit visit) {
   for_each_descriptor([&](int descriptor) {
-    struct statx found {};
+    struct statx found{};
     const int flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
     if (syscall(SYS_statx, descriptor, "", flags, STATX_INO, &found) == 0 &&
         found.stx_ino == status.st_ino &&

@@ -72,7 +72,7 @@ int opening_tmpfile(bool is_exclusive, Open open, Close close) {
 // The kernel lets a file from O_TMPFILE get its first name only once.
 template <class Link>
 int naming(int directory, const char* name, int flags, Link link) {
-  struct stat status {};
+  struct stat status{};
   const auto look = [&] {
     const KeptErrno kept;
     return syscall(SYS_newfstatat, directory, name, &status, flags & AT_EMPTY_PATH) == 0;
@@ -173,7 +173,7 @@ int making(int directory, const char* name, Make make, mode_t shared_type = 0) {
 
 void note_new_name(int old_directory, const char* old_name, int directory, const char* name) {
   const int error = errno;
-  struct stat status {};
+  struct stat status{};
   const bool exists =
       syscall(SYS_newfstatat, old_directory, old_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
   errno = error;
@@ -275,8 +275,7 @@ int fclose(FILE* stream) {
 }
 
 int mkdir(const char* name, mode_t mode) noexcept {
-  return making(
-      AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, S_IFDIR);
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, S_IFDIR);
 }
 
 int mkdirat(int directory, const char* name, mode_t mode) noexcept {

@@ -52,7 +52,7 @@ const SeenFile* find_device(GuestState& state, std::uint64_t device) {
 void add_device(GuestState& state, SeenFile& first) {
   std::atomic_ref count(state.usage.device_count);
   if (count >= state.first_on_device.size()) return;
-  struct statfs kind {};
+  struct statfs kind{};
   first.networked = static_cast<std::uint8_t>(syscall(SYS_statfs, first.path.data(), &kind) == 0 &&
                                               !is_local_file_system(kind.f_type));
   if (const std::size_t index = count++; index < state.first_on_device.size())

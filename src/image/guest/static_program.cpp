@@ -50,7 +50,7 @@ bool writes_nothing(std::string_view path) {
 
 void note_if_static(const char* path) {
   const KeptErrno kept;
-  struct stat status {};
+  struct stat status{};
   if (syscall(SYS_stat, path, &status) != 0 || !S_ISREG(status.st_mode) || writes_nothing(path))
     return;
   if (is_static(path, status)) {

@@ -41,7 +41,7 @@ std::vector<File> mapped_data_files(const Layout& layout, const FileList& list) 
 // read.
 void forget_removed(int pid, std::vector<HeldDirectory>& directories) {
   std::erase_if(directories, [&](const HeldDirectory& held) {
-    struct stat status {};
+    struct stat status{};
     return !held.working && stat(seen_by(pid, held.file.path).c_str(), &status) != 0;
   });
 }

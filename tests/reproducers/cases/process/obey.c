@@ -1,4 +1,5 @@
-// Each rank runs the script ./do.N.RANK in ./disk with system(), for N = 1, 2, ..., and then makes ./done.N.
+// Each rank runs the script ./do.N.RANK in ./disk with system(), for N = 1, 2, ..., and then makes
+// ./done.N.
 #include "job.h"
 int main(void) {
   begin();

@@ -1,4 +1,5 @@
-// Rank 0 has a staged file open to read it. Rank 1 has it open to append to it, and does so after the drain.
+// Rank 0 has a staged file open to read it. Rank 1 has it open to append to it, and does so after
+// the drain.
 #include "job.h"
 int main(int argc, char** argv) {
   begin();
