@@ -96,7 +96,11 @@ def test_so_does_a_change_without_a_write(ferry, hosts, change):
     steps = Steps(ferry, hosts, "os.chmod('input', 0o666)", change, "pass")
     steps.move("host1")
     steps.advance()
-    assert "different file" in steps.job.refusal(0, "host2")
+    describe = "stat -c '%s %a %Y' input"
+    changed = hosts.shell("host1", describe)
+    assert hosts.shell("host2", describe) != changed
+    steps.move("host2")
+    assert hosts.shell("host2", describe) == changed
     steps.finish()
 
 
