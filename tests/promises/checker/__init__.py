@@ -1,6 +1,7 @@
 """Holds a record against the promises. Their numbers are those of list.md."""
 
 from .commands import Commands
+from .clauses import Clauses
 from .launchers import Launchers
 from .nodes import Nodes
 from .outcome import Outcome
@@ -10,5 +11,5 @@ from .site import Site
 from .trials import Trials
 
 
-class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Launchers, Site, Trials):
+class Checker(Outcome, Ranks, Commands, Refusals, Nodes, Launchers, Site, Trials, Clauses):
     """Runs every method whose name begins with check_."""

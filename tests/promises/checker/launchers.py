@@ -34,9 +34,12 @@ class Launchers(Checks):
             )
 
     def check_recoveries(self):
-        for event in self.record.of("recovery"):
+        for event in self.record.of("carriage", "recovery"):
+            promise, links = 50 if event["kind"] == "recovery" else 48, event.get("links", [])
+            holds = all(address.startswith("10.91.") for address in links)
+            self.hold(promise, holds, f"a moved rank had links to {links} {self.at(event['time'])}", len(links))
             self.hold(
-                50,
+                promise,
                 event["received"] >= event["moved"] / 2,
                 f"a move of {event['moved']} bytes {self.at(event['time'])} put {event['received']} on eth1",
             )

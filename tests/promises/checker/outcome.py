@@ -84,9 +84,12 @@ class Outcome(Checks):
             "SIGINT": 130,
             "SIGTERM": 143,
             "scancel": 143,
-            "spawn": 125,
+            **dict.fromkeys(["spawn", "connect", "listen", "join"], 125),
         }[event["how"]]
-        promise = {"scancel": 47, "spawn": 63}.get(event["how"], 91 if wanted in (130, 143) else 90)
+        promise = 47 if event["how"] == "scancel" else {125: 63, 130: 91, 143: 91}.get(wanted, 90)
+        if promise == 63:
+            errors = [line for line in self.record.printed[-1]["stderr"] if "dynamic processes" in line]
+            self.hold(63, len(errors) == 1, f"{len(errors)} errors name the call: {words}")
         self.hold(promise, self.status == wanted, f"exit {self.status} after {event['how']}: {words}")
         for count in self.record.facts[event["rank"]]["Q"] if self.plan["wrapper"] != "tee" else []:
             printed = sum(line.startswith(f"@{event['rank']} ") for line in self.record.printed[-1]["stdout"])

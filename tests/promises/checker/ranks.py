@@ -18,6 +18,8 @@ PROMISE_OF_VALUE = {
     "window-sum": 62,
     "held": 83,
     "mpi-io": 64,
+    "giant": 64,
+    "session": 64,
     "mappings": 67,
     "state": 68,
     "common": 81,

@@ -104,15 +104,19 @@ void files(void) {
        by_descriptor.st_ino);
 }
 
-// A closed file with a hole, a mode, an attribute and an old time.
+// A closed file with a hole, a mode, an ACL, an attribute and old times.
 void file_traits(void) {
   enum { size = 1 << 22 };
+  // A version, and then a tag with rights, and an id, for each entry. User 4321 may read.
+  static const uint32_t acl[] = {2,  0x60001, -1, 0x40002, 4321, 0x00004,
+                                 -1, 0x40010, -1, 0x10020, -1};
   const char* name = path("traits.%d", rank);
   if (step == 0) {
     int file = SYS(open(name, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     SYS(pwrite(file, &digest, 8, size));
     SYS(fchmod(file, 0641));
     fsetxattr(file, "user.origin", "load", 4, 0);  // not every file system has them
+    fsetxattr(file, "system.posix_acl_access", acl, sizeof acl, 0);
     SYS(futimens(file, (struct timespec[]){{1000000000, 0}, {1100000000, 0}}));
     close(file);
   }
@@ -120,8 +124,11 @@ void file_traits(void) {
   char origin[8] = "";
   SYS(stat(name, &found));
   getxattr(name, "user.origin", origin, 7);
-  note("F traits %o.%d.%ld.%ld.%d.%s\n", found.st_mode, found.st_uid, found.st_mtime, found.st_size,
-       found.st_blocks < size / 1024, origin);
+  char rights[sizeof acl] = "";
+  getxattr(name, "system.posix_acl_access", rights, sizeof rights);
+  note("F traits %o.%d.%d.%ld.%ld.%ld.%d.%s.%d\n", found.st_mode, found.st_uid, found.st_gid,
+       found.st_atime, found.st_mtime, found.st_size, found.st_blocks < size / 1024, origin,
+       !memcmp(rights, acl, sizeof acl));
 }
 
 // Input on a file server, which stays open and mapped, and is not needed again.

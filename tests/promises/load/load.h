@@ -104,6 +104,7 @@ struct lane {
 void* beat(void* unused);
 void* exchange(void* lane);
 void collectives(void), compute(void);
+void renew_from_session(MPI_Comm* comm), end_session(void), giant_message(void);
 void open_windows(void), one_sided(void), close_windows(void);
 void files(void), sharing(void), parallel_io(void), locks(void);
 void start_children(void), children(void), end_children(void);

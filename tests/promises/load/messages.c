@@ -119,6 +119,52 @@ void* exchange(void* argument) {
   return NULL;
 }
 
+// Rank 0 sends the last rank one message of over 2 GiB. Each page has a word of its own.
+void giant_message(void) {
+  enum { words = (1 << 28) + 4096, stride = 509 };
+  static u64* bytes;
+  u64 h = 0;
+  if (rank != 0 && rank != ranks - 1) return;
+  if (!bytes) bytes = calloc(words, 8);
+  if (rank == 0) {
+    for (long at = 0; at < words; at += stride) bytes[at] = digest + at;
+    MPI(Send(bytes, words, MPI_UINT64_T, ranks - 1, 0, MPI_COMM_WORLD));
+  } else {
+    MPI(Recv(bytes, words, MPI_UINT64_T, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
+    h = hash(bytes, 8L * words);
+  }
+  value("giant", h);
+}
+
+// ---- Sessions. Open MPI 4, which is the reference, has none and duplicates the world.
+
+#ifdef MPI_SESSION_NULL
+static MPI_Session session = MPI_SESSION_NULL;
+#endif
+
+void renew_from_session(MPI_Comm* comm) {
+  MPI(Comm_free(comm));
+#ifdef MPI_SESSION_NULL
+  MPI_Group group;
+  if (session == MPI_SESSION_NULL) MPI(Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session));
+  MPI(Group_from_session_pset(session, "mpi://WORLD", &group));
+  MPI(Comm_create_from_group(group, path("lane.%ld", step), MPI_INFO_NULL, MPI_ERRORS_RETURN,
+                             comm));
+  MPI(Group_free(&group));
+#else
+  MPI(Comm_dup(MPI_COMM_WORLD, comm));
+#endif
+  int place;
+  MPI(Comm_rank(*comm, &place));
+  value("session", place);
+}
+
+void end_session(void) {
+#ifdef MPI_SESSION_NULL
+  MPI(Session_finalize(&session));
+#endif
+}
+
 // ---- Collectives
 
 void collectives(void) {

@@ -62,6 +62,9 @@ static void fail_if_asked(void) {
   if (how == 'a') MPI_Abort(MPI_COMM_WORLD, 43);
   MPI_Comm other;
   if (how == 's') MPI_Comm_spawn("true", NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, NULL);
+  if (how == 'c') MPI_Comm_connect("port", MPI_INFO_NULL, 0, MPI_COMM_SELF, &other);
+  if (how == 'l') MPI_Comm_accept("port", MPI_INFO_NULL, 0, MPI_COMM_SELF, &other);
+  if (how == 'j') MPI_Comm_join(0, &other);
   if (how == 'k') raise(SIGKILL);
   _exit(42);
 }
@@ -112,6 +115,8 @@ static void exchange_messages(void) {
   if (with("threads")) pthread_join(second, NULL);
   digest = mix(digest, mix(lanes[0].digest, lanes[1].digest));
   if (with("floods")) flood();
+  if (with("sessions") && step % 8 == 0) renew_from_session(&lanes[0].comm);
+  if (with("giant")) giant_message();
 }
 
 static void use_files(void) {
@@ -162,6 +167,7 @@ void end_run(void) {
   if (with("children")) end_children();
   step = -1;
   collectives();  // only ends the one that is pending
+  if (with("sessions")) MPI(Comm_free(&lanes[0].comm)), end_session();
   MPI(Finalize());
   usleep(rank * options.linger * 1000);
   printf("@%d end %016" PRIx64, rank, digest);

@@ -100,15 +100,17 @@ static void descriptors(void) {
 }
 
 static void mappings(void) {
-  static const char* const flags[] = {" rd", " wr", " dc", " wf", " dd", " lo", " nh"};
+  static const char* const flags[] = {" rd", " wr", " dc", " wf", " dd", " lo", " nh", " sl"};
   static const int advice[] = {MADV_DONTFORK, MADV_WIPEONFORK, MADV_DONTDUMP, MADV_NOHUGEPAGE};
-  enum { page = 4096, pages = 6 };
+  enum { page = 4096, pages = 8, call_mseal = 462, interleave = 3, of_address = 2 };
   static char* bytes;
   if (step == 0) {
     bytes = mmap(NULL, pages * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     fill(bytes, pages * page, digest);
     for (int i = 0; i < 4; i++) SYS(madvise(bytes + i * page, page, advice[i]));
     SYS(mlock(bytes + 4 * page, page)), SYS(mprotect(bytes + 5 * page, page, PROT_READ));
+    syscall(call_mseal, bytes + 6 * page, page, 0);  // not every kernel has these two
+    syscall(SYS_mbind, bytes + 7 * page, page, interleave, &(long){1}, 64, 0);
   }
   if (step % 8) return;
   u64 seen[pages] = {0};
@@ -118,10 +120,13 @@ static void mappings(void) {
     if (sscanf(line, "%lx-%lx ", &first, &last) == 2) start = first, end = last;
     for (int i = 0; i < pages && !strncmp(line, "VmFlags:", 8); i++) {
       if ((unsigned long)bytes + i * page - start >= end - start) continue;
-      for (int flag = 0; flag < 7; flag++) seen[i] |= !!strstr(line, flags[flag]) << flag;
+      for (int flag = 0; flag < 8; flag++) seen[i] |= !!strstr(line, flags[flag]) << flag;
     }
   }
   fclose(list);
+  int policy = 0;
+  syscall(SYS_get_mempolicy, &policy, NULL, 0, bytes + 7 * page, of_address);
+  seen[7] |= policy << 8;
   value("mappings", mix(hash(seen, sizeof seen), hash(bytes, pages * page)));
 }
 

@@ -41,10 +41,26 @@ def build(mpi, directory):
         shutil.copy(HERE / "load/main.py", library.parent)
 
 
-def command(mpi, language):
-    directory = ROOT / "programs" / mpi
+def command(mpi, language, built=ROOT / "programs"):
+    directory = built / mpi
     return {
         "c": [directory / NAME],
         "fortran": [directory / f"{NAME}-fortran"],
         "python": ["/usr/bin/python3", directory / "main.py"],
     }[language]
+
+
+def run_under_mpirun(program, ranks, directory):
+    """Each rank's output goes to files in `directory`, which must have a `tmp`."""
+    settings = {"mpi_yield_when_idle": "1", "btl": "self,vader", "osc": "sm,pt2pt",
+                "btl_vader_backing_directory": directory / "tmp"}
+    return subprocess.run(
+        ["timeout", "600", "mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
+         *(word for setting in settings.items() for word in ("--mca", *setting)), "-n", str(ranks),
+         "sh", "-c", 'exec "$@" >stdout.$OMPI_COMM_WORLD_RANK 2>stderr.$OMPI_COMM_WORLD_RANK', "-", *program],
+        cwd=directory,
+        env={"PATH": "/usr/bin:/bin", "TMPDIR": directory / "tmp"},
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )

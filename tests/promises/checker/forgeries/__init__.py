@@ -6,7 +6,7 @@ A forgery that the record has no material for raises LookupError or StopIteratio
 import copy
 
 from .. import Checker
-from . import launchers, moves, refusals, site, trials  # they fill FORGERIES
+from . import clauses, launchers, moves, refusals, site, trials  # they fill FORGERIES
 from .common import FORGERIES
 
 

@@ -2,6 +2,7 @@
 
 from .absences import *
 from .administrators import *
+from .clauses import *
 from .faults import *
 from .finales import *
 from .operators import *

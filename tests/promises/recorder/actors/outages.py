@@ -1,10 +1,11 @@
 """Faults that last: of a file server, a name server, a disk or a part of a network."""
 
 import contextlib
+import re
 import signal
 import time
 
-from ..lab import DISK, proc, send
+from ..lab import DISK, proc, send, shell
 from ..site import NAME_SERVERS
 from .common import await_log_line, await_return, between, switch_off, switch_on
 
@@ -138,6 +139,15 @@ def half_dead_network(job, rng):
     job.note("second network stays down")
 
 
+def _links(job, rank):
+    """The peers' addresses of that rank's TCP connections."""
+    found = job.command("status")["answer"]["ranks"][rank]
+    host = job.hosts[found["node"]]
+    pids = [pid for pid in host.having("rank") if re.search(rf"NSpid:\t\d+\t{found['pid']}\t", proc(pid, "status"))]
+    lines = shell(f"nsenter -t {host.init} -n ss -Htnp state established").splitlines()
+    return [re.findall(r"10\.9\d\.0\.\d+", line)[-1] for line in lines for pid in pids if f"pid={pid}," in line]
+
+
 def recovery(job, rng):
     """The second network fails, a move meets that, and another follows 30 s after it has been mended."""
 
@@ -147,8 +157,11 @@ def recovery(job, rng):
         before = _received(job, 1, [name])
         moves = (job.command("move", rank, "--to", name, "--method", "stop-and-copy")["answer"] or {}).get("moves", [])
         moved = sum(move["bytes"] for move in moves if move["outcome"] == "committed")
-        return dict(moved=moved, received=_received(job, 1, [name]) - before)
+        received = _received(job, 1, [name]) - before
+        job.await_progress("the job, after a move")
+        return dict(moved=moved, received=received, links=_links(job, rank) if moved else [])
 
+    job.note("carriage", **move())
     with job.fault("second network", shape="all"):
         job.lab.drop("second", "ip saddr 10.91.0.0/24" + rng.choice(["", " ip length gt 300"]))
         move(), move()

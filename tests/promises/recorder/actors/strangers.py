@@ -4,6 +4,7 @@ import contextlib
 import hmac
 import json
 import re
+import signal
 import socket
 import stat
 import subprocess
@@ -121,6 +122,23 @@ def spy(job, rng):
             found=any(form in log.read_bytes() for form in forms),
         )
     job.calm.wait(3)
+
+
+def crasher(job, rng):
+    """A command dies of a signal that dumps core, with no limit on that."""
+    directory = ROOT / "work/cores"
+    directory.mkdir(exist_ok=True)
+    directory.chmod(0o777)
+    words = ["env", f"--chdir={directory}", "prlimit", "--core=unlimited", FERRY, "status", "--watch"]
+    process = job.hosts["head"].spawn(*words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    process.stdout.read(1)
+    process.send_signal(signal.SIGABRT)
+    process.communicate()
+    key = json.loads(_contact(job).read_text())["key"]
+    cores = [path.read_bytes() for path in directory.iterdir()]
+    found = any(key.encode() in core or bytes.fromhex(key) in core for core in cores)
+    job.note("search", place="core file", found=found)
+    job.calm.wait(10)
 
 
 def _listen(job, words, goes_on):

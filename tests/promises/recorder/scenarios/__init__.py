@@ -2,7 +2,7 @@
 
 import random
 
-from . import launchers, moves, site, trials  # they fill SCENARIOS
+from . import clauses, launchers, moves, site, trials  # they fill SCENARIOS
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
@@ -20,7 +20,7 @@ def make_plan(name, seed, mpis, method=None):
                 pace=rng.choice([2000, 20000, 40000]), durations=[0.3, 1, 3, 3, 6, 11], rest=0.5,
                 linger=rng.choice([0, 150]), language="c", tmpdir=None, name_servers=False, whole_packets=False,
                 memory_limit=None, peak=0, after_drains=False, slurm=None, script_host=None, seat="head", nudges=0.7,
-                obstacle=None, caching=False, own_cpus=False, ignored=None,
+                obstacle=None, caching=False, own_cpus=False, ignored=None, subcommand="run",
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
     if method and len(plan["methods"]) > 1:  # the limits of the others are for their own method

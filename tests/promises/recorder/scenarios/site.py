@@ -116,13 +116,15 @@ def pids(rng):
 def strangers(rng):
     """Another user tries to read and steer the job, and a spy looks for its secrets"""
     return dict(active=3, per_node=1, spares=1, features=["secret", "files", "traits"], traffic=1, big=20000,
-                pace=40000, power_off=0, ragged=False, racy=False, actors=["stranger", "spy", "eavesdropper", "mover"])
+                pace=40000, power_off=0, ragged=False, racy=False,
+                actors=["stranger", "spy", "eavesdropper", "mover", "crasher"])
 
 
 @scenario
 def illegal(rng):
-    """A rank calls MPI_Comm_spawn, or every agent gets SIGTERM, during moves"""
-    return dict(SCENARIOS["failure"](rng), failures=["spawn", "scancel"], power_off=0, wrapper="none")
+    """A rank calls MPI_Comm_spawn or its kin, or every agent gets SIGTERM, during moves"""
+    return dict(SCENARIOS["failure"](rng), power_off=0, wrapper="none",
+                failures=rng.choice([["scancel"], ["spawn", "connect", "listen", "join"]]))
 
 
 def _in_language(rng, language):
