@@ -21,7 +21,7 @@ class EmulatedChecker(Outcome, Ranks):
                 if self.plan["refused"]:
                     holds = move["outcome"] != "committed" and "CPU" in move["reason"] or move["from"] == move["to"]
                     self.hold(72, holds, f"{what}: rank {move['rank']} {move['outcome']}: {move['reason']}")
-                elif order["status"] and move["reason"]:
+                elif move["reason"] and (order["status"] or self.plan["promise"] == 72):
                     holds = self.faults_near(order) and EXCUSES.search(move["reason"])
                     self.hold(13, holds, f"{what} failed for rank {move['rank']}: {move['reason']}")
         self.hold(self.plan["promise"], self.commits_made() or self.plan["refused"], "no rank ever moved", 0)

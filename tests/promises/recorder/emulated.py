@@ -15,7 +15,7 @@ from .lab import ROOT
 
 PATIENCE = 400  # seconds; the guests are some twenty times slower than their host
 SCENARIOS = {}
-_CPUS = ["Haswell", "SandyBridge", "Nehalem,+xsave"]
+_CPUS = ["Haswell", "SandyBridge"]
 _FABRIC_FAULTS = ["down", "down", "loss 100%", "loss 100%", "loss 5%", "corrupt 2%", "duplicate 10%",
                   "delay 20ms reorder 50%"]
 
@@ -47,19 +47,20 @@ def nfs(rng):
 @scenario
 def cpus(rng):
     """Under --common-cpu, ranks in Fortran or C move between three generations of CPU"""
-    return dict(promise=72, cpus=rng.sample(_CPUS, 3), options=["--common-cpu"], language=rng.choice(["fortran", "c"]))
+    models = rng.sample([*_CPUS, "IvyBridge"], 3)
+    return dict(promise=72, cpus=models, options=["--common-cpu"], language=rng.choice(["fortran", "c"]))
 
 
 @scenario
 def old_cpu(rng):
     """As cpus, but the spare has no XSAVE, as with QEMU's default models"""
-    return dict(cpus(rng), cpus=["Haswell", "SandyBridge", "Nehalem"])
+    return dict(cpus(rng), cpus=[*_CPUS, "Nehalem"])
 
 
 @scenario
 def uncommon_cpus(rng):
     """Without that option, no rank may reach another generation"""
-    return dict(promise=72, cpus=rng.sample(_CPUS, 3), refused=True)
+    return dict(promise=72, cpus=rng.sample([*_CPUS, "Nehalem"], 3), refused=True)
 
 
 def make_plan(name, seed, mpis, seconds):
