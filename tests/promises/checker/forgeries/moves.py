@@ -136,6 +136,8 @@ def stayed_crowded(record):
 
 @breaks(60)
 def sum_changed(record):
+    if sum(line.startswith("0 ") for line in record.facts[0]["F"]) < 2:  # it would have nothing to differ from
+        raise LookupError
     replace_word(record.facts[0]["F"], 0, 1, "bad")
 
 

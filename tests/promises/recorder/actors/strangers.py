@@ -99,11 +99,16 @@ def _memory(pid):
                 yield memory.read(min(int(end, 16) - int(start, 16), 1 << 24))
 
 
+def _forms_of_keys(job):
+    """The root key and the job's, as text and as bytes."""
+    root_key, number = bytes.fromhex((ROOT / "key").read_text()), int(_contact(job).stem, 16)
+    keys = [root_key, hmac.digest(root_key, b"\3\0\0\0job" + number.to_bytes(8, "little"), "sha256")]
+    return [form for key in keys for form in (key.hex().encode(), key)]
+
+
 def spy(job, rng):
     """As root: looks for the keys in command lines, environments, logs and one rank's memory."""
-    root_key, number = (ROOT / "key").read_text(), int(_contact(job).stem, 16)
-    keys = [root_key, hmac.new(bytes.fromhex(root_key), b"\3\0\0\0job" + number.to_bytes(8, "little"), "sha256").hexdigest()]
-    forms = [form for key in keys for form in (key.encode(), bytes.fromhex(key))]
+    forms = _forms_of_keys(job)
     host = job.hosts[rng.choice(job.occupied())]
     places = {f"{name} of {pid}": [] for pid in host.processes() for name in ("cmdline", "environ")}
     for place, texts in places.items():
@@ -134,10 +139,8 @@ def crasher(job, rng):
     process.stdout.read(1)
     process.send_signal(signal.SIGABRT)
     process.communicate()
-    key = json.loads(_contact(job).read_text())["key"]
     cores = [path.read_bytes() for path in directory.iterdir()]
-    found = any(key.encode() in core or bytes.fromhex(key) in core for core in cores)
-    job.note("search", place="core file", found=found)
+    job.note("search", place="core file", found=any(form in core for core in cores for form in _forms_of_keys(job)))
     job.calm.wait(10)
 
 
