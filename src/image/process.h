@@ -20,7 +20,7 @@ struct ExternalFd {
   Fd descriptor;
 };
 
-// In bytes. It is called on the thread that receives a process.
+// In bytes. It is called on the thread that sends or receives a process.
 using FreeMemory = std::function<std::uint64_t()>;
 
 // What a host gives a process, at its start and again after each move.

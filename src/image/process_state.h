@@ -49,10 +49,16 @@ struct Process::State {
   std::atomic<bool> has_lock_waiter = false;  // until the next freeze
   AcceptedLosses accepted;                    // by the move that is under way
   std::vector<LocalNeighbour> neighbours;     // likewise
+  FreeMemory free_memory;  // likewise, at its source
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
   // By the pid that the rank sees. The source passes on these too, as late signals.
   std::map<std::int32_t, PendingSignals> signals_before_arrival;
   std::uint64_t keepers_signals_at_arrival = 0;  // see pending_signal_set()
+
+  // Its neighbours may be moving too.
+  std::uint64_t share_of_free_memory() const {
+    return free_memory ? free_memory() / (neighbours.size() + 1) : UINT64_MAX;
+  }
 
   // It must have an identity.
   Result<TreeMembers> list_tree() const {

@@ -7,6 +7,7 @@
 #include "image/destination/fit.h"
 #include "image/destination/target_tree.h"
 #include "image/destination/twin_host.h"
+#include "image/file_ids/unrecorded_files.h"
 #include "image/files/client_cache.h"
 #include "image/files/conditional_notes.h"
 #include "image/files/input_digests.h"
@@ -253,6 +254,7 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   TreeImage image = FERRY_TRY(state.await_image(streams, near));
   revalidate_paths(image.files);
   FERRY_TRY(state.files->receive(stream, image.files));
+  FERRY_TRY(receive_unrecorded_files(stream, state.process->accepted, state.free_memory, image));
   FERRY_TRY(renew_conditional_notes(pid(), image.files, *state.files));
   state.space.promises.clear();
   FERRY_TRY(state.make_room(image));

@@ -74,8 +74,14 @@ Result<std::vector<PendingPath>> GuestMemory::pending_paths() const {
   return paths;
 }
 
-Result<IdMap> GuestMemory::read_map() const {
+Result<IdMap> GuestMemory::read_map(const FreeMemory& free_memory) const {
   const auto header = FERRY_TRY(memory_->load<IdTable::Header>(table_address));
+  const std::uint64_t bytes = header.file_count * sizeof(FileRule);
+  if (bytes > mebibyte && free_memory && bytes > free_memory() / 2) {
+    return fail_transient(
+        "the inode numbers of its {} files need {} MiB of free memory on its node; raise the limit",
+        header.file_count, 2 * bytes / mebibyte);
+  }
   const auto devices =
       std::span(header.devices).first(std::min<std::size_t>(header.device_count, device_rules_max));
   return IdMap{header.moves,

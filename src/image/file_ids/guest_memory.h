@@ -5,6 +5,7 @@
 
 #include "image/file_ids/guest_state.h"
 #include "image/file_ids/id_map.h"
+#include "image/process.h"
 #include "image/trace/remote_memory.h"
 
 namespace ferry::image {
@@ -19,7 +20,7 @@ class GuestMemory {
   Result<std::vector<SeenFile>> seen_files() const;          // the newest first
   Result<std::vector<SeenFile>> listed_directories() const;  // also the newest first
   Result<std::vector<PendingPath>> pending_paths() const;
-  Result<IdMap> read_map() const;
+  Result<IdMap> read_map(const FreeMemory& free_memory = {}) const;  // fails if it does not fit
 
   Result<> write_table(ByteView table) const;
 

@@ -64,6 +64,7 @@ struct FileUsage {
   std::uint64_t seen_count = 0;
   std::uint64_t listed_count = 0;
   std::uint64_t pending_count = 0;
+  std::uint64_t has_unrecorded_ids = 0;  // from a tree walk, or perhaps from a child
 };
 
 struct GuestState {

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "image/file_ids/guest_memory.h"
-#include "image/files/local_listing.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 
@@ -32,13 +31,13 @@ bool may_be_truncated(std::string_view path) {
 // Lists each file once, under the first place that leads to it.
 class Collector {
  public:
-  Collector(PlaceReader reader, IdMap map) : reader_(std::move(reader)), known_{std::move(map)} {}
+  Collector(PlaceReader reader, const IdMap& map) : reader_(std::move(reader)), map_(map) {}
 
   void add_listed(FileIndex index, FileId real, bool networked, const std::string& path = "") {
     if (!ids_.insert(real).second) return;
     known_.files.push_back({.place = index,
                             .networked = networked,
-                            .virtual_id = known_.map.to_virtual(real),
+                            .virtual_id = map_.to_virtual(real),
                             .real = real});
     if (networked || path.empty()) return;
     if (const auto status = reader_.status_of(place_of(path), false)) add_times(*status);
@@ -62,7 +61,7 @@ class Collector {
   // the host that has the file.
   void add_seen(const SeenFile& file) {
     const std::string place = place_of(path_of(file));
-    has_left_out_files_ |= may_be_truncated(path_of(file));
+    known_.has_left_out_files |= may_be_truncated(path_of(file));
     const bool follows_link = file.follows_link != 0;
     const auto status = reader_.status_of(place, follows_link);
     if (!status) {
@@ -70,7 +69,7 @@ class Collector {
                          .follows_link = follows_link,
                          .virtual_id = file.virtual_id,
                          .type = file.type});
-    } else if (known_.map.to_virtual(id_of(*status)) == file.virtual_id) {
+    } else if (map_.to_virtual(id_of(*status)) == file.virtual_id) {
       add_with_size(place, follows_link, *status);
     }
   }
@@ -82,7 +81,7 @@ class Collector {
 
   // Likewise for the entries of a directory, as long as `entries_left` lasts.
   void add_entries(int pid, const std::string& directory, std::size_t& entries_left) {
-    has_left_out_files_ |= may_be_truncated(directory);
+    known_.has_left_out_files |= may_be_truncated(directory);
     const auto own = reader_.status_of(place_of(directory), true);
     if (!own || !listed_.insert(id_of(*own)).second ||
         reader_.is_networked(place_of(directory), id_of(*own).device))
@@ -93,9 +92,8 @@ class Collector {
       add_entry(directory + "/" + entry->path().filename().native());
       --entries_left;
     }
+    known_.has_left_out_files |= entries_left == 0 && !is_system_path(directory, false);
   }
-
-  bool has_left_out_files() const { return has_left_out_files_; }
 
   KnownFiles finish() && {
     std::ranges::move(absent_, std::back_inserter(known_.files));
@@ -107,7 +105,7 @@ class Collector {
   void add_times(const struct statx& status) {
     KnownFile& file = known_.files.back();
     file.times = to_virtual(times_of(status), id_of(status), S_ISDIR(status.stx_mode),
-                            known_.map.files, known_.map.arrived);
+                            map_.files, map_.arrived);
     file.has_virtual_times = file.times != times_of(status);
   }
 
@@ -122,7 +120,7 @@ class Collector {
     known_.files.push_back({.place = place,
                             .follows_link = follows_link,
                             .networked = reader_.is_networked(place, real.device),
-                            .virtual_id = known_.map.to_virtual(real),
+                            .virtual_id = map_.to_virtual(real),
                             .real = real,
                             .type = status.stx_mode & std::uint32_t{S_IFMT}});
     add_times(status);
@@ -130,12 +128,12 @@ class Collector {
   }
 
   PlaceReader reader_;
+  const IdMap& map_;
   KnownFiles known_;
   std::vector<KnownFile> absent_;
   std::set<FileId> ids_;
   std::set<FileId> listed_;
   std::set<std::string> parents_;
-  bool has_left_out_files_ = false;
 };
 
 void add_file_list(const FileList& list, Collector& collector) {
@@ -178,28 +176,26 @@ Result<> add_seen_files(const GuestMemory& guest, Collector& collector) {
   return {};
 }
 
-// Once the records have lost files, any file where the process works may be among them.
-Result<> add_local_files(int pid, const FileList& list, Collector& collector) {
-  const LocalListing listing = FERRY_TRY(walk_areas(pid, list.local.areas, file_rules_max / 2));
-  for (const ListedDirectory& directory : listing.directories) {
-    collector.add_with_parents(directory.path);
-    for (const LocalEntry& entry : directory.entries)
-      collector.add_entry(directory.path + "/" + entry.name);
+// One directory is enough to keep the ids on a disk that the destination sees too.
+void add_local_disks(const FileList& list, Collector& collector) {
+  std::set<std::uint64_t> devices;
+  for (const auto& [directory, names] : list.local.areas) {
+    if (devices.insert(directory.device).second) collector.add_with_parents(directory.path);
   }
-  return {};
 }
 
 // readdir gives an entry's inode number too.
 Result<> add_listed_entries(int pid, const GuestMemory& guest, Collector& collector) {
   std::size_t entries_left = listed_entries_max;
-  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories())) {
-    if (entries_left > 0) collector.add_entries(pid, path_of(directory), entries_left);
-  }
+  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories()))
+    collector.add_entries(pid, path_of(directory), entries_left);
   return {};
 }
 
-bool has_overflowed(const FileUsage& usage) {
-  return usage.seen_count > std::tuple_size_v<decltype(GuestState::seen)>;
+bool has_incomplete_records(const FileUsage& usage) {
+  return usage.has_unrecorded_ids != 0 ||
+         usage.seen_count > std::tuple_size_v<decltype(GuestState::seen)> ||
+         usage.listed_count > std::tuple_size_v<decltype(GuestState::listed)>;
 }
 
 Result<> check_no_library(int pid) {
@@ -231,7 +227,7 @@ bool PlaceReader::is_networked(const std::string& place, std::uint64_t device) {
   return entry->second;
 }
 
-Result<std::optional<KnownFiles>> capture_known_files(const RemoteMemory& memory,
+Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank, const RemoteMemory& memory,
                                                       const std::string& working_directory,
                                                       const FileList* list) {
   const int pid = memory.pid();
@@ -239,7 +235,8 @@ Result<std::optional<KnownFiles>> capture_known_files(const RemoteMemory& memory
   if (!guest) return check_no_library(pid).map([] { return std::optional<KnownFiles>(); });
   if (guest->usage().tree_walks > 0)
     return fail_transient("it is walking a directory tree with ftw, nftw, fts or scandir");
-  Collector collector(FERRY_TRY(PlaceReader::open(pid)), FERRY_TRY(guest->read_map()));
+  const IdMap map = FERRY_TRY(guest->read_map([&] { return rank.share_of_free_memory(); }));
+  Collector collector(FERRY_TRY(PlaceReader::open(pid)), map);
   collector.add_with_parents(working_directory);
   collector.add(place_of("/"));
   collector.add_with_parents(scratch_mount);
@@ -249,10 +246,20 @@ Result<std::optional<KnownFiles>> capture_known_files(const RemoteMemory& memory
   if (list != nullptr) add_scratch_directory(pid, collector);
   FERRY_TRY(add_seen_files(*guest, collector));
   FERRY_TRY(add_listed_entries(pid, *guest, collector));
-  if (list != nullptr && (collector.has_left_out_files() || has_overflowed(guest->usage())))
-    FERRY_TRY(add_local_files(pid, *list, collector));
+  if (list != nullptr) add_local_disks(*list, collector);
   if (list != nullptr) add_deleted_mapped_files(*list, collector);
-  return std::move(collector).finish();
+  KnownFiles known = std::move(collector).finish();
+  known.has_left_out_files |= has_incomplete_records(guest->usage());
+  return known;
+}
+
+Result<std::vector<KnownFile>> describe_listed(int pid, const IdMap& map,
+                                               const ListedDirectory& directory,
+                                               std::span<const LocalEntry> entries) {
+  Collector collector(FERRY_TRY(PlaceReader::open(pid)), map);
+  collector.add(place_of(directory.path));
+  for (const LocalEntry& entry : entries) collector.add_entry(directory.path + "/" + entry.name);
+  return std::move(collector).finish().files;
 }
 
 }  // namespace ferry::image

@@ -6,6 +6,7 @@
 
 #include "image/file_ids/id_map.h"
 #include "image/files/file_decision.h"
+#include "image/process_state.h"
 #include "image/trace/remote_memory.h"
 
 namespace ferry::image {
@@ -24,15 +25,20 @@ struct KnownFile {
 };
 
 struct KnownFiles {
-  IdMap map;  // the source's
   std::vector<KnownFile> files;
+  bool has_left_out_files = false;  // see unrecorded_files.h
 };
 
 // Of a stopped process. Nothing if ferry's library is not in it. With a `list`, it adds the files
 // that all processes of the tree may know; one of them must.
-Result<std::optional<KnownFiles>> capture_known_files(const RemoteMemory& memory,
+Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank, const RemoteMemory& memory,
                                                       const std::string& working_directory,
                                                       const FileList* list);
+
+// The directory and those of its entries, as a process with that map sees them.
+Result<std::vector<KnownFile>> describe_listed(int pid, const IdMap& map,
+                                               const ListedDirectory& directory,
+                                               std::span<const LocalEntry> entries);
 
 // Finds a KnownFile::place on either host. Each answer is from the kernel's cache.
 class PlaceReader {

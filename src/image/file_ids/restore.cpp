@@ -132,8 +132,9 @@ Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemo
                                          process.resources.working_directory));
   }
   const auto pairs = FERRY_TRY(match_files(guests, files, image.files.boot_id == boot_id()));
+  const IdMap at_source = FERRY_TRY(guests.front().state.read_map());
   const Bytes table =
-      FERRY_TRY(encode_id_table(map_after_move(guests.front().image.known_files->map, pairs),
+      FERRY_TRY(encode_id_table(map_after_move(at_source, pairs),
                                 read_clocks(rank.identity->clocks).monotonic + lifetime));
   for (const auto& [process, memory, state] : guests) {
     FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, pairs));

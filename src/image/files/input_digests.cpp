@@ -38,28 +38,7 @@ bool is_partly_read(const LocalListing& listing) {
   return !listing.is_complete || !unread_in(listing, {}).empty();
 }
 
-Result<Sizes> list_input(int pid, const FileList& forecast,
-                         const std::vector<std::uint32_t>& unshared_areas) {
-  const LocalView& view = forecast.local;
-  Sizes input;
-  if (is_partly_read(view.listing))
-    input = unread_in(FERRY_TRY(walk_unshared(pid, view, unshared_areas)), view.listing.exempt);
-  for (const File& file : forecast.files) {
-    if (is_unread(file)) input.emplace_back(file.path, file.stamp.size);
-  }
-  return input;
-}
-
-}  // namespace
-
-bool has_unread_input(const FileList& forecast) {
-  return is_partly_read(forecast.local.listing) || std::ranges::any_of(forecast.files, is_unread);
-}
-
-Result<> digest_all_input(int pid, const FileList& forecast, const AnnounceInput& announce) {
-  const std::vector<std::uint32_t> unshared_areas = FERRY_TRY(announce({}));
-  if (unshared_areas.empty()) return {};
-  const Sizes input = FERRY_TRY(list_input(pid, forecast, unshared_areas));
+Result<> digest_in_batches(int pid, const Sizes& input, const AnnounceInput& announce) {
   for (auto next = input.begin(); next != input.end();) {
     std::vector<std::string> batch;
     for (std::uint64_t bytes = 0;
@@ -70,6 +49,31 @@ Result<> digest_all_input(int pid, const FileList& forecast, const AnnounceInput
     FERRY_TRY(announce(batch));
     FERRY_TRY(digest_files(pid, batch));
   }
+  return {};
+}
+
+}  // namespace
+
+bool has_unread_input(const FileList& forecast) {
+  return is_partly_read(forecast.local.listing) || std::ranges::any_of(forecast.files, is_unread);
+}
+
+Result<> digest_all_input(const Process::State& process, const FileList& forecast,
+                          const AnnounceInput& announce) {
+  const int pid = process.kept->pid();
+  const LocalView& view = forecast.local;
+  const std::vector<std::uint32_t> unshared_areas = FERRY_TRY(announce({}));
+  if (unshared_areas.empty()) return {};
+  if (is_partly_read(view.listing)) {
+    FERRY_TRY(walk_in_parts(process, view, unshared_areas, [&](const LocalListing& part) {
+      return digest_in_batches(pid, unread_in(part, view.listing.exempt), announce);
+    }));
+  }
+  Sizes others;
+  for (const File& file : forecast.files) {
+    if (is_unread(file)) others.emplace_back(file.path, file.stamp.size);
+  }
+  FERRY_TRY(digest_in_batches(pid, others, announce));
   FERRY_TRY(announce({}));
   return {};
 }

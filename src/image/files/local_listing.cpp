@@ -27,8 +27,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// It bounds the agent's memory.
+// It bounds the freeze.
 constexpr std::size_t listed_entries_max = 1'000'000;
+
+// A part of a listing ends with the directory in which it reaches its size. That depends on the
+// free memory, of which an entry and its copies take at most `entry_bytes`.
+constexpr std::size_t part_entries_min = 2048;
+constexpr std::size_t part_entries_max = 32768;
+constexpr std::size_t entry_bytes = 1024;
 
 std::string joined(const std::string& directory, const std::string& name) {
   return directory == "/" ? "/" + name : directory + "/" + name;
@@ -42,6 +48,11 @@ tl::unexpected<Error> refuse(const std::string& difference, std::string_view cur
 
 tl::unexpected<Error> refuse_different(const std::string& path) {
   return refuse("the destination has a different file at " + path, "copy the source's there");
+}
+
+tl::unexpected<Error> refuse_for_memory(const std::string& directory) {
+  return refuse("ferry has too little memory left to compare the files in " + directory,
+                "raise the job's limit, or use a shared file system");
 }
 
 bool is_home(const std::string& directory) {
@@ -293,43 +304,96 @@ class Comparison {
   std::vector<std::string> uncompared_;
 };
 
+// Breadth first, so that a short listing has what is nearest to the process's work.
+class AreaWalk {
+ public:
+  AreaWalk(int pid, const std::vector<LocalArea>& areas, Mounts mounts)
+      : pid_(pid), pending_(areas.begin(), areas.end()), mounts_(std::move(mounts)) {}
+
+  // Begins no further directory once it has `entries_max`, nor one that has over `names_max`.
+  Result<LocalListing> next_part(std::size_t entries_max, std::size_t names_max) {
+    LocalListing part;
+    for (std::size_t count = 0; !pending_.empty() && count < entries_max; pending_.pop_front()) {
+      const auto& [directory, names] = pending_.front();
+      if (names.empty() && walked_.contains(directory.path)) continue;
+      ListedDirectory found{directory.path, directory.device, directory.stamp.inode,
+                            names.empty() || names.front().empty()};
+      std::vector<std::string> wanted =
+          found.is_whole ? FERRY_TRY(names_in(found.path, seen_by(pid_, found.path), names_max))
+                         : names;
+      if (wanted.size() > names_max) break;
+      if (names.empty()) walked_.insert(directory.path);
+      for (std::string& name : wanted) FERRY_TRY(add_entry(std::move(name), found));
+      count += found.entries.size();
+      part.directories.push_back(std::move(found));
+    }
+    part.is_complete = pending_.empty();
+    return part;
+  }
+
+  const std::string& next_directory() const { return pending_.front().directory.path; }
+
+ private:
+  Result<> add_entry(std::string name, ListedDirectory& found) {
+    if (is_stale_name(name)) return {};
+    const LocalArea& area = pending_.front();
+    const std::string path = joined(found.path, name);
+    struct stat status{};
+    const LocalEntry& entry = found.entries.emplace_back(
+        FERRY_TRY(read_entry(seen_by(pid_, found.path), std::move(name), status)));
+    if (area.names.empty() && S_ISDIR(entry.type) && status.st_dev == found.device &&
+        !is_mount_point(seen_by(pid_, path)))
+      pending_.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
+    if (S_ISLNK(entry.type) && followed_.insert(path).second) {
+      std::ranges::move(areas_behind(pid_, area, entry.link_target, mounts_),
+                        std::back_inserter(pending_));
+    }
+    return {};
+  }
+
+  int pid_;
+  std::deque<LocalArea> pending_;
+  Mounts mounts_;
+  std::set<std::string> walked_;
+  std::set<std::string> followed_;
+};
+
 }  // namespace
 
-// Breadth first, so that a short listing has what is nearest to the process's work.
 Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
                                 std::size_t entries_max) {
-  std::deque<LocalArea> pending(areas.begin(), areas.end());
-  std::set<std::string> walked;
-  std::set<std::string> followed;
-  const Mounts mounts = areas.empty() ? Mounts() : FERRY_TRY(read_mounts(pid));
-  LocalListing listing;
-  std::size_t count = 0;
-  for (; !pending.empty() && count < entries_max; pending.pop_front()) {
-    const auto& [directory, names] = pending.front();
-    if (names.empty() && !walked.insert(directory.path).second) continue;
-    const std::string source = seen_by(pid, directory.path);
-    ListedDirectory found{directory.path, directory.device, directory.stamp.inode,
-                          names.empty() || names.front().empty()};
-    std::vector<std::string> wanted =
-        found.is_whole ? FERRY_TRY(names_in(directory.path, source, entries_max)) : names;
-    if (wanted.size() > entries_max) return LocalListing{std::move(listing.directories), {}, false};
-    for (struct stat status{}; std::string & name : wanted) {
-      if (is_stale_name(name)) continue;
-      const std::string path = joined(directory.path, name);
-      found.entries.push_back(FERRY_TRY(read_entry(source, std::move(name), status)));
-      if (names.empty() && S_ISDIR(found.entries.back().type) && status.st_dev == found.device &&
-          !is_mount_point(seen_by(pid, path)))
-        pending.push_back({{.path = path, .stamp = stamp_of(status), .device = status.st_dev}});
-      if (!S_ISLNK(found.entries.back().type) || !followed.insert(path).second) continue;
-      const std::string& target = found.entries.back().link_target;
-      std::ranges::move(areas_behind(pid, pending.front(), target, mounts),
-                        std::back_inserter(pending));
-    }
-    count += found.entries.size();
-    listing.directories.push_back(std::move(found));
+  if (areas.empty()) return LocalListing();
+  return AreaWalk(pid, areas, FERRY_TRY(read_mounts(pid))).next_part(entries_max, entries_max);
+}
+
+Result<> walk_in_parts(const Process::State& process, const LocalView& view,
+                       const std::vector<std::uint32_t>& indexes,
+                       const std::function<Result<>(LocalListing&)>& visit) {
+  std::vector<LocalArea> areas;
+  for (const std::uint32_t index : indexes) {
+    if (index >= view.areas.size()) return fail("the destination names an area that is not listed");
+    areas.push_back(view.areas[index]);
   }
-  listing.is_complete = count < entries_max;
-  return listing;
+  if (areas.empty()) return {};
+  AreaWalk walk(process.kept->pid(), areas, FERRY_TRY(read_mounts(process.kept->pid())));
+  for (std::size_t count = 0; count < listed_entries_max;) {
+    const std::size_t fitting = process.share_of_free_memory() / entry_bytes;
+    // The walk and the cache of digests grow with each part.
+    if (count > 0 && fitting < part_entries_min) return refuse_for_memory(walk.next_directory());
+    const std::size_t names_max = std::clamp(fitting, part_entries_min, listed_entries_max);
+    LocalListing part = FERRY_TRY(walk.next_part(std::min(names_max, part_entries_max), names_max));
+    if (part.directories.empty() && !part.is_complete) {
+      if (names_max == listed_entries_max) break;
+      return refuse_for_memory(walk.next_directory());
+    }
+    for (const ListedDirectory& directory : part.directories) count += directory.entries.size();
+    FERRY_TRY(visit(part));
+    if (part.is_complete) return {};
+  }
+  return refuse(fmt::format("{} and its other directories have over {} files, which ferry cannot "
+                            "compare",
+                            areas.front().directory.path, listed_entries_max),
+                "use a shared file system");
 }
 
 Result<> settle_listing(int pid, LocalListing& listing, bool frozen) {
@@ -366,36 +430,20 @@ Result<> settle_listing(int pid, LocalListing& listing, bool frozen) {
   return {};
 }
 
-Result<LocalListing> walk_unshared(int pid, const LocalView& view,
-                                   const std::vector<std::uint32_t>& indexes) {
-  std::vector<LocalArea> areas;
-  for (const std::uint32_t index : indexes) {
-    if (index >= view.areas.size()) return fail("the destination names an area that is not listed");
-    areas.push_back(view.areas[index]);
-  }
-  LocalListing listing = FERRY_TRY(walk_areas(pid, areas, listed_entries_max));
-  listing.exempt = view.listing.exempt;
-  if (!listing.is_complete) {
-    return refuse(fmt::format("{} and its other directories have over {} files, which ferry cannot "
-                              "compare",
-                              areas.front().directory.path, listed_entries_max),
-                  "use a shared file system");
-  }
-  return listing;
-}
-
-Result<> send_listing(Stream& stream, int pid, const LocalView& view,
+Result<> send_listing(Stream& stream, const Process::State& process, const LocalView& view,
                       const std::vector<std::uint32_t>& indexes) {
-  if (indexes.empty()) return {};
-  LocalListing listing = FERRY_TRY(walk_unshared(pid, view, indexes));
-  FERRY_TRY(settle_listing(pid, listing, true));
-  FERRY_TRY(send_message(stream, listing));
-  for (const auto& [path, digest] :
-       FERRY_TRY(receive_message<std::vector<UncomparedFile>>(stream))) {
-    FERRY_TRY(check_not_abandoned());
-    if (file_digest(seen_by(pid, path)).value_or(0) != digest) return refuse_different(path);
-  }
-  return {};
+  const int pid = process.kept->pid();
+  return walk_in_parts(process, view, indexes, [&](LocalListing& part) -> Result<> {
+    part.exempt = view.listing.exempt;
+    FERRY_TRY(settle_listing(pid, part, true));
+    FERRY_TRY(send_message(stream, part));
+    for (const auto& [path, digest] :
+         FERRY_TRY(receive_message<std::vector<UncomparedFile>>(stream))) {
+      FERRY_TRY(check_not_abandoned());
+      if (file_digest(seen_by(pid, path)).value_or(0) != digest) return refuse_different(path);
+    }
+    return {};
+  });
 }
 
 Result<std::vector<std::string>> compare_listing(const LocalListing& listing, const FileList& list,

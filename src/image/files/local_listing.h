@@ -7,6 +7,7 @@
 
 #include "base/stream.h"
 #include "image/files/file_decision.h"
+#include "image/process_state.h"
 
 namespace ferry::image {
 
@@ -18,13 +19,14 @@ Result<LocalListing> walk_areas(int pid, const std::vector<LocalArea>& areas,
 // Takes out what is exempt, and what changes as a log does. Digests the first of the other files.
 Result<> settle_listing(int pid, LocalListing& listing, bool frozen);
 
-// Those of the view's areas, whole.
-Result<LocalListing> walk_unshared(int pid, const LocalView& view,
-                                   const std::vector<std::uint32_t>& indexes);
+// Those of the view's areas, whole, in parts that fit into the host's free memory. Only the last
+// part is complete. Does nothing if there is no area.
+Result<> walk_in_parts(const Process::State& process, const LocalView& view,
+                       const std::vector<std::uint32_t>& indexes,
+                       const std::function<Result<>(LocalListing&)>& visit);
 
-// In the freeze: lists those of the view's areas, for check_listing(). Does nothing if there is
-// none.
-Result<> send_listing(Stream& stream, int pid, const LocalView& view,
+// In the freeze: sends those parts, for check_listing().
+Result<> send_listing(Stream& stream, const Process::State& process, const LocalView& view,
                       const std::vector<std::uint32_t>& indexes);
 
 // A file that has no digest in the listing, and its digest at the destination.

@@ -257,13 +257,16 @@ Result<> LocalArrival::check_forecast(const FileList& list) const {
 }
 
 Result<> LocalArrival::check_listing(Stream& stream, const FileList& list) const {
-  const auto listing = FERRY_TRY(receive_message<LocalListing>(stream));
-  std::vector<UncomparedFile> files;
-  for (const std::string& path : FERRY_TRY(compare_listing(listing, list, written_by_others_))) {
-    FERRY_TRY(check_not_abandoned());
-    files.push_back({path, file_digest(path).value_or(0)});
+  for (LocalListing part{.is_complete = false}; !part.is_complete;) {
+    part = FERRY_TRY(receive_message<LocalListing>(stream));
+    std::vector<UncomparedFile> files;
+    for (const std::string& path : FERRY_TRY(compare_listing(part, list, written_by_others_))) {
+      FERRY_TRY(check_not_abandoned());
+      files.push_back({path, file_digest(path).value_or(0)});
+    }
+    FERRY_TRY(send_message(stream, files));
   }
-  return send_message(stream, files);
+  return {};
 }
 
 }  // namespace ferry::image

@@ -56,6 +56,7 @@ void end_listing(DIR* listing) {
 
 // The C library lists the tree by calls of its own, which no wrapper sees.
 void note_walk(const char* root) {
+  record_any_seen();
   if (*root != '\0') note_listing(AT_FDCWD, root);
 }
 

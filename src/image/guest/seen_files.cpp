@@ -87,10 +87,16 @@ void record_listed(const Location& directory) {
   note_listing(directory.directory, directory.name);
   SeenFile file;
   write_path(directory, file.path);
+  // MPI_Init alone would fill the ring with these.
+  if (is_at_or_below(file.path.data(), "/sys")) return;
   std::atomic_ref count(state->usage.listed_count);
   const SeenFile& newest = state->listed[(count - 1) % state->listed.size()];
   if (file.path[0] == '/' && file.path != newest.path)
     state->listed[count++ % state->listed.size()] = file;
+}
+
+void record_any_seen() {
+  if (GuestState* const state = guest_state()) state->usage.has_unrecorded_ids = 1;
 }
 
 }  // namespace ferry::image

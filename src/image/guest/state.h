@@ -32,6 +32,9 @@ void record_seen(FileId virtual_id, mode_t mode, const Location& location);
 // Likewise for the ids of the directory's entries.
 void record_listed(const Location& directory);
 
+// For a call after which the process may know the id of any file where it works.
+void record_any_seen();
+
 // Whether this host may still have cached what is older than the process's arrival.
 bool cache_may_be_outdated();
 

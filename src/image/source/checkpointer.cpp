@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/timeouts/image.h"
 #include "image/descriptors/locks.h"
+#include "image/file_ids/unrecorded_files.h"
 #include "image/files/input_digests.h"
 #include "image/files/local_directories.h"
 #include "image/files/local_listing.h"
@@ -257,8 +258,9 @@ struct Checkpointer::State {
   }
 };
 
-Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted)
+Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory free_memory)
     : state_(new State{process.state()}) {
+  process.state().free_memory = std::move(free_memory);
   process.state().accepted = std::move(accepted);
 }
 
@@ -322,7 +324,7 @@ Result<> Checkpointer::try_dirty_tracking() {
 Result<> Checkpointer::digest_input(Stream& stream) {
   const std::optional<FileList> forecast = std::exchange(state_->with_unread_input, {});
   if (!forecast) return {};
-  return digest_all_input(state_->process.kept->pid(), *forecast, [&](auto paths) {
+  return digest_all_input(state_->process, *forecast, [&](auto paths) {
     return send_message(stream, Stage(InputFiles{std::move(paths)})).and_then([&] {
       return receive_message<std::vector<std::uint32_t>>(stream);
     });
@@ -432,8 +434,10 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
   answer.needs_neighbours = request.needs_neighbours;
   answer.creates_names = request.creates_names;
-  FERRY_TRY(send_listing(stream, pid, state_->image->files.local, request.unshared_areas));
+  FERRY_TRY(send_listing(stream, state_->process, state_->image->files.local, request.unshared_areas));
   FERRY_TRY(state_->files->send(stream, request.wanted, state_->local_sharing));
+  FERRY_TRY(send_unrecorded_files(stream, state_->process,
+                                  *state_->image, state_->freezer.tree().host_pids(), request.unshared_areas));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
   for (const Image& other : std::span(processes).subspan(1))

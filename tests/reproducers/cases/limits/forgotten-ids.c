@@ -1,5 +1,6 @@
 // Asks for the inode number of a staged file before the drain and after it. The argument says how.
 #include <dirent.h>
+#include <ftw.h>
 #include <sys/syscall.h>
 
 #include "disks.h"
@@ -14,9 +15,29 @@ static ino_t listed(const char* path) {
   return sum;
 }
 
+static ino_t walked;
+
+static int visit(const char* path, const struct stat* status, int kind) {
+  if (kind == FTW_F) walked += status->st_ino;
+  return 0;
+}
+
+static ino_t from_helper(void) {
+  unsigned long inode = 0;
+  FILE* helper = popen("stat -c %i disk/grid", "r");
+  if (fscanf(helper, "%lu", &inode) != 1 || pclose(helper) != 0) abort();
+  return inode;
+}
+
 static ino_t ask(const char* how) {
   struct stat status = {0};
   if (strcmp(how, "listing") == 0) return listed("disk");
+  if (strcmp(how, "helper") == 0) return from_helper();
+  if (strcmp(how, "walk") == 0) {
+    walked = 0;
+    ftw("disk", visit, 4);
+    status.st_ino = walked;
+  }
   if (strcmp(how, "raw") == 0) syscall(SYS_stat, "disk/grid", &status);
   if (how[0] == 'd') stat(how, &status);
   if (strcmp(how, "many") == 0) {

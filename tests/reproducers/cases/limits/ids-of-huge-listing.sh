@@ -1,0 +1,6 @@
+# MUST NOT HARM: a rank knows the inode numbers of more staged files than ferry has room for.
+# Rule: the job ends with 0 and the undisturbed output. The drain may succeed or exit 1.
+. "$CASES/forgotten-ids.bash"
+stage_files() { seq 270000 | xargs touch -d @1000; }
+drain_and_ask listing
+must_not_harm "the same" "the same"

@@ -1,0 +1,26 @@
+# MUST MOVE: a rank near its memory limit works among 150,000 files, of which each node has its own copies.
+# Rule: the drain succeeds, nothing is killed for memory, and the files keep their inode numbers.
+. "$CASES/memory-limit.inc"
+mkdir input disks
+mount -t tmpfs disks disks
+for directory in disks/{0..2}/{0..149}; do mkdir -p "$directory" && (cd "$directory" && touch {1..1000}); done
+make_cgroup 200
+set_up_node() {
+  mount --bind "disks/$1" input
+  mount -t tmpfs nothing disks
+  (($1 != 0)) || echo $$ >"$CGROUP/cgroup.procs"
+}
+start_own_nodes
+start -n 1 /usr/bin/python3 -c '
+import os, time
+def numbers():
+    return sum(entry.inode() for directory in os.scandir("input") for entry in os.scandir(directory))
+before = numbers()
+state = b"x" * (160 << 20)
+open("ready", "w")
+while not os.path.exists("stop"): time.sleep(0.05)
+print("the same" if numbers() == before else "different")'
+drain 0
+finish
+((JOB_STATUS == 0 || $(oom_kills) == 0)) || fail "the OOM killer ended the job: $(complaint)"
+must_move "the same"
