@@ -303,6 +303,8 @@ void Restorer::keep_files() {
 Result<std::unique_ptr<Process>> Restorer::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
+  if (!state.image->files.local.sharing.empty())
+    FERRY_TRY(state.tracer.run([&] { return state.tree.meet_neighbours(*state.image); }));
   const Result<> locked = state.take_remaining_locks(news);
   if (locked && !is_whole()) return fail("the rank's new process was killed");
   state.may_have_run = true;

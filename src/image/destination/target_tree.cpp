@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include "image/file_ids/restore.h"
 
 namespace ferry::image {
 namespace {
@@ -248,7 +247,15 @@ Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
     return restore_target.finish(each, node_map, {external_fds, files, descriptors});
   }));
   FERRY_TRY(rank_.kept->set_last_pid(image.last_pid));
-  return restore_file_ids(rank_, memories, files, image);
+  ids_ = FERRY_TRY(restore_file_ids(rank_, memories, files, image));
+  return {};
+}
+
+Result<> TargetTree::meet_neighbours(const TreeImage& image) {
+  std::vector<const RemoteMemory*> memories;
+  memories.reserve(image.processes.size());
+  for (const Image& each : image.processes) memories.push_back(&process(each).memory());
+  return add_ids_of_neighbours_files(rank_, memories, image, std::move(ids_));
 }
 
 // The first to run may end any other, which is its right.

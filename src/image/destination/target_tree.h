@@ -7,6 +7,7 @@
 #include <map>
 
 #include "image/destination/restore_target.h"
+#include "image/file_ids/restore.h"
 
 namespace ferry::image {
 
@@ -30,6 +31,8 @@ class TargetTree {
 
   Result<> finish(const TreeImage& image, const FileRestorer& files,
                   const std::vector<ExternalFd>& external_fds, const NodeMap& node_map);
+  // After the commit, if other ranks may have brought files.
+  Result<> meet_neighbours(const TreeImage& image);
   Result<> let_go();
 
  private:
@@ -46,6 +49,7 @@ class TargetTree {
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
   TreeDescriptors descriptors_;                      // from complete() to finish()
+  RestoredIds ids_;  // from finish() on
 };
 
 }  // namespace ferry::image

@@ -15,24 +15,11 @@ namespace {
 
 class Matcher {
  public:
-  Matcher(const FileRestorer& files, PlaceReader reader, bool on_source_machine)
-      : files_(files), reader_(std::move(reader)), on_source_machine_(on_source_machine) {}
+  Matcher(PlaceReader reader, const FileList& list)
+      : reader_(std::move(reader)), on_source_machine_(list.boot_id == boot_id()) {}
 
-  Result<std::vector<IdPair>> match_all(const std::vector<KnownFile>& files) {
-    std::vector<IdPair> pairs;
-    for (const KnownFile& file : files) {
-      if (const auto* index = std::get_if<FileIndex>(&file.place)) {
-        pairs.push_back(FERRY_TRY(match(file, *index)));
-      } else if (const auto pair = match(file, std::get<std::string>(file.place))) {
-        pairs.push_back(*pair);
-      }
-    }
-    return pairs;
-  }
-
- private:
-  Result<IdPair> match(const KnownFile& file, FileIndex index) const {
-    const struct stat status = FERRY_TRY(files_.status_of(index));
+  Result<IdPair> match(const KnownFile& file, const FileRestorer& files) const {
+    const struct stat status = FERRY_TRY(files.status_of(std::get<FileIndex>(file.place)));
     return pair_of(file, id_of(status), to_duration(status.st_mtim), file.networked);
   }
 
@@ -45,6 +32,7 @@ class Matcher {
                    file.networked || reader_.is_networked(place, real.device));
   }
 
+ private:
   // A file server's disk is networked for its clients, but local for the server itself.
   IdPair pair_of(const KnownFile& file, FileId real, Duration modified,
                  bool networked_on_either) const {
@@ -57,7 +45,6 @@ class Matcher {
             is_copy || file.has_virtual_times ? times : FileTimes()};
   }
 
-  const FileRestorer& files_;
   PlaceReader reader_;
   bool on_source_machine_;
 };
@@ -107,23 +94,42 @@ Result<std::vector<Guest>> find_guests(std::span<const RemoteMemory* const> memo
   return guests;
 }
 
-Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests, const FileRestorer& files,
-                                        bool on_source_machine) {
-  std::vector<IdPair> pairs;
+Result<RestoredIds::Matches> match_files(const std::vector<Guest>& guests, const FileRestorer& files,
+                                        const FileList& list) {
+  RestoredIds::Matches matches;
   for (const Guest& guest : guests) {
-    Matcher matcher(files, FERRY_TRY(PlaceReader::open(guest.memory.pid())), on_source_machine);
-    std::ranges::move(FERRY_TRY(matcher.match_all(guest.image.known_files->files)),
-                      std::back_inserter(pairs));
+    Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), list);
+    for (const KnownFile& file : guest.image.known_files->files) {
+      const auto* place = std::get_if<std::string>(&file.place);
+      matches.push_back(place != nullptr ? matcher.match(file, *place) : FERRY_TRY(matcher.match(file, files)));
+    }
+  }
+  return matches;
+}
+
+std::vector<IdPair> pairs_in(const RestoredIds::Matches& matches) {
+  std::vector<IdPair> pairs;
+  for (const std::optional<IdPair>& match : matches) {
+    if (match) pairs.push_back(*match);
   }
   return pairs;
 }
 
+Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredIds& ids) {
+  const Bytes table = FERRY_TRY(
+      encode_id_table(map_after_move(ids.at_source, pairs_in(ids.matches)), ids.revalidate_until));
+  for (const Guest& guest : guests) FERRY_TRY(guest.state.write_table(table));
+  const Fd file =
+      FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
+  return write_all(file.get(), table);
+}
+
 }  // namespace
 
-Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
+Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
                           const FileRestorer& files, const TreeImage& image) {
   const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
-  if (guests.empty()) return {};
+  if (guests.empty()) return RestoredIds();
   const int pid = rank.kept->pid();
   const Duration lifetime = FERRY_TRY(client_cache_lifetime(pid));
   for (const auto& [process, memory, state] : guests) {
@@ -131,18 +137,37 @@ Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemo
       FERRY_TRY(revalidate_pending_paths(memory.pid(), memory, state,
                                          process.resources.working_directory));
   }
-  const auto pairs = FERRY_TRY(match_files(guests, files, image.files.boot_id == boot_id()));
-  const IdMap at_source = FERRY_TRY(guests.front().state.read_map());
-  const Bytes table =
-      FERRY_TRY(encode_id_table(map_after_move(at_source, pairs),
-                                read_clocks(rank.identity->clocks).monotonic + lifetime));
-  for (const auto& [process, memory, state] : guests) {
-    FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, pairs));
-    FERRY_TRY(state.write_table(table));
+  RestoredIds ids;
+  ids.at_source = FERRY_TRY(guests.front().state.read_map());
+  ids.matches = FERRY_TRY(match_files(guests, files, image.files));
+  ids.revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
+  for (const auto& [process, memory, state] : guests)
+    FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, pairs_in(ids.matches)));
+  FERRY_TRY(write_tables(pid, guests, ids));
+  return ids;
+}
+
+// This asks no file server, which might hang within the commit.
+Result<> add_ids_of_neighbours_files(const Process::State& rank,
+                                     std::span<const RemoteMemory* const> memories,
+                                     const TreeImage& image, RestoredIds ids) {
+  const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
+  bool has_changed = false;
+  auto next = ids.matches.begin();
+  for (const Guest& guest : guests) {
+    Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), image.files);
+    for (const KnownFile& file : guest.image.known_files->files) {
+      std::optional<IdPair>& earlier = *next++;
+      const auto* place = std::get_if<std::string>(&file.place);
+      if (place == nullptr || file.networked || !file.real || (earlier && earlier->same_file_system))
+        continue;
+      const std::optional<IdPair> now = matcher.match(file, *place);
+      if (!now || (earlier && earlier->at_destination == now->at_destination)) continue;
+      earlier = now;
+      has_changed = true;
+    }
   }
-  const Fd file =
-      FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_EXCL, 0644));
-  return write_all(file.get(), table);
+  return has_changed ? write_tables(rank.kept->pid(), guests, ids) : Result<>();
 }
 
 // A failure only shows the process the times of the copies.
