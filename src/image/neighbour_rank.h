@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
+
+#include "base/fd.h"
 
 namespace ferry::image {
 
@@ -21,6 +24,7 @@ struct NeighbourRank {
 
 struct LocalNeighbour : NeighbourRank {
   std::vector<std::string> left_paths;  // from Process::left_paths()
+  std::shared_ptr<const Fd> held_notes;  // only if it has exited; it has no pid then
 };
 
 }  // namespace ferry::image

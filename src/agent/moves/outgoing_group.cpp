@@ -16,6 +16,8 @@ std::vector<image::LocalNeighbour> Outgoing::neighbours() const {
         {{other.pid, other.rank, group_->is_alive(other.rank) ? accompanies : otherwise},
          process->left_paths()});
   }
+  for (const auto& [exited, notes] : move_context_.ranks.notes_of_exited())
+    found.push_back({{.rank = exited}, {}, notes});
   return found;
 }
 

@@ -253,6 +253,20 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
   }
 }
 
+// No move takes its files along, but for those that a running rank has too.
+void LocalSurvey::add_exited(const LocalNeighbour& neighbour, LocalView& view) const {
+  const NotedPaths noted = read_held_notes(path_to(neighbour.held_notes->get())).value_or(NotedPaths());
+  std::set<std::string> files;
+  for (struct stat status{}; const std::string& path : noted.written) {
+    if (!exempt_.contains(note_hash(path)) && lstat(path.c_str(), &status) == 0 &&
+        S_ISREG(status.st_mode))
+      files.insert(path);
+  }
+  std::map<std::uint64_t, LocalSharing> by_device;
+  add_sharing(pid_, neighbour, files, by_device);
+  for (auto& [device, sharing] : by_device) view.left_by_exited.push_back(std::move(sharing));
+}
+
 Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   static const std::uint64_t this_host = random_number();
   LocalView view{.origin = this_host};
@@ -274,6 +288,9 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   }
   for (const HeldDirectory& held : list.held_directories) add_exempt(held.file.path);
   for (const LocalNeighbour& neighbour : process_.neighbours) add_neighbour(neighbour, view);
+  if (!process_.accepted.has(Loss::exited_files)) {
+    for (const LocalNeighbour& neighbour : process_.exited_neighbours) add_exited(neighbour, view);
+  }
   for (const LeftCopy& copy : list.left_copies) {
     if (copy.written) exempt_.insert(note_hash(stale_path(copy)));
   }

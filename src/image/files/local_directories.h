@@ -56,6 +56,7 @@ class LocalSurvey {
  private:
   void add_exempt(std::string path);
   void add_neighbour(const LocalNeighbour& neighbour, LocalView& view);
+  void add_exited(const LocalNeighbour& neighbour, LocalView& view) const;
 
   const Process::State& process_;
   int pid_;

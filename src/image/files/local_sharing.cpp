@@ -175,6 +175,13 @@ Result<> check_served(const FileList& list, const AcceptedLosses& accepted,
 }  // namespace
 
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted) {
+  for (const auto& [neighbour, path, directory] : list.local.left_by_exited) {
+    if (is_seen_here(directory, list)) continue;
+    FERRY_TRY(accepted.check(Loss::exited_files,
+                             "its node has the only copy of {}, from rank {}, which has exited, and "
+                             "it may yet read that; move that rank's files to another machine",
+                             path, neighbour.rank));
+  }
   bool needs_neighbours = false;
   for (const auto& [neighbour, path, directory] : list.local.sharing) {
     if (accepted.has(Loss::local_sharing) || is_seen_here(directory, list)) continue;

@@ -267,7 +267,11 @@ Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory
 Checkpointer::~Checkpointer() = default;
 
 void Checkpointer::set_neighbours(std::vector<LocalNeighbour> neighbours) {
-  state_->process.neighbours = std::move(neighbours);
+  Process::State& process = state_->process;
+  process.neighbours.clear();
+  process.exited_neighbours.clear();
+  for (LocalNeighbour& each : neighbours)
+    (each.held_notes ? process.exited_neighbours : process.neighbours).push_back(std::move(each));
 }
 
 Result<Manifest> Checkpointer::inspect() {
