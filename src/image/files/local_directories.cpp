@@ -12,6 +12,7 @@
 #include "image/files/local_listing.h"
 #include "image/files/originals.h"
 #include "image/files/own_directories.h"
+#include "image/files/sharers.h"
 #include "image/files/stale_copy.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
@@ -128,6 +129,21 @@ bool is_made_by(int pid, const std::string& path) {
          describe_directory(pid, path, status).made;
 }
 
+// A process notes a file only once it has created it. Until then the file is open, and empty.
+std::set<std::string> new_files_of(int pid) {
+  std::set<std::string> paths;
+  for (const int each : with_descendants(pid)) {
+    for (const auto& [path, link] : open_for_writing(each)) {
+      struct statx status{};
+      if (path.starts_with('/') &&
+          statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) == 0 &&
+          S_ISREG(status.stx_mode) && status.stx_size == 0)
+        paths.insert(path);
+    }
+  }
+  return paths;
+}
+
 // The outermost of the view's trees that has the file, or nothing. They are sorted by their paths.
 std::string tree_around(const File& file, const LocalView& view) {
   for (const auto& [directory, names] : view.areas) {
@@ -229,6 +245,7 @@ void LocalSurvey::add_exempt(std::string path) {
 
 // What the neighbour has written or removed is for its own move to check.
 void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view) {
+  const std::set<std::string> unnoted = new_files_of(neighbour.pid);  // before its notes
   LocalUse theirs = read_local_use(neighbour.pid, {"/"});
   theirs.add_working_directory(pid_, read_link(proc_path(neighbour.pid, "cwd")).value_or(""));
   std::map<std::uint64_t, LocalSharing> by_device;
@@ -240,6 +257,7 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
   if (by_device.empty()) return;
   for (auto& [device, sharing] : by_device) view.sharing.push_back(std::move(sharing));
   for (const std::string& path : theirs.written) add_exempt(path);
+  for (const std::string& path : unnoted) add_exempt(path);
   for (const std::string& path : theirs.directories) add_exempt(path);
   for (struct stat status{}; const std::string& key : neighbour.left_paths) {
     const std::string path = path_of_key(key);
