@@ -28,6 +28,9 @@ constexpr Duration tracer_reap_interval = 10ms;
 // The delay before a running process is inspected again, because it may have been in a state that
 // soon passes.
 constexpr Duration inspection_retry = 10ms;
+// For the mappings of a process that waits in the kernel, after which it counts as stuck. The rank
+// may be frozen meanwhile.
+constexpr Duration others_maps = 3s;
 // How long destroying a process may block the caller. A large or stuck process ends in the
 // background.
 constexpr Duration dropped_process_exit = 50ms;

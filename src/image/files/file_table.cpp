@@ -349,10 +349,10 @@ Result<std::vector<File>> FileTable::describe() const {
   return files;
 }
 
-Result<> FileTable::check_separable() const {
+Result<> FileTable::check_separable(const AcceptedLosses& accepted) const {
   std::vector<File> bound;
   std::ranges::copy_if(files_, std::back_inserter(bound), is_shared_only_within_host);
-  return check_unshared(pid_, bound, {});
+  return check_unshared(pid_, bound, {}, accepted);
 }
 
 Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) const {
@@ -368,13 +368,13 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
 }
 
 Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,
-                         std::span<const LocalSharing> known) const {
+                         std::span<const LocalSharing> known, const AcceptedLosses& accepted) const {
   std::vector<File> named;
   for (const FileIndex index : wanted) {
     if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
     if (files_[index].kind == FileKind::named) named.push_back(files_[index]);
   }
-  FERRY_TRY(check_unshared(pid_, named, known));
+  FERRY_TRY(check_unshared(pid_, named, known, accepted));
   for (const FileIndex index : wanted) {
     if (files_[index].link) continue;
     const Fd source = FERRY_TRY(open_source(index, O_RDONLY));

@@ -80,14 +80,14 @@ class FileTable {
 
   // Checks that the process can be separated from the other processes here, whatever the
   // destination. Which files travel is known only in send().
-  Result<> check_separable() const;
+  Result<> check_separable(const AcceptedLosses& accepted) const;
 
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
 
   // The contents of the files that the destination has asked for.
   Result<> send(Stream& stream, const std::vector<FileIndex>& wanted,
-                std::span<const LocalSharing> known) const;
+                std::span<const LocalSharing> known, const AcceptedLosses& accepted) const;
 
   // An error if somebody has renamed one of the directories since they were listed, or has changed
   // a file of which the destination has a copy, or if that copy proves to differ.

@@ -9,6 +9,7 @@
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/files/originals.h"
+#include "image/files/others_maps.h"
 #include "image/lent_memfd.h"
 #include "image/proc.h"
 #include "image/trace/smaps.h"
@@ -66,9 +67,26 @@ void find_writes(int other, const HostPaths& theirs, const Files& ours, FileObst
   }
 }
 
-void find_mappings(int other, const Files& ours, FileObstacles& found) {
-  const std::string maps = read_proc(other, "maps").value_or("");
-  for (const SmapsEntry& entry : parse_smaps(maps)) {
+// Nothing shows what a stuck process has mapped, so any file that it can reach counts.
+void doubt_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
+                    FileObstacles& found) {
+  for (const auto& [inode, file] : ours) {
+    if (file->kind == FileKind::named && inode_at(seen_by(other, file->path)) != inode) continue;
+    Result<> doubt = accepted.check(Loss::local_sharing,
+                                    "process {} here is stuck in the kernel, so ferry cannot tell "
+                                    "whether it has mapped {}; end that process",
+                                    other, file->path);
+    if (doubt) return;
+    doubt.error().transient = true;
+    found.try_emplace(file->path, doubt.error());
+  }
+}
+
+void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
+                   FileObstacles& found) {
+  const std::optional<std::string> maps = read_maps_unless_stuck(other);
+  if (!maps) return doubt_mappings(other, ours, accepted, found);
+  for (const SmapsEntry& entry : parse_smaps(*maps)) {
     if (!entry.shared()) continue;
     const bool writable = entry.permissions[1] == 'w';
     const auto ours_too = ours.find({entry.device, entry.inode});
@@ -106,7 +124,7 @@ std::string pid_namespace_of(int pid) {
 enum class Among : bool { hosted, all };
 
 Result<FileObstacles> find_shared(int pid, const std::vector<File>& files,
-                                  std::span<const LocalSharing> known, Among among) {
+                                  std::span<const LocalSharing> known, const AcceptedLosses& accepted, Among among) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
   for (const File& file : files) {
@@ -126,7 +144,7 @@ Result<FileObstacles> find_shared(int pid, const std::vector<File>& files,
   for (const int other : others) {
     if (other == 0 || other == getpid() || is_digest_child(other)) continue;
     if (pid_namespace_of(other) == own_namespace) continue;
-    find_mappings(other, ours, found);
+    find_mappings(other, ours, accepted, found);
     const NotedPaths& noted = notes.of(other);
     if (excused.contains(&noted)) continue;
     HostPaths theirs = open_for_writing(other);
@@ -155,19 +173,19 @@ HostPaths open_for_writing(int pid) {
 }
 
 Result<> check_unshared(int pid, const std::vector<File>& files,
-                        std::span<const LocalSharing> known) {
-  const FileObstacles found = FERRY_TRY(find_shared(pid, files, known, Among::all));
+                        std::span<const LocalSharing> known, const AcceptedLosses& accepted) {
+  const FileObstacles found = FERRY_TRY(find_shared(pid, files, known, accepted, Among::all));
   if (found.empty()) return {};
   return tl::unexpected(found.begin()->second);
 }
 
-Result<> mark_shared(int pid, FileList& list) {
+Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted) {
   std::vector<File> candidates;
   std::ranges::copy_if(list.files, std::back_inserter(candidates), [](const File& file) {
     return file.kind == FileKind::named && !file.networked && !file.executed &&
            (file.written || file.metadata.owner == geteuid());
   });
-  FileObstacles found = FERRY_TRY(find_shared(pid, candidates, list.local.sharing, Among::hosted));
+  FileObstacles found = FERRY_TRY(find_shared(pid, candidates, list.local.sharing, accepted, Among::hosted));
   for (File& file : list.files) {
     if (found.contains(file.path)) file.obstacle = found[file.path];
   }

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/loss.h"
 #include "image/files/file_decision.h"
 
 namespace ferry::image {
@@ -20,11 +21,11 @@ HostPaths open_for_writing(int pid);
 // pages of while either may write, or reads while the tree writes. An error if there is one. Of the
 // neighbours in `known`, only pages count: check_local_sharing() judges the rest.
 Result<> check_unshared(int pid, const std::vector<File>& files,
-                        std::span<const LocalSharing> known);
+                        std::span<const LocalSharing> known, const AcceptedLosses& accepted);
 
 // Fills in File::obstacle for the files that may travel and that the user can write. Every move
 // pays for this, so it looks only at the host's own processes.
-Result<> mark_shared(int pid, FileList& list);
+Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted);
 
 // Removes the paths that a process here has noted, has open or uses as its working directory. The
 // host does not count, and neither do the processes with the scratch directory `ignored_scratch`.

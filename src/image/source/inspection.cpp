@@ -152,7 +152,7 @@ class TreeInspector {
   Result<> describe_files() {
     FileTable& table = found_.table;
     FileList& list = found_.files;
-    FERRY_TRY(table.check_separable());
+    FERRY_TRY(table.check_separable(rank_.accepted));
     list = {.boot_id = boot_id(), .left_copies = rank_.left_copies};
     LocalSurvey survey(rank_, table.directories());
     if (!frozen_) FERRY_TRY(survey.walk());
