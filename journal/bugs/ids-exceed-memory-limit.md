@@ -1,12 +1,15 @@
-# Keeping the inode numbers of a large directory can get a job killed for memory
+# Keeping the inode numbers of a large directory got a job killed for memory
 
 **Symptom.** A rank with 150 MB under a limit of 200 had asked for the status of 5,000 files, in a directory of 100,000. Its drain had it killed.
 
 **Cause.** Once the [ring of seen files](cap-file-ids.md) has wrapped, the freeze lists up to 131,072 files of the rank's directories. The source's agent holds
 that list, within the job's limit, and no part of the plan counts it.
 
-**Fix.** None has been tried yet. The inspection could count the list, and refuse a move for which it does not fit.
+The comparison of the directories held a list of up to a million files in the same way.
 
-**Cost.** None yet.
+**Fix.** Both lists are made and sent in parts, whose size follows the node's free memory. The move is refused by name if one directory does not fit, or if the memory runs low. Files
+need numbers only where the destination has another disk, so they follow its answer, and are no longer in the image. The destination reads the source's rules from the process's own memory.
 
-**Test.** `memory/ids-exceed-memory-limit`, which is expected to fail.
+**Cost.** The messages of a move changed. A directory may be refused at a source that has under 1 KiB free for each of its files and each rank.
+
+**Test.** `memory/ids-exceed-memory-limit` and `memory/listing-exceeds-memory-limit`.

@@ -108,7 +108,8 @@ struct LockNews {
 
 class Checkpointer {
  public:
-  explicit Checkpointer(Process& process, AcceptedLosses accepted = {}, FreeMemory free_memory = {});
+  explicit Checkpointer(Process& process, AcceptedLosses accepted = {},
+                        FreeMemory free_memory = {});
   ~Checkpointer();  // kills the process if it is still frozen
 
   // Before inspect(), and again before freeze().

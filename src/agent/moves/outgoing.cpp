@@ -123,8 +123,8 @@ void Outgoing::act(Source::Inspect) {
     return hang_timer_.after(timeouts::abandoned_work_poll_interval,
                              [this] { act(Source::Inspect{}); });
   }
-  checkpointer_ = worker_state_->checkpointer =
-      std::make_shared<image::Checkpointer>(*worker_state_->process, worker_state_->accepted, move_context_.memory.gauge());
+  checkpointer_ = worker_state_->checkpointer = std::make_shared<image::Checkpointer>(
+      *worker_state_->process, worker_state_->accepted, move_context_.memory.gauge());
   if (machine().plan().dry_run)
     worker_state_->checkpointer->assume_arrivals(machine().plan().assumed_arrivals);
   worker_.run(

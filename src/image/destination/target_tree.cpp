@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-
 namespace ferry::image {
 namespace {
 

@@ -104,8 +104,8 @@ class Collector {
   // To the last file.
   void add_times(const struct statx& status) {
     KnownFile& file = known_.files.back();
-    file.times = to_virtual(times_of(status), id_of(status), S_ISDIR(status.stx_mode),
-                            map_.files, map_.arrived);
+    file.times = to_virtual(times_of(status), id_of(status), S_ISDIR(status.stx_mode), map_.files,
+                            map_.arrived);
     file.has_virtual_times = file.times != times_of(status);
   }
 
@@ -227,7 +227,8 @@ bool PlaceReader::is_networked(const std::string& place, std::uint64_t device) {
   return entry->second;
 }
 
-Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank, const RemoteMemory& memory,
+Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank,
+                                                      const RemoteMemory& memory,
                                                       const std::string& working_directory,
                                                       const FileList* list) {
   const int pid = memory.pid();

@@ -94,14 +94,15 @@ Result<std::vector<Guest>> find_guests(std::span<const RemoteMemory* const> memo
   return guests;
 }
 
-Result<RestoredIds::Matches> match_files(const std::vector<Guest>& guests, const FileRestorer& files,
-                                        const FileList& list) {
+Result<RestoredIds::Matches> match_files(const std::vector<Guest>& guests,
+                                         const FileRestorer& files, const FileList& list) {
   RestoredIds::Matches matches;
   for (const Guest& guest : guests) {
     Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), list);
     for (const KnownFile& file : guest.image.known_files->files) {
       const auto* place = std::get_if<std::string>(&file.place);
-      matches.push_back(place != nullptr ? matcher.match(file, *place) : FERRY_TRY(matcher.match(file, files)));
+      matches.push_back(place != nullptr ? matcher.match(file, *place)
+                                         : FERRY_TRY(matcher.match(file, files)));
     }
   }
   return matches;
@@ -126,8 +127,9 @@ Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredI
 
 }  // namespace
 
-Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
-                          const FileRestorer& files, const TreeImage& image) {
+Result<RestoredIds> restore_file_ids(const Process::State& rank,
+                                     std::span<const RemoteMemory* const> memories,
+                                     const FileRestorer& files, const TreeImage& image) {
   const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
   if (guests.empty()) return RestoredIds();
   const int pid = rank.kept->pid();
@@ -142,7 +144,8 @@ Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const
   ids.matches = FERRY_TRY(match_files(guests, files, image.files));
   ids.revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
   for (const auto& [process, memory, state] : guests)
-    FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, pairs_in(ids.matches)));
+    FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files,
+                                pairs_in(ids.matches)));
   FERRY_TRY(write_tables(pid, guests, ids));
   return ids;
 }
@@ -159,7 +162,8 @@ Result<> add_ids_of_neighbours_files(const Process::State& rank,
     for (const KnownFile& file : guest.image.known_files->files) {
       std::optional<IdPair>& earlier = *next++;
       const auto* place = std::get_if<std::string>(&file.place);
-      if (place == nullptr || file.networked || !file.real || (earlier && earlier->same_file_system))
+      if (place == nullptr || file.networked || !file.real ||
+          (earlier && earlier->same_file_system))
         continue;
       const std::optional<IdPair> now = matcher.match(file, *place);
       if (!now || (earlier && earlier->at_destination == now->at_destination)) continue;

@@ -16,8 +16,9 @@ struct RestoredIds {
 
 // Once memory, descriptors and directories are in place. `memories` go with the image's processes,
 // which all get the same numbers, as do the programs that they start from now on.
-Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
-                          const FileRestorer& files, const TreeImage& image);
+Result<RestoredIds> restore_file_ids(const Process::State& rank,
+                                     std::span<const RemoteMemory* const> memories,
+                                     const FileRestorer& files, const TreeImage& image);
 
 // After the commit. The files that its neighbours have brought have their names only then.
 Result<> add_ids_of_neighbours_files(const Process::State& rank,

@@ -48,7 +48,8 @@ std::vector<std::uint32_t> shared_areas_with_rules(const TreeImage& image, const
   std::vector<std::uint32_t> indexes;
   const std::vector<LocalArea>& areas = image.files.local.areas;
   for (std::uint32_t index = 0; index < areas.size(); ++index) {
-    if (devices.contains(areas[index].directory.device) && !std::ranges::binary_search(unshared, index))
+    if (devices.contains(areas[index].directory.device) &&
+        !std::ranges::binary_search(unshared, index))
       indexes.push_back(index);
   }
   return indexes;
@@ -107,7 +108,8 @@ Result<> receive_unrecorded_files(Stream& stream, const AcceptedLosses& accepted
           Loss::local_files,
           "it may know the inode number of any file where it works on its node's own disk, and {} "
           "for {} of them; use a shared file system",
-          count > unrecorded_files_max ? "ferry has no room" : "the destination has no memory", count));
+          count > unrecorded_files_max ? "ferry has no room" : "the destination has no memory",
+          count));
     }
     std::ranges::move(files, std::back_inserter(process->known_files->files));
   }

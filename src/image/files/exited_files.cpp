@@ -1,15 +1,64 @@
 #include "image/files/exited_files.h"
 
 #include <fcntl.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "image/files/closed.h"
+#include "image/files/local_sharing.h"
+#include "image/files/mounts.h"
+#include "image/files/notes.h"
 #include "image/files/sync.h"
 #include "image/files/written_file_systems.h"
 #include "image/proc.h"
 
 namespace ferry::image {
+namespace {
+
+bool is_known_file_server(dev_t device, const Mounts& servers) {
+  const std::string number = fmt::format("{}:{}", major(device), minor(device));
+  return std::ranges::count(servers, number, &Mount::device) > 0;
+}
+
+// What it has written on that file system, as far as the notes still have it, and then the top.
+std::vector<File> samples_below(const std::string& top, const std::string& notes) {
+  constexpr std::size_t files_max = 4;
+  std::vector<File> samples;
+  struct stat directory{};
+  if (stat(top.c_str(), &directory) != 0) return samples;
+  std::error_code error;
+  std::filesystem::directory_iterator note(notes, error);
+  for (; !error && note != decltype(note)() && samples.size() < files_max; note.increment(error)) {
+    const std::string path =
+        is_network_note(note->path().native()) ? read_link(note->path()).value_or("") : "";
+    struct stat status{};
+    if (is_at_or_below(path, top) && lstat(path.c_str(), &status) == 0 &&
+        status.st_dev == directory.st_dev)
+      samples.push_back(file_from(path, status));
+  }
+  samples.push_back(file_from(top, directory));
+  return samples;
+}
+
+// A file system of a kind that ferry does not know, such as FUSE, may be this host's own.
+Result<> add_unknown_kinds(const std::string& notes, FileList& local) {
+  const Mounts servers = network_mounts(FERRY_TRY(read_mounts(getpid())));
+  for (const std::string& top : FERRY_TRY(noted_file_systems(notes))) {
+    const std::vector<File> samples = samples_below(top, notes);
+    if (samples.empty() || is_known_file_server(samples.front().device, servers) ||
+        std::ranges::count(local.files, samples.front().device, &File::device) > 0)
+      continue;
+    local.files.emplace_back(samples.front()).networked = true;
+    for (const File& sample : samples)
+      local.local.served.push_back(describe_served(getpid(), sample.path));
+  }
+  return {};
+}
+
+}  // namespace
 
 Fd hold_notes(int keeper_pid) {
   return Fd(open(seen_by(keeper_pid, notes_directory).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
@@ -28,13 +77,17 @@ Result<> sync_exited_files(const Fd& notes, const std::string& working_directory
     if (std::ranges::count(local.files, status.st_dev, &File::device) == 0)
       local.files.push_back(file_from(path, status));
   }
+  FERRY_TRY(add_unknown_kinds(path_to(notes.get()), local));
   return sync_files(paths).and_then([&] { return noted.all_readable; });
 }
 
 std::vector<std::uint64_t> devices_seen_here(const FileList& local) {
   std::vector<std::uint64_t> devices;
   for (const File& file : local.files) {
-    if (is_seen_here(file, local)) devices.push_back(file.device);
+    if (!file.networked && is_seen_here(file, local)) devices.push_back(file.device);
+  }
+  for (const ServedFile& served : local.local.served) {
+    if (is_served_here(served, local)) devices.push_back(served.directory.device);
   }
   return devices;
 }

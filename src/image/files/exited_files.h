@@ -11,7 +11,8 @@ namespace ferry::image {
 Fd hold_notes(int keeper_pid);
 
 // Syncs its network file systems and its files on this host's own disks. Adds one of those files to
-// `local` for each file system that has any.
+// `local` for each file system that has any, and for each that it has written and that may be the
+// host's own.
 Result<> sync_exited_files(const Fd& notes, const std::string& working_directory, FileList& local);
 
 // On another host: the devices of those files that it sees too.

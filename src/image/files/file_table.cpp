@@ -368,7 +368,8 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
 }
 
 Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,
-                         std::span<const LocalSharing> known, const AcceptedLosses& accepted) const {
+                         std::span<const LocalSharing> known,
+                         const AcceptedLosses& accepted) const {
   std::vector<File> named;
   for (const FileIndex index : wanted) {
     if (index >= files_.size()) return fail("the destination asks for a file that is not listed");

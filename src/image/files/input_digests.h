@@ -17,7 +17,8 @@ bool has_unread_input(const FileList& forecast);
 using AnnounceInput = std::function<Result<std::vector<std::uint32_t>>(std::vector<std::string>)>;
 
 // At the source, while the process runs.
-Result<> digest_all_input(const Process::State& process, const FileList& forecast, const AnnounceInput& announce);
+Result<> digest_all_input(const Process::State& process, const FileList& forecast,
+                          const AnnounceInput& announce);
 
 // At either host. What cannot be read is left to the freeze.
 Result<> digest_files(int pid, const std::vector<std::string>& paths);

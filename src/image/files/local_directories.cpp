@@ -98,18 +98,6 @@ std::vector<ChangeTime> quietest_near(int pid, const File& directory) {
   return found;
 }
 
-ServedFile describe_served(int pid, const std::string& path) {
-  ServedFile served{path, nearest_directory(pid, path)};
-  served.directory.networked = is_networked(seen_by(pid, served.directory.path));
-  served.directory_changed = time_of_change(seen_by(pid, served.directory.path));
-  if (served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
-      is_on_fuse(seen_by(pid, served.directory.path)))
-    served.others = quietest_near(pid, served.directory);
-  if (const Duration time = time_of_change(seen_by(pid, path)); time != Duration())
-    served.others.push_back({time, path});
-  return served;
-}
-
 // One for each file system. Of the paths in one directory, the first stands for all.
 void add_sharing(int pid, const NeighbourRank& neighbour, const std::set<std::string>& paths,
                  std::map<std::uint64_t, LocalSharing>& by_device) {
@@ -136,7 +124,8 @@ std::set<std::string> new_files_of(int pid) {
     for (const auto& [path, link] : open_for_writing(each)) {
       struct statx status{};
       if (path.starts_with('/') &&
-          statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) == 0 &&
+          statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) ==
+              0 &&
           S_ISREG(status.stx_mode) && status.stx_size == 0)
         paths.insert(path);
     }
@@ -181,6 +170,18 @@ LocalUse read_local_use(int pid, const std::set<std::string>& near) {
     if (!is_made_by(pid, path)) use.written.erase(path);
   }
   return use;
+}
+
+ServedFile describe_served(int pid, const std::string& path) {
+  ServedFile served{path, nearest_directory(pid, path)};
+  served.directory.networked = is_networked(seen_by(pid, served.directory.path));
+  served.directory_changed = time_of_change(seen_by(pid, served.directory.path));
+  if (served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
+      is_on_fuse(seen_by(pid, served.directory.path)))
+    served.others = quietest_near(pid, served.directory);
+  if (const Duration time = time_of_change(seen_by(pid, path)); time != Duration())
+    served.others.push_back({time, path});
+  return served;
 }
 
 std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,
@@ -273,7 +274,8 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
 
 // No move takes its files along, but for those that a running rank has too.
 void LocalSurvey::add_exited(const LocalNeighbour& neighbour, LocalView& view) const {
-  const NotedPaths noted = read_held_notes(path_to(neighbour.held_notes->get())).value_or(NotedPaths());
+  const NotedPaths noted =
+      read_held_notes(path_to(neighbour.held_notes->get())).value_or(NotedPaths());
   std::set<std::string> files;
   for (struct stat status{}; const std::string& path : noted.written) {
     if (!exempt_.contains(note_hash(path)) && lstat(path.c_str(), &status) == 0 &&

@@ -136,18 +136,6 @@ std::map<Inode, LocalUse> list_residents(const FileList& list,
   return residents;
 }
 
-// Nobody can set a time of change. FUSE may give one file different inode numbers on two hosts, and
-// two files the same.
-bool is_served_here(const ServedFile& served, const FileList& list) {
-  const std::string& directory = served.directory.path;
-  if (!served.directory.networked) return true;  // it has been unmounted
-  if (!is_on_fuse(directory) && is_seen_here(served.directory, list)) return true;
-  return time_of_change(directory) == served.directory_changed ||
-         std::ranges::any_of(served.others, [](const ChangeTime& other) {
-           return time_of_change(other.path) == other.time;
-         });
-}
-
 // The running process may itself keep everything there changing. The freeze decides then.
 bool is_busy(const ServedFile& served) {
   return served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
@@ -174,13 +162,26 @@ Result<> check_served(const FileList& list, const AcceptedLosses& accepted,
 
 }  // namespace
 
+// Nobody can set a time of change. FUSE may give one file different inode numbers on two hosts, and
+// two files the same.
+bool is_served_here(const ServedFile& served, const FileList& list) {
+  const std::string& directory = served.directory.path;
+  if (!served.directory.networked) return true;  // it has been unmounted
+  if (!is_on_fuse(directory) && is_seen_here(served.directory, list)) return true;
+  return time_of_change(directory) == served.directory_changed ||
+         std::ranges::any_of(served.others, [](const ChangeTime& other) {
+           return time_of_change(other.path) == other.time;
+         });
+}
+
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted) {
   for (const auto& [neighbour, path, directory] : list.local.left_by_exited) {
     if (is_seen_here(directory, list)) continue;
-    FERRY_TRY(accepted.check(Loss::exited_files,
-                             "its node has the only copy of {}, from rank {}, which has exited, and "
-                             "it may yet read that; move that rank's files to another machine",
-                             path, neighbour.rank));
+    FERRY_TRY(
+        accepted.check(Loss::exited_files,
+                       "its node has the only copy of {}, from rank {}, which has exited, and "
+                       "it may yet read that; move that rank's files to another machine",
+                       path, neighbour.rank));
   }
   bool needs_neighbours = false;
   for (const auto& [neighbour, path, directory] : list.local.sharing) {

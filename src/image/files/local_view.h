@@ -64,7 +64,7 @@ struct LocalView {
   std::vector<ServedFile> served;
   std::vector<LocalSharing> sharing;
   std::vector<LocalSharing> left_by_exited;  // files of neighbours that have exited
-  std::vector<Bytes> planned_arrivals;  // of a dry run, each from encode_local_use()
+  std::vector<Bytes> planned_arrivals;       // of a dry run, each from encode_local_use()
   LocalListing listing;  // has directories only before the freeze, and only the first of them
 };
 

@@ -124,7 +124,8 @@ std::string pid_namespace_of(int pid) {
 enum class Among : bool { hosted, all };
 
 Result<FileObstacles> find_shared(int pid, const std::vector<File>& files,
-                                  std::span<const LocalSharing> known, const AcceptedLosses& accepted, Among among) {
+                                  std::span<const LocalSharing> known,
+                                  const AcceptedLosses& accepted, Among among) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
   for (const File& file : files) {
@@ -185,7 +186,8 @@ Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted) {
     return file.kind == FileKind::named && !file.networked && !file.executed &&
            (file.written || file.metadata.owner == geteuid());
   });
-  FileObstacles found = FERRY_TRY(find_shared(pid, candidates, list.local.sharing, accepted, Among::hosted));
+  FileObstacles found =
+      FERRY_TRY(find_shared(pid, candidates, list.local.sharing, accepted, Among::hosted));
   for (File& file : list.files) {
     if (found.contains(file.path)) file.obstacle = found[file.path];
   }

@@ -438,10 +438,12 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
   answer.needs_neighbours = request.needs_neighbours;
   answer.creates_names = request.creates_names;
-  FERRY_TRY(send_listing(stream, state_->process, state_->image->files.local, request.unshared_areas));
-  FERRY_TRY(state_->files->send(stream, request.wanted, state_->local_sharing, state_->process.accepted));
-  FERRY_TRY(send_unrecorded_files(stream, state_->process,
-                                  *state_->image, state_->freezer.tree().host_pids(), request.unshared_areas));
+  FERRY_TRY(
+      send_listing(stream, state_->process, state_->image->files.local, request.unshared_areas));
+  FERRY_TRY(
+      state_->files->send(stream, request.wanted, state_->local_sharing, state_->process.accepted));
+  FERRY_TRY(send_unrecorded_files(stream, state_->process, *state_->image,
+                                  state_->freezer.tree().host_pids(), request.unshared_areas));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
   for (const Image& other : std::span(processes).subspan(1))

@@ -129,8 +129,8 @@ Result<> FrozenTree::add_known_files(TreeImage& image, const Inspection& found) 
   const FileList* files = &image.files;
   for (std::size_t i = 0; i < image.processes.size(); ++i) {
     Image& each = image.processes[i];
-    each.known_files = FERRY_TRY(found.processes.at(i).member.explain(
-        capture_known_files(rank_, process(each).memory(), each.resources.working_directory, files)));
+    each.known_files = FERRY_TRY(found.processes.at(i).member.explain(capture_known_files(
+        rank_, process(each).memory(), each.resources.working_directory, files)));
     if (each.known_files) files = nullptr;
   }
   return {};

@@ -1,0 +1,32 @@
+# Rank 1 has written a file on its node's disk. `start_stranger [COMMAND...]` starts, through that
+# command, a process whose mappings nobody can read until `end_stranger`.
+need bindfs
+[[ -c /dev/fuse ]] || skip "needs /dev/fuse"
+build stuck-stranger.c
+mv program stranger
+mkdir server served
+echo data >server/file
+bindfs -f server served &
+SERVER=$!
+await 20 mountpoint -q served || fail "set-up: the file server did not start"
+. "$CASES/own_disks.bash"
+start -n 2 sh -c 'echo result >disk/result.$OMPI_COMM_WORLD_RANK; exec /usr/bin/python3 -c "
+import os, time
+from mpi4py import MPI
+MPI.COMM_WORLD.Barrier()
+open(\"ready\", \"w\")
+while not os.path.exists(\"stop\"): time.sleep(0.05)
+print(open(f\"disk/result.{MPI.COMM_WORLD.rank}\").read(), end=\"\")"'
+
+is_stuck() { ! timeout -s KILL 0.5 cat "/proc/$STRANGER/maps" >/dev/null; }
+server_is_stopped() { ! grep -h '^State' "/proc/$SERVER"/task/*/status | grep -qv stopped; }
+start_stranger() {
+  "$@" env -C "$PWD" ./stranger served/file &
+  await 20 test -s mapped || fail "set-up: the stranger did not start"
+  STRANGER=$(<mapped)
+  kill -STOP $SERVER
+  await 20 server_is_stopped
+  touch hung
+  await 10 is_stuck || { end_stranger; skip "this kernel shows the mappings of a stuck process"; }
+}
+end_stranger() { kill -CONT $SERVER; }
