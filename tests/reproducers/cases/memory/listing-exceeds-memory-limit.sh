@@ -1,13 +1,15 @@
 # MUST MOVE: a rank near its memory limit works among 150,000 files, of which each node has its own copies.
 # Rule: the drain succeeds, nothing is killed for memory, and the files keep their inode numbers.
 . "$CASES/memory-limit.inc"
-mkdir input disks
-mount -t tmpfs disks disks
-for directory in disks/{0..2}/{0..149}; do mkdir -p "$directory" && (cd "$directory" && touch {1..1000}); done
+mkdir input disk.{0..2}
+for disk in disk.{0..2}; do
+  mount -t tmpfs disk $disk
+  for directory in $disk/{0..149}; do mkdir $directory && (cd $directory && touch {1..1000}); done
+done
 make_cgroup 200
 set_up_node() {
-  mount --bind "disks/$1" input
-  mount -t tmpfs nothing disks
+  mount --bind "disk.$1" input
+  umount disk.{0..2}
   (($1 != 0)) || echo $$ >"$CGROUP/cgroup.procs"
 }
 start_own_nodes

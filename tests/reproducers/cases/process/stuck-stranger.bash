@@ -4,11 +4,6 @@ need bindfs
 [[ -c /dev/fuse ]] || skip "needs /dev/fuse"
 build stuck-stranger.c
 mv program stranger
-mkdir server served
-echo data >server/file
-bindfs -f server served &
-SERVER=$!
-await 20 mountpoint -q served || fail "set-up: the file server did not start"
 . "$CASES/own_disks.bash"
 start -n 2 sh -c 'echo result >disk/result.$OMPI_COMM_WORLD_RANK; exec /usr/bin/python3 -c "
 import os, time
@@ -21,9 +16,13 @@ print(open(f\"disk/result.{MPI.COMM_WORLD.rank}\").read(), end=\"\")"'
 is_stuck() { ! timeout -s KILL 0.5 cat "/proc/$STRANGER/maps" >/dev/null; }
 server_is_stopped() { ! grep -h '^State' "/proc/$SERVER"/task/*/status | grep -qv stopped; }
 start_stranger() {
-  "$@" env -C "$PWD" ./stranger served/file &
+  mkdir "$SCRATCH"/{server,served}
+  echo data >"$SCRATCH/server/file"
+  "$@" unshare --mount env -C "$PWD" sh -c 'bindfs -f "$0/server" "$0/served" & echo $! >server.pid
+    until mountpoint -q "$0/served"; do sleep 0.05; done
+    exec ./stranger "$0/served/file"' "$SCRATCH" &
   await 20 test -s mapped || fail "set-up: the stranger did not start"
-  STRANGER=$(<mapped)
+  STRANGER=$(<mapped) SERVER=$(<server.pid)
   kill -STOP $SERVER
   await 20 server_is_stopped
   touch hung
