@@ -172,6 +172,10 @@ bool Endpoint::cancel_receive(Lane lane, void* context) {
                    [&] { return engine_.cancel_receive(lane, context); });
 }
 
+bool Endpoint::is_filling(void* context) {
+  return call_post({CallKind::cancel_receive}, [&] { return engine_.is_filling(context); });
+}
+
 std::optional<ProbeResult> Endpoint::peek(Lane lane, const Pattern& pattern, bool claim) {
   return call_peek([&] { return engine_.peek(lane, pattern, claim); });
 }

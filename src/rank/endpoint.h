@@ -90,6 +90,8 @@ class Endpoint {
 
   void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
   bool cancel_receive(Lane lane, void* context);
+  // Whether that receive has matched a message whose bytes are still on their way.
+  bool is_filling(void* context);
 
   // A claimed message is hidden from all but receive_claimed().
   std::optional<ProbeResult> peek(Lane lane, const Pattern& pattern, bool claim);

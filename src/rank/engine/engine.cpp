@@ -94,6 +94,11 @@ bool Engine::cancel_receive(Lane lane, void* context) {
   return cancelled;
 }
 
+bool Engine::is_filling(void* context) {
+  const Lock lock(mutex_);
+  return mailbox_.is_filling(context);
+}
+
 std::optional<ProbeResult> Engine::peek(Lane lane, const Pattern& pattern, bool claim) {
   const Lock lock(mutex_);
   const std::optional<ProbeResult> probe_result = mailbox_.peek(lane, pattern, claim);

@@ -32,6 +32,7 @@ class Engine final : protocol::channel::Host {
   bool try_inject(Lane lane, const Label& label, ByteView message);
   void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
   bool cancel_receive(Lane lane, void* context);
+  bool is_filling(void* context);
   std::optional<ProbeResult> peek(Lane lane, const Pattern& pattern, bool claim);
   void receive_claimed(void* claim, MutableByteView buffer, void* context);
   std::size_t poll(Lane lane, std::span<Completion> completions);

@@ -50,6 +50,11 @@ bool Mailbox::cancel_receive(Lane lane, void* context) {
   return receive != nullptr;
 }
 
+bool Mailbox::is_filling(void* context) {
+  const auto is_wanted = [&](const Receive& receive) { return receive.context == context; };
+  return filling_.find(is_wanted) != nullptr;
+}
+
 std::optional<ProbeResult> Mailbox::peek(Lane lane, const Pattern& pattern, bool claim) {
   UnexpectedQueue& unexpected = queues_of(lane).unexpected;
   Unexpected* const message = unexpected.find(pattern);
@@ -123,6 +128,7 @@ Completion Mailbox::take_target_completion() {
 
 Mailbox::ReceiveTarget Mailbox::arriving(Lane lane, const Label& label, std::size_t bytes) {
   if (Receive* receive = queues_of(lane).receives.take_match(label)) {
+    filling_.push_back(receive->by_pattern);
     return bind(*receive, label, bytes);
   }
   Unexpected& message = new_unexpected(lane, label, bytes, Body::follows);
@@ -133,8 +139,10 @@ Mailbox::ReceiveTarget Mailbox::arriving(Lane lane, const Label& label, std::siz
 // because nothing else comes from its sender in the meantime.
 void Mailbox::landed(void* token) {
   Target& target = *static_cast<Target*>(token);
-  if (target.is_receive) return complete(static_cast<Receive&>(target), Completion::Kind::received);
-  match_or_queue(static_cast<Unexpected&>(target));
+  if (!target.is_receive) return match_or_queue(static_cast<Unexpected&>(target));
+  auto& receive = static_cast<Receive&>(target);
+  receive.by_pattern.unlink();
+  complete(receive, Completion::Kind::received);
 }
 
 void Mailbox::offered(Lane lane, const Label& label, std::size_t bytes, std::uint64_t offer) {
@@ -170,6 +178,7 @@ void Mailbox::match_or_queue(Unexpected& message) {
 void Mailbox::deliver(Unexpected& message, Receive& receive) {
   const ReceiveTarget receive_target = bind(receive, message.label, message.message_bytes);
   if (message.body == Body::at_peer) {
+    filling_.push_back(receive.by_pattern);
     channels_.accept(message.label.peer, message.offer, receive_target);
   } else {
     fill(receive_target, message.body == Body::follows ? body_after(message) : message.own_buffer);

@@ -19,6 +19,7 @@ class Mailbox {
   // ---- From the program, as in Endpoint.
   void receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context);
   bool cancel_receive(Lane lane, void* context);
+  bool is_filling(void* context);
   std::optional<ProbeResult> peek(Lane lane, const Pattern& pattern, bool claim);
   void receive_claimed(void* claim, MutableByteView buffer, void* context);
   void send_to_self(Lane lane, const Label& label, ByteView message, void* context);
@@ -62,6 +63,7 @@ class Mailbox {
   Backlog& backlog_;
   std::pmr::memory_resource& memory_;
   std::array<Queues, protocol::channel::lane_count> lanes_;
+  Chain<Receive> filling_;       // matched, and in the hands of the channels
   std::size_t passed_over_ = 0;  // so many of the first tagged completions are no target's
 };
 

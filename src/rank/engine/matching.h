@@ -36,7 +36,7 @@ struct Receive : Target {
 
   std::uint64_t serial = 0;
   KeyedQueues<Receive>* table = nullptr;
-  KeyedQueues<Receive>::Place by_pattern{this};  // in its table, or in ReceiveQueue::recent_
+  KeyedQueues<Receive>::Place by_pattern{this};  // in its table, or in a plain Chain
   KeyedQueues<Receive>::Place by_context{this};
 };
 

@@ -114,11 +114,13 @@ ssize_t Port::read(fi_addr_t peer, std::uint64_t key, std::uint64_t offset, Muta
   return RemoteMemory::instance().read(rank, key, offset, buffer, context) ? 0 : -FI_EAGAIN;
 }
 
-// Only a receive can be cancelled; anything else completes as it would have.
+// Only a receive can be cancelled; anything else completes as it would have. MPICH takes a receive
+// that has no completion afterwards for cancelled, so one that has matched must end first.
 ssize_t Port::cancel(void* context) {
   if (!endpoint_.cancel_receive(Lane::tagged, context) && queue_->multi_receive().cancel(context)) {
     queue_->push({.op_context = context, .flags = FI_RECV | FI_MSG, .err = FI_ECANCELED});
   } else {
+    while (endpoint_.is_filling(context)) queue_->poll_into_backlog();
     queue_->put_first(context);
   }
   return 0;
