@@ -22,18 +22,39 @@ std::vector<std::string> other_libraries() {
   return paths;
 }
 
+struct Found {
+  void* symbol = nullptr;
+  bool is_beside_mpi = false;  // a true one, which has the profiling interface
+};
+
+// Looks in a loaded library, and in those that it needs.
+Found find_in(const char* path, const char* name) {
+  void* const library = dlopen(path, RTLD_LAZY | RTLD_NOLOAD);
+  if (library == nullptr) return {};
+  void* const symbol = dlsym(library, name);
+  const bool is_beside_mpi = symbol != nullptr && dlsym(library, "PMPI_Init") != nullptr;
+  dlclose(library);
+  return {symbol, is_beside_mpi};
+}
+
 }  // namespace
 
 void* find_next_symbol(const char* name) {
   if (void* symbol = dlsym(RTLD_NEXT, name)) return symbol;
+  void* first = nullptr;
   for (const std::string& path : other_libraries()) {
-    void* library = dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-    if (library == nullptr) continue;
-    void* symbol = dlsym(library, name);
-    dlclose(library);
-    if (symbol != nullptr) return symbol;
+    const Found found = find_in(path.c_str(), name);
+    if (found.is_beside_mpi) return found.symbol;
+    if (first == nullptr) first = found.symbol;
   }
-  return nullptr;
+  return first;
+}
+
+void* find_private_stub(const void* caller, const char* name) {
+  Dl_info place{};
+  if (dlsym(RTLD_NEXT, name) != nullptr || dladdr(caller, &place) == 0) return nullptr;
+  const Found found = find_in(place.dli_fname, name);
+  return found.is_beside_mpi ? nullptr : found.symbol;
 }
 
 }  // namespace ferry::rank

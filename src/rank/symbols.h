@@ -4,8 +4,11 @@
 namespace ferry::rank {
 
 // The definition that the program would get without ferry, or null. Looks into libraries that were
-// loaded privately too, as Python loads MPI.
+// loaded privately too, as Python loads MPI. Among those, one with a true MPI goes before a stub.
 void* find_next_symbol(const char* name);
+
+// If the caller's module was loaded privately with a stub of MPI, the stub's definition. Or null.
+void* find_private_stub(const void* caller, const char* name);
 
 template <class Type>
 Type* find_next(const char* name) {
