@@ -18,11 +18,14 @@ namespace {
 
 constexpr std::uintptr_t page_bytes = 4 * kibibyte;
 
+bool is_mpi_name(std::string_view name) {
+  return name.starts_with("MPI") || name.starts_with("PMPI");
+}
+
 bool is_newer_than_mpi_3(std::string_view name) {
   constexpr std::array parts{"_Session_", "_Parrived", "_get_status_", "tach_buffer", "_notify"};
   const auto is_in_name = [&](const char* part) { return name.find(part) != name.npos; };
-  return (name.starts_with("MPI") || name.starts_with("PMPI")) &&
-         (name.ends_with("_c") || std::ranges::any_of(parts, is_in_name));
+  return is_mpi_name(name) && (name.ends_with("_c") || std::ranges::any_of(parts, is_in_name));
 }
 
 // The program, or one of its libraries.
@@ -103,24 +106,48 @@ std::vector<Elf64_Addr> hide_wrappers(const Object& own, void* library) {
   return wrappers;
 }
 
-void unbind_weak_references(const Object& object, const std::vector<Elf64_Addr>& wrappers) {
+// `is_absent` gets the name and the address that it is bound to.
+template <class IsAbsent>
+void unbind_weak_references(const Object& object, IsAbsent is_absent) {
+  const char* const names = object.table<const char>(DT_STRTAB);
   const auto* const symbols = object.table<const Elf64_Sym>(DT_SYMTAB);
   const std::size_t count = object.entry(DT_RELASZ) / sizeof(Elf64_Rela);
   const std::span relocations(object.table<const Elf64_Rela>(DT_RELA), count);
   // The leading ones name no symbol.
   for (const Elf64_Rela& relocation : relocations.subspan(object.entry(DT_RELACOUNT))) {
     const auto type = ELF64_R_TYPE(relocation.r_info);
-    if ((type != R_X86_64_GLOB_DAT && type != R_X86_64_64) ||
-        ELF64_ST_BIND(symbols[ELF64_R_SYM(relocation.r_info)].st_info) != STB_WEAK)
-      continue;
+    if (type != R_X86_64_GLOB_DAT && type != R_X86_64_64) continue;
+    const Elf64_Sym& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
+    if (ELF64_ST_BIND(symbol.st_info) != STB_WEAK || symbol.st_shndx != SHN_UNDEF) continue;
     auto& word = *reinterpret_cast<Elf64_Addr*>(object.base + relocation.r_offset);
-    if (std::ranges::count(wrappers, word) > 0) object.clear(word);
+    if (is_absent(names + symbol.st_name, word)) object.clear(word);
   }
+}
+
+const Object& own_among(const std::vector<Object>& objects) {
+  return *std::ranges::find_if(objects, [](const Object& object) {
+    return object.segment_at(reinterpret_cast<std::uintptr_t>(&list_objects), PT_LOAD) != nullptr;
+  });
+}
+
+// The wrappers stay visible, for an MPI that the program may load later.
+void unbind_without_mpi() {
+  const std::vector<Object> objects = list_objects();
+  const Object& own = own_among(objects);
+  const auto is_absent = [&](const char* name, Elf64_Addr address) {
+    return own.segment_at(address, PT_LOAD) != nullptr && is_mpi_name(name) &&
+           dlsym(RTLD_NEXT, name) == nullptr;
+  };
+  for (const Object& object : objects) unbind_weak_references(object, is_absent);
 }
 
 // A program may ask before MPI_Init.
 [[gnu::constructor]] void hide_if_linked() {
-  if (dlsym(RTLD_NEXT, "PMPI_Init") != nullptr) hide_absent_calls();
+  if (dlsym(RTLD_NEXT, "PMPI_Init") != nullptr) {
+    hide_absent_calls();
+  } else {
+    unbind_without_mpi();
+  }
   dlerror();
 }
 
@@ -132,14 +159,14 @@ void hide_absent_calls() {
   void* const library = dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
   if (library == nullptr) return;
   const std::vector<Object> objects = list_objects();
-  const auto own = std::ranges::find_if(objects, [](const Object& object) {
-    return object.segment_at(reinterpret_cast<std::uintptr_t>(&list_objects), PT_LOAD) != nullptr;
-  });
-  const std::vector<Elf64_Addr> wrappers = hide_wrappers(*own, library);
+  const std::vector<Elf64_Addr> wrappers = hide_wrappers(own_among(objects), library);
   dlclose(library);
   dlerror();
   if (wrappers.empty()) return;
-  for (const Object& object : objects) unbind_weak_references(object, wrappers);
+  const auto is_absent = [&](const char* /*name*/, Elf64_Addr address) {
+    return std::ranges::count(wrappers, address) > 0;
+  };
+  for (const Object& object : objects) unbind_weak_references(object, is_absent);
 }
 
 }  // namespace ferry::rank::mpi
