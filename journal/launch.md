@@ -58,7 +58,7 @@ One step with `--no-kill --kill-on-bad-exit=0`, and not one step a node, which w
 the batch host. I doubted that one step survives the loss of a node. Under Slurm 22.05 it does, both
 when the node is set DOWN and when the job is shrunk. What it costs: once a node has left the step,
 `sstat` prints no rows for that step. Before that it lists a moved rank under its new node.
-One step a node was not tried.
+One step a node was not tried. srun itself [does not survive every fault](bugs/srun-aborts-for-drained-node.md), so it is ended after the launch.
 
 `--cpu-bind=none` makes srun print a remark on clusters without a task plugin, and `--quiet` does not
 silence it. It stays, since an agent bound to one core would confine all its ranks.

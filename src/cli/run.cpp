@@ -233,7 +233,7 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
     });
   }
   const int exit_status = foreground.follow();
-  // srun, `ferry watch` and an agent on this host serve a job that may go on. Nothing cuts a
+  // `ferry watch` and the agents serve a job that may go on. Nothing cuts a
   // launcher off from stand-in nodes.
   using enum Console::DetachOutcome;
   const bool may_be_cut_off = launch.spec().agents.launcher != Launcher::stand_in;

@@ -17,7 +17,9 @@ class DrainOnSigterm {
  private:
   void drain();
   void check();
-  bool has_duties() const { return !ranks_.reports().empty() || moves_.is_busy(); }
+  bool has_duties() const {
+    return !ranks_.reports().empty() || moves_.is_busy() || moves_.holds_files();
+  }
 
   const protocol::JobSpec& spec_;
   Ranks& ranks_;

@@ -34,8 +34,12 @@ net::Pending PathFinder::find_for_link(NodeId node, UseForLink use) {
   Peer& peer = peers_[node];
   const bool has_none = !link_path(node);
   if (has_none) peer.survey_due = {};
+  // A link that works stays where it is, so it waits for a search for networks that have failed.
+  const bool may_gain = Clock::now() >= peer.survey_due && !peer.trials;
   refresh(node, false);
-  return serve(peer, peer.trials && (has_none || peer.working.empty()),
+  peer.is_searching |= may_gain && peer.trials &&
+                       (peer.working.size() < peer.most_paths || !chosen(peer).front().is_wanted);
+  return serve(peer, peer.trials && (has_none || peer.working.empty() || peer.is_searching),
                [this, node, use = std::move(use)](const net::Paths&) { use(link_path(node)); });
 }
 
@@ -154,6 +158,7 @@ net::Pending PathFinder::serve(Peer& peer, bool must_wait, Use use) const {
 void PathFinder::conclude(NodeId node, net::Paths working) {
   Peer& peer = peers_.at(node);
   peer.trials.reset();
+  peer.is_searching = false;
   peer.check_due = Clock::now() + timeouts::path_check_interval;
   if (!working.empty()) update(node, peer, std::move(working));
   for (const std::weak_ptr<Use>& each : std::exchange(peer.waiting, {})) {
@@ -164,6 +169,7 @@ void PathFinder::conclude(NodeId node, net::Paths working) {
 void PathFinder::update(NodeId node, Peer& peer, net::Paths working) {
   const std::string& name = context_.spec.nodes[node].name;
   net::Paths lost = peer.working.empty() ? net::Paths() : chosen(peer);
+  peer.most_paths = std::max(peer.most_paths, working.size());
   if (working == std::exchange(peer.working, working)) return;
   std::erase_if(lost, [&](const net::Path& path) { return has_path(working, path); });
   const net::Paths paths = chosen(peer);

@@ -62,6 +62,8 @@ class PathFinder {
     std::vector<std::weak_ptr<Use>> waiting;  // for the trials; empty if there are none
     net::Pending link_path_trial;
     bool is_translated = false;  // the listed address is
+    std::size_t most_paths = 0;  // that have worked at once
+    bool is_searching = false;   // the trials may find a lost network, so links wait for them
   };
 
   const net::Interfaces& own_interfaces();

@@ -10,6 +10,7 @@ Result<std::string> HandoverDriver::advance(bool unasked, const AcceptedLosses& 
   duties.files_failure = exited_files_.failure(accepted);
   duties.syncing_mounts = !duties.syncing_files && !mounts_.sync();
   if (duties.files_failure.empty()) duties.files_failure = mounts_.failure(accepted);
+  holds_files_ = duties.syncing_files || duties.syncing_mounts || !duties.files_failure.empty();
   auto [waiting_for, send, must_retire, failure] = handover_.advance(duties);
   if (!failure.empty()) {
     exited_files_.reset();

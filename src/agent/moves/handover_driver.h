@@ -24,6 +24,8 @@ class HandoverDriver {
 
   // What it waits for, or an empty text once the node may lose power.
   Result<std::string> advance(bool unasked, const AcceptedLosses& accepted);
+  // Whether the job's files needed the node at the last advance().
+  bool holds_files() const { return holds_files_; }
   void undo();
 
  private:
@@ -36,6 +38,7 @@ class HandoverDriver {
   drain::Handover handover_;
   ExitedFiles exited_files_;
   MountSync mounts_;
+  bool holds_files_ = false;
   std::optional<ExitedRankSender> exited_rank_sender_;
   net::Timer poll_;
 };

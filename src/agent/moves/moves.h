@@ -21,6 +21,7 @@ class Moves {
   bool is_open() const { return move_context_.cordon == protocol::Cordon::open; }
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_busy() const;  // whether a rank is arriving or leaving
+  bool holds_files() const { return handover_.holds_files(); }
 
   // When the job ends: aborts all moves, and accepts no new ones. `done` is called when the copies
   // that ranks have left here have been renamed.

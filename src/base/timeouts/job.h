@@ -49,6 +49,8 @@ constexpr Duration agent_quit = 10s;
 constexpr Duration agent_dismissal = 3s;
 // The delay before the launcher kills the agents that it started, so that none is left behind.
 constexpr Duration agent_sigkill = 5s;
+// Until then, the pause between two questions to Slurm about their step.
+constexpr Duration step_end_poll_interval = 500ms;
 // How long an agent that was started for one job waits for the offer, from its start or from the
 // last Stay. Then it exits, so that a launcher that died leaves nothing behind.
 constexpr Duration offer_wait = 40s;

@@ -8,6 +8,7 @@
 #include "cli/launch/node_addresses.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
+#include "cli/slurm/steps.h"
 
 namespace ferry::cli {
 
@@ -23,7 +24,10 @@ Launch::Launch(net::Loop& loop, Plan plan)
 
 Result<> Launch::start() {
   Result<> started = start_agents_and_ranks();
-  if (started) return {};
+  if (started) {
+    agents_.leave_steps();
+    return {};
+  }
   agents_.dismiss(spec_.id, [this] { on_step_done()({}); });
   (void)await_step();
   return started;
@@ -61,6 +65,7 @@ void Launch::start_watch() {
 void Launch::await_agents() {
   agents_.await_exit([this] { on_step_done()({}); });
   (void)await_step();
+  if (spec_.agents.launcher == Launcher::slurm) slurm::await_steps(spec_);
 }
 
 std::function<void(Result<>)> Launch::on_step_done() {

@@ -7,6 +7,7 @@
 #include "agent/request.h"
 #include "base/spawn.h"
 #include "base/timeouts/job.h"
+#include "cli/slurm/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -70,6 +71,12 @@ void OwnAgents::relay_log() {
   text.resize(std::max<ssize_t>(read(log_.read_end.get(), text.data(), text.size()), 0));
   (void)write_all(STDERR_FILENO, text);
   log_watch_->when_readable([this] { relay_log(); });
+}
+
+void OwnAgents::leave_steps() {
+  for (const auto& [pid, command] : children_) {
+    if (command->kind == AgentCommand::Kind::supervisor) slurm::leave_step(pid);
+  }
 }
 
 Result<> OwnAgents::accompany(std::vector<std::string> arguments) {

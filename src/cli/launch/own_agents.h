@@ -17,6 +17,9 @@ class OwnAgents {
   // Fills in the nodes' ports. `done` is called once.
   void start(std::function<void(Result<>)> done);
 
+  // Once the job has started, srun has done its part.
+  void leave_steps();
+
   // Runs a program beside the agents. Its messages are relayed like theirs, and await_exit() sends
   // it SIGTERM.
   Result<> accompany(std::vector<std::string> arguments);

@@ -12,6 +12,7 @@
 #include "base/timeouts/network.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/slurm_allocation.h"
+#include "cli/slurm/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -42,6 +43,7 @@ class AgentRestart {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_WRONLY));
     start_.emplace(loop_, command_, announced_, [this](const Result<>& listens) {
       if (!listens) return finish(tl::unexpected(listens.error()));
+      if (command_.kind == AgentCommand::Kind::supervisor) slurm::leave_step(pid_);
       listens_since_ = Clock::now();
       ping();
     });
@@ -117,9 +119,7 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
   std::vector<std::string> agent = rejoin_arguments(spec, node);
   if (unless_boot) agent.push_back(fmt::format("--unless-boot={:x}", *unless_boot));
   if (spec.agents.launcher == protocol::Launcher::slurm) {
-    // srun lives as long as the agent, and so must not be a child of this process.
     AgentCommand command = slurm::step_command({&target.name, 1}, spec.agents, agent);
-    command.arguments.insert(command.arguments.begin(), {"setsid", "--fork"});
     command.nodes = {node};
     return command;
   }

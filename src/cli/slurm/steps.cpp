@@ -1,9 +1,12 @@
 #include "cli/slurm/steps.h"
 
 #include <algorithm>
+#include <csignal>
+#include <thread>
 
 #include "agent/contact.h"
 #include "base/text.h"
+#include "base/timeouts/job.h"
 #include "cli/slurm/query.h"
 
 namespace ferry::cli::slurm {
@@ -21,13 +24,33 @@ std::vector<Step> parse_steps(std::string_view output) {
   for (const std::string_view line : split(output, "\n")) {
     const std::vector<std::string_view> words = split(line, " ");
     if (words.size() < 2 || words[0].ends_with(".batch") || words[0].ends_with(".extern")) continue;
-    steps.push_back({std::string(words.size() > 2 ? words[2] : words[0]), parse_nodes(words[1])});
+    steps.push_back({std::string(words.size() > 2 ? words[2] : words[0]), parse_nodes(words[1]),
+                     std::string(words[0])});
   }
   return steps;
 }
 
 bool lists_agents(std::string_view output, const protocol::JobSpec& spec) {
   return std::ranges::count(parse_steps(output), spec.agents.step_name, &Step::name) > 0;
+}
+
+// A child of srun cancels the step when srun dies, so both must stop before either does.
+void leave_step(pid_t srun) {
+  kill(-srun, SIGSTOP);
+  kill(-srun, SIGKILL);
+}
+
+void await_steps(const protocol::JobSpec& spec) {
+  const Instant limit = Clock::now() + timeouts::agent_sigkill;
+  for (;; std::this_thread::sleep_for(timeouts::step_end_poll_interval)) {
+    std::vector<std::string> cancel = {"scancel", "--quiet", "--signal=KILL"};
+    const std::size_t options = cancel.size();
+    for (const Step& step : parse_steps(query(steps_arguments(spec.agents.allocation)))) {
+      if (step.name == spec.agents.step_name) cancel.push_back(step.id);
+    }
+    if (cancel.size() == options) return;
+    if (Clock::now() > limit) return void(query(cancel));
+  }
 }
 
 }  // namespace ferry::cli::slurm

@@ -95,6 +95,13 @@ constexpr std::array planned_parts = {&LocalUse::trees, &LocalUse::names, &Local
                                       &LocalUse::directories, &LocalUse::changed};
 using PlannedUse = std::array<std::vector<std::string>, planned_parts.size()>;
 
+Bytes encode_use(const LocalUse& use) {
+  PlannedUse parts;
+  for (std::size_t index = 0; index < parts.size(); ++index)
+    std::ranges::copy(use.*planned_parts[index], std::back_inserter(parts[index]));
+  return encode(parts);
+}
+
 Result<LocalUse> decode_local_use(ByteView bytes) {
   const auto parts = FERRY_TRY(decode<PlannedUse>(bytes));
   LocalUse use;
@@ -117,8 +124,8 @@ bool is_arriving(Inode notes) {
   return arriving.contains(notes);
 }
 
-// Those of all jobs, by their directories of notes. A keeper has the notes of its rank, but works
-// elsewhere.
+// Those of all jobs, and the arrivals of other jobs, by their directories of notes. A keeper has
+// the notes of its rank, but works elsewhere. A notice goes only once those notes are there.
 std::map<Inode, LocalUse> list_residents(const FileList& list,
                                          const std::vector<std::uint32_t>& areas) {
   LocalUse own = use_of(list, areas);
@@ -127,10 +134,15 @@ std::map<Inode, LocalUse> list_residents(const FileList& list,
   std::map<Inode, LocalUse> residents;
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
     const Inode notes = inode_at(seen_by(pid, notes_directory));
-    if (notes == Inode() || is_arriving(notes) || read_proc(pid, "comm") == "ferry-keeper\n")
-      continue;
-    if (!residents.contains(notes) && !sees_any(pid, list, areas)) continue;
-    if (!residents.contains(notes)) residents[notes] = read_local_use(pid, own.trees);
+    if (notes == Inode() || is_arriving(notes)) continue;
+    const bool is_keeper = read_proc(pid, "comm") == "ferry-keeper\n";
+    if (!residents.contains(notes)) {
+      const std::optional<std::string> notice = read_arrival_notice(pid);
+      if ((is_keeper && !notice) || !sees_any(pid, list, areas)) continue;
+      residents[notes] = notice ? decode_local_use(as_bytes(*notice)).value_or(LocalUse())
+                                : read_local_use(pid, own.trees);
+    }
+    if (is_keeper) continue;
     residents[notes].add_working_directory(pid, read_link(proc_path(pid, "cwd")).value_or(""));
   }
   return residents;
@@ -204,15 +216,11 @@ Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& acc
 Bytes encode_local_use(const FileList& list) {
   std::vector<std::uint32_t> areas(list.local.areas.size());
   std::iota(areas.begin(), areas.end(), 0);
-  const LocalUse use = use_of(list, areas);
-  PlannedUse parts;
-  for (std::size_t index = 0; index < parts.size(); ++index)
-    std::ranges::copy(use.*planned_parts[index], std::back_inserter(parts[index]));
-  return encode(parts);
+  return encode_use(use_of(list, areas));
 }
 
 LocalArrival::LocalArrival(int restore_target)
-    : notes_(inode_at(seen_by(restore_target, notes_directory))) {
+    : notes_(inode_at(seen_by(restore_target, notes_directory))), notice_(restore_target) {
   const std::lock_guard lock(arriving_mutex);
   arriving[notes_] = {};
 }
@@ -245,6 +253,7 @@ Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
     }
     arriving[notes_] = {list.local.origin, use};
   }
+  FERRY_TRY(notice_.post(encode_use(use)));  // first, so that one of two jobs sees the other
   std::vector<LocalUse> others;
   for (auto& [notes, other] : list_residents(list, areas)) others.push_back(std::move(other));
   for (const Bytes& planned : list.local.planned_arrivals)

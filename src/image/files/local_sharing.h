@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/stream.h"
+#include "image/files/arrival_notice.h"
 #include "image/files/local_directories.h"
 
 namespace ferry::image {
@@ -17,7 +18,8 @@ bool is_served_here(const ServedFile& served, const FileList& list);
 // Where the process works, for the later steps of a dry run that has planned its move.
 Bytes encode_local_use(const FileList& list);
 
-// A process on its way to this host. From join() on, other arrivals count it among the ranks here.
+// A process on its way to this host. From join() on, the other arrivals of all jobs count it among
+// the ranks here.
 class LocalArrival {
  public:
   explicit LocalArrival(int restore_target);
@@ -38,6 +40,7 @@ class LocalArrival {
 
  private:
   Inode notes_;
+  ArrivalNotice notice_;
   std::vector<std::uint32_t> unshared_areas_;  // as join() has last returned them
   std::set<std::string> written_by_others_;    // whom the user has let it join
 };
