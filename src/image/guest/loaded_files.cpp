@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "image/guest/kept_errno.h"
+#include "image/guest/loader_search.h"
 #include "image/guest/locate.h"
 #include "image/guest/lookups.h"
 #include "image/guest/next.h"
@@ -20,6 +21,17 @@ void note_if_local(const char* name) {
   if (Path path; locate(AT_FDCWD, name, path)) note_program(name);
 }
 
+// Another node may have a library of that name where the loader looked first, and found none.
+void note_places_before(const char* library, const std::vector<std::string>& directories) {
+  const char* const name = std::strrchr(library, '/');
+  if (name == nullptr) return;
+  for (const std::string& directory : directories) {
+    const std::string place = directory + name;
+    if (place == library) return;
+    note_if_local(place.c_str());
+  }
+}
+
 // The loader itself. It is never unloaded, and all that dlopen loads is listed behind it.
 const link_map* loader = nullptr;
 std::atomic<std::uint64_t> loads_noted = 0;
@@ -27,7 +39,9 @@ std::atomic<std::uint64_t> loads_noted = 0;
 [[gnu::constructor]] void note_first_files() {
   const KeptErrno kept;
   if (Path program; program.read_link("/proc/self/exe")) note_if_local(program.c_str());
+  const std::vector<std::string> directories = directories_searched_for(_r_debug.r_map);
   for (const link_map* library = _r_debug.r_map; library != nullptr; library = library->l_next) {
+    note_places_before(library->l_name, directories);
     note_if_local(library->l_name);
     if (library->l_addr == _r_debug.r_ldbase) loader = library;
   }

@@ -13,9 +13,9 @@
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
-#include <vector>
 
 #include "image/guest/kept_errno.h"
+#include "image/guest/loader_search.h"
 #include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
@@ -41,21 +41,15 @@ void before_use(const char* path) {
   note_program(path);
 }
 
-// The loader tells where it searches for that caller: by its run path and LD_LIBRARY_PATH too.
-// It passes over some files, such as those for other CPUs, so all of that name count.
+// The loader passes over some files, such as those for other CPUs, so all of that name count.
 void before_load(const char* name, void* caller) {
   const KeptErrno kept;
   if (std::strchr(name, '/') != nullptr) return before_use(name);
   Dl_info place{};
   void* library = nullptr;
-  Dl_serinfo size{};
-  if (dladdr1(caller, &place, &library, RTLD_DL_LINKMAP) == 0 ||
-      dlinfo(library, RTLD_DI_SERINFOSIZE, &size) != 0)
-    return;
-  std::vector<Dl_serinfo> search(size.dls_size / sizeof size + 1, size);
-  if (dlinfo(library, RTLD_DI_SERINFO, search.data()) != 0) return;
-  const Dl_serpath* const directories = search.front().dls_serpath;
-  for (unsigned i = 0; i < size.dls_cnt; ++i) visit_in(directories[i].dls_name, name, before_use);
+  if (dladdr1(caller, &place, &library, RTLD_DL_LINKMAP) == 0) return;
+  for (const std::string& directory : directories_searched_for(static_cast<link_map*>(library)))
+    visit_in(directory, name, before_use);
 }
 
 }  // namespace
