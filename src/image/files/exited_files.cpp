@@ -11,6 +11,7 @@
 #include "image/files/local_sharing.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
+#include "image/files/static_output.h"
 #include "image/files/sync.h"
 #include "image/files/written_file_systems.h"
 #include "image/proc.h"
@@ -68,7 +69,8 @@ Result<> sync_exited_files(const Fd& notes, const std::string& working_directory
   std::set<std::string> file_systems = FERRY_TRY(noted_file_systems(path_to(notes.get())));
   file_systems.insert(working_directory);
   FERRY_TRY(sync_file_systems(file_systems));
-  const NotedPaths noted = FERRY_TRY(read_held_notes(path_to(notes.get())));
+  NotedPaths noted = FERRY_TRY(read_held_notes(path_to(notes.get())));
+  for (const File& file : FERRY_TRY(find_static_output(notes))) noted.written.insert(file.path);
   std::set<std::string> paths;
   local.boot_id = boot_id();
   for (struct stat status{}; const std::string& path : noted.written) {

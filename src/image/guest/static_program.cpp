@@ -7,6 +7,7 @@
 
 #include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/lookups.h"
 #include "image/guest/note_text.h"
 
 namespace ferry::image {
@@ -56,6 +57,7 @@ void note_if_static(const char* path) {
   if (is_static(path, status)) {
     write_note(ShortPath().append("{}/{}", notes_directory, static_program_note),
                Path().append("{}", path));
+    note_listing(AT_FDCWD, ".");  // it may use any name there
   }
 }
 
