@@ -243,6 +243,7 @@ Result<> FileRestorer::find_stale_copies() {
       elsewhere.push_back({copy.path, place->file.stamp, place->file.written});
     } else {
       stale_copies_.push_back(std::move(stale));
+      if (place != nullptr && place->staged) place->staged->replaces(stale_copies_.back());
     }
   }
   list_.left_copies = std::move(elsewhere);

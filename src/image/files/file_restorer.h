@@ -97,7 +97,7 @@ class FileRestorer {
   std::vector<File> directories_to_restore_;
   std::set<std::string> exposed_;
   // Destroyed after places_, to get their names back.
-  std::vector<std::unique_ptr<StaleCopy>> stale_copies_;
+  std::vector<std::shared_ptr<StaleCopy>> stale_copies_;
   std::vector<Place> places_;
   // Destroyed before places_, to make the directories writable.
   std::optional<DirectoryRestorer> directories_;

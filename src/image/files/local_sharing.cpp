@@ -219,6 +219,15 @@ Bytes encode_local_use(const FileList& list) {
   return encode_use(use_of(list, areas));
 }
 
+std::set<Inode> arrivals_from(std::uint64_t origin) {
+  const std::lock_guard lock(arriving_mutex);
+  std::set<Inode> found;
+  for (const auto& [notes, arrival] : arriving) {
+    if (arrival.origin == origin) found.insert(notes);
+  }
+  return found;
+}
+
 LocalArrival::LocalArrival(int restore_target)
     : notes_(inode_at(seen_by(restore_target, notes_directory))), notice_(restore_target) {
   const std::lock_guard lock(arriving_mutex);

@@ -18,6 +18,9 @@ bool is_served_here(const ServedFile& served, const FileList& list);
 // Where the process works, for the later steps of a dry run that has planned its move.
 Bytes encode_local_use(const FileList& list);
 
+// The directories of notes of the processes that are on their way here from that LocalView::origin.
+std::set<Inode> arrivals_from(std::uint64_t origin);
+
 // A process on its way to this host. From join() on, the other arrivals of all jobs count it among
 // the ranks here.
 class LocalArrival {

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "image/files/closed.h"
+#include "image/files/local_sharing.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
@@ -89,11 +90,15 @@ Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& f
 
 void add_changes_by(int neighbour_pid, FileList& list) {
   for (File& file : list.files) {
-    if (file.kind != FileKind::named || file.written || file.networked || file.executed) continue;
+    if (file.kind != FileKind::named || file.networked || file.executed) continue;
     const std::optional<Original> original = find_original(neighbour_pid, file.path);
-    if (!original || !is_written_by(neighbour_pid, file)) continue;
+    if (!original || !(file.written || is_written_by(neighbour_pid, file))) continue;
     file.written = true;
-    list.originals.push_back(with_directory(neighbour_pid, *original));
+    const auto is_same = [&](const Original& each) {
+      return each.digest == original->digest && each.path == original->path;
+    };
+    if (std::ranges::none_of(list.originals, is_same))
+      list.originals.push_back(with_directory(neighbour_pid, *original));
   }
 }
 
@@ -114,7 +119,8 @@ void add_copies_of_originals(FileList& list, DirectoryTree& tree, Inode own_scra
     if (paths.insert(original.path).second) copies.push_back({original.path, *stamp, true});
   }
   if (copies.empty()) return;
-  const std::set<std::string> unused = without_paths_in_use(std::move(paths), own_scratch);
+  const std::set<std::string> unused =
+      without_paths_in_use(std::move(paths), own_scratch, arrivals_from(list.local.origin));
   std::ranges::copy_if(copies, std::back_inserter(list.left_copies),
                        [&](const LeftCopy& copy) { return unused.contains(copy.path); });
 }

@@ -15,7 +15,8 @@ Result<std::vector<Original>> list_originals(int pid, const std::vector<File>& f
 
 // At the source: a file that a neighbour has changed, or may yet change, counts as written for its
 // readers too, and has the same original. Otherwise they would go on with the destination's copy,
-// which the neighbour's arrival replaces.
+// which the neighbour's arrival replaces. Of several writers only the first has met that copy, so
+// each gets the others' originals.
 void add_changes_by(int neighbour_pid, FileList& list);
 
 // Such a child does not prevent a move. Its parent's thread cannot be stopped until the child has

@@ -194,10 +194,12 @@ Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted) {
   return {};
 }
 
-std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch) {
+std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch,
+                                           const std::set<Inode>& ignored_notes) {
   const auto others = list_proc(getpid(), "..");
   if (!others) return {};
   std::set notes_read{std::optional<Inode>()};
+  notes_read.insert(ignored_notes.begin(), ignored_notes.end());
   for (const int other : *others) {
     if (other == getpid()) continue;
     if (inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;

@@ -114,6 +114,11 @@ Result<> StagedFile::sync() {
   return synced_.value_or(Result<>());
 }
 
+void StagedFile::replaces(std::shared_ptr<StaleCopy> copy) {
+  const std::lock_guard lock(mutex_);
+  replaced_.push_back(std::move(copy));
+}
+
 Result<> StagedFile::publish() {
   const std::lock_guard lock(mutex_);
   if (published_) return {};

@@ -18,6 +18,8 @@ void remove_orphaned_staged_files(const Directory& directory);
 // Fails with EEXIST if the new name is taken.
 int rename_without_replacing(int directory, const std::string& from, const std::string& to);
 
+class StaleCopy;
+
 // Owns the name of the copy: dropping it removes the file, unless keep() was called.
 class StagedFile {
  public:
@@ -41,6 +43,9 @@ class StagedFile {
   // Puts the contents on the disk, once for all arrivals. Its mode must still allow reading.
   Result<> sync();
 
+  // That copy can get its name back only when this file has gone, and so lasts as long.
+  void replaces(std::shared_ptr<StaleCopy> copy);
+
   // Gives the file its final name, which must be free.
   Result<> publish();
   void keep();
@@ -59,6 +64,7 @@ class StagedFile {
 
   std::mutex mutex_;
   std::optional<Result<>> synced_;
+  std::vector<std::shared_ptr<StaleCopy>> replaced_;
   bool published_ = false;
   bool kept_ = false;  // implies published_
 };
