@@ -5,7 +5,12 @@
 **Cause.** Such a file travels as the rank's own. The [checks](nameless-files.md) ask only the job's nodes, and cover only mappings that can be written.
 
 **Fix.** None is possible for the open file: no call shows who has it open on another machine, and a refusal would bar every Fortran scratch file on a file server.
-An ordinary user cannot count the links of a file that is only mapped, and a refusal would bar every rank whose locale cache has been upgraded under it.
+A shared mapping that is only read is now refused like one that is written, if somebody else has removed its name. Files of the system and caches, which are replaced and never
+written, do not count.
 On FUSE the kernel itself forgets that a file was replaced once another program has looked at the name.
 
-**Test.** `limits/nameless-file-of-outsider` and `limits/read-mapping-relinked`, which are expected to fail.
+**Still open.** A rank that has itself removed a file in the same directory is taken to have removed this one. To refuse it barred a rank that writes a file, maps it and removes it.
+
+**Cost.** Only root can count the links of a file that is only mapped. So another user's rank needs `--accept nameless-files` even if the file has no name left.
+
+**Test.** `limits/read-mapping-relinked`. `limits/nameless-file-of-outsider` and `limits/read-mapping-relinked-beside-removal` are expected to fail.

@@ -54,6 +54,19 @@ bool was_removed_by_another(int pid, const std::string& path) {
   return read_link(seen_by(pid, note)) == path && lstat(seen_by(pid, path).c_str(), &status) != 0;
 }
 
+// Of a file that the rank has written and removed, only the mark on its directory is left. Nobody
+// writes an upgraded file of the system or a replaced cache, and a memfd has never had a name.
+bool is_input_removed_by_another(int pid, const std::string& path, dev_t device) {
+  const auto has_note = [&](const std::string& of, std::string_view suffix) {
+    const std::string note = fmt::format("{}/{:x}{}", notes_directory, note_hash(of), suffix);
+    return read_link(seen_by(pid, note)).has_value();
+  };
+  struct stat status{};
+  return !is_system_path(path, false) && !is_cache(path) && !has_note(path, removed_note_suffix) &&
+         !has_note(path, changed_note_suffix) && !has_note(parent_of(path), changed_note_suffix) &&
+         stat(seen_by(pid, parent_of(path)).c_str(), &status) == 0 && status.st_dev == device;
+}
+
 // The kernel tells that only to root.
 bool is_known_to_have_no_name(int pid, const File& file) {
   std::error_code error;
@@ -91,14 +104,15 @@ std::set<std::string> network_inodes_in_use(int pid) {
 Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
                                  const AcceptedLosses& accepted) {
   for (const File& file : files) {
-    if (file.kind != FileKind::shared_memory || !file.written || !file.path.ends_with(deleted_mark))
-      continue;
+    if (file.kind != FileKind::shared_memory || !file.path.ends_with(deleted_mark)) continue;
     const std::string name = file.path.substr(0, file.path.size() - deleted_mark.size());
-    if (!was_removed_by_another(pid, name) || is_known_to_have_no_name(pid, file)) continue;
+    const bool is_removed = file.written ? was_removed_by_another(pid, name)
+                                         : is_input_removed_by_another(pid, name, file.device);
+    if (!is_removed || is_known_to_have_no_name(pid, file)) continue;
     FERRY_TRY(accepted.check(Loss::nameless_files,
-                             "it writes to a mapping of {}, which somebody else has removed and "
+                             "it {} a mapping of {}, which somebody else has removed and "
                              "may have given another name",
-                             name));
+                             file.written ? "writes to" : "reads", name));
   }
   return {};
 }

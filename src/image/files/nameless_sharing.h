@@ -18,7 +18,7 @@ std::map<std::string, std::string> nameless_network_files(const std::vector<File
 // No file server is asked.
 std::set<std::string> network_inodes_in_use(int pid);
 
-// An error if it writes to a mapping of a file that may live on under another name, since somebody
+// An error if it has a shared mapping of a file that may live on under another name, since somebody
 // else has removed the first.
 Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
                                  const AcceptedLosses& accepted);
