@@ -10,6 +10,6 @@
 
 **Cost.** Each program without MPI goes through its relocations once as it starts.
 
-**Test.** `mpi/helper-asks-for-mpi`.
+**Test.** `mpi/helper-asks-for-mpi`. `mpi/helper-asks-dlsym-for-mpi` is expected to fail.
 
 **Found by.** A tester of recent fixes.

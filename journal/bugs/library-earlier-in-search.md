@@ -10,6 +10,6 @@
 
 **Cost.** At each program's start, four lookups for each library and each earlier directory outside the system's. `dlopen` looks at four times as many paths.
 
-**Test.** `limits/library-earlier-in-search`, also with `HOW=hwcaps`.
+**Test.** `limits/library-earlier-in-search`, also with `HOW=hwcaps`. `limits/library-earlier-in-own-run-path` is expected to fail.
 
 **Found by.** A tester of recent fixes.

@@ -10,6 +10,6 @@
 
 **Cost.** One system call at each program's start and one at its exit. A few more for a child with over 4,096 faults.
 
-**Test.** `memory/peak-of-small-busy-helper`.
+**Test.** `memory/peak-of-small-busy-helper`. `memory/peak-of-small-static-helper` is expected to fail.
 
 **Found by.** A tester of recent fixes.
