@@ -4,6 +4,7 @@
 #include "base/timeouts/commands.h"
 #include "cli/moves/interrupt_notice.h"
 #include "cli/moves/options.h"
+#include "cli/moves/other_jobs.h"
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
 #include "cli/rejoin/agent_restart.h"
@@ -65,13 +66,15 @@ Result<> forestall_return(const Contact& contact, NodeId node, const move::Drain
   return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
 }
 
-void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order, Summary& summary) {
+void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
+               const std::string& need_of_other_job, Summary& summary) {
   const bool is_drained = order.wait && !order.move_options.dry_run;
   const std::string state = fmt::format("{} {} drained", node.name,
                                         is_drained                   ? "is"
                                         : order.move_options.dry_run ? "can be"
                                                                      : "is being");
-  const std::string reason = node.why_it_must_stay_on();
+  std::string reason = node.why_it_must_stay_on();
+  if (reason.empty()) reason = need_of_other_job;
   if (!reason.empty()) return summary.add_must_stay_on(node.name, state, reason);
   summary.add_remark(is_drained ? state + ", and may lose power" : state);
 }
@@ -85,6 +88,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
   Completions completions = order.move_options.dry_run
                                 ? dispatch_dry_run(contact, nodes, order, limit)
                                 : dispatch(contact, to_each(nodes, order), limit);
+  auto needs_of_other_jobs = find_needs_of_other_jobs(contact, nodes);
   for (auto& [node, completion] : completions) {
     if (!completion && is_drained_already(contact, node, limit, completion.error())) {
       if (const Result<> kept_away = forestall_return(contact, node, order, limit, completion);
@@ -95,7 +99,8 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
         completion = move::Completion{};
       }
     }
-    if (summary.add(contact, node, completion)) add_state(contact.nodes[node], order, summary);
+    if (summary.add(contact, node, completion))
+      add_state(contact.nodes[node], order, needs_of_other_jobs[node], summary);
   }
 }
 

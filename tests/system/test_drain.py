@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import FERRY, HoldPoints, Trial, example, is_alive, program, wait_until
+from harness.standing import StandingAgents
 
 
 def ways(result, outcome="committed"):
@@ -308,3 +309,20 @@ def test_native_job_refuses(ferry):
     assert refused.status == 1 and "--native" in refused.stderr
     (ferry.directory / "stop").touch()
     job.wait().ok()
+
+
+def test_a_node_may_not_lose_power_while_another_job_has_ranks_there(ferry):
+    """Each job has its own agents, on the same nodes n0 and n1."""
+    jobs, key = [], None
+    for name in "first", "second":
+        agents = ferry.own(StandingAgents(ferry, 2, key))
+        jobs.append(ferry.start("--job", name, *agents.options(), "-n", 1, "--spares", 1, program("launch/ends"), "never"))
+        jobs[-1].wait_for_output("ready")
+        key = agents.key
+    first = ferry.command("drain", "--job", "first", "n0")
+    assert first.status == 1 and "n0 is drained, but must stay on: job second has ranks there" in first.stderr
+    assert "n0 is drained, and may lose power" in ferry.command("drain", "--job", "second", "n0").ok().stdout
+    agents.stop(0)
+    (ferry.directory / "stop").touch()
+    for job in jobs:
+        job.wait().ok()

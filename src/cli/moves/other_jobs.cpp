@@ -1,0 +1,78 @@
+#include "cli/moves/other_jobs.h"
+
+#include <algorithm>
+
+#include "cli/moves/dispatch.h"
+
+namespace ferry::cli {
+namespace {
+
+struct SharedNode {
+  NodeId own = 0;
+  const Contact* job = nullptr;
+  NodeId theirs = 0;
+};
+
+// Nodes on the loopback interface differ only in their names.
+bool is_same_node(const protocol::NodeSpec& one, const protocol::NodeSpec& other) {
+  const std::string& ip = one.address.ip_at_launch;
+  if (ip.empty() || ip != other.address.ip_at_launch)
+    return one.name == other.name && one.address.host == other.address.host;
+  return one.name == other.name || !(ip.starts_with("127.") || ip == "::1");
+}
+
+// A contact file may outlast its job, so a job counts only if its agent on the node answers.
+std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const NodeId> nodes,
+                                          std::span<const Contact> jobs) {
+  net::Loop loop;
+  std::vector<SharedNode> served;
+  std::vector<net::Pending> calls;
+  std::size_t answers = 0;
+  const auto call = [&](const SharedNode& shared) {
+    calls.push_back(reach_agent(loop, *shared.job, {shared.theirs}, [&, shared](auto reached) {
+      if (reached) served.push_back(shared);
+      if (++answers == calls.size()) loop.stop();
+    }));
+  };
+  for (const Contact& job : jobs) {
+    if (job.credentials.job == own.credentials.job) continue;
+    for (const NodeId theirs : job.all_nodes()) {
+      for (const NodeId node : nodes) {
+        if (is_same_node(own.nodes[node], job.nodes[theirs])) call({node, &job, theirs});
+      }
+    }
+  }
+  if (!calls.empty()) loop.run();
+  return served;
+}
+
+// Empty if the job can do without the node.
+Result<std::string> why_it_needs(const SharedNode& shared) {
+  const Contact job = FERRY_TRY(find_job(agent::format_job_id(shared.job->credentials.job)));
+  if (FERRY_TRY(fetch_spec(job)).agents.launcher == protocol::Launcher::stand_in) return "";
+  const std::string reason = job.nodes[shared.theirs].why_it_must_stay_on();
+  if (!reason.empty()) return fmt::format("job {} needs it: {}", job.name, reason);
+  const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, never));
+  const protocol::NodeReport& report = view.nodes[shared.theirs].report;
+  if (report.cordon == protocol::Cordon::drained || (report.ranks.empty() && report.moves.empty()))
+    return "";
+  return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
+}
+
+}  // namespace
+
+std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
+                                                       std::span<const NodeId> nodes) {
+  const std::vector<Contact> jobs = agent::read_contacts();
+  std::map<NodeId, std::string> needs;
+  for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs)) {
+    Result<std::string> reason = why_it_needs(shared);
+    if (!reason && !is_over(*shared.job))
+      reason =
+          fmt::format("job {} has an agent there: {}", shared.job->name, reason.error().message);
+    if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
+  }
+  return needs;
+}
+
+}  // namespace ferry::cli
