@@ -34,7 +34,7 @@ std::vector<std::string_view> directives_of(std::string_view script) {
 // Empty if the allocation has no batch script.
 std::string find_batch_host() {
   const std::string output = query({"squeue", "--noheader", "--Format=BatchFlag,BatchHost:256",
-                                    "--jobs=" + variable("SLURM_JOB_ID")});
+                                    "--jobs=" + job_argument(variable("SLURM_JOB_ID"))});
   const std::vector<std::string_view> words = split(output, " \n");
   return std::string(words.size() >= 2 && words[0] == "1" ? words[1] : "");
 }

@@ -33,6 +33,12 @@ bool in_allocation() {
   return !variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty();
 }
 
+std::string job_argument(const std::string& allocation) {
+  const bool names_array =
+      allocation == variable("SLURM_JOB_ID") && allocation == variable("SLURM_ARRAY_JOB_ID");
+  return names_array ? allocation + "_" + variable("SLURM_ARRAY_TASK_ID") : allocation;
+}
+
 bool may_poll_memory() {
   const std::string settings = query({"scontrol", "show", "config"});
   return settings.empty() ||
@@ -62,7 +68,8 @@ std::map<std::string, std::string> parse_sinfo(std::string_view output) {
 
 // With an id that Slurm has forgotten, squeue fails.
 std::vector<std::string> nodes_arguments(const std::string& allocation) {
-  return {"squeue", "--noheader", "--format=%N", "--states=RUNNING", "--jobs=" + allocation};
+  return {"squeue", "--noheader", "--format=%N", "--states=RUNNING",
+          "--jobs=" + job_argument(allocation)};
 }
 
 std::set<std::string> parse_nodes(std::string_view output) {

@@ -12,6 +12,10 @@ namespace ferry::cli::slurm {
 bool in_allocation();
 std::string variable(const char* name);  // empty if unset
 
+// How Slurm's commands are to name an allocation. One task of an array has the array's own id,
+// which they would take for all its tasks.
+std::string job_argument(const std::string& allocation);
+
 // The output of one of Slurm's commands. Empty if it fails or times out.
 std::string query(std::vector<std::string> command);
 

@@ -16,7 +16,12 @@ std::string step_name_of(JobId job) {
 }
 
 std::vector<std::string> steps_arguments(const std::string& allocation) {
-  return {"squeue", "--all", "--noheader", "--steps", "--format=%i %N %j", "--jobs=" + allocation};
+  return {"squeue",
+          "--all",
+          "--noheader",
+          "--steps",
+          "--format=%i %N %j",
+          "--jobs=" + job_argument(allocation)};
 }
 
 std::vector<Step> parse_steps(std::string_view output) {

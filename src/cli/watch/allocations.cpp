@@ -177,7 +177,7 @@ void Allocations::shrink(const Shrinking& shrinking) {
                           "--chdir=/proc",
                           "scontrol",
                           "update",
-                          "JobId=" + spec_.agents.allocation,
+                          "JobId=" + slurm::job_argument(spec_.agents.allocation),
                           "NodeList=" + compress_hostlist(kept)};
   programs_.run(scontrol, [this, shrinking](const Result<std::string>& output) {
     if (output) return note_handed_back(shrinking.given);
@@ -249,8 +249,9 @@ void Allocations::cancel_requests(bool signalled) const {
   if (requested_.empty()) return;
   Names names;
   for (const NodeId node : requested_) names.push_back(name_of_request(node));
-  const std::string state = slurm::query(
-      {"squeue", "--noheader", "--format=%T", "--states=all", "--jobs=" + spec_.agents.allocation});
+  const std::string state =
+      slurm::query({"squeue", "--noheader", "--format=%T", "--states=all",
+                    "--jobs=" + slurm::job_argument(spec_.agents.allocation)});
   const bool is_cancelled =
       state == "CANCELLED" || state == "TIMEOUT" || (signalled && state == "COMPLETING");
   const std::string ids = slurm::query(
