@@ -59,3 +59,10 @@ def test_a_move_to_another_makers_cpu_must_be_accepted(ferry, site):
     job.drain("host0", "--accept", "cpu")
     before, after = finish(ferry, job)
     assert before == after
+
+
+def test_a_rank_moves_from_and_to_a_cpu_without_xsave(ferry, site):
+    job = start(ferry, site(Machine(cpu="Nehalem"), SANDY_BRIDGE), "--common-cpu", program("lab/matmul"))
+    job.move([0], "host1")
+    job.move([0], "host0")
+    finish(ferry, job)

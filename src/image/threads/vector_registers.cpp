@@ -36,17 +36,31 @@ Range place_of(std::uint32_t component) {
   return component < components_max ? places[component] : Range{};
 }
 
+// Without XSAVE there is only the FXSAVE area, which ends at `in_use_offset`.
+bool has_xsave() {
+  static const bool has = [] {
+    unsigned features = 0, unused = 0;
+    __get_cpuid(1, &unused, &unused, &features, &unused);
+    return (features & bit_OSXSAVE) != 0;
+  }();
+  return has;
+}
+
+long register_set() {
+  return has_xsave() ? NT_X86_XSTATE : NT_PRFPREG;
+}
+
 Result<Bytes> read_area(int thread) {
   Bytes area(area_bytes_max);
   iovec vector{area.data(), area.size()};
-  FERRY_TRY(trace(PTRACE_GETREGSET, thread, long{NT_X86_XSTATE}, &vector));
+  FERRY_TRY(trace(PTRACE_GETREGSET, thread, register_set(), &vector));
   area.resize(vector.iov_len);
   return area;
 }
 
-std::uint64_t word_at(const Bytes& area, std::size_t offset) {
-  std::uint64_t word = 0;
-  std::memcpy(&word, &area.at(offset), sizeof word);
+std::uint64_t components_at(const Bytes& area, std::size_t offset) {
+  std::uint64_t word = legacy_components;
+  if (has_xsave()) std::memcpy(&word, &area.at(offset), sizeof word);
   return word;
 }
 
@@ -54,7 +68,7 @@ std::uint64_t word_at(const Bytes& area, std::size_t offset) {
 
 Result<VectorRegisters> capture_vector_registers(int thread) {
   const Bytes area = FERRY_TRY(read_area(thread));
-  const std::uint64_t in_use = word_at(area, in_use_offset);
+  const std::uint64_t in_use = components_at(area, in_use_offset);
   VectorRegisters registers{Bytes(area.data(), &area[legacy_bytes])};
   for (std::uint32_t index = 2; index < components_max; ++index) {
     if ((in_use >> index & 1) == 0) continue;
@@ -79,7 +93,7 @@ Result<> restore_vector_registers(int thread, const VectorRegisters& registers) 
   for (const auto& [index, bytes] : registers.components) {
     const Range place = place_of(index);
     if (place.size == bytes.size() && !bytes.empty() &&
-        (word_at(area, supported_offset) >> index & 1) != 0) {
+        (components_at(area, supported_offset) >> index & 1) != 0) {
       std::ranges::copy(bytes, &area[place.start]);
       in_use |= 1ULL << index;
       // Every thread has that component, and hardly any uses it.
@@ -87,9 +101,9 @@ Result<> restore_vector_registers(int thread, const VectorRegisters& registers) 
       return fail("a thread uses registers that this CPU lacks (XSAVE component {})", index);
     }
   }
-  std::memcpy(&area[in_use_offset], &in_use, sizeof in_use);
+  if (has_xsave()) std::memcpy(&area[in_use_offset], &in_use, sizeof in_use);
   iovec vector{area.data(), area.size()};
-  return trace(PTRACE_SETREGSET, thread, long{NT_X86_XSTATE}, &vector);
+  return trace(PTRACE_SETREGSET, thread, register_set(), &vector);
 }
 
 }  // namespace ferry::image
