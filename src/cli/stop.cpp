@@ -6,6 +6,7 @@
 #include "base/timeouts/commands.h"
 #include "cli/attach.h"
 #include "cli/status/inquiry.h"
+#include "cli/status/suspension.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -45,8 +46,8 @@ Result<int> stop(const std::string& job) {
   const auto overview = FERRY_TRY(inquire(contact));
   const protocol::StopRequest request{{128 + SIGTERM, "the job was stopped by `ferry stop`"}};
   FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
-  // The agents stay until somebody has taken the output.
-  if (!overview.attended) FERRY_TRY(attach(contact, {}));
+  // The agents stay until somebody has taken the output, which a suspended launcher cannot.
+  if (!overview.attended || is_suspended(overview.facts)) FERRY_TRY(attach(contact, {}));
   return await_end(contact, hosts_of_ranks(contact, overview));
 }
 

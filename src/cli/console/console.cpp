@@ -38,6 +38,7 @@ struct Console::State {
   void acknowledge(output::Receipt receipt);
   void print();
   void on_written(const Result<std::size_t>& outcome);
+  void await_ranks_after_suspension();
   void conclude();
   void leave(const std::string& reason);
 
@@ -50,10 +51,12 @@ struct Console::State {
   Feed feed;
   net::Worker writer;
   net::Timer retry;
+  net::Timer after_suspension;
   agent::Membership membership;
   bool released = false;
   bool has_dropped_output = false;
   bool ends_with_reader = true;
+  bool was_suspended = false;  // and has not seen the ranks since
   // The mesh's callbacks outlive this object.
   std::shared_ptr<void> alive = std::make_shared<bool>();
 };
@@ -68,6 +71,7 @@ Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobS
       feed(loop, incarnation, [this](output::Input input) { send_back(std::move(input)); }),
       writer(loop),
       retry(loop),
+      after_suspension(loop),
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
                  [this](const tree::Action& action) { handle(action); }) {
   mesh.subscribe<output::Message>(net::Topic::output, [this, weak = std::weak_ptr(alive)](
@@ -145,11 +149,25 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
   print();
 }
 
+// What the member knows of the ranks may be from before, until a node timeout has passed.
+void Console::State::await_ranks_after_suspension() {
+  after_suspension.after(spec.node_timeout, [this] {
+    if (membership->sees_every_rank()) was_suspended = false;
+  });
+}
+
 void Console::State::conclude() {
   tree::Ending ending = *membership->facts().ending;
   // The ranks may all have succeeded before the pipe was closed.
   if (has_dropped_output && ending.job_exit.exit_status == 0)
     ending.job_exit = job_exit_for_closed_pipe();
+  if (was_suspended && !membership->parent() &&
+      ending.job_exit.exit_status == protocol::exit_stopped_by_ferry) {
+    ending.job_exit.reason.insert(
+        0,
+        "the job may have ended while this launcher was suspended, and then `ferry stop` or `ferry "
+        "attach` has had its status; or else ");
+  }
   const DetachOutcome detach_outcome =
       ending.binding ? DetachOutcome::job_over : DetachOutcome::lost_touch;
   if (const auto done = std::exchange(on_end, {})) done(ending.job_exit, detach_outcome);
@@ -175,6 +193,8 @@ void Console::let_job_outlast_reader() {
 }
 
 void Console::signal(int number) {
+  if (number == SIGSTOP) state_->was_suspended = true;
+  if (number == SIGCONT) state_->await_ranks_after_suspension();
   state_->membership.apply([&](tree::Member& member, Instant now) { member.signal(number, now); });
 }
 
