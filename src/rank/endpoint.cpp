@@ -14,6 +14,7 @@
 #include "base/timeouts/rank.h"
 #include "link/rdma/verbs.h"
 #include "protocol/report.h"
+#include "protocol/topic.h"
 #include "rank/engine/engine.h"
 #include "rank/replay/calls.h"
 
@@ -85,7 +86,19 @@ RdmaOptions read_rdma_options(std::uint32_t size) {
   return {link::rdma::make_verbs_driver(link::rdma::read_settings(std::getenv)), kind == "rdma"};
 }
 
+// An upgrade may have replaced this library since the agent started.
+void check_wire_version() {
+  const char* const agents = std::getenv(wire_version_variable);
+  if (agents == nullptr || agents == std::to_string(protocol::wire_version)) return;
+  stop_process(
+      fmt::format("this rank's library has wire version {} and its agent has {}; install a new "
+                  "ferry beside one "
+                  "that jobs use, and not over it",
+                  protocol::wire_version, agents));
+}
+
 Engine& join_job() {
+  check_wire_version();
   const Rank rank = number_from_environment(protocol::rank_variable);
   const std::uint32_t size = number_from_environment(protocol::size_variable);
   auto* const engine = new Engine(rank, size, agent_socket(), {.links = links_that_fit(size)},

@@ -133,6 +133,23 @@ def test_the_job_can_be_suspended_and_continued(ferry):
     assert finish(ferry, job).stdout.count("done") == 4
 
 
+def test_a_suspended_job_can_be_stopped_and_its_launcher_says_so(ferry):
+    job = start_mpi_job(ferry, "--local", 2)
+    pids = [job.pid, *(rank["pid"] for rank in job.status()["ranks"])]
+    os.kill(job.pid, signal.SIGTSTP)
+    wait_until(lambda: all(state_of(pid) == "T" for pid in pids), "all to stop")
+    stop = job.ferry("stop")
+    os.kill(job.pid, signal.SIGCONT)
+    stop.ok()
+    assert re.search("`ferry stop`|another launcher has taken the job over", job.wait().stderr)
+
+
+def test_a_library_of_another_version_than_the_agent_stops_the_job(ferry):
+    run = ferry.run("-n", 1, "sh", "-c", f"FERRY_WIRE_VERSION=$((FERRY_WIRE_VERSION - 1)) exec {ENDS} never")
+    own, agents = map(int, re.search(r"library has wire version (\d+) and its agent has (\d+)", run.stderr).groups())
+    assert run.status == 125 and own == agents + 1
+
+
 def test_a_time_limit_ends_the_job(ferry):
     assert ferry.run("--timeout", 0.2, "sleep", 1000).status == 110
     ferry.check_nothing_left()

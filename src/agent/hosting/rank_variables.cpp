@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
+#include "protocol/topic.h"
 
 namespace ferry::agent {
 namespace {
@@ -56,6 +57,7 @@ Values values_for(const protocol::JobSpec& spec, Rank rank) {
   if (!spec.agents.prefix.empty()) add_search_paths_of_agent(part, values);
   set(values, {protocol::application_variable}, spec.program_of(rank).application);
   set(values, {protocol::agent_socket_variable}, agent_socket_number);
+  set(values, {wire_version_variable}, protocol::wire_version);
   set(values, {protocol::link_variable}, spec.native ? "tcp" : spec.link);
   set(values, {protocol::rank_variable, "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, rank);
   set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},
