@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import FERRY, wait_until
+from harness import FERRY, is_alive, wait_until
 from harness.chatter import CHATTER, expect_all_chatter, finish_chatter, wait_for_chatter
 
 
@@ -27,6 +27,17 @@ def test_a_detached_job_runs_to_its_end_and_keeps_much_output_and_its_exit_statu
     run = ferry.command("attach")
     assert run.status == 7
     assert run.stdout == "".join(f"{number}\n" for number in range(1, 3000001))
+
+
+@pytest.mark.parametrize("node", [0, 1], ids=["root", "leaf"])
+def test_the_output_of_a_job_that_has_ended_outlasts_a_sigterm_to_its_agent(ferry, node):
+    detach(ferry, "--local", 3, "--spares", 1, "-n", 2, "--node-timeout", 8, "sh", "-c", f"[ $FERRY_RANK != {node} ] || seq 100000")
+    wait_until(lambda: state(ferry) == "finished", "the job to end")
+    agent = ferry.command("status", "--json").ok().json()["nodes"][node]["pid"]
+    os.kill(agent, signal.SIGTERM)
+    wait_until(lambda: not is_alive(agent), "the agent to exit")
+    assert ferry.command("attach").ok().stdout == "".join(f"{number}\n" for number in range(1, 100001))
+    ferry.check_nothing_left()
 
 
 def test_input_is_a_file_given_at_the_start_or_else_that_of_attach(ferry):

@@ -229,6 +229,7 @@ struct Job::Parts {
       leave_if_finished();
     });
     ranks.end_all();
+    if (drain_on_sigterm) moves.rescue_output();
     leave_if_finished();
   }
 
@@ -242,6 +243,7 @@ struct Job::Parts {
     const bool is_under_slurm = spec.agents.launcher == protocol::Launcher::slurm;
     if (is_under_slurm && signal_number == SIGTERM)
       ranks.grant_grace(Clock::now() + timeouts::slurm_kill_wait);
+    if (ending) moves.rescue_output();
     if (ending) return finish_soon();
     if (signal_number == SIGTERM && !spec.native) return start_drain_on_sigterm();
     if (is_under_slurm) return;  // the ranks have it too
@@ -271,7 +273,9 @@ struct Job::Parts {
     // On a shared file system the contact is also that of the nodes that may be going on. But
     // this node may have restored it after the job's end, before it knew that it was cut off.
     using enum ContactPublisher::Removal;
-    contact.remove(tree.has_given_up() ? if_restored : always, on_over);
+    const bool others_go_on =
+        tree.has_given_up() || (moves.has_rescued_output() && !output.settled());
+    contact.remove(others_go_on ? if_restored : always, on_over);
   }
 
   const protocol::JobSpec spec;

@@ -22,6 +22,7 @@ struct AgentRankState {
 struct ExitedRank {
   protocol::RankReport report;
   Bytes output;
+  bool is_copy = false;  // the sender keeps the rank too
 };
 
 constexpr std::uint64_t encoded_bytes_max = gibibyte;

@@ -33,7 +33,8 @@ ExitedRankSender::~ExitedRankSender() {
 void ExitedRankSender::choose_receiver(const std::vector<protocol::NodeView>& nodes,
                                        std::uint32_t attempt) {
   const Context& context = move_context_.context;
-  const auto host = protocol::drain::choose_exited_rank_host(nodes, context.self, attempt);
+  const auto host =
+      protocol::drain::choose_exited_rank_host(nodes, context.self, attempt, is_copy_);
   std::uint32_t& views = move_context_.views_with_closed_hosts;
   views = protocol::drain::are_all_hosts_closed(nodes) ? views + 1 : 0;
   if (!host) return finish(false);
@@ -44,7 +45,8 @@ void ExitedRankSender::choose_receiver(const std::vector<protocol::NodeView>& no
 }
 
 void ExitedRankSender::send(std::unique_ptr<Stream> stream) {
-  ExitedRank exited_rank{*move_context_.ranks.find(rank_), move_context_.output.pack(rank_)};
+  ExitedRank exited_rank{*move_context_.ranks.find(rank_), move_context_.output.pack(rank_),
+                         is_copy_};
   exited_rank.report.epoch += 1;
   packed_ = true;
   stream_task_.emplace(move_context_.context.loop, std::move(stream));
@@ -65,7 +67,8 @@ void ExitedRankSender::send(std::unique_ptr<Stream> stream) {
 }
 
 void ExitedRankSender::finish(bool accepted) {
-  if (accepted) {
+  was_accepted_ = accepted;
+  if (accepted && !is_copy_) {
     packed_ = false;
     move_context_.output.forget(rank_);
     move_context_.ranks.forget(rank_);
@@ -74,6 +77,25 @@ void ExitedRankSender::finish(bool accepted) {
     finished_ = true;
     move_context_.on_change();
   });
+}
+
+OutputRescue::OutputRescue(MoveContext& move_context)
+    : move_context_(move_context), no_files_(move_context), poll_(move_context.context.loop) {
+  poll_.every(timeouts::handover_poll_interval, [this] { advance(); });
+}
+
+void OutputRescue::advance() {
+  if (sender_ && !sender_->finished()) return;
+  if (sender_ && sender_->was_accepted()) copied_.insert(rank_);
+  if (sender_ && !sender_->was_accepted()) ++refusals_;
+  sender_.reset();
+  if (move_context_.tree.toward_launcher() || move_context_.output.settled()) return;
+  for (const protocol::RankReport& report : move_context_.ranks.reports()) {
+    if (!report.exited || copied_.contains(report.rank)) continue;
+    rank_ = report.rank;
+    sender_.emplace(move_context_, no_files_, rank_, refusals_);
+    return;
+  }
 }
 
 ExitedRankReceiver::ExitedRankReceiver(MoveContext& move_context, std::unique_ptr<Stream> stream)
@@ -104,7 +126,8 @@ bool ExitedRankReceiver::accept(ExitedRank& exited_rank) {
     return false;
   }
   if (const auto known = move_context_.ranks.find(rank)) return known->exited;
-  if (move_context_.ended) return false;  // this node may have reported that it owes no output
+  // This node may have reported that it owes no output.
+  if (move_context_.ended && !exited_rank.is_copy) return false;
   if (!move_context_.output.unpack(rank, exited_rank.output)) return false;
   move_context_.ranks.inherit(exited_rank.report);
   return true;

@@ -36,6 +36,7 @@ class ExitedRankSender {
   ExitedRankSender(MoveContext& move_context, ExitedFiles& files, Rank rank, std::uint32_t attempt);
   ~ExitedRankSender();
   bool finished() const { return finished_; }
+  bool was_accepted() const { return was_accepted_; }
 
  private:
   void choose_receiver(const std::vector<protocol::NodeView>& nodes, std::uint32_t attempt);
@@ -45,12 +46,35 @@ class ExitedRankSender {
   MoveContext& move_context_;
   ExitedFiles& files_;
   Rank rank_;
+  // After the job's end any node will do, and this one keeps the rank. So the root waits for this
+  // node for as long as it does not know that the other owes the output.
+  const bool is_copy_ = move_context_.ended;
+  bool was_accepted_ = false;
   bool packed_ = false;
   bool finished_ = false;
   net::Pending dial_;
   std::optional<StreamTask> stream_task_;
   net::Timer pause_;
   std::shared_ptr<ExitedRankSender*> alive_ = std::make_shared<ExitedRankSender*>(this);
+};
+
+// Copies the ranks, and so their kept output, to other nodes. For an agent that must exit while a
+// job that has ended waits for a launcher.
+class OutputRescue {
+ public:
+  explicit OutputRescue(MoveContext& move_context);
+  bool has_copied() const { return !copied_.empty(); }
+
+ private:
+  void advance();
+
+  MoveContext& move_context_;
+  ExitedFiles no_files_;
+  std::set<Rank> copied_;
+  Rank rank_ = 0;  // of the sender
+  std::uint32_t refusals_ = 0;
+  std::optional<ExitedRankSender> sender_;
+  net::Timer poll_;
 };
 
 // The receiving end of an ExitedRankSender.

@@ -76,6 +76,11 @@ void Moves::end(net::Task done) {
   for (auto& [id, incoming] : incoming_) incoming.abort_move("the job is ending");
 }
 
+void Moves::rescue_output() {
+  cordon();
+  if (!output_rescue_) output_rescue_.emplace(move_context_);
+}
+
 void Moves::receive(NodeId from, const move::Message& message) {
   if (const auto* body = std::get_if<move::ToSource>(&message.body)) {
     receive_as_source(from, message.move, *body);

@@ -27,6 +27,10 @@ class Moves {
   // that ranks have left here have been renamed.
   void end(net::Task done);
 
+  // After end(), for an agent that is about to exit.
+  void rescue_output();
+  bool has_rescued_output() const { return output_rescue_ && output_rescue_->has_copied(); }
+
   void on_rank_message(Rank rank, const protocol::FromRank& message);
   void on_rank_change(Rank rank);
   void on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream);
@@ -68,6 +72,7 @@ class Moves {
   std::map<move::MoveId, Incoming> incoming_;
   std::list<ExitedRankReceiver> exited_rank_receivers_;
   HandoverDriver handover_;
+  std::optional<OutputRescue> output_rescue_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<Caller> cancellers_;

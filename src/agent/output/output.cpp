@@ -33,7 +33,7 @@ Output::Output(Context& context, Tree& tree, SpoolLimit spool_limit)
   context.mesh.subscribe<output::Message>(
       net::Topic::output,
       [this](NodeId from, output::Message message) { receive(from, std::move(message)); });
-  tree.hook({.owes = [this](Rank rank) { return ranks_.contains(rank); },
+  tree.hook({.owes = [this](Rank rank) { return ranks_.contains(rank) && !settled(); },
              .on_reroute = [this] { reroute(); },
              .on_dismissal = [this] { give_up(); }});
   tick_.every(timeouts::output_tick, [this] { tick(); });

@@ -49,11 +49,11 @@ bool Handover::undo() {
 }
 
 std::optional<NodeId> choose_exited_rank_host(std::span<const NodeView> nodes, NodeId self,
-                                              std::uint32_t attempt) {
+                                              std::uint32_t attempt, bool job_has_ended) {
   std::vector<NodeId> hosts;
   for (NodeId node = 0; node < nodes.size(); ++node) {
     const auto& [report, in_touch] = nodes[node];
-    const bool busy = !std::ranges::all_of(report.ranks, &RankReport::exited);
+    const bool busy = job_has_ended || !std::ranges::all_of(report.ranks, &RankReport::exited);
     if (node != self && in_touch && busy && report.cordon == Cordon::open) hosts.push_back(node);
   }
   if (hosts.empty()) return std::nullopt;

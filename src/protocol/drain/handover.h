@@ -58,7 +58,7 @@ class Handover {
 // Chooses the node that takes over an exited rank. That node must run ranks itself, because the job
 // must survive the loss of a spare.
 std::optional<NodeId> choose_exited_rank_host(std::span<const NodeView> nodes, NodeId self,
-                                              std::uint32_t attempt);
+                                              std::uint32_t attempt, bool job_has_ended = false);
 
 // Whether there is no such node, and only a person can change that: all that run ranks are closed,
 // and none of them is moving its ranks away.

@@ -59,7 +59,7 @@ void MemberState::sample() {
     record.handovers.push_back({rank, where_and_when.first});
   }
   facts.launched |= !record.predecessors.empty();
-  record.finished = finished;
+  record.finished = finished && !record.owes_output;  // it may have been given some since
   record.in_touch = true;
   record.version = own.version;
   const auto free_bytes =
