@@ -22,17 +22,21 @@ std::string in_kernels_form(const Address& address) {
 
 }  // namespace
 
-std::optional<uid_t> find_other_user_at(std::string_view endpoint) {
+std::optional<uid_t> find_other_user_at(std::string_view endpoint, std::string_view peer) {
   constexpr std::size_t local_column = 1;
+  constexpr std::size_t remote_column = 2;
   constexpr std::size_t user_column = 7;
   const Result<Address> address = parse_address(endpoint.substr(0, endpoint.find(' ')));
   if (!address) return std::nullopt;
   const std::string wanted = in_kernels_form(*address);
+  const Result<Address> peer_address = parse_address(peer.substr(0, peer.find(' ')));
+  const std::string wanted_peer = peer_address ? in_kernels_form(*peer_address) : "";
   const std::string table =
       read_file("/proc/net/tcp").value_or("") + read_file("/proc/net/tcp6").value_or("");
   for (const std::string_view line : split(table, "\n")) {
     const std::vector<std::string_view> words = split(line, " ");
     if (words.size() <= user_column || !wanted.ends_with(words[local_column])) continue;
+    if (peer_address && !wanted_peer.ends_with(words[remote_column])) continue;
     const std::optional<uid_t> user = parse_number<uid_t>(words[user_column]);
     if (user && *user != 0 && *user != geteuid()) return user;
   }

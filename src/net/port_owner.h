@@ -8,7 +8,8 @@
 
 namespace ferry::net {
 
-// Any user but root and this one. `endpoint` is as from remote_endpoint().
-std::optional<uid_t> find_other_user_at(std::string_view endpoint);
+// Any user but root and this one. `endpoint` is as from remote_endpoint(). Connections to different
+// peers can have one port, so with `peer` only the connection to that endpoint counts.
+std::optional<uid_t> find_other_user_at(std::string_view endpoint, std::string_view peer = {});
 
 }  // namespace ferry::net

@@ -43,7 +43,9 @@ void LinkBroker::answer(Fd socket, ByteView unchecked_hello) {
     return refuse_relayed(make_remote_line(std::move(socket)), hello, *call);
   // The port that was forwarded at the launch may have changed hands since.
   const std::string caller = net::remote_endpoint(socket.get());
-  if (const auto user = is_tied(hello) ? std::nullopt : net::find_other_user_at(caller)) {
+  if (const auto user = is_tied(hello)
+                            ? std::nullopt
+                            : net::find_other_user_at(caller, net::local_endpoint(socket.get()))) {
     if (call->callee.location.node != context_.self) return;
     return tree_.stop_job(
         {protocol::exit_stopped_by_ferry,
