@@ -32,6 +32,7 @@ struct Options {
   std::string rejoin;
   std::string permit_digest;
   std::string unless_boot;
+  bool was_open = false;
   std::string munged_secret;
   std::string munge_socket;
   std::string command;
@@ -63,8 +64,8 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
   key.only_job = parse_number<JobId>(options.rejoin, 16);
   if (!key.only_job)
     return fail("--rejoin takes a job's id in hex digits, not '{}'", options.rejoin);
-  const auto drained_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
-  if (drained_boot == agent::boot_number() || (drained_boot > 0U && is_boot_drained()))
+  const auto last_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
+  if (last_boot == agent::boot_number() ? !options.was_open : last_boot > 0U && is_boot_drained())
     return fail("it was drained, and has not rebooted since; `ferry undrain` brings it back");
   return key;
 }
@@ -166,6 +167,8 @@ Action declare_agent(Syntax& syntax) {
                 "With --rejoin: take only an offer whose permit has this digest");
   syntax.option("--unless-boot", "ID", options->unless_boot,
                 "For 'ferry watch': fail if the kernel's boot id begins with these hex digits");
+  syntax.flag("--was-open", options->was_open,
+              "With --unless-boot: fail only in a later boot that has had 'ferry drain --here'");
   syntax.option("--name", "NAME", options->name,
                 "Serve only as the node of this name; needed behind NAT or a forwarded port");
   syntax.option("--log-dir", "DIR", options->log_directory,

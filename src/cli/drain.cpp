@@ -1,7 +1,9 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
 #include <set>
+#include <thread>
 
 #include "base/timeouts/commands.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/moves/interrupt_notice.h"
 #include "cli/moves/options.h"
 #include "cli/moves/other_jobs.h"
@@ -45,12 +47,25 @@ bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Erro
   return report.cordon == protocol::Cordon::drained;
 }
 
+// A new agent is invited within seconds, and joins as an open spare.
+Result<> drain_once_joined(const Contact& contact, NodeId node, const move::DrainOrder& order,
+                           Instant limit, Result<move::Completion>& completion) {
+  const Instant until = std::min(limit, Clock::now() + timeouts::agent_rejoin);
+  for (;; std::this_thread::sleep_for(timeouts::rejoin_poll_interval)) {
+    completion = dispatch(contact, {{node, order}}, limit).at(node);
+    if (completion || completion.error().error_number == ECONNREFUSED) return {};
+    if (completion.error().error_number != EAGAIN || Clock::now() > until) break;
+  }
+  return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
+}
+
 // A drained node that has rebooted would soon be brought back, and would then take ranks. So it is
-// brought back now, and drained. An agent that is on its way fails the drain.
+// brought back now, and drained.
 Result<> forestall_return(const Contact& contact, NodeId node, const move::DrainOrder& order,
                           Instant limit, Result<move::Completion>& completion) {
   const int absence = completion.error().error_number;
   if (order.move_options.dry_run || (absence != ECONNREFUSED && absence != EAGAIN)) return {};
+  if (absence == EAGAIN) return drain_once_joined(contact, node, order, limit, completion);
   const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   if (spec.agents.launcher != protocol::Launcher::ssh || !spec.rejoin_config.automatic) return {};
   const std::uint64_t boot =
@@ -61,9 +76,7 @@ Result<> forestall_return(const Contact& contact, NodeId node, const move::Drain
     if (limit != never) deadline.at(limit, [done] { done(fail("timed out")); });
     return restart_agent(loop, spec, contact.credentials, restart_command(spec, node, boot), done);
   });
-  completion = dispatch(contact, {{node, order}}, limit).at(node);
-  if (completion || completion.error().error_number == ECONNREFUSED) return {};
-  return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
+  return drain_once_joined(contact, node, order, limit, completion);
 }
 
 void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,

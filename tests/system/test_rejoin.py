@@ -186,6 +186,21 @@ class TestSsh:
         (ferry.directory / "stop").touch()
         job.wait().ok()
 
+    def test_drain_here_keeps_a_spare_away_that_has_rebooted_without_a_drain(self, ferry, hosts):
+        job = hosts.start("-n", 1, "--host", "host[0-1]", "--spares", 1, CHATTER).wait_running()
+        wait_for_state(job, "host1", "spare")
+        watch = [pid for pid in ferry.processes() if b"\0watch\0" in proc_cmdline(pid)]
+        send_signal(watch, signal.SIGSTOP)
+        hosts.power_off("host1")
+        hosts.power_on("host1")
+        hosts.network.hosts["host1"].shell(f"mkdir /run/lock; {FERRY} drain --here")
+        send_signal(watch, signal.SIGCONT)
+        log = ferry.home / "logs/watch.log"
+        job.wait_for(lambda: events(job, "rejoined") or log.exists() and "has not rebooted" in log.read_text(), "an attempt")
+        assert not events(job, "rejoined")
+        (ferry.directory / "stop").touch()
+        job.wait().ok()
+
     def test_rejoin_on_the_node_itself(self, ferry, hosts):
         trial = Trial(ferry, "-n 2 --host host[0-2] --spares 1 --rejoin manual", start=hosts.start)
         kill_agent(trial.job, "host2")
@@ -196,6 +211,19 @@ class TestSsh:
         trial.job.drain("host0")
         assert trial.placement() == ["host2", "host1"]
         trial.finish()
+
+
+def test_a_drain_waits_for_a_new_standing_agent_to_join(ferry, standing):
+    nodes = standing(2)
+    job = ferry.start(*nodes.options(), "-n", 2, program("launch/ends"), "never").wait_running()
+    job.drain("n1")
+    nodes.stop(1)
+    nodes.start(1)
+    job.ferry("drain", "n1").ok()
+    job.wait_for(lambda: job.node("n1")["pid"] == nodes.agents[1].pid, "the new agent to join")
+    wait_for_state(job, "n1", "drained")
+    (ferry.directory / "stop").touch()
+    job.wait().ok()
 
 
 def replace_machine(nodes, name):

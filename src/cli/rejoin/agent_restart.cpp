@@ -113,11 +113,12 @@ std::vector<std::string> rejoin_arguments(const protocol::JobSpec& spec, NodeId 
 }
 
 AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
-                             std::optional<std::uint64_t> unless_boot) {
+                             std::optional<std::uint64_t> unless_boot, bool was_open) {
   const protocol::NodeSpec& target = spec.nodes[node];
   const std::string& host = target.address.host;
   std::vector<std::string> agent = rejoin_arguments(spec, node);
   if (unless_boot) agent.push_back(fmt::format("--unless-boot={:x}", *unless_boot));
+  if (was_open) agent.emplace_back("--was-open");
   if (spec.agents.launcher == protocol::Launcher::slurm) {
     AgentCommand command = slurm::step_command({&target.name, 1}, spec.agents, agent);
     command.nodes = {node};

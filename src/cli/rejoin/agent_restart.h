@@ -11,9 +11,10 @@ namespace ferry::cli {
 std::vector<std::string> rejoin_arguments(const protocol::JobSpec& spec, NodeId node);
 
 // The command that starts it from this host, in the way of the job's launch. With `unless_boot` the
-// agent starts only if the node has rebooted since it reported that number.
+// agent starts only if the node has rebooted since it reported that number, or with `was_open` also
+// if it has not. After a reboot it then heeds `ferry drain --here`.
 AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
-                             std::optional<std::uint64_t> unless_boot = {});
+                             std::optional<std::uint64_t> unless_boot = {}, bool was_open = false);
 
 // Runs a command that ends once its agent runs, or whose process is the agent itself. `done` is
 // called when the agent serves the job, with the pid of an agent that is this process's child.

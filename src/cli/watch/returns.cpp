@@ -61,9 +61,9 @@ void Returns::restart(NodeId node) {
 
 void Returns::start(NodeId node) {
   Node& known = nodes_[node];
-  const auto boot =
-      known.needs_reboot && !known.released ? std::optional(known.boot) : std::nullopt;
-  known.attempt = restart_agent(loop_, spec_, credentials_, restart_command(spec_, node, boot),
+  const auto boot = known.released ? std::nullopt : std::optional(known.boot);
+  known.attempt = restart_agent(loop_, spec_, credentials_,
+                                restart_command(spec_, node, boot, !known.needs_reboot),
                                 [this, node](const auto& outcome) { end_attempt(node, outcome); });
 }
 
