@@ -89,6 +89,19 @@ std::uint64_t limited_group() {
   return status.st_ino;
 }
 
+OuterLimits outer_limits() {
+  struct stat outermost{};
+  std::vector<std::uint64_t> left;
+  for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
+    const std::uint64_t bytes = left_in_group(hierarchy, directory);
+    if (bytes == unlimited) return;
+    if (left.empty()) stat(directory.c_str(), &outermost);
+    left.push_back(bytes);
+  });
+  if (left.size() > 1) left.pop_back();
+  return {outermost.st_ino, left.empty() ? unlimited : std::ranges::min(left)};
+}
+
 // Slurm's zero means all that the node has.
 std::optional<std::uint64_t> slurm_memory_limit_bytes() {
   const auto number = [](const char* name) {

@@ -16,6 +16,14 @@ std::uint64_t machine_available_bytes(const std::string& root = "");
 // The inode of this process's innermost control group with a limit of memory. 0 if there is none.
 std::uint64_t limited_group();
 
+// The limits that other groups may share with that one: those above it, or its own if it is the
+// only.
+struct OuterLimits {
+  std::uint64_t group = 0;  // the inode of the outermost
+  std::uint64_t available_bytes = 0;
+};
+OuterLimits outer_limits();
+
 // What --mem or --mem-per-cpu gives this node, if the agent runs under Slurm with either.
 std::optional<std::uint64_t> slurm_memory_limit_bytes();
 

@@ -16,7 +16,7 @@ constexpr std::string_view prefix = "@ferry-claim-";
 constexpr std::size_t measured_claims_max = 64;  // the others count with the growth that they state
 
 struct Claim {
-  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes;
+  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes, outer_group;
 };
 
 std::optional<Claim> parse_claim(std::string_view line) {
@@ -25,8 +25,8 @@ std::optional<Claim> parse_claim(std::string_view line) {
   std::vector<std::uint64_t> numbers;
   for (const std::string_view word : split(line.substr(at + prefix.size()), "-"))
     numbers.push_back(parse_number<std::uint64_t>(word, 16).value_or(0));
-  if (numbers.size() != 6) return std::nullopt;
-  return Claim{numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5]};
+  if (numbers.size() != 7) return std::nullopt;
+  return Claim{numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5], numbers[6]};
 }
 
 // The growth that a claim states may be a second old.
@@ -53,9 +53,10 @@ MemoryClaim::MemoryClaim(JobId job)
 }
 
 void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes) {
+  static const std::uint64_t outer_group = outer_limits().group;
   std::string name =
-      fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", prefix, job_, group_, pid_namespace_, getpid(),
-                  peak_bytes / mebibyte, growth_bytes / mebibyte);
+      fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", prefix, job_, group_, pid_namespace_,
+                  getpid(), peak_bytes / mebibyte, growth_bytes / mebibyte, outer_group);
   if (name == name_) return;
   auto pair = make_socket_pair(SOCK_STREAM);
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -70,6 +71,8 @@ void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes) 
 MemoryClaim::Growth MemoryClaim::of_other_jobs() const {
   Growth growth;
   std::size_t measured = 0;
+  const OuterLimits outer = outer_limits();
+  std::uint64_t outer_bytes = 0;
   const std::string sockets = read_file("/proc/net/unix").value_or("");
   for (const std::string_view line : split(sockets, "\n")) {
     const std::optional<Claim> claim = parse_claim(line);
@@ -82,7 +85,13 @@ MemoryClaim::Growth MemoryClaim::of_other_jobs() const {
         can_measure ? measure_growth(*claim) : claim->growth_mebibytes * mebibyte;
     growth.on_machine_bytes += bytes;
     if (claim->group == group_) growth.in_group_bytes += bytes;
+    if (outer.group != 0 && claim->outer_group == outer.group) outer_bytes += bytes;
   }
+  // Growth under an outer limit takes from this group only once the rest of that limit is used up.
+  const std::uint64_t rest =
+      outer.available_bytes - std::min(outer.available_bytes, available_memory_bytes());
+  growth.in_group_bytes =
+      std::max(growth.in_group_bytes, outer_bytes - std::min(outer_bytes, rest));
   return growth;
 }
 

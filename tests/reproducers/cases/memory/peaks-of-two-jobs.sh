@@ -12,7 +12,12 @@ control && names=(a) ranks=2
 for job in "${names[@]}"; do
   ((++port))
   "$FERRY" agent --listen 0.0.0.0:$port --key "$SCRATCH/key" &
-  on 0 sh -c 'echo $$ >"$CGROUP/cgroup.procs"; exec "$@"' - "$FERRY" agent --listen 0.0.0.0:$port --key "$SCRATCH/key" &
+  group=$CGROUP
+  if [[ -n ${OWN_LIMIT:-} ]]; then
+    [[ ! -f $CGROUP/cgroup.subtree_control ]] || echo +memory >"$CGROUP/cgroup.subtree_control"
+    group=$CGROUP/$job && mkdir "$group" && echo $((OWN_LIMIT << 20)) >"$group/$LIMIT_FILE"
+  fi
+  on 0 sh -c 'echo $$ >"$0/cgroup.procs"; exec "$@"' "$group" "$FERRY" agent --listen 0.0.0.0:$port --key "$SCRATCH/key" &
   await 10 listens 0.0.0.0:$port && await 10 listens_on 0 $port || fail "set-up: an agent did not start"
   mkdir $job
   env -C $job "$FERRY" run --job $job --bind-to none --launcher none --key "$SCRATCH/key" --host 10.9.0.1:$port,10.9.0.10:$port \
