@@ -178,7 +178,7 @@ def test_the_user_can_give_the_rest_of_a_file_that_has_changed(ferry):
 
 
 def test_a_job_outlasts_the_reader_of_attach(ferry):
-    detach(ferry, "--local", 2, "-n", 2, CHATTER)
+    detach(ferry, "--local", 2, "-n", 2, "--stdin", "none", CHATTER)
     left = ferry.execute("bash", "-c", f"set -o pipefail; {FERRY} attach | head -1")
     assert left.status == 125 and "the job goes on" in left.stderr
     (ferry.directory / "stop").touch()
