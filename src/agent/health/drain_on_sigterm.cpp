@@ -49,7 +49,7 @@ void DrainOnSigterm::drain() {
 void DrainOnSigterm::check() {
   if (has_duties()) last_duty_ = Clock::now();
   if (Clock::now() > last_duty_ + timeouts::empty_node_exit) return on_free_();
-  if (tree_.hops_to_root() > 0 || ranks_.reports().empty()) return;
+  if (tree_.hops_to_root() > 0 || (ranks_.reports().empty() && !moves_.holds_files())) return;
   // Slurm signals the ranks too, perhaps only as a warning, and kills them when their time is up.
   if (spec_.agents.launcher == protocol::Launcher::slurm) return;
   const bool is_early = Clock::now() < signalled_at_ + spec_.node_timeout;
