@@ -79,7 +79,8 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
   keeper::Orders orders{.arguments = launch.arguments,
                         .environment = launch.environment,
                         .working_directory = launch.working_directory,
-                        .descriptor_limit = first_descriptor_limit()};
+                        .descriptor_limit = first_descriptor_limit(),
+                        .umask = launch.umask};
   if (launch.movable) {
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;

@@ -36,6 +36,7 @@ struct Launch {
   std::vector<std::string> arguments;  // the first is looked up in the environment's PATH
   std::vector<std::string> environment;
   std::string working_directory;
+  std::optional<std::uint32_t> umask;  // by default this process's
   std::uint64_t job = 0;  // with `index`, chooses a pid that no other process of the job has
   std::uint32_t index = 0;
   std::uint32_t count = 1;  // of the job's processes, which divide the other pids among them

@@ -41,6 +41,8 @@ struct Part {
   std::vector<std::string> environment;  // NAME=value
   std::string working_directory;
   Binding binding;
+  // Only for standing agents. The others have it from srun or from the login, as mpirun's do.
+  std::optional<std::uint32_t> umask;
 };
 
 struct Program {

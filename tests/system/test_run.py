@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import FERRY, is_alive, program, wait_until
+from harness.standing import StandingAgents
 
 ENDS = program("launch/ends")
 CPUS = "echo $FERRY_RANK $(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')"
@@ -275,3 +276,9 @@ class TestBinding:
     @pytest.mark.parametrize("options", [("-n", 3, "--bind-to", "core"), ("-n", 2, "--bind-to", "none")])
     def test_ranks_stay_unbound(self, ferry, two_cores, options):
         assert self.cpus_of_ranks(ferry, "--local", 2, *options) == options[1] * [self.cpus]
+
+
+@pytest.mark.parametrize("mask", [0o077, 0o002])
+def test_standing_agents_give_ranks_the_launchers_umask(ferry, mask):
+    agents = ferry.own(StandingAgents(ferry, 2))
+    assert ferry.run(*agents.options(), "sh", "-c", "umask", umask=mask).ok().lines() == 2 * [f"{mask:04o}"]

@@ -62,6 +62,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
   return {.arguments = spec.program_of(rank).arguments,
           .environment = environment_of(spec, rank),
           .working_directory = spec.part_of(rank).working_directory,
+          .umask = spec.part_of(rank).umask,
           .job = spec.id,
           .index = rank,
           .count = spec.rank_count(),

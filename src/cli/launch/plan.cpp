@@ -1,5 +1,7 @@
 #include "cli/launch/plan.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "agent/contact.h"
@@ -74,6 +76,12 @@ std::vector<protocol::NodeSpec> describe_nodes(const RunOptions& options, const 
     specs.back().user = host.user;
   }
   return specs;
+}
+
+void pass_umask_on(protocol::JobSpec& spec) {
+  const mode_t mask = umask(S_IRWXG | S_IRWXO);
+  umask(mask);
+  for (protocol::Part& part : spec.parts) part.umask = mask;
 }
 
 Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mapping& mapping,
@@ -163,6 +171,7 @@ Result<Plan> make_plan(const RunOptions& options) {
             .agent_commands = agent_commands(agents, nodes),
             .common_cpu = options.common_cpu};
   FERRY_TRY(describe_job(options, nodes, mapping, plan.spec));
+  if (nodes.launcher == Launcher::none) pass_umask_on(plan.spec);
   plan.spec.id = job;
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {

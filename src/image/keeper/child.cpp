@@ -4,6 +4,7 @@
 #include <linux/sched.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -62,6 +63,7 @@ Result<> execute(const Orders& orders) {
     return fail("cannot enter {}: {}", orders.working_directory, std::strerror(errno));
   }
   set_descriptor_limit(orders.descriptor_limit);
+  if (orders.umask) umask(*orders.umask);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);

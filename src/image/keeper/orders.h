@@ -54,6 +54,7 @@ struct Orders {
   std::vector<std::int32_t> external_fd_numbers;
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;  // for a program
+  std::optional<std::uint32_t> umask;  // likewise
 };
 
 // ---- Later, from the host.
