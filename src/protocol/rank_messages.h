@@ -40,7 +40,9 @@ struct Initialized {
   std::int32_t pid = 0;  // as it sees it; under a wrapper the agent has started another process
 };
 
-struct Finalized {};
+struct Finalized {
+  bool may_fail_alone = false;  // see MpiProgram
+};
 
 // MPI_Abort, or libferry has found something that must stop the job.
 struct Abort {

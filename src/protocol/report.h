@@ -26,6 +26,8 @@ constexpr bool has_mpi_process(RankStage stage) {
 struct MpiProgram {
   std::uint32_t number = 0;  // of those that the rank has run before
   std::int32_t pid = 0;      // as it sees it; 0 before the first
+  // It is through MPI_Finalize, and its own launcher would now let the others outlast its failure.
+  bool may_fail_alone = false;
   bool operator==(const MpiProgram&) const = default;
 };
 
@@ -34,10 +36,11 @@ struct RankReport {
   Epoch epoch = 0;
   std::int32_t pid = 0;  // as the node's shell sees it
   RankStage stage = RankStage::started;
-  bool exited = false;    // with status 0; any other end stops the job
-  std::string obstacle;   // why it cannot move; empty if no lasting reason is known
-  std::string rdma_port;  // the last that it has opened on this node, unless that has failed
-  MpiProgram program;     // the last that has started
+  bool exited = false;           // with `exit_status`; any other end stops the job
+  std::string obstacle;          // why it cannot move; empty if no lasting reason is known
+  std::string rdma_port;         // the last that it has opened on this node, unless that has failed
+  MpiProgram program;            // the last that has started
+  std::uint8_t exit_status = 0;  // not 0 only if that program may fail alone
   bool operator==(const RankReport&) const = default;
 };
 

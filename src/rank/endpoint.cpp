@@ -226,10 +226,10 @@ void Endpoint::note_taken(Rank sender, std::size_t bytes) {
   call_unlogged([&] { engine_.note_taken(sender, bytes); });
 }
 
-void Endpoint::finalize() {
+void Endpoint::finalize(bool may_fail_alone) {
   end_if_twin();
   engine_.linger();
-  if (!finalized.exchange(true)) engine_.report(protocol::Finalized{});
+  if (!finalized.exchange(true)) engine_.report(protocol::Finalized{may_fail_alone});
 }
 
 void Endpoint::abort_job(int exit_status, std::string_view reason) {

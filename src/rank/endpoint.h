@@ -111,7 +111,7 @@ class Endpoint {
   void note_taken(Rank sender, std::size_t bytes);
 
   // Waits until every peer has all that was sent to it, then tells the agent.
-  void finalize();
+  void finalize(bool may_fail_alone);
   [[noreturn]] void abort_job(int exit_status, std::string_view reason);
 
  private:

@@ -78,3 +78,20 @@ def test_a_flush_does_not_wait_for_the_lock_that_another_thread_asks_for(ferry, 
 @pytest.mark.parametrize("library", ["openmpi4"])
 def test_a_message_that_comes_after_its_communicators_end_is_dropped(ferry, build):
     assert ferry.run("--local", 2, "-n", 2, build("channels/late_message")).ok().stdout == "ok\n"
+
+
+def test_a_failure_after_mpi_finalize_ends_the_others_only_if_the_librarys_launcher_would(ferry, build, library):
+    job = ferry.start("--local", 3, "-n", 2, build("lifetime/fails_after_finalize"))
+    if library.startswith("openmpi"):
+        assert job.wait().status == 3
+        return
+    job.wait_for(lambda: "exited" in job.ferry("status").stdout, "rank 0 to exit")
+    job.drain("local0")
+    job.kill_node("local0")
+    (ferry.directory / "stop").touch()
+    run = job.wait()
+    assert (run.status, run.stdout) == (3 | 4, "results\n") and "exited with status 3" in run.stderr
+
+
+def test_the_lookup_of_an_unknown_name_fails_and_the_job_goes_on(ferry, build):
+    assert ferry.run("--local", 1, "-n", 2, build("lifetime/looks_up_name")).ok().stdout == 2 * "not found\n"

@@ -86,7 +86,8 @@ void Ranks::end_if_over(Rank rank) {
   Hosted* hosted = alive(rank);
   if (hosted == nullptr) return;
   const int wait_status = hosted->process->wait_status().value_or(SIGKILL);
-  if (!waits || wait_status != 0 || has_mpi_process_ended) {
+  const bool may_fail_alone = hosted->report.program.may_fail_alone && WIFEXITED(wait_status);
+  if (!may_fail_alone && (!waits || wait_status != 0 || has_mpi_process_ended)) {
     if (const auto job_exit = job_exit_for_exit(describe(rank), hosted->report.stage, wait_status))
       end_job(*job_exit);
   }
@@ -96,6 +97,7 @@ void Ranks::end_if_over(Rank rank) {
   }
   protocol::RankReport report = hosted->report;
   report.exited = !ending_;
+  if (report.exited) report.exit_status = WEXITSTATUS(wait_status);
   const std::string warning =
       ending_ && !hosted->is_spared()
           ? ""

@@ -184,7 +184,9 @@ void Ranks::hear(Rank rank, const protocol::FromRank& message) {
     if (const Result<> movable = hosted->process->check_start(); !movable)
       hosted->report.obstacle = movable.error().message;
   }
-  if (initialized || std::holds_alternative<protocol::Finalized>(message)) {
+  const auto* finalized = std::get_if<protocol::Finalized>(&message);
+  if (initialized || finalized) {
+    hosted_.at(rank)->report.program.may_fail_alone = finalized && finalized->may_fail_alone;
     using Stage = protocol::RankStage;
     hosted_.at(rank)->report.stage = initialized ? Stage::initialized : Stage::finalized;
     handlers_.on_change(rank);

@@ -22,6 +22,20 @@ bool any_node(const JobSpec& spec, Predicate predicate) {
   return false;
 }
 
+// Of the ranks that have failed after MPI_Finalize. MPICH's mpiexec joins their statuses by OR.
+std::optional<JobExit> job_exit_on_failures(const JobSpec& spec,
+                                            const std::vector<RankTable::Entry>& entries) {
+  const auto first =
+      std::ranges::find_if(entries, [](const auto& e) { return e.exit_status != 0; });
+  if (first == entries.end()) return std::nullopt;
+  JobExit job_exit{0,
+                   fmt::format("rank {} on node {} exited with status {}", first - entries.begin(),
+                               spec.nodes[first->view.location.node].name, first->exit_status)};
+  for (const RankTable::Entry& entry : entries) job_exit.exit_status |= entry.exit_status;
+  if (job_exit.exit_status != first->exit_status) job_exit.reason += ", and others with another";
+  return job_exit;
+}
+
 }  // namespace
 
 JobMonitor::JobMonitor(const JobSpec& spec, const NodeTable& table, Instant now)
@@ -51,7 +65,8 @@ void JobMonitor::note_deaths(const std::vector<Identity>& dead) {
 
 std::optional<JobExit> JobMonitor::job_exit_on_exits() const {
   const auto& entries = rank_table_.entries();
-  if (rank_table_.exited() == entries.size()) return JobExit{};
+  if (rank_table_.exited() == entries.size())
+    return job_exit_on_failures(spec_, entries).value_or(JobExit{});
   if (rank_table_.exited() == 0) return std::nullopt;
 
   const auto exited_early = std::ranges::min_element(
@@ -60,6 +75,7 @@ std::optional<JobExit> JobMonitor::job_exit_on_exits() const {
     return e.view.stage == RankStage::initialized && e.programs > exited_early->programs;
   };
   if (std::ranges::none_of(entries, waits)) return std::nullopt;
+  if (auto job_exit = job_exit_on_failures(spec_, entries)) return job_exit;
   return JobExit{1, fmt::format("rank {} on {} exited without calling MPI_Init, in which other "
                                 "ranks wait for it",
                                 exited_early - entries.begin(),

@@ -49,6 +49,7 @@ void RankTable::enter_ranks(const NodeTable::Row& row) {
     const bool exited = rank.exited || entry.view.exited;
     entry.view = {{report.node, rank.epoch}, rank.pid, rank.stage, exited, exited || present(row)};
     entry.host = report.incarnation;
+    entry.exit_status |= rank.exit_status;
     entry.programs = rank.stage == RankStage::started ? 0 : rank.program.number + 1;
   }
 }

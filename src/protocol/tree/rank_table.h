@@ -18,6 +18,7 @@ class RankTable {
     bool in_doubt = false;            // its host is in touch, but may have lost the rank in a vote
     bool claimed = false;             // a destination in touch may be about to run it
     std::uint32_t programs = 0;       // how often the rank has called MPI_Init
+    std::uint8_t exit_status = 0;     // once view.exited
   };
 
   // Set `trust_indirect_reports` in a member that is not the root, but has a copy of the root's

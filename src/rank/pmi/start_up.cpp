@@ -18,6 +18,7 @@ namespace {
 
 std::atomic<bool> launcher_found = false;
 std::atomic<bool> channels_found = false;
+std::atomic<bool> expects_hydra = false;
 std::atomic<bool> left = false;
 std::array<char, 128> library{"of unknown make"};
 void (*library_progress)() = nullptr;
@@ -38,6 +39,10 @@ void stop_if_ferry_was_missed() {
 
 void note_launcher_found() {
   launcher_found = true;
+}
+
+void note_hydra_expected() {
+  expects_hydra = true;
 }
 
 void note_channels_found() {
@@ -64,7 +69,7 @@ void end_start_up() {
 
 void leave_job() {
   stop_if_ferry_was_missed();
-  if (!left.exchange(true)) Endpoint::instance().finalize();
+  if (!left.exchange(true)) Endpoint::instance().finalize(expects_hydra);
 }
 
 void leave_job_together() {

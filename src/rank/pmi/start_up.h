@@ -19,6 +19,9 @@ void end_start_up();
 // Called when MPI has finished with its launcher, and when it asks to stop the job. Before the end
 // of start-up, either call means that MPI has given up.
 void leave_job();
+
+// The launcher of MPICH and its kin lets the other ranks finish if one fails after MPI_Finalize.
+void note_hydra_expected();
 [[noreturn]] void abort_job(int exit_status);
 
 // Called after MPI_Finalize. MPICH tells its launcher only at exit, and does not wait for other

@@ -51,6 +51,8 @@ std::string answer(const std::string& line) {
     leave_job();
     return "finalize_ack";
   }
+  // No rank can have published a name.
+  if (command == "lookup_name") return "lookup_result rc=1 msg=service_not_found";
   if (command == "abort") handle_abort(line);
   if (command == "get_maxes") {
     return fmt::format("maxes kvsname_max={} keylen_max={} vallen_max={}", name_bytes_max,
@@ -81,6 +83,7 @@ void serve(const Fd& socket) {
 }  // namespace
 
 void serve_on_descriptor() {
+  note_hydra_expected();
   auto ends = make_socket_pair(SOCK_STREAM);
   if (!ends) refuse(ends.error().message);
   library_end = ends->first.release();
