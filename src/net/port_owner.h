@@ -12,4 +12,7 @@ namespace ferry::net {
 // peers can have one port, so with `peer` only the connection to that endpoint counts.
 std::optional<uid_t> find_other_user_at(std::string_view endpoint, std::string_view peer = {});
 
+// Whether the other end of a connection is closed, in which case its owner is no longer known.
+bool has_hung_up(int socket);
+
 }  // namespace ferry::net

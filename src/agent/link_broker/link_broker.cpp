@@ -53,6 +53,9 @@ void LinkBroker::answer(Fd socket, ByteView unchecked_hello) {
              "messages for node {} come through a process of user {}, who could change them",
              context_.spec.nodes[context_.self].name, *user)});
   }
+  // A true caller waits for its answer. A relay could close to hide its owner from the check above.
+  if (!is_tied(hello) && net::has_hung_up(socket.get()))
+    return log_warning("link broker: dropped a relayed call whose caller has hung up");
   take_call(make_remote_line(std::move(socket)), hello, *call);
   run();
 }
