@@ -167,6 +167,9 @@ Action declare_agent(Syntax& syntax) {
                 "With --rejoin: take only an offer whose permit has this digest");
   syntax.option("--unless-boot", "ID", options->unless_boot,
                 "For 'ferry watch': fail if the kernel's boot id begins with these hex digits");
+  // Lets a spare that was never drained come back without a reboot; no gain in speed. Off, since a
+  // drained node must stay away until it has rebooted. `ferry watch` turns it on. See
+  // journal/bugs/drain-between-reboot-and-return.md.
   syntax.flag("--was-open", options->was_open,
               "With --unless-boot: fail only in a later boot that has had 'ferry drain --here'");
   syntax.option("--name", "NAME", options->name,
