@@ -147,8 +147,17 @@ void OwnAgents::await_exit(net::Task done) {
   }
   on_all_gone_ = std::move(done);
   timer_.after(0s, [this] {
-    timer_.after(timeouts::agent_sigkill, [this] { signal_children(SIGKILL); });
+    timer_.after(timeouts::agent_sigkill, [this] { kill_children(); });
     reap();
+  });
+}
+
+// A thread that waits for a FUSE server may be beyond SIGKILL, and its process cannot be reaped.
+void OwnAgents::kill_children() {
+  signal_children(SIGKILL);
+  timer_.after(timeouts::agent_dismissal, [this] {
+    children_.clear();
+    finish_if_all_gone();
   });
 }
 

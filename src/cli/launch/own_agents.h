@@ -42,6 +42,7 @@ class OwnAgents {
   void dismiss_now(JobId job, net::Task done);
   void dismiss_more(JobId job);
   void reap();
+  void kill_children();
   void signal_children(int number);
   void finish_if_all_gone();
 

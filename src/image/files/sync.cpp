@@ -1,6 +1,7 @@
 #include "image/files/sync.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -141,8 +142,19 @@ Result<> sync_bound_file(const std::string& point) {
   return sync_file(point, point);
 }
 
+// A thread that waits for a FUSE server may outlast its agent. With a table of descriptors of its
+// own it does not keep the agent's port. The raw calls keep that table from ThreadSanitizer.
+void await_answer_of(const std::string& point) {
+  start_detached([point] {
+    syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
+    syscall(SYS_close,
+            syscall(SYS_openat, AT_FDCWD, point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }).wait();
+}
+
 // Only sync() reaches a file system whose top can be entered but not read.
 Result<> sync_mount(const std::string& point, std::promise<void>& answer) {
+  await_answer_of(point);
   const Result<Fd> top = open_file(point, O_RDONLY | O_DIRECTORY);
   answer.set_value();
   const int error = top ? 0 : top.error().error_number;
