@@ -94,10 +94,15 @@ def stage_as_the_user(hosts, names):
 def test_so_does_a_change_without_a_write(ferry, hosts, change):
     stage_as_the_user(hosts, hosts.names)
     steps = Steps(ferry, hosts, "os.chmod('input', 0o666)", change, "pass")
-    steps.move("host1")
-    steps.advance()
     describe = "stat -c '%s %a %Y' input"
+    staged = hosts.shell("host1", describe)
+    steps.move("host1")
+    assert hosts.shell("host1", describe) == staged
+    steps.advance()
     changed = hosts.shell("host1", describe)
+    stage(hosts, ["host2"], text="4")
+    assert "different file" in steps.job.refusal(0, "host2")
+    stage_as_the_user(hosts, ["host2"])
     assert hosts.shell("host2", describe) != changed
     steps.move("host2")
     assert hosts.shell("host2", describe) == changed

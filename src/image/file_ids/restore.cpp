@@ -8,6 +8,7 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
+#include "image/files/notes.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -116,6 +117,15 @@ std::vector<IdPair> pairs_in(const RestoredIds::Matches& matches) {
   return pairs;
 }
 
+// A neighbour may have written its file since this process froze, or may already run again.
+KnownFile at_any_size_if_written(KnownFile file, const TreeImage& image) {
+  const std::string& place = std::get<std::string>(file.place);
+  const std::string path = place.substr(std::min(place.find('/'), place.size()));
+  if (std::ranges::binary_search(image.files.local.listing.exempt, note_hash(path)))
+    file.size.reset();
+  return file;
+}
+
 Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredIds& ids) {
   const Bytes table = FERRY_TRY(
       encode_id_table(map_after_move(ids.at_source, pairs_in(ids.matches)), ids.revalidate_until));
@@ -165,7 +175,7 @@ Result<> add_ids_of_neighbours_files(const Process::State& rank,
       if (place == nullptr || file.networked || !file.real ||
           (earlier && earlier->same_file_system))
         continue;
-      const std::optional<IdPair> now = matcher.match(file, *place);
+      const std::optional<IdPair> now = matcher.match(at_any_size_if_written(file, image), *place);
       if (!now || (earlier && earlier->at_destination == now->at_destination)) continue;
       earlier = now;
       has_changed = true;

@@ -274,12 +274,17 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
 
 // No move takes its files along, but for those that a running rank has too.
 void LocalSurvey::add_exited(const LocalNeighbour& neighbour, LocalView& view) const {
-  const NotedPaths noted =
-      read_held_notes(path_to(neighbour.held_notes->get())).value_or(NotedPaths());
+  const std::string notes = path_to(neighbour.held_notes->get());
+  const NotedPaths noted = read_held_notes(notes).value_or(NotedPaths());
+  // `mkdir -p` leaves notes of directories that were there before the rank came.
+  const Duration came = birth_of(notes + "/.").time;
+  const auto has_made = [&](const std::string& directory) {
+    return came != Duration() && birth_of(directory).time >= came && !is_cache(directory + "/");
+  };
   std::set<std::string> files;
   for (struct stat status{}; const std::string& path : noted.written) {
     if (!exempt_.contains(note_hash(path)) && lstat(path.c_str(), &status) == 0 &&
-        S_ISREG(status.st_mode))
+        (!S_ISDIR(status.st_mode) || has_made(path)))
       files.insert(path);
   }
   std::map<std::uint64_t, LocalSharing> by_device;

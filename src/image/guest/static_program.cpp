@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <fcntl.h>
 
+#include <array>
 #include <cstring>
 
 #include "image/guest/descriptors_of_file.h"
@@ -31,12 +32,27 @@ bool is_static(long file) {
   return true;
 }
 
+// As much of a script's first line as the kernel reads.
+using FirstLine = std::array<char, 256>;
+
+// Null unless the file is a script.
+const char* read_interpreter(long file, FirstLine& line) {
+  line = {};
+  if (syscall(SYS_pread64, file, line.data(), line.size() - 1, 0) < 2 ||
+      !std::string_view(line.data()).starts_with("#!"))
+    return nullptr;
+  char* const name = &line[2] + std::strspn(&line[2], " \t");
+  name[std::strcspn(name, " \t\n")] = '\0';
+  return name;
+}
+
 // To close another descriptor of the file would end the process's POSIX locks on it.
-bool is_static(const char* path, const struct stat& status) {
+template <class Read>
+auto read_program(const char* path, const struct stat& status, Read read) {
   long known = -1;
   for_each_descriptor_of(status, [&](int descriptor) { known = descriptor; });
   const long file = known >= 0 ? known : syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
-  const bool answer = is_static(file);
+  const auto answer = read(file);
   if (file != known) syscall(SYS_close, file);
   return answer;
 }
@@ -47,18 +63,31 @@ bool writes_nothing(std::string_view path) {
          path.ends_with("/ld-linux-x86-64.so.2") || path.ends_with("/ld-linux.so.2");
 }
 
+// An interpreter may itself be a script, to the kernel's limit.
+bool runs_static(const char* path) {
+  constexpr int interpreters_max = 5;
+  FirstLine line;
+  struct stat status{};
+  for (int depth = 0; path != nullptr && depth <= interpreters_max; ++depth) {
+    if (syscall(SYS_stat, path, &status) != 0 || !S_ISREG(status.st_mode) || writes_nothing(path))
+      return false;
+    const auto look = [&](long file) {
+      path = read_interpreter(file, line);
+      return path == nullptr && is_static(file);
+    };
+    if (read_program(path, status, look)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void note_if_static(const char* path) {
   const KeptErrno kept;
-  struct stat status{};
-  if (syscall(SYS_stat, path, &status) != 0 || !S_ISREG(status.st_mode) || writes_nothing(path))
-    return;
-  if (is_static(path, status)) {
-    write_note(ShortPath().append("{}/{}", notes_directory, static_program_note),
-               Path().append("{}", path));
-    note_listing(AT_FDCWD, ".");  // it may use any name there
-  }
+  if (!runs_static(path)) return;
+  write_note(ShortPath().append("{}/{}", notes_directory, static_program_note),
+             Path().append("{}", path));
+  note_listing(AT_FDCWD, ".");  // it may use any name there
 }
 
 }  // namespace ferry::image

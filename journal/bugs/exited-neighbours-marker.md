@@ -1,0 +1,13 @@
+# A drain parted a rank from an exited neighbour's directory or link
+
+**Symptom.** A rank made an empty directory and a symbolic link on its node's disk, and exited. After a drain its neighbour found neither, and the job exited 0.
+
+**Cause.** Of an exited neighbour's notes, only regular files counted.
+
+**Fix.** All that it has made counts. A directory counts if it is younger than the rank's notes, so only where both file systems keep times of birth.
+
+**Cost.** Such a move needs `--accept exited-files`.
+
+**Test.** `process/exited-neighbours-marker`.
+
+**Found by.** A tester of recent fixes.
