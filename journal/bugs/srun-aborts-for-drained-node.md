@@ -13,7 +13,8 @@ After the job the launcher asks `squeue` until the step has gone, and cancels it
 | One step for each node | 512 sruns would count against the batch node's limit of memory. Not tried |
 | A drained agent leaves the step | A spare may reboot too. Not tried |
 
-**Cost.** What agents and slurmstepd write to standard error after the launch no longer reaches the launcher; agents still log to their files. The step ends some seconds later, since each slurmstepd first tries to reach srun.
+**Cost.** What agents and slurmstepd write to standard error after the launch no longer reaches the launcher; agents still log to their files. The step ends some seconds later, since each slurmstepd first tries to reach srun:
+`ferry run /bin/true` took 3.4 s on a busy machine. With a small `SrunPortRange`, a later srun can get the first one's port, and then prints errors that are not its own; it survived each time.
 
 **Test.** `control/drained-node-reboots`, `control/srun-aborts-for-drained-node`.
 
