@@ -61,10 +61,17 @@ bool is_input_removed_by_another(int pid, const std::string& path, dev_t device)
     const std::string note = fmt::format("{}/{:x}{}", notes_directory, note_hash(of), suffix);
     return read_link(seen_by(pid, note)).has_value();
   };
+  if (is_system_path(path, false) || is_cache(path) || has_note(path, removed_note_suffix) ||
+      has_note(path, changed_note_suffix))
+    return false;
+  // Its directory may have gone too. The mark of a removed one passes to its parent.
   struct stat status{};
-  return !is_system_path(path, false) && !is_cache(path) && !has_note(path, removed_note_suffix) &&
-         !has_note(path, changed_note_suffix) && !has_note(parent_of(path), changed_note_suffix) &&
-         stat(seen_by(pid, parent_of(path)).c_str(), &status) == 0 && status.st_dev == device;
+  for (std::string above = parent_of(path); !has_note(above, changed_note_suffix);
+       above = parent_of(above)) {
+    if (stat(seen_by(pid, above).c_str(), &status) == 0) return status.st_dev == device;
+    if (above.size() <= 1) break;
+  }
+  return false;
 }
 
 // The kernel tells that only to root.

@@ -8,6 +8,7 @@
 #include "base/kernel_time.h"
 #include "image/files/local_listing.h"
 #include "image/files/notes.h"
+#include "image/files/own_directories.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -16,18 +17,28 @@ namespace {
 // It bounds the agent's memory.
 constexpr std::size_t entries_max = 1'000'000;
 
-Result<std::vector<LocalArea>> read_trees(const Fd& notes) {
-  std::vector<LocalArea> trees;
+// Its trees, the directories that it has made, and the files that it has looked up.
+Result<std::vector<LocalArea>> read_areas(const Fd& notes) {
+  std::vector<LocalArea> areas;
+  const Duration came = birth_of(path_to(notes.get()) + "/.").time;
   std::error_code error;
   std::filesystem::directory_iterator note(path_to(notes.get()), error);
   for (struct stat status{}; !error && note != decltype(note)(); note.increment(error)) {
-    if (note->path().extension() != tree_note_suffix) continue;
-    const std::string path = FERRY_TRY(read_link(note->path()));
-    if (lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode))
-      trees.push_back({file_from(path, status)});
+    const std::string kind = note->path().extension();
+    if (!kind.empty() && kind != tree_note_suffix && kind != name_note_suffix) continue;
+    const std::filesystem::path path = read_link(note->path()).value_or("");
+    if (!path.is_absolute() || lstat(path.c_str(), &status) != 0) continue;
+    const bool is_users = status.st_uid == geteuid() && (status.st_mode & S_ISVTX) == 0;
+    if (S_ISDIR(status.st_mode) && (kind == tree_note_suffix || (is_users && came != Duration() &&
+                                                                 birth_of(path).time >= came))) {
+      areas.push_back({file_from(path, status)});
+    } else if (S_ISREG(status.st_mode) && is_users && kind == name_note_suffix &&
+               lstat(path.parent_path().c_str(), &status) == 0) {
+      areas.push_back({file_from(path.parent_path(), status), {path.filename()}});
+    }
   }
   if (error) return fail("cannot list its directories: {}", error.message());
-  return trees;
+  return areas;
 }
 
 }  // namespace
@@ -37,8 +48,8 @@ Result<std::vector<File>> find_static_output(const Fd& notes) {
   struct stat status{};
   if (fstatat(notes.get(), static_program_note, &status, AT_SYMLINK_NOFOLLOW) != 0) return output;
   const Duration started = to_duration(status.st_mtim);
-  const std::vector<LocalArea> trees = FERRY_TRY(read_trees(notes));
-  const LocalListing listing = FERRY_TRY(walk_areas(getpid(), trees, entries_max));
+  const std::vector<LocalArea> areas = FERRY_TRY(read_areas(notes));
+  const LocalListing listing = FERRY_TRY(walk_areas(getpid(), areas, entries_max));
   if (!listing.is_complete)
     return fail("it has run a static program, and its directories have over {} files", entries_max);
   for (const ListedDirectory& directory : listing.directories) {

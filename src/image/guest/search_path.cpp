@@ -54,7 +54,7 @@ void before_load(const char* name, void* caller) {
 
 }  // namespace
 
-void before_search(const char* name, const char* directories) {
+void before_search(const char* name, char* const* words, const char* directories) {
   if (directories == nullptr || std::strchr(name, '/') != nullptr) return;
   const KeptErrno kept;
   bool is_found = false;
@@ -65,7 +65,7 @@ void before_search(const char* name, const char* directories) {
       struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;
-      if (is_found) note_if_static(path);
+      if (is_found) note_if_static(path, words);
     });
     next += directory.size();
     if (*next == '\0') return;

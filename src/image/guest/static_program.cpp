@@ -82,12 +82,18 @@ bool runs_static(const char* path) {
 
 }  // namespace
 
-void note_if_static(const char* path) {
+void note_if_static(const char* path, char* const* words) {
   const KeptErrno kept;
   if (!runs_static(path)) return;
   write_note(ShortPath().append("{}/{}", notes_directory, static_program_note),
              Path().append("{}", path));
   note_listing(AT_FDCWD, ".");  // it may use any name there
+  if (words == nullptr || *words == nullptr) return;
+  while (*++words != nullptr) {
+    const char* const value = std::strchr(*words, '=');  // as in --output=PATH
+    if (value != nullptr || **words != '-')
+      note_lookup(AT_FDCWD, value != nullptr ? value + 1 : *words);
+  }
 }
 
 }  // namespace ferry::image

@@ -4,6 +4,6 @@
 namespace ferry::image {
 
 // Before the program is started. Allocates nothing and leaves errno alone.
-void note_if_static(const char* path);
+void note_if_static(const char* path, char* const* words);
 
 }  // namespace ferry::image
