@@ -66,7 +66,8 @@ def compare(ferry, show, lines, command=("run",), **options):
     ours, theirs = {}, {}
     for line in lines:
         words = shlex.split(line.format(**HOSTS)) + ([] if "--app" in line or "-config" in line else ["./show"])
-        theirs[line] = ferry.execute("mpiexec", *words, **options).lines()
+        # On a busy machine Open MPI 5's has hung after its ranks had ended. Only its output counts.
+        theirs[line] = ferry.execute("timeout", "--kill-after=10", "90", "mpiexec", *words, **options).lines()
         run = ferry.command(*command, *words, **options)
         ours[line] = run.lines() if run.status == 0 else run.stderr
     assert not (text := differences(ours, theirs)), text

@@ -115,8 +115,7 @@ void Ranks::end_if_over(Rank rank) {
 void Ranks::count_departure(const Hosted& hosted) {
   ++departures_.count;
   if (!departures_.static_program.empty()) return;
-  if (const Fd notes = image::hold_notes(hosted.process->keeper_pid()))
-    departures_.static_program = image::noted_static_program(notes);
+  departures_.static_program = image::noted_static_program(hosted.process->keeper_pid());
 }
 
 // A keeper that hangs on the disk of its scratch directory must not keep the job from ending.

@@ -37,8 +37,8 @@ Result<std::set<std::string>> noted_file_systems(const std::string& notes) {
   return paths;
 }
 
-std::string noted_static_program(const Fd& notes) {
-  return read_link(path_to(notes.get()) + "/" + static_program_note).value_or("");
+std::string noted_static_program(int keeper_pid) {
+  return read_link(seen_by(keeper_pid, notes_directory) + "/" + static_program_note).value_or("");
 }
 
 Result<> sync_mounts(const std::string& static_program) {

@@ -13,9 +13,9 @@ Result<std::set<std::string>> written_file_systems(int pid, const FileList& list
 // Only those that have a note in that directory, by their plain paths.
 Result<std::set<std::string>> noted_file_systems(const std::string& notes);
 
-// From image::hold_notes(): a static program that the process has started, or an empty text. This
+// A static program that the keeper's rank has started, or an empty text. This
 // one does not block.
-std::string noted_static_program(const Fd& notes);
+std::string noted_static_program(int keeper_pid);
 
 // Raw system calls and static programs leave no notes. So this syncs every file server that the
 // host has mounted for writing and that answers. With a `static_program` each must answer, and the
