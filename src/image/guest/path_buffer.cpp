@@ -11,6 +11,13 @@
 
 #include "image/guest/kept_errno.h"
 
+// A program's ThreadSanitizer sees the C library's writes to a buffer, but not this library's
+// atomics. These tell it that a buffer changes hands. They are null in any other program.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_acquire(void* address);
+extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_release(void* address);
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace ferry::image {
 namespace {
 
@@ -24,7 +31,9 @@ std::array<Slot, 64> pool;
 
 char* take_slot() {
   for (Slot& slot : pool) {
-    if (!slot.is_taken.exchange(true, std::memory_order_acquire)) return slot.text.data();
+    if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
+    if (__tsan_acquire != nullptr) __tsan_acquire(slot.text.data());
+    return slot.text.data();
   }
   return nullptr;
 }
@@ -52,6 +61,7 @@ PathBuffer::~PathBuffer() {
   const std::uintptr_t offset =
       reinterpret_cast<std::uintptr_t>(data_) - reinterpret_cast<std::uintptr_t>(pool.data());
   if (offset < sizeof pool) {
+    if (__tsan_release != nullptr) __tsan_release(data_);
     pool[offset / sizeof(Slot)].is_taken.store(false, std::memory_order_release);
   } else {
     const KeptErrno kept;
