@@ -17,6 +17,10 @@ constexpr Address guest_state_address = stub::end;
 // In `guest_mount`, for the programs that the process starts after a move.
 constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
 
+// In `notes_directory`, once a program that had seen ids has executed another: its records are
+// gone.
+constexpr const char* lost_ids_note = "ids.lost";
+
 constexpr std::size_t device_rules_max = 512;
 constexpr std::size_t file_rules_max = 256 * 1024;
 

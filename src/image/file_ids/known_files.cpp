@@ -198,6 +198,10 @@ bool has_incomplete_records(const FileUsage& usage) {
          usage.listed_count > std::tuple_size_v<decltype(GuestState::listed)>;
 }
 
+bool has_lost_records(int pid) {
+  return read_link(seen_by(pid, fmt::format("{}/{}", notes_directory, lost_ids_note))).has_value();
+}
+
 Result<> check_no_library(int pid) {
   if (FERRY_TRY(read_proc(pid, "maps")).find("/libferry.so\n") == std::string::npos) return {};
   return fail("ferry's library could not map {} bytes at {:#x} in it; raise `ulimit -v`",
@@ -250,7 +254,7 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
   if (list != nullptr) add_local_disks(*list, collector);
   if (list != nullptr) add_deleted_mapped_files(*list, collector);
   KnownFiles known = std::move(collector).finish();
-  known.has_left_out_files |= has_incomplete_records(guest->usage());
+  known.has_left_out_files |= has_incomplete_records(guest->usage()) || has_lost_records(pid);
   return known;
 }
 

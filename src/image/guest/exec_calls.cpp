@@ -115,12 +115,14 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
+  ferry::image::note_lost_records();
   return preloaded(path, words, environment,
                    [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
   ferry::image::before_search(path, words, std::getenv("PATH"));
+  ferry::image::note_lost_records();
   return preloaded(path, words, environment,
                    [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
 }

@@ -10,18 +10,19 @@
 #include "image/files/notes.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/lookups.h"
+#include "image/guest/note_text.h"
 #include "image/guest/state.h"
 
 namespace ferry::image {
 namespace {
 
-using Path = decltype(SeenFile::path);
+using SeenPath = decltype(SeenFile::path);
 
 // By the hash of an id: where in GuestState::seen it was last recorded.
 std::array<std::atomic<std::uint16_t>, 16384> hints;
 
 // Returns the length.
-std::size_t write_path_of_directory(int directory, Path& path) {
+std::size_t write_path_of_directory(int directory, SeenPath& path) {
   if (directory == AT_FDCWD) {
     if (const long size = syscall(SYS_getcwd, path.data(), path.size()); size > 0) return size - 1;
   }
@@ -32,7 +33,7 @@ std::size_t write_path_of_directory(int directory, Path& path) {
 }
 
 // `path` must be all zeros.
-void write_path(const Location& location, Path& path) {
+void write_path(const Location& location, SeenPath& path) {
   const std::size_t last = path.size() - 1;
   const char* const name = location.name != nullptr ? location.name : "";
   std::size_t size = *name == '/' ? 0 : write_path_of_directory(location.directory, path);
@@ -97,6 +98,15 @@ void record_listed(const Location& directory) {
 
 void record_any_seen() {
   if (GuestState* const state = guest_state()) state->usage.has_unrecorded_ids = 1;
+}
+
+void note_lost_records() {
+  const GuestState* const state = guest_state();
+  if (state == nullptr) return;
+  const FileUsage& usage = state->usage;
+  if (usage.seen_count == 0 && usage.listed_count == 0 && usage.has_unrecorded_ids == 0) return;
+  const KeptErrno kept;
+  write_note(ShortPath().append("{}/{}", notes_directory, lost_ids_note), Path().append("exec"));
 }
 
 }  // namespace ferry::image

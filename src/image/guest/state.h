@@ -35,6 +35,9 @@ void record_listed(const Location& directory);
 // For a call after which the process may know the id of any file where it works.
 void record_any_seen();
 
+// Before an exec, which ends the records. The next program may be handed any id that they have.
+void note_lost_records();
+
 // Whether this host may still have cached what is older than the process's arrival.
 bool cache_may_be_outdated();
 
