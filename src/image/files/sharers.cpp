@@ -82,6 +82,21 @@ void doubt_mappings(int other, const Files& ours, const AcceptedLosses& accepted
   }
 }
 
+// On overlayfs and btrfs, /proc/PID/maps may give a file another device than stat does.
+const File* find_mapped(int other, const SmapsEntry& entry, const Files& ours) {
+  if (const auto found = ours.find({entry.device, entry.inode}); found != ours.end())
+    return found->second;
+  for (const auto& [inode, file] : ours) {
+    if (!entry.name.starts_with(file->path)) continue;
+    if (file->kind == FileKind::unlinked
+            ? entry.inode == inode.second
+            : file->kind == FileKind::named && entry.name == file->path &&
+                  inode_at(seen_by(other, file->path)) == inode)
+      return file;
+  }
+  return nullptr;
+}
+
 void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
                    FileObstacles& found) {
   const std::optional<std::string> maps = read_maps_unless_stuck(other);
@@ -89,9 +104,9 @@ void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
   for (const SmapsEntry& entry : parse_smaps(*maps)) {
     if (!entry.shared()) continue;
     const bool writable = entry.permissions[1] == 'w';
-    const auto ours_too = ours.find({entry.device, entry.inode});
-    if (ours_too == ours.end() || !(writable || ours_too->second->written)) continue;
-    const std::string& path = ours_too->second->path;
+    const File* const file = find_mapped(other, entry, ours);
+    if (file == nullptr || !(writable || file->written)) continue;
+    const std::string& path = file->path;
     found.try_emplace(
         path,
         Error{fmt::format(
