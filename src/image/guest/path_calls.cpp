@@ -55,8 +55,6 @@ using Name = const char*;
 
 // clang-format off
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
-FERRY_PATH_CALL(int, chown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
-FERRY_PATH_CALL(int, lchown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
 FERRY_PATH_CALL(DIR*, opendir, (Name name), name)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
@@ -65,11 +63,8 @@ FERRY_PATH_CALL(ssize_t, readlink, (Name name, char* room, size_t size) noexcept
 FERRY_PATH_CALL(ssize_t, __readlink_chk, (Name name, char* room, size_t size, size_t bound) noexcept, name, room, size, bound)
 FERRY_PATH_CALL(ssize_t, listxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, llistxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
-FERRY_PATH_CALL(int, removexattr, (Name name, Name attribute) noexcept, name, attribute)
-FERRY_PATH_CALL(int, lremovexattr, (Name name, Name attribute) noexcept, name, attribute)
 FERRY_PATH_CALL_AT(ssize_t, __readlinkat_chk, (int directory, Name name, char* room, size_t size, size_t bound) noexcept, room, size, bound)
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int directory, Name name, char* room, size_t size) noexcept, room, size)
-FERRY_PATH_CALL_AT(int, fchownat, (int directory, Name name, uid_t user, gid_t group, int flags) noexcept, user, group, flags)
 // clang-format on
 
 FERRY_FILE_SYSTEM_CALL(statfs)
