@@ -1,14 +1,16 @@
-# Three changes to files that a move makes in silence
+# A file that travelled lost its flags, and space that was reserved for a part of it
 
-**Symptom.** A lock on FUSE no longer excludes a rank that has moved away from its holder. A file that travels loses its `chattr` flags, and space that is reserved for only a part of it.
+**Symptom.** After a move `lsattr` showed no flags, and what `fallocate` had reserved was a hole.
 
-**Cause.** A FUSE mount keeps locks within its node unless its server takes them, and shows neither. The image has only the flags `a` and `i`. `SEEK_HOLE` shows reserved space as a hole, so it is reserved again only if
-the whole file has its blocks.
+**Cause.** The image had only the flags `a` and `i`. `SEEK_HOLE` shows reserved space as a hole, so it was reserved again only if the whole file had its blocks.
 
-**Fix.** None has been tried. The destination could test whether it sees a lock that the source holds. The image could carry the other flags, and the reserved extents from `FIEMAP`, which tmpfs lacks.
+**Fix.** Files and directories carry their flags. If the destination cannot set `d`, `A`, `S` or `D`, the move is refused with `file-attributes`. The others say only how one kind of file system stores data, so their loss
+is a warning. The reserved extents follow a file's contents, also those beyond its end. They come from `FIEMAP`, and on tmpfs from `cachestat`.
 
-**Cost.** None yet.
+**Still open.** Where neither answers, as on tmpfs before Linux 6.5, only a wholly reserved file stays so. `mincore` and `SEEK_DATA` both pass over a reserved page, and `st_blocks` also counts huge pages.
 
-**Test.** `process/lock-on-fuse-parted`, `process/chattr-flag-lost` and `process/partly-reserved-file`, which are expected to fail.
+**Cost.** An `open` and an `ioctl` more for each local file at each inspection. The image and the stream of contents have changed.
+
+**Test.** `process/chattr-flag-lost`, `process/partly-reserved-file` and `process/reserved-and-flagged`.
 
 **Found by.** A review of the manual's list of what a move does not keep.

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include "base/fd.h"
+#include "image/files/file_flags.h"
+#include "image/files/reserved_space.h"
 #include "image/files/sync.h"
 #include "image/threads/clocks.h"
 #include "image/wire.h"
@@ -27,12 +29,14 @@ Result<> send_extent(Stream& stream, int descriptor, Extent extent, Bytes& buffe
   return {};
 }
 
-// What fallocate() has reserved looks like a hole, but a write to it must not fail.
-Result<> reserve_holes(int descriptor, const File& file, std::uint64_t received_bytes) {
-  const std::uint64_t size = file.stamp.size;
-  if (received_bytes >= size || file.usage.bytes < size) return {};
-  if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) == 0 || errno == EOPNOTSUPP) return {};
-  return fail_errno("cannot store {}", file.path);
+// The reserved extents follow the blocks. An empty one is the last.
+Result<> receive_reserved(Stream& stream, int descriptor, const std::string& name) {
+  for (;;) {
+    const auto [start, end] = FERRY_TRY(receive_message<Extent>(stream));
+    if (start < 0 || end <= start) return {};
+    if (fallocate(descriptor, FALLOC_FL_KEEP_SIZE, start, end - start) != 0 && errno != EOPNOTSUPP)
+      return fail_errno("cannot store {}", name);
+  }
 }
 
 }  // namespace
@@ -50,14 +54,16 @@ Result<> send_contents(Stream& stream, int descriptor, const File& file) {
   Bytes buffer;
   for (Extent extent; (extent = next_extent(descriptor, extent.end, size)).size() > 0;)
     FERRY_TRY(send_extent(stream, descriptor, extent, buffer, file.path));
-  return send_message(stream, Offset());
+  FERRY_TRY(send_message(stream, Offset()));
+  for (const Extent extent : reserved_extents(descriptor)) FERRY_TRY(send_message(stream, extent));
+  return send_message(stream, Extent());
 }
 
 Result<> receive_contents(Stream& stream, int descriptor, const File& file) {
+  prepare_flags(descriptor, file.metadata.flags);
   if (ftruncate(descriptor, static_cast<off_t>(file.stamp.size)) != 0)
     return fail_errno("cannot store {}", file.path);
   Bytes buffer;
-  std::uint64_t received_bytes = 0;
   const bool is_named = file.kind == FileKind::named;
   const bool networked = is_networked(descriptor);
   WriteBehind behind(descriptor);
@@ -66,14 +72,13 @@ Result<> receive_contents(Stream& stream, int descriptor, const File& file) {
     if (lseek(descriptor, *offset, SEEK_SET) < 0) return fail_errno("cannot store {}", file.path);
     if (const auto written = write_all(descriptor, bytes); !written)
       return fail("cannot store {}: {}", file.path, std::strerror(written.error().error_number));
-    received_bytes += bytes.size();
     if ((is_named || networked) && !behind.add(bytes.size()))
       return fail_errno("cannot store {}", file.path);
   }
   // A file server reports a full disk or quota only now.
   if (networked ? fsync(descriptor) != 0 : is_named && !behind.start())
     return fail_errno("cannot store {}", file.path);
-  FERRY_TRY(reserve_holes(descriptor, file, received_bytes));
+  FERRY_TRY(receive_reserved(stream, descriptor, file.path));
   const std::array times{to_timespec(file.accessed), to_timespec(file.stamp.modified)};
   if (futimens(descriptor, times.data()) == 0) return {};
   return fail_errno("cannot set the times of {}", file.path);

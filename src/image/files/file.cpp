@@ -13,6 +13,7 @@
 #include "base/timeouts/image.h"
 #include "image/files/contents.h"
 #include "image/files/notes.h"
+#include "image/files/reserved_space.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
 #include "image/wire.h"
@@ -76,14 +77,18 @@ Usage usage_of(const std::string& path, const struct stat& status) {
   if (!S_ISREG(status.st_mode)) return {0, 1};
   const std::uint64_t whole = in_whole_blocks(status.st_size);
   const std::uint64_t allocated = status.st_blocks * S_BLKSIZE;
-  if (allocated >= static_cast<std::uint64_t>(status.st_size)) return {whole, 1};
-  // The file has holes, or its file system compresses.
+  if (allocated >= static_cast<std::uint64_t>(status.st_size) && allocated <= whole + mebibyte)
+    return {whole, 1};
+  // The file has holes or space beyond its end, or its file system compresses.
   const Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK);
   if (!file) return {whole, 1};
   std::uint64_t data = 0;
   for (Extent extent; (extent = next_extent(file->get(), extent.end, status.st_size)).size() > 0;)
     data += in_whole_blocks(extent.size());
-  return {std::max(data, allocated), 1};
+  std::uint64_t beyond = 0;
+  for (const auto [start, end] : reserved_extents(file->get()))
+    beyond += std::max<off_t>(0, end - std::max(start, static_cast<off_t>(whole)));
+  return {std::max(data + beyond, std::min(allocated, whole + beyond)), 1};
 }
 
 File file_from(const std::string& path, const struct stat& status) {

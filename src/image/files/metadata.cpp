@@ -1,6 +1,7 @@
 #include "image/files/metadata.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/limits.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include "base/kernel_time.h"
 #include "base/text.h"
 #include "image/files/file.h"
+#include "image/files/file_flags.h"
 
 namespace ferry::image {
 namespace {
@@ -86,7 +88,6 @@ Result<> apply_attributes(const MetadataTarget& copy, const Metadata& present, M
   return {};
 }
 
-// chattr's other flags affect only speed and backups.
 std::uint64_t read_restrictions(const std::string& path) {
   struct statx status{};
   statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
@@ -128,6 +129,7 @@ Result<Metadata> read_metadata(const std::string& path, const struct stat& statu
   metadata.attributes = FERRY_TRY(read_attributes(path));
   metadata.restrictions = read_restrictions(path);
   metadata.label = read_label(path);
+  metadata.flags = read_flags(path, status);
   return metadata;
 }
 
@@ -144,6 +146,7 @@ Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
   if (stat(copy.path.c_str(), &status) != 0) return fail_errno("cannot reach {}", copy.name);
   const Metadata present = FERRY_TRY(read_metadata(copy.path, status));
   FERRY_TRY(apply_label(copy, present.label, wanted.label, policy));
+  FERRY_TRY(apply_flags(copy, present.flags, wanted.flags, policy));
   if (present == wanted) return {};
   // With these, the copy could not get its name, nor the original lose its own.
   if (present.restrictions != wanted.restrictions) {
@@ -162,12 +165,13 @@ Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
 
 Result<> try_metadata(int directory, const std::string& name, bool written, Metadata wanted,
                       const MetadataPolicy& policy) {
-  if (wanted.attributes.empty() && wanted.restrictions == 0 && wanted.owner == geteuid() &&
-      wanted.group == getegid())
+  if (wanted.attributes.empty() && wanted.restrictions == 0 && wanted.flags == 0 &&
+      wanted.owner == geteuid() && wanted.group == getegid())
     return {};
   const Fd trial(openat(directory, ".", O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!trial) return {};
   std::erase_if(wanted.attributes, [](const auto& each) { return each.name == default_acl; });
+  wanted.flags &= ~(FS_DIRSYNC_FL | FS_TOPDIR_FL);  // only a directory can have these
   return apply_metadata({path_to(trial.get()), name, written}, wanted, policy);
 }
 

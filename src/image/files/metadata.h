@@ -26,8 +26,9 @@ struct Metadata {
   std::vector<ExtendedAttribute> attributes;  // ACLs and the user's own, sorted
   std::uint64_t restrictions = 0;  // STATX_ATTR_APPEND and STATX_ATTR_IMMUTABLE, from chattr
   std::string label;               // SELinux's
+  std::uint32_t flags = 0;         // chattr's others, as in file_flags.h
 
-  // Equal copies may have different labels, which each host's policy gives.
+  // Equal copies may have different labels and flags, which each host's policy gives.
   bool operator==(const Metadata& other) const {
     return mode == other.mode && owner == other.owner && group == other.group &&
            attributes == other.attributes && restrictions == other.restrictions;

@@ -1,0 +1,14 @@
+// What fallocate() has reserved looks like a hole, but a write to it must not fail.
+#pragma once
+
+#include <vector>
+
+#include "image/files/contents.h"
+
+namespace ferry::image {
+
+// It may lie beyond the file's end. Where the file system does not tell, this is the whole file if
+// that has all its blocks, and otherwise nothing.
+std::vector<Extent> reserved_extents(int descriptor);
+
+}  // namespace ferry::image
