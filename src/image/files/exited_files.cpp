@@ -7,8 +7,11 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/kernel_time.h"
+#include "base/timeouts/image.h"
 #include "image/files/closed.h"
-#include "image/files/local_sharing.h"
+#include "image/files/local_directories.h"
+#include "image/files/local_listing.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
 #include "image/files/static_output.h"
@@ -44,6 +47,25 @@ std::vector<File> samples_below(const std::string& top, const std::string& notes
   return samples;
 }
 
+// Disks from one image have equal times of change, except where the rank has been at work. The top
+// counts only if nothing shows any work, as when the rank has opened its input for update.
+std::vector<ServedFile> describe_work(const std::string& top, std::vector<File> samples,
+                                      const std::string& notes) {
+  const std::string note = fmt::format("{}/{:x}{}", notes, note_hash(top), first_write_note_suffix);
+  struct stat status{};
+  if (lstat(note.c_str(), &status) == 0) samples.push_back({read_link(note).value_or(top)});
+  const Duration oldest = to_duration(status.st_mtim) - timeouts::busy_directory_age_max;
+  std::vector<ServedFile> work;
+  for (const File& sample : samples) {
+    ServedFile served = describe_served(getpid(), sample.path, oldest);
+    served.others.push_back({served.directory_changed, served.directory.path});
+    std::erase_if(served.others, [&](const ChangeTime& each) { return each.time < oldest; });
+    if (!served.others.empty()) work.push_back(std::move(served));
+  }
+  if (work.empty()) work.push_back(describe_served(getpid(), top));  // has its own time too
+  return work;
+}
+
 // A file system of a kind that ferry does not know, such as FUSE, may be this host's own.
 Result<> add_unknown_kinds(const std::string& notes, FileList& local) {
   const Mounts servers = network_mounts(FERRY_TRY(read_mounts(getpid())));
@@ -53,8 +75,7 @@ Result<> add_unknown_kinds(const std::string& notes, FileList& local) {
         std::ranges::count(local.files, samples.front().device, &File::device) > 0)
       continue;
     local.files.emplace_back(samples.front()).networked = true;
-    for (const File& sample : samples)
-      local.local.served.push_back(describe_served(getpid(), sample.path));
+    std::ranges::move(describe_work(top, samples, notes), std::back_inserter(local.local.served));
   }
   return {};
 }
@@ -88,8 +109,12 @@ std::vector<std::uint64_t> devices_seen_here(const FileList& local) {
   for (const File& file : local.files) {
     if (!file.networked && is_seen_here(file, local)) devices.push_back(file.device);
   }
+  const auto is_equal_here = [](const ChangeTime& each) {
+    return time_of_change(each.path) == each.time;
+  };
   for (const ServedFile& served : local.local.served) {
-    if (is_served_here(served, local)) devices.push_back(served.directory.device);
+    if (!served.directory.networked || std::ranges::any_of(served.others, is_equal_here))
+      devices.push_back(served.directory.device);
   }
   return devices;
 }

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/timeouts/image.h"
 #include "image/files/closed.h"
+#include "image/files/fuse_locks.h"
 #include "image/files/leftover_keys.h"
 #include "image/files/local_listing.h"
 #include "image/files/originals.h"
@@ -73,7 +74,7 @@ std::vector<LocalArea> areas_of(int pid, const LocalUse& use) {
 
 // In and above the directory. What is older than the boot may come from a disk image, and so be
 // equal on two disks.
-std::vector<ChangeTime> quietest_near(int pid, const File& directory) {
+std::vector<ChangeTime> quietest_near(int pid, const File& directory, Duration oldest) {
   constexpr std::size_t candidates_max = 32;
   constexpr std::size_t chosen_max = 4;
   std::vector<std::string> paths;
@@ -91,7 +92,8 @@ std::vector<ChangeTime> quietest_near(int pid, const File& directory) {
     if (look_at(source.c_str(), &status) != 0 || status.st_dev != directory.device ||
         S_ISLNK(status.st_mode))
       continue;
-    if (const Duration time = time_of_change(source); time > boot) found.push_back({time, path});
+    if (const Duration time = time_of_change(source); time > std::max(boot, oldest))
+      found.push_back({time, path});
   }
   std::ranges::sort(found, {}, &ChangeTime::time);
   found.resize(std::min(found.size(), chosen_max));
@@ -106,6 +108,18 @@ void add_sharing(int pid, const NeighbourRank& neighbour, const std::set<std::st
     if (!parents.insert(parent_of(path)).second) continue;
     const File directory = nearest_directory(pid, path);
     by_device.try_emplace(directory.device, neighbour, path, directory);
+  }
+}
+
+// Any neighbour may yet ask for a lock that another holds.
+void add_fuse_locks(int pid, const std::vector<LocalNeighbour>& neighbours, LocalView& view) {
+  if (neighbours.empty()) return;
+  const auto ours = list_fuse_locks(pid);
+  for (const LocalNeighbour& neighbour : neighbours) {
+    auto locks = list_fuse_locks(neighbour.pid);
+    locks.insert(ours.begin(), ours.end());
+    for (const auto& [device, path] : locks)
+      view.sharing.push_back({neighbour, path, {.device = device}, true});
   }
 }
 
@@ -172,13 +186,13 @@ LocalUse read_local_use(int pid, const std::set<std::string>& near) {
   return use;
 }
 
-ServedFile describe_served(int pid, const std::string& path) {
+ServedFile describe_served(int pid, const std::string& path, Duration oldest) {
   ServedFile served{path, nearest_directory(pid, path)};
   served.directory.networked = is_networked(seen_by(pid, served.directory.path));
   served.directory_changed = time_of_change(seen_by(pid, served.directory.path));
   if (served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
       is_on_fuse(seen_by(pid, served.directory.path)))
-    served.others = quietest_near(pid, served.directory);
+    served.others = quietest_near(pid, served.directory, oldest);
   if (const Duration time = time_of_change(seen_by(pid, path)); time != Duration())
     served.others.push_back({time, path});
   return served;
@@ -313,6 +327,7 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   }
   for (const HeldDirectory& held : list.held_directories) add_exempt(held.file.path);
   for (const LocalNeighbour& neighbour : process_.neighbours) add_neighbour(neighbour, view);
+  add_fuse_locks(pid_, process_.neighbours, view);
   if (!process_.accepted.has(Loss::exited_files)) {
     for (const LocalNeighbour& neighbour : process_.exited_neighbours) add_exited(neighbour, view);
   }

@@ -28,8 +28,9 @@ struct LocalUse {
 // Of another rank, through any of its processes.
 LocalUse read_local_use(int pid, const std::set<std::string>& near);
 
-// For is_served_here(), on another host.
-ServedFile describe_served(int pid, const std::string& path);
+// For another host, to tell whether it sees the same. No quiet file that it chooses is older than
+// `oldest`.
+ServedFile describe_served(int pid, const std::string& path, Duration oldest = {});
 
 // For Process::left_paths(): the keys of leftover_keys.h, and the paths of stale copies.
 std::vector<std::string> list_left_paths(const std::vector<LeftCopy>& copies,

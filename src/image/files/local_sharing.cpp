@@ -11,6 +11,7 @@
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
+#include "image/files/fuse_locks.h"
 #include "image/files/local_listing.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -148,6 +149,18 @@ std::map<Inode, LocalUse> list_residents(const FileList& list,
   return residents;
 }
 
+// Nobody can set a time of change. FUSE may give one file different inode numbers on two hosts, and
+// two files the same.
+bool is_served_here(const ServedFile& served, const FileList& list) {
+  const std::string& directory = served.directory.path;
+  if (!served.directory.networked) return true;  // it has been unmounted
+  if (!is_on_fuse(directory) && is_seen_here(served.directory, list)) return true;
+  return time_of_change(directory) == served.directory_changed ||
+         std::ranges::any_of(served.others, [](const ChangeTime& other) {
+           return time_of_change(other.path) == other.time;
+         });
+}
+
 // The running process may itself keep everything there changing. The freeze decides then.
 bool is_busy(const ServedFile& served) {
   return served.directory_changed + timeouts::busy_directory_age_max > unix_time() &&
@@ -174,20 +187,8 @@ Result<> check_served(const FileList& list, const AcceptedLosses& accepted,
 
 }  // namespace
 
-// Nobody can set a time of change. FUSE may give one file different inode numbers on two hosts, and
-// two files the same.
-bool is_served_here(const ServedFile& served, const FileList& list) {
-  const std::string& directory = served.directory.path;
-  if (!served.directory.networked) return true;  // it has been unmounted
-  if (!is_on_fuse(directory) && is_seen_here(served.directory, list)) return true;
-  return time_of_change(directory) == served.directory_changed ||
-         std::ranges::any_of(served.others, [](const ChangeTime& other) {
-           return time_of_change(other.path) == other.time;
-         });
-}
-
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted) {
-  for (const auto& [neighbour, path, directory] : list.local.left_by_exited) {
+  for (const auto& [neighbour, path, directory, is_lock] : list.local.left_by_exited) {
     if (is_seen_here(directory, list)) continue;
     FERRY_TRY(
         accepted.check(Loss::exited_files,
@@ -196,17 +197,25 @@ Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& acc
                        path, neighbour.rank));
   }
   bool needs_neighbours = false;
-  for (const auto& [neighbour, path, directory] : list.local.sharing) {
-    if (accepted.has(Loss::local_sharing) || is_seen_here(directory, list)) continue;
+  for (const auto& [neighbour, path, directory, is_lock] : list.local.sharing) {
+    if (accepted.has(Loss::local_sharing) ||
+        (is_lock ? list.boot_id == boot_id() && has_mounted(directory.device)
+                 : is_seen_here(directory, list)))
+      continue;
     needs_neighbours = true;
     if (neighbour.plan == NeighbourRank::Plan::accompanies) continue;
-    Error refusal = accepted
-                        .check(Loss::local_sharing,
-                               "it and rank {} share {}, on their node's own disk; move all of the "
-                               "node's ranks to one node with one command, or use a shared file "
-                               "system",
-                               neighbour.rank, path)
-                        .error();
+    const std::string text =
+        is_lock ? fmt::format(
+                      "it or rank {} has locked {}, and that FUSE mount keeps its locks within "
+                      "their node; "
+                      "move all of the node's ranks to one node with one command",
+                      neighbour.rank, path)
+                : fmt::format(
+                      "it and rank {} share {}, on their node's own disk; move all of the "
+                      "node's ranks to one node with one command, or use a shared file "
+                      "system",
+                      neighbour.rank, path);
+    Error refusal = accepted.check(Loss::local_sharing, "{}", text).error();
     refusal.transient = neighbour.plan == NeighbourRank::Plan::leaves_separately;
     return tl::unexpected(std::move(refusal));
   }

@@ -12,9 +12,6 @@ namespace ferry::image {
 // so unless those neighbours arrive too.
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted);
 
-// Whether this host sees the same file system there as the source.
-bool is_served_here(const ServedFile& served, const FileList& list);
-
 // Where the process works, for the later steps of a dry run that has planned its move.
 Bytes encode_local_use(const FileList& list);
 

@@ -39,9 +39,11 @@ std::optional<std::string_view> caching_mount_of(std::string_view mounts, std::s
   return std::nullopt;
 }
 
-// With `nolock` or `local_lock`, a lock on NFS excludes only the processes of one host.
+// With `nolock` or `local_lock`, a lock on NFS excludes only the processes of one host. A FUSE
+// mount does not show whether its server takes locks.
 bool has_local_locks(std::string_view mount) {
-  return contains(mount, ",local_lock=") && !contains(mount, ",local_lock=none");
+  return contains(mount, " - fuse") ||
+         (contains(mount, ",local_lock=") && !contains(mount, ",local_lock=none"));
 }
 
 class NfsWrites {

@@ -68,6 +68,8 @@ constexpr NoteTable new_file_notes{".created", 128};
 // For written_file_systems.h: the highest directory that the process can read on a network file
 // system where it has opened a file for writing. Its name is the hash of that path.
 constexpr std::string_view file_system_note_suffix = ".file-system";
+// With the same hash: the first such file, which may be gone. Its time is that of the open.
+constexpr std::string_view first_write_note_suffix = ".first-write";
 
 // Likewise: the first static program that the process has started.
 constexpr const char* static_program_note = "static.program";

@@ -35,6 +35,9 @@ bool is_readable_on(const Path& directory, dev_t device) {
   write_note(ShortPath().append("{}/{:x}{}", notes_directory, note_hash(top.view()),
                                 file_system_note_suffix),
              top);
+  write_note(ShortPath().append("{}/{:x}{}", notes_directory, note_hash(top.view()),
+                                first_write_note_suffix),
+             Path().append("{}", path));
 }
 
 }  // namespace
