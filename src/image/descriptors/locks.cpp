@@ -12,6 +12,7 @@
 #include "image/files/lock_gate_file.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
+#include "image/files/server_lock_notes.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -150,6 +151,25 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
     locks.push_back(lock);
   }
   return locks;
+}
+
+Result<> check_no_server_locks(const std::vector<FdInfo>& seen, const AcceptedLosses& accepted) {
+  for (const FdInfo& each : seen) {
+    const auto has_note = [&](std::string_view suffix) {
+      const std::string note = fmt::format(server_lock_note_format, notes_directory,
+                                           each.status.st_dev, each.status.st_ino, suffix);
+      return read_link(seen_by(each.pid, note)).has_value();
+    };
+    if (!each.name.starts_with('/') || accepted.has(Loss::attributes)) continue;
+    if (has_note(server_lock_suffix)) {
+      return accepted.check(Loss::attributes,
+                            "it has locked {} at a FUSE server, where ferry can neither see a lock "
+                            "nor take it along; close that file",
+                            each.name);
+    }
+    if (has_note(pending_lock_suffix)) return fail_transient("it is locking {} on FUSE", each.name);
+  }
+  return {};
 }
 
 // A write lock on a part of a file is how MPI-IO guards a read-modify-write, and a busy rank can be

@@ -15,6 +15,7 @@
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
+#include "image/guest/server_locks.h"
 
 namespace ferry::image {
 namespace {
@@ -74,19 +75,32 @@ int through_gate(int descriptor, bool interruptible, Call call) {
   return result;
 }
 
+template <class Call>
+int take_lock(int descriptor, LockKind kind, bool interruptible, Call call) {
+  return through_gate(descriptor, interruptible, [&] {
+    const ServerLockWatch watch(descriptor, kind);
+    const int result = call();
+    watch.finish(result == 0);
+    return result;
+  });
+}
+
 int control(decltype(&fcntl) next, int descriptor, int command, void* argument) {
   const auto call = [&] { return next(descriptor, command, argument); };
   const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
   const bool sets = waits || command == F_SETLK || command == F_OFD_SETLK;
   const bool tests = command == F_GETLK || command == F_OFD_GETLK;
   const auto* range = static_cast<const struct flock*>(argument);
-  const bool gated = tests || (sets && range != nullptr && range->l_type != F_UNLCK);
-  return gated ? through_gate(descriptor, waits, call) : call();
+  if (tests) return through_gate(descriptor, false, call);
+  const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
+  return locks ? take_lock(descriptor, LockKind::range, waits, call) : call();
 }
 
 int lock_section(decltype(&lockf) next, int descriptor, int command, off_t length) {
   const auto call = [&] { return next(descriptor, command, length); };
-  return command == F_ULOCK ? call() : through_gate(descriptor, command == F_LOCK, call);
+  if (command == F_TEST) return through_gate(descriptor, false, call);
+  return command == F_ULOCK ? call()
+                            : take_lock(descriptor, LockKind::range, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -121,7 +135,7 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return through_gate(descriptor, (operation & LOCK_NB) == 0, call);
+  return take_lock(descriptor, LockKind::flock, (operation & LOCK_NB) == 0, call);
 }
 }
 #pragma GCC visibility pop

@@ -109,9 +109,10 @@ class TreeInspector {
     const int pid = process.member.host_pid;
     FERRY_TRY(check_process(rank_, pid, inherited_, rank_.accepted));
     pidfds_[pid] = FERRY_TRY(open_pidfd(pid));
-    std::ranges::move(FERRY_TRY(list_descriptors(process.member, pidfds_[pid].get(),
-                                                 rank_.external_fds, frozen_)),
-                      std::back_inserter(seen_));
+    std::vector<FdInfo> seen = FERRY_TRY(
+        list_descriptors(process.member, pidfds_[pid].get(), rank_.external_fds, frozen_));
+    FERRY_TRY(check_no_server_locks(seen, rank_.accepted));
+    std::ranges::move(seen, std::back_inserter(seen_));
     return {};
   }
 
