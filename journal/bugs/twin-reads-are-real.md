@@ -1,0 +1,15 @@
+# A twin's reads show in inotify, and break a write lease
+
+**Symptom.** A process that watches a file sees an open that no rank has made. One that holds a write lease on it is told to give that up.
+
+**Cause.** The destination opens the files that a twin asks for.
+
+**Fix.** None. Only `/proc/locks` shows another process's lease without breaking it. Three readings on a busy machine took 33, 133 and 226 ms, and each holds up the node's lock calls. A twin would pay that at each open, and would
+still break a lease that is taken just after the reading. No flag of `open` hides it from inotify. To give twins no files at all would end both, and would leave them of no use to a rank that reads any.
+`--method pre-copy` starts no twin.
+
+**Cost.** None.
+
+**Test.** `test_nobody_sees_a_twin_read_a_file`, which is expected to fail.
+
+**Found by.** A review of replay.
