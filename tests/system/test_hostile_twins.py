@@ -129,8 +129,8 @@ def start_time_of(pid):
 class Attack:
     """Moves rank 0. Its twin has begun the attack when this returns, and the move stands still."""
 
-    def __init__(self, ferry, *habits, point="source.twin-running", outside=None, **options):
-        self.outside = outside or ferry.own(Outside(ferry))
+    def __init__(self, ferry, *habits, point="source.twin-running", before_twin=lambda outside: None, **options):
+        self.outside = ferry.own(Outside(ferry))
         self.stepper = Stepper(ferry, *habits, binary=HOSTILE, env=self.outside.environment, **options)
         self._point = point
         agent = self.stepper.job.node("local2")["pid"]
@@ -140,6 +140,7 @@ class Attack:
         self.stepper.holds.wait("source.twin-start")
         self._others = family_of(agent)
         self.restore_target = self._others[-1]
+        before_twin(self.outside)
         self.stepper.holds.release("source.twin-start")
         self.stepper.holds.wait(point)
         self.twin = next(iter(family_of(self.restore_target)[1:]), None)
@@ -184,18 +185,23 @@ def test_a_twin_has_no_effect_outside(ferry):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="twin-reads-are-real: any open of a file shows")
 @pytest.mark.parametrize("watcher", ["lease", "inotify"])
 def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
-    outside = ferry.own(Outside(ferry))
-    file = outside.enter_context(open(outside.path / "read", "rb"))
-    if watcher == "lease":
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # which is ignored
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-    events, in_open = outside.enter_context(open(LIBC.inotify_init(), "rb", 0)), 0x20
-    LIBC.inotify_add_watch(events.fileno(), bytes(outside.path / "read"), in_open)
-    Attack(ferry, "outside", outside=outside).finish()
-    if watcher == "lease":
-        assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK
-    else:
-        assert not select.select([events], [], [], 0)[0]
+    opened, in_open = [], 0x20
+
+    def watch(outside):
+        if watcher == "lease":
+            opened.append(outside.enter_context(open(outside.path / "read", "rb")))
+            fcntl.fcntl(opened[0], fcntl.F_SETSIG, signal.SIGURG)  # which is ignored
+            fcntl.fcntl(opened[0], fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        else:
+            opened.append(outside.enter_context(open(LIBC.inotify_init1(os.O_CLOEXEC), "rb", 0)))
+            LIBC.inotify_add_watch(opened[0].fileno(), bytes(outside.path / "read"), in_open)
+
+    attack = Attack(ferry, "outside", before_twin=watch)
+    with opened[0] as file:
+        seen = (fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK if watcher == "lease"
+                else select.select([file], [], [], 0)[0])
+    attack.finish()
+    assert not seen
 
 
 def test_a_twin_takes_none_of_the_ranks_input(ferry):
