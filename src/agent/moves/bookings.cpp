@@ -9,7 +9,7 @@ namespace ferry::agent {
 
 // The claim comes first, so of two jobs that book at once at least one sees the other.
 std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::MemoryNeeds& needs) {
-  claim(needs.bytes_to_book());
+  claim(needs.present_bytes(), needs.growth_bytes());
   auto refusal = try_to_book(rank, needs);
   claim();
   return refusal;
@@ -20,10 +20,21 @@ void Bookings::release(Rank rank) {
   claim();
 }
 
-void Bookings::claim(std::uint64_t more_bytes) {
-  for (const auto& [rank, booking] : bookings_)
-    more_bytes += booking.memory_bytes + booking.needs.growth_bytes();
-  move_context_.memory.claim_for_arrivals(more_bytes);
+void Bookings::claim(std::uint64_t more_bytes, std::uint64_t more_growth_bytes) {
+  for (const auto& [rank, booking] : bookings_) {
+    more_bytes += booking.memory_bytes;
+    more_growth_bytes += booking.needs.growth_bytes();
+  }
+  move_context_.memory.claim_for_arrivals(more_bytes, more_growth_bytes);
+}
+
+bool Bookings::add(Booking& booking, std::uint64_t bytes,
+                   const std::function<bool()>& is_room_left) {
+  claim(bytes);
+  const bool fits = is_room_left();
+  if (fits) booking.memory_bytes += bytes;
+  claim();
+  return fits;
 }
 
 std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
@@ -44,7 +55,7 @@ std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
     return refuse(fmt::format("has no room: no slot of its {} is free", node.slots), make_room);
   }
   const std::uint64_t memory_bytes = needs.present_bytes();
-  if (const std::uint64_t free = free_memory_bytes(); free < memory_bytes) {
+  if (const std::uint64_t free = room_for({}); free < memory_bytes) {
     return refuse(fmt::format("has too little memory: the rank needs {} MiB, and {} MiB are free",
                               memory_bytes / mebibyte, free / mebibyte),
                   make_room);
@@ -87,16 +98,18 @@ void Bookings::take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t b
 Result<> Bookings::add_files(Rank rank, std::uint64_t memory_bytes) {
   if (memory_bytes == 0) return {};
   const move::MemoryNeeds& needs = bookings_.at(rank).needs;
-  const std::uint64_t free =
-      fits_as_at_source(needs, memory_bytes) ? free_memory_bytes() : room_for(needs);
-  if (free < memory_bytes) {
+  std::uint64_t free = 0;
+  const auto is_room_left = [&] {
+    free = fits_as_at_source(needs, memory_bytes) ? room_for({}) : room_for(needs);
+    return free >= memory_bytes;
+  };
+  if (!add(bookings_.at(rank), memory_bytes, is_room_left)) {
     return fail(
         "too little memory: the rank's files on tmpfs or in memory need {} MiB, and {} MiB "
         "are left beside the rank itself; remove files, or give the agent a TMPDIR on a disk",
         memory_bytes / mebibyte, free / mebibyte);
   }
   take_from_surplus(needs, memory_bytes);
-  bookings_.at(rank).memory_bytes += memory_bytes;
   return {};
 }
 
@@ -111,10 +124,8 @@ std::string Bookings::add_twin(Rank rank) {
   Booking& booking = bookings_.at(rank);
   const std::uint64_t twin_bytes =
       log_bytes + (move_context_.memory.is_polled() ? booking.needs.bytes_to_book() : 0);
-  if (room_for(booking.needs) < twin_bytes + reserve_bytes)
-    return "its destination has no memory to spare";
-  booking.memory_bytes += twin_bytes;
-  return "";
+  const auto is_room_left = [&] { return room_for(booking.needs) >= twin_bytes + reserve_bytes; };
+  return add(booking, twin_bytes, is_room_left) ? "" : "its destination has no memory to spare";
 }
 
 // Most of the room is left to the arrivals that may follow.
@@ -124,6 +135,7 @@ std::uint32_t Bookings::add_streams(Rank rank) {
   const std::size_t count =
       std::min(state_streams_max, move::streams_that_fit(room_for(booking.needs) / shares));
   booking.memory_bytes += (count - move::streams_min) * move::stream_bytes;
+  claim();
   return count;
 }
 
@@ -133,13 +145,15 @@ std::uint32_t Bookings::free_slots() const {
 }
 
 std::uint64_t Bookings::free_memory_bytes() const {
-  return room_for({});
+  const std::uint64_t free = move_context_.memory.available_bytes();
+  return free - std::min(free, unused_bookings(false));
 }
 
 std::uint64_t Bookings::room_for(const move::MemoryNeeds& needs) const {
   NodeMemory& memory = move_context_.memory;
   const std::uint64_t unused = unused_bookings(needs.minds_peaks());
-  const std::uint64_t free = needs.minds_peaks() ? memory.spare_bytes() : memory.available_bytes();
+  const std::uint64_t free =
+      needs.minds_peaks() ? memory.spare_bytes() : memory.available_beside_other_arrivals();
   return free - std::min(free, unused);
 }
 

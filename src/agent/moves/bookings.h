@@ -26,7 +26,7 @@ class Bookings {
   void release(Rank rank);
 
   std::uint32_t free_slots() const;
-  std::uint64_t free_memory_bytes() const;
+  std::uint64_t free_memory_bytes() const;  // for reports: it does not ask other jobs
 
  private:
   struct Booking {
@@ -43,7 +43,9 @@ class Bookings {
   };
 
   std::optional<move::DestinationAborted> try_to_book(Rank rank, const move::MemoryNeeds& needs);
-  void claim(std::uint64_t more_bytes = 0);
+  void claim(std::uint64_t more_bytes = 0, std::uint64_t more_growth_bytes = 0);
+  // Claims the bytes while it asks, as book() does.
+  bool add(Booking& booking, std::uint64_t bytes, const std::function<bool()>& is_room_left);
   void compare_with_source(const move::SourceRoom& source);
   bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
   void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);

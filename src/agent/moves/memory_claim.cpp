@@ -16,7 +16,8 @@ constexpr std::string_view prefix = "@ferry-claim-";
 constexpr std::size_t measured_claims_max = 64;  // the others count with the growth that they state
 
 struct Claim {
-  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes, outer_group;
+  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes, outer_group,
+      arriving_mebibytes;
 };
 
 std::optional<Claim> parse_claim(std::string_view line) {
@@ -25,8 +26,9 @@ std::optional<Claim> parse_claim(std::string_view line) {
   std::vector<std::uint64_t> numbers;
   for (const std::string_view word : split(line.substr(at + prefix.size()), "-"))
     numbers.push_back(parse_number<std::uint64_t>(word, 16).value_or(0));
-  if (numbers.size() != 7) return std::nullopt;
-  return Claim{numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], numbers[5], numbers[6]};
+  if (numbers.size() != 8) return std::nullopt;
+  return Claim{numbers[0], numbers[1], numbers[2], numbers[3],
+               numbers[4], numbers[5], numbers[6], numbers[7]};
 }
 
 // The growth that a claim states may be a second old.
@@ -40,7 +42,7 @@ std::uint64_t measure_growth(const Claim& claim) {
 }
 
 std::uint64_t own_pid_namespace() {
-  struct stat status{};
+  struct stat status {};
   stat("/proc/self/ns/pid", &status);
   return status.st_ino;
 }
@@ -49,14 +51,15 @@ std::uint64_t own_pid_namespace() {
 
 MemoryClaim::MemoryClaim(JobId job)
     : job_(job), group_(limited_group()), pid_namespace_(own_pid_namespace()) {
-  publish(0, 0);
+  publish(0, 0, 0);
 }
 
-void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes) {
+void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes,
+                          std::uint64_t arriving_bytes) {
   static const std::uint64_t outer_group = outer_limits().group;
-  std::string name =
-      fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", prefix, job_, group_, pid_namespace_,
-                  getpid(), peak_bytes / mebibyte, growth_bytes / mebibyte, outer_group);
+  std::string name = fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", prefix, job_, group_,
+                                 pid_namespace_, getpid(), peak_bytes / mebibyte,
+                                 growth_bytes / mebibyte, outer_group, arriving_bytes / mebibyte);
   if (name == name_) return;
   auto pair = make_socket_pair(SOCK_STREAM);
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -68,7 +71,7 @@ void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes) 
   name_ = std::move(name);
 }
 
-MemoryClaim::Growth MemoryClaim::of_other_jobs() const {
+MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
   Growth growth;
   std::size_t measured = 0;
   const OuterLimits outer = outer_limits();
@@ -81,8 +84,8 @@ MemoryClaim::Growth MemoryClaim::of_other_jobs() const {
     const bool can_measure = claim->pid_namespace == pid_namespace_ &&
                              ++measured <= measured_claims_max &&
                              private_memory_bytes(static_cast<int>(claim->pid)) > 0;
-    const std::uint64_t bytes =
-        can_measure ? measure_growth(*claim) : claim->growth_mebibytes * mebibyte;
+    std::uint64_t bytes = can_measure ? measure_growth(*claim) : claim->growth_mebibytes * mebibyte;
+    if (until == Until::arrived) bytes = std::min(bytes, claim->arriving_mebibytes * mebibyte);
     growth.on_machine_bytes += bytes;
     if (claim->group == group_) growth.in_group_bytes += bytes;
     if (outer.group != 0 && claim->outer_group == outer.group) outer_bytes += bytes;

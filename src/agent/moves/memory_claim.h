@@ -13,14 +13,16 @@ class MemoryClaim {
   explicit MemoryClaim(JobId job);
 
   // The sum of the peaks of this agent's ranks, present and booked, and how far they are below it.
-  void publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes);
+  // `arriving_bytes` is what the booked ones need at once.
+  void publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes, std::uint64_t arriving_bytes);
 
   // By how much the ranks of other jobs may grow.
   struct Growth {
     std::uint64_t on_machine_bytes = 0;
     std::uint64_t in_group_bytes = 0;  // under this agent's own limit
   };
-  Growth of_other_jobs() const;
+  enum class Until : bool { arrived, peaks };
+  Growth of_other_jobs(Until until) const;
 
  private:
   JobId job_;

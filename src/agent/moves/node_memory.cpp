@@ -89,17 +89,27 @@ std::function<std::uint64_t()> NodeMemory::gauge() const {
   return gauge_under(polled_limit_);
 }
 
-// The other jobs' ranks may grow or shrink between the readings, so the worse of two counts.
 std::uint64_t NodeMemory::available_beside_other_jobs() const {
-  const MemoryClaim::Growth before = claim_.of_other_jobs();
+  return available_beside(MemoryClaim::Until::peaks);
+}
+
+std::uint64_t NodeMemory::available_beside_other_arrivals() const {
+  return available_beside(MemoryClaim::Until::arrived);
+}
+
+// The other jobs' ranks may grow or shrink between the readings, so the worse of two counts.
+std::uint64_t NodeMemory::available_beside(MemoryClaim::Until until) const {
+  const MemoryClaim::Growth before = claim_.of_other_jobs(until);
   const std::uint64_t available = available_bytes();
   const std::uint64_t on_machine = machine_available_bytes();
-  const MemoryClaim::Growth after = claim_.of_other_jobs();
+  const MemoryClaim::Growth after = claim_.of_other_jobs(until);
   return std::min(less(available, std::max(before.in_group_bytes, after.in_group_bytes)),
                   less(on_machine, std::max(before.on_machine_bytes, after.on_machine_bytes)));
 }
 
-void NodeMemory::claim_for_arrivals(std::uint64_t bytes) {
+void NodeMemory::claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes) {
+  arriving_present_bytes_ = present_bytes;
+  const std::uint64_t bytes = present_bytes + growth_bytes;
   if (std::exchange(arriving_bytes_, bytes) < bytes) publish_claim();
 }
 
@@ -108,7 +118,7 @@ void NodeMemory::publish_claim() {
   for (const protocol::RankReport& report : ranks_.reports()) {
     if (!report.exited && peaks_.contains(report.rank)) bytes += peaks_[report.rank].bytes;
   }
-  claim_.publish(bytes, arriving_bytes_ + sampled_growth_bytes_);
+  claim_.publish(bytes, arriving_bytes_ + sampled_growth_bytes_, arriving_present_bytes_);
 }
 
 // A rank may grow or shrink between the readings, so the worse of two counts.

@@ -27,9 +27,11 @@ class NodeMemory {
 
   // What would be left with the ranks of other jobs at their peaks.
   std::uint64_t available_beside_other_jobs() const;
+  // The same with those ranks as they are now, and with their arrivals complete.
+  std::uint64_t available_beside_other_arrivals() const;
   // Tells those jobs how much is promised to arriving ranks. They learn of a fall only at adopt()
   // or the next sample, so an arrival is never left out.
-  void claim_for_arrivals(std::uint64_t bytes);
+  void claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes);
 
   // What would be left with every rank at its peak.
   std::uint64_t spare_bytes();
@@ -62,6 +64,7 @@ class NodeMemory {
     std::vector<int> sampled_pids;       // its processes at the last sample
   };
 
+  std::uint64_t available_beside(MemoryClaim::Until until) const;
   std::vector<int> pids_of(Rank rank) const;
   Use measure(Rank rank) const { return measure(pids_of(rank)); }
   Use measure(const std::vector<int>& pids) const;
@@ -76,7 +79,8 @@ class NodeMemory {
   std::map<Rank, Peak> peaks_;
   protocol::move::SourceRoom room_;  // at the latest order
   MemoryClaim claim_;
-  std::uint64_t arriving_bytes_ = 0;
+  std::uint64_t arriving_bytes_ = 0;  // at their peaks
+  std::uint64_t arriving_present_bytes_ = 0;
   std::uint64_t sampled_growth_bytes_ = 0;
   net::Timer sampler_;  // finds the peaks of children that end, and those that a false mark hides
 };
