@@ -50,10 +50,9 @@ void* find_next_symbol(const char* name) {
   return first;
 }
 
-void* find_private_stub(const void* caller, const char* name) {
-  Dl_info place{};
-  if (dlsym(RTLD_NEXT, name) != nullptr || dladdr(caller, &place) == 0) return nullptr;
-  const Found found = find_in(place.dli_fname, name);
+void* find_private_stub(const char* library, const char* name) {
+  if (dlsym(RTLD_NEXT, name) != nullptr) return nullptr;
+  const Found found = find_in(library, name);
   return found.is_beside_mpi ? nullptr : found.symbol;
 }
 

@@ -119,7 +119,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         mpi_win_get_attr mpi_win_get_attr_ mpi_win_get_attr__ mpi_win_get_attr_f08_ pmpi_win_get_attr_
         pmpi_win_get_attr_f08_ pmpir_win_get_attr_f08_
         __asan_default_options bind fsetxattr lsetxattr setxattr fgetxattr getxattr lgetxattr
-        dlopen dlclose ferry_ask_loader
+        dlopen dlclose ferry_ask_loader __gmon_start__
         pclose wait waitid waitpid
         madvise
         __readlink_chk __readlinkat_chk statfs statfs64 statvfs statvfs64 lutimes

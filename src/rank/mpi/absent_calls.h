@@ -4,6 +4,9 @@
 
 namespace ferry::rank::mpi {
 
+// A program may ask before MPI_Init, and a library in its constructor.
+void hide_absent_calls_at_start();
+
 // Call this once the MPI library is loaded.
 void hide_absent_calls();
 

@@ -163,13 +163,7 @@ FERRY_EXPORT int PMPI_T_init_thread(int required, int* provided) {
   return initialize_tools("PMPI_T_init_thread", required, provided);
 }
 
-// NOLINTNEXTLINE(bugprone-macro-parentheses): the arguments bring their own
-#define FERRY_PASS_TO_STUB(name, arguments)                                     \
-  if (void* const stub = find_private_stub(__builtin_return_address(0), #name)) \
-  return reinterpret_cast<decltype(&(name))>(stub) arguments
-
 FERRY_EXPORT int MPI_Finalize() {
-  FERRY_PASS_TO_STUB(MPI_Finalize, ());
   return finalize("MPI_Finalize");
 }
 
@@ -178,7 +172,6 @@ FERRY_EXPORT int PMPI_Finalize() {
 }
 
 FERRY_EXPORT int MPI_Init(int* argc, char*** argv) {
-  FERRY_PASS_TO_STUB(MPI_Init, (argc, argv));
   return initialize_world("MPI_Init", argc, argv);
 }
 
@@ -187,7 +180,6 @@ FERRY_EXPORT int PMPI_Init(int* argc, char*** argv) {
 }
 
 FERRY_EXPORT int MPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
-  FERRY_PASS_TO_STUB(MPI_Init_thread, (argc, argv, required, provided));
   return initialize_world("MPI_Init_thread", argc, argv, required, provided);
 }
 

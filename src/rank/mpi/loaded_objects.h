@@ -1,0 +1,115 @@
+// The tables of the program and its libraries, as the loader has left them in memory.
+#pragma once
+
+#include <link.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace ferry::rank::mpi {
+
+// An object's reference to a symbol that it does not define.
+struct Import {
+  const char* name;
+  bool is_weak;
+  Elf64_Addr& word;  // where the object keeps the symbol's address
+};
+
+// The program, or one of its libraries.
+struct Object {
+  static constexpr std::uintptr_t page_bytes = 4 * kibibyte;
+
+  std::uintptr_t base = 0;
+  std::span<const Elf64_Phdr> segments;
+  const char* path = "";  // empty for the program
+
+  const Elf64_Phdr* segment_at(std::uintptr_t address, Elf64_Word type) const {
+    const auto found = std::ranges::find_if(segments, [&](const Elf64_Phdr& segment) {
+      return segment.p_type == type && address - base - segment.p_vaddr < segment.p_memsz;
+    });
+    return found != segments.end() ? &*found : nullptr;
+  }
+
+  std::uintptr_t entry(Elf64_Sxword tag) const {
+    const auto dynamic = std::ranges::find(segments, PT_DYNAMIC, &Elf64_Phdr::p_type);
+    if (dynamic == segments.end()) return 0;
+    const auto* found = reinterpret_cast<const Elf64_Dyn*>(base + dynamic->p_vaddr);
+    while (found->d_tag != DT_NULL && found->d_tag != tag) ++found;
+    return found->d_un.d_val;
+  }
+
+  // The loader has added the base only if the dynamic section is writable.
+  template <class Type>
+  Type* table(Elf64_Sxword tag) const {
+    const std::uintptr_t address = entry(tag);
+    return reinterpret_cast<Type*>(address < base ? base + address : address);
+  }
+
+  int protection_of(std::uintptr_t address) const {
+    const Elf64_Phdr* const sealed = segment_at(address, PT_GNU_RELRO);
+    if (sealed != nullptr &&
+        address / page_bytes < (base + sealed->p_vaddr + sealed->p_memsz) / page_bytes)
+      return PROT_READ;
+    const Elf64_Word flags = segment_at(address, PT_LOAD)->p_flags;
+    return PROT_READ | ((flags & PF_W) != 0 ? PROT_WRITE : 0) |
+           ((flags & PF_X) != 0 ? PROT_EXEC : 0);
+  }
+
+  void set(Elf64_Addr& word, Elf64_Addr value) const {
+    const auto address = reinterpret_cast<std::uintptr_t>(&word);
+    const int protection = protection_of(address);
+    void* const page = reinterpret_cast<void*>(address / page_bytes * page_bytes);
+    if (mprotect(page, page_bytes, protection | PROT_WRITE) != 0) return;
+    word = value;
+    mprotect(page, page_bytes, protection);
+  }
+
+  // The leading ones name no symbol, and are left out.
+  std::span<const Elf64_Rela> data_relocations() const {
+    return std::span(table<const Elf64_Rela>(DT_RELA), entry(DT_RELASZ) / sizeof(Elf64_Rela))
+        .subspan(entry(DT_RELACOUNT));
+  }
+
+  std::span<const Elf64_Rela> call_relocations() const {
+    return {table<const Elf64_Rela>(DT_JMPREL), entry(DT_PLTRELSZ) / sizeof(Elf64_Rela)};
+  }
+
+  template <class Visit>
+  void for_each_import(std::span<const Elf64_Rela> relocations, Visit visit) const {
+    const char* const names = table<const char>(DT_STRTAB);
+    const auto* const symbols = table<const Elf64_Sym>(DT_SYMTAB);
+    for (const Elf64_Rela& relocation : relocations) {
+      const auto type = ELF64_R_TYPE(relocation.r_info);
+      if (type != R_X86_64_GLOB_DAT && type != R_X86_64_64 && type != R_X86_64_JUMP_SLOT) continue;
+      const Elf64_Sym& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
+      if (symbol.st_shndx != SHN_UNDEF) continue;
+      visit(Import{names + symbol.st_name, ELF64_ST_BIND(symbol.st_info) == STB_WEAK,
+                   *reinterpret_cast<Elf64_Addr*>(base + relocation.r_offset)});
+    }
+  }
+};
+
+inline std::vector<Object> list_objects() {
+  std::vector<Object> objects;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, std::size_t, void* list) {
+        static_cast<std::vector<Object>*>(list)->push_back(
+            {object->dlpi_addr, {object->dlpi_phdr, object->dlpi_phnum}, object->dlpi_name});
+        return 0;
+      },
+      &objects);
+  return objects;
+}
+
+inline const Object* find_object(const std::vector<Object>& objects, const void* address) {
+  const auto found = std::ranges::find_if(objects, [&](const Object& object) {
+    return object.segment_at(reinterpret_cast<std::uintptr_t>(address), PT_LOAD) != nullptr;
+  });
+  return found != objects.end() ? &*found : nullptr;
+}
+
+}  // namespace ferry::rank::mpi
