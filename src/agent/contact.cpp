@@ -42,7 +42,7 @@ std::string to_text(const Contact& contact) {
 // agents.
 Result<Contact> read_contact(const std::string& path) {
   const Fd file = FERRY_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
-  struct stat status{};
+  struct stat status {};
   if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid()) {
     return fail("{} belongs to another user", path);
   }
@@ -130,10 +130,11 @@ Result<> replace_file(const std::string& path, std::string_view text) {
 Result<bool> write_contact(const Contact& contact) {
   const std::string path = contact_path(contact.credentials.job);
   FERRY_TRY(make_private_directories(jobs_directory()));
-  (void)store_key(contact.credentials);  // or else commands ask an agent
-  if (read_contact(path)) return false;  // a loss of power may have left it empty
-  FERRY_TRY(replace_file(path, to_text(contact)));
-  return true;
+  (void)store_key(contact.credentials);     // or else commands ask an agent
+  const bool is_new = !read_contact(path);  // a loss of power may have left it empty
+  if (is_new) FERRY_TRY(replace_file(path, to_text(contact)));
+  tie_key_to_contact(contact.credentials.job, path);
+  return is_new;
 }
 
 void remove_contact(JobId job) {
@@ -142,6 +143,7 @@ void remove_contact(JobId job) {
 }
 
 std::vector<Contact> read_contacts() {
+  remove_keys_without_contact();
   std::vector<Contact> contacts;
   std::error_code no_directory;
   for (const auto& entry : std::filesystem::directory_iterator(jobs_directory(), no_directory)) {

@@ -5,6 +5,8 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "agent/contact.h"
 #include "base/directories.h"
 #include "base/fd.h"
@@ -17,13 +19,20 @@ std::string path_in_memory(JobId job) {
   return fmt::format("/dev/shm/ferry-key-{}", format_job_id(job));
 }
 
+// A symbolic link beside the key, since a user may have several FERRY_HOMEs.
+constexpr std::string_view link_suffix = ".contact";
+
+std::string link_in_memory(JobId job) {
+  return path_in_memory(job) + std::string(link_suffix);
+}
+
 std::string keys_directory() {
   return ferry_home() + "/keys";
 }
 
 // A file server may have the key in its own $FERRY_HOME/keys. Its clients never open that.
 bool is_home_local() {
-  struct statfs kind{};
+  struct statfs kind {};
   return (statfs(keys_directory().c_str(), &kind) == 0 ||
           (errno == ENOENT && statfs(ferry_home().c_str(), &kind) == 0)) &&
          image::is_local_file_system(kind.f_type);
@@ -63,6 +72,30 @@ void remove_key(JobId job) {
 
 void remove_key_from_memory(JobId job) {
   unlink(path_in_memory(job).c_str());
+  unlink(link_in_memory(job).c_str());
+}
+
+void tie_key_to_contact(JobId job, const std::string& contact_path) {
+  if (access(path_in_memory(job).c_str(), F_OK) != 0) return;
+  [[maybe_unused]] const int made = symlink(contact_path.c_str(), link_in_memory(job).c_str());
+}
+
+void remove_keys_without_contact() {
+  std::error_code error;
+  std::filesystem::directory_iterator entry("/dev/shm", error);
+  for (struct stat status{}; !error && entry != decltype(entry)(); entry.increment(error)) {
+    const std::filesystem::path link = entry->path();
+    if (!link.filename().native().starts_with("ferry-key-") || link.extension() != link_suffix ||
+        lstat(link.c_str(), &status) != 0 || status.st_uid != geteuid())
+      continue;
+    std::error_code no_link;
+    const std::filesystem::path contact = std::filesystem::read_symlink(link, no_link);
+    if (contact.parent_path() != jobs_directory() || access(contact.c_str(), F_OK) == 0 ||
+        errno != ENOENT || access(jobs_directory().c_str(), F_OK) != 0)
+      continue;
+    unlink(std::filesystem::path(link).replace_extension().c_str());
+    unlink(link.c_str());
+  }
 }
 
 Result<> publish(JobId job, const std::string& public_key) {
@@ -77,7 +110,7 @@ void withdraw(JobId job, const std::string& public_key) {
 // Whoever may write to the directory could give that name to any file of the user.
 Result<> check_published(JobId job, const std::string& public_key) {
   const Fd directory = FERRY_TRY(open_file(jobs_directory(), O_PATH | O_DIRECTORY));
-  struct stat status{};
+  struct stat status {};
   if (fstat(directory.get(), &status) != 0 || !is_for_owner_alone(status))
     return fail("other users may write to {0}; run chmod 700 {0}", jobs_directory());
   const std::string name = fmt::format("{}.{}", format_job_id(job), public_key);

@@ -15,6 +15,11 @@ Result<net::Key> load_key(JobId job);
 void remove_key(JobId job);
 void remove_key_from_memory(JobId job);  // waits for no disk
 
+// A job's end may be taken on another host, which cannot remove the key from this one's memory.
+// Once a key is tied to its contact file, it goes when a command here finds that file gone.
+void tie_key_to_contact(JobId job, const std::string& contact_path);
+void remove_keys_without_contact();
+
 Result<> publish(JobId job, const std::string& public_key);
 void withdraw(JobId job, const std::string& public_key);
 Result<> check_published(JobId job, const std::string& public_key);
