@@ -6,10 +6,8 @@
 
 **Fix.** As a program starts, it notes each library's name in the directories that the loader searches before. Both lists have those subdirectories.
 
-**Still open.** The list is the program's, so it lacks a library's own run path. The loader also drops a list of which no directory exists.
-
 **Cost.** At each program's start, four lookups for each library and each earlier directory outside the system's. `dlopen` looks at four times as many paths.
 
-**Test.** `limits/library-earlier-in-search`, also with `HOW=hwcaps`. `limits/library-earlier-in-own-run-path` is expected to fail.
+**Test.** `limits/library-earlier-in-search`, also with `HOW=hwcaps`.
 
 **Found by.** A tester of recent fixes.

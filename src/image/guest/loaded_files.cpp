@@ -2,9 +2,7 @@
 // wrapper sees. A move compares them while they are mapped. These notes outlast that.
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <link.h>
 
-#include <atomic>
 #include <cstring>
 
 #include "image/guest/kept_errno.h"
@@ -16,54 +14,29 @@
 namespace ferry::image {
 namespace {
 
+// A path may end early, at a directory that is missing.
 void note_if_local(const char* name) {
   if (std::strchr(name, '/') == nullptr || is_system_path(name, false)) return;
-  if (Path path; locate(AT_FDCWD, name, path)) note_program(name);
+  if (Path path; locate(AT_FDCWD, name, path) || syscall(SYS_access, name, F_OK) != 0)
+    note_program(name);
 }
 
-// Another node may have a library of that name where the loader looked first, and found none.
-void note_places_before(const char* library, const std::vector<std::string>& directories) {
-  const char* const name = std::strrchr(library, '/');
-  if (name == nullptr) return;
-  for (const std::string& directory : directories) {
-    const std::string place = directory + name;
-    if (place == library) return;
-    note_if_local(place.c_str());
-  }
+// dlopen notes only the library that it is asked for, and not those that come with it.
+[[gnu::destructor]] void note_new_libraries() {
+  const KeptErrno kept;
+  for (const std::string& path : paths_of_new_libraries()) note_if_local(path.c_str());
 }
-
-// The loader itself. It is never unloaded, and all that dlopen loads is listed behind it.
-const link_map* loader = nullptr;
-std::atomic<std::uint64_t> loads_noted = 0;
 
 [[gnu::constructor]] void note_first_files() {
   const KeptErrno kept;
   if (Path program; program.read_link("/proc/self/exe")) note_if_local(program.c_str());
-  const std::vector<std::string> directories = directories_searched_for(_r_debug.r_map);
-  for (const link_map* library = _r_debug.r_map; library != nullptr; library = library->l_next) {
-    note_places_before(library->l_name, directories);
-    note_if_local(library->l_name);
-    if (library->l_addr == _r_debug.r_ldbase) loader = library;
-  }
-}
-
-// dlopen notes only the library that it is asked for, and not those that come with it.
-[[gnu::destructor]] void note_later_files() {
-  const KeptErrno kept;
-  for (const link_map* library = loader; library != nullptr; library = library->l_next)
-    note_if_local(library->l_name);
-}
-
-// Runs under the loader's lock, so no other thread changes the list.
-int note_if_loaded_more(dl_phdr_info* first, std::size_t /*bytes*/, void* /*unused*/) {
-  if (loads_noted.exchange(first->dlpi_adds) != first->dlpi_adds) note_later_files();
-  return 1;
+  note_new_libraries();
 }
 
 }  // namespace
 }  // namespace ferry::image
 
 [[gnu::visibility("default")]] int dlclose(void* library) noexcept {
-  dl_iterate_phdr(ferry::image::note_if_loaded_more, nullptr);
+  ferry::image::note_new_libraries();
   return FERRY_NEXT(dlclose)(library);
 }
