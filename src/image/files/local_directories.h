@@ -15,6 +15,7 @@ namespace ferry::image {
 struct LocalUse {
   std::set<std::string> trees;
   std::set<std::string> names;
+  std::set<std::string> absent;  // libraries; their directories need not exist
   std::set<std::string> served;
   std::set<std::string> written;      // and still there
   std::set<std::string> directories;  // those of `written` that are

@@ -82,6 +82,7 @@ inline bool is_network_note(std::string_view name) {
 // in that directory, without what is below them.
 constexpr std::string_view tree_note_suffix = ".tree";  // it has used a file there, or listed it
 constexpr std::string_view name_note_suffix = ".name";  // it has looked that up, outside its trees
+constexpr std::string_view absent_note_suffix = ".absent";  // see guest/absent_libraries.h
 constexpr std::string_view served_note_suffix = ".served";  // a file of each other file system
 // A directory from which it has removed something, or a removed name outside its trees.
 constexpr std::string_view changed_note_suffix = ".changed";

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "image/guest/absent_libraries.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/loader_search.h"
 #include "image/guest/locate.h"
@@ -14,17 +15,18 @@
 namespace ferry::image {
 namespace {
 
-// A path may end early, at a directory that is missing.
 void note_if_local(const char* name) {
   if (std::strchr(name, '/') == nullptr || is_system_path(name, false)) return;
-  if (Path path; locate(AT_FDCWD, name, path) || syscall(SYS_access, name, F_OK) != 0)
-    note_program(name);
+  if (Path path; locate(AT_FDCWD, name, path)) note_program(name);
 }
 
 // dlopen notes only the library that it is asked for, and not those that come with it.
 [[gnu::destructor]] void note_new_libraries() {
   const KeptErrno kept;
-  for (const std::string& path : paths_of_new_libraries()) note_if_local(path.c_str());
+  AbsentLibraries absent;
+  for (const std::string& path : paths_of_new_libraries()) {
+    if (!is_system_path(path, false) && !absent.note(path)) note_if_local(path.c_str());
+  }
 }
 
 [[gnu::constructor]] void note_first_files() {

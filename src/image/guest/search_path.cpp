@@ -14,6 +14,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "image/guest/absent_libraries.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/loader_search.h"
 #include "image/guest/lookups.h"
@@ -48,8 +49,12 @@ void before_load(const char* name, void* caller) {
   Dl_info place{};
   void* library = nullptr;
   if (dladdr1(caller, &place, &library, RTLD_DL_LINKMAP) == 0) return;
-  for (const std::string& directory : directories_searched_for(static_cast<link_map*>(library)))
-    visit_in(directory, name, before_use);
+  AbsentLibraries absent;
+  for (const std::string& directory : directories_searched_for(static_cast<link_map*>(library))) {
+    const std::string path = directory + "/" + name;
+    refresh_program(path.c_str());
+    if (!absent.note(path)) note_program(path.c_str());
+  }
 }
 
 }  // namespace
@@ -62,7 +67,7 @@ void before_search(const char* name, char* const* words, const char* directories
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
       before_use(path);
-      struct stat status{};
+      struct stat status {};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;
       if (is_found) note_if_static(path, words);
