@@ -10,8 +10,9 @@ class Request {
           net::Packets packets)
       : message_(std::move(message)), done_(std::move(done)), deadline_(loop) {
     deadline_.after(timeout, [this, target, timeout] {
-      finish(fail("{} gave no answer in {:g} s", net::to_string(target.dialed()),
-                  to_seconds(timeout)));
+      finish(tl::unexpected(Error{fmt::format("{} gave no answer in {:g} s",
+                                              net::to_string(target.dialed()), to_seconds(timeout)),
+                                  ETIMEDOUT}));
     });
     dial_ = net::dial_agent(
         loop, target, credentials, 2 * timeout,

@@ -59,7 +59,9 @@ class Search {
       return call(node);
     // Another key means that another job's agent has the port now.
     if (number == ECONNREFUSED || number == ESRCH || number == EACCES) ++gone_;
-    absence_ = number == ESRCH ? EAGAIN : number == ECONNREFUSED ? number : 0;
+    absence_ = number == ESRCH                                 ? EAGAIN
+               : number == ECONNREFUSED || number == ETIMEDOUT ? number
+                                                               : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }

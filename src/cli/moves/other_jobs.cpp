@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timeouts/commands.h"
 #include "cli/moves/dispatch.h"
 
 namespace ferry::cli {
@@ -11,6 +12,7 @@ struct SharedNode {
   NodeId own = 0;
   const Contact* job = nullptr;
   NodeId theirs = 0;
+  bool is_silent = false;
 };
 
 // Nodes on the loopback interface differ only in their names.
@@ -21,7 +23,8 @@ bool is_same_node(const protocol::NodeSpec& one, const protocol::NodeSpec& other
   return one.name == other.name || !(ip.starts_with("127.") || ip == "::1");
 }
 
-// A contact file may outlast its job, so a job counts only if its agent on the node answers.
+// A contact file may outlast its job, so a job does not count if the node has no agent of it. One
+// that is silent may only be slow.
 std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const NodeId> nodes,
                                           std::span<const Contact> jobs) {
   net::Loop loop;
@@ -30,7 +33,8 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
   std::size_t answers = 0;
   const auto call = [&](const SharedNode& shared) {
     calls.push_back(reach_agent(loop, *shared.job, {shared.theirs}, [&, shared](auto reached) {
-      if (reached) served.push_back(shared);
+      if (reached || reached.error().error_number == ETIMEDOUT)
+        served.push_back({shared.own, shared.job, shared.theirs, !reached});
       if (++answers == calls.size()) loop.stop();
     }));
   };
@@ -52,10 +56,14 @@ Result<std::string> why_it_needs(const SharedNode& shared) {
   if (FERRY_TRY(fetch_spec(job)).agents.launcher == protocol::Launcher::stand_in) return "";
   const std::string reason = job.nodes[shared.theirs].why_it_must_stay_on();
   if (!reason.empty()) return fmt::format("job {} needs it: {}", job.name, reason);
-  const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, never));
+  const Instant limit = shared.is_silent ? Clock::now() + timeouts::agent_ping : never;
+  const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, limit));
   const protocol::NodeReport& report = view.nodes[shared.theirs].report;
-  if (report.cordon == protocol::Cordon::drained || (report.ranks.empty() && report.moves.empty()))
-    return "";
+  if (report.cordon == protocol::Cordon::drained) return "";
+  if (report.ranks.empty() && report.moves.empty()) {
+    if (report.cordon == protocol::Cordon::open) return "";
+    return fmt::format("job {0} has not finished its drain; drain it with --job {0} too", job.name);
+  }
   return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
 }
 

@@ -1,0 +1,13 @@
+# A drain allowed a node to lose power while another job still needed it
+
+**Symptom.** The drain of job A said "may lose power". The node had the only copy of a file of B's exited rank, for which B's drain had failed. Or it had a rank of B, whose agent was stopped for 20 s.
+
+**Cause.** The command took a node without ranks for one that B could do without, and a silent agent for none.
+
+**Fix.** A node that B is draining must stay on until that drain has succeeded. If B's agent is silent, the command asks B's other agents.
+
+**Cost.** A silent agent of another job delays the command by 10 to 30 s, whatever its `--timeout`.
+
+**Test.** `control/drain-beside-needy-job` and `control/drain-beside-paused-job`.
+
+**Found by.** A tester of recent fixes.
