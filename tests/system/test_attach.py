@@ -40,6 +40,20 @@ def test_the_output_of_a_job_that_has_ended_outlasts_a_sigterm_to_its_agent(ferr
     ferry.check_nothing_left()
 
 
+@pytest.mark.parametrize("node", [0, 1], ids=["root", "leaf"])
+def test_the_output_of_a_job_that_has_failed_outlasts_a_sigterm_to_its_agent(ferry, node):
+    script = """echo "words of rank $FERRY_RANK"; [ $FERRY_RANK = 1 ] || { : >said; exec sleep 1000; }
+                until [ -e said ]; do sleep 0.05; done; exit 7"""
+    detach(ferry, "--local", 3, "--spares", 1, "-n", 2, "--node-timeout", 8, "sh", "-c", script)
+    wait_until(lambda: state(ferry) in ("finished", "failed"), "the job to end")
+    agent = ferry.command("status", "--json").ok().json()["nodes"][node]["pid"]
+    os.kill(agent, signal.SIGTERM)
+    wait_until(lambda: not is_alive(agent), "the agent to exit")
+    attach = ferry.command("attach")
+    assert (attach.status, sorted(attach.lines())) == (7, ["words of rank 0", "words of rank 1"])
+    ferry.check_nothing_left()
+
+
 def test_input_is_a_file_given_at_the_start_or_else_that_of_attach(ferry):
     detach(ferry, "--local", 1, "-n", 1, "--tag-output", "cat", input="early\n")
     assert ferry.command("attach", input="late\n").ok().stdout == "[1,0]<stdout>:early\n"

@@ -91,7 +91,7 @@ void OutputRescue::advance() {
   sender_.reset();
   if (move_context_.tree.toward_launcher() || move_context_.output.settled()) return;
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
-    if (!report.exited || copied_.contains(report.rank)) continue;
+    if (move_context_.ranks.process(report.rank) || copied_.contains(report.rank)) continue;
     rank_ = report.rank;
     sender_.emplace(move_context_, no_files_, rank_, refusals_);
     return;
@@ -125,7 +125,10 @@ bool ExitedRankReceiver::accept(ExitedRank& exited_rank) {
       rank >= move_context_.context.spec.rank_count()) {
     return false;
   }
-  if (const auto known = move_context_.ranks.find(rank)) return known->exited;
+  // A rank that was ended with its job does not count as exited.
+  if (!exited_rank.report.exited && !move_context_.ended) return false;
+  if (const auto known = move_context_.ranks.find(rank))
+    return known->exited || !exited_rank.report.exited;
   // This node may have reported that it owes no output.
   if (move_context_.ended && !exited_rank.is_copy) return false;
   if (!move_context_.output.unpack(rank, exited_rank.output)) return false;
