@@ -82,24 +82,26 @@ std::uint64_t machine_available_bytes(const std::string& root) {
 }
 
 std::uint64_t limited_group() {
-  struct stat status{};
+  struct stat status {};
   for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
     if (left_in_group(hierarchy, directory) != unlimited) stat(directory.c_str(), &status);
   });
   return status.st_ino;
 }
 
-OuterLimits outer_limits() {
-  struct stat outermost{};
-  std::vector<std::uint64_t> left;
+std::vector<OuterLimit> outer_limits() {
+  std::vector<OuterLimit> limits;
   for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
     const std::uint64_t bytes = left_in_group(hierarchy, directory);
-    if (bytes == unlimited) return;
-    if (left.empty()) stat(directory.c_str(), &outermost);
-    left.push_back(bytes);
+    if (struct stat group{}; bytes != unlimited && stat(directory.c_str(), &group) == 0)
+      limits.push_back({group.st_ino, bytes});
   });
-  if (left.size() > 1) left.pop_back();
-  return {outermost.st_ino, left.empty() ? unlimited : std::ranges::min(left)};
+  if (limits.size() > 1) limits.pop_back();
+  for (; limits.size() > outer_limits_max; limits.pop_back()) {
+    std::uint64_t& above = limits[limits.size() - 2].available_bytes;
+    above = std::min(above, limits.back().available_bytes);
+  }
+  return limits;
 }
 
 // Slurm's zero means all that the node has.

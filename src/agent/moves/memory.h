@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace ferry::agent {
 
@@ -17,12 +18,13 @@ std::uint64_t machine_available_bytes(const std::string& root = "");
 std::uint64_t limited_group();
 
 // The limits that other groups may share with that one: those above it, or its own if it is the
-// only.
-struct OuterLimits {
-  std::uint64_t group = 0;  // the inode of the outermost
+// only. The outermost comes first, and the last stands for all below it too.
+struct OuterLimit {
+  std::uint64_t group = 0;  // its inode
   std::uint64_t available_bytes = 0;
 };
-OuterLimits outer_limits();
+constexpr std::size_t outer_limits_max = 3;
+std::vector<OuterLimit> outer_limits();
 
 // What --mem or --mem-per-cpu gives this node, if the agent runs under Slurm with either.
 std::optional<std::uint64_t> slurm_memory_limit_bytes();

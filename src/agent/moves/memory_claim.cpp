@@ -5,6 +5,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "agent/moves/memory.h"
 #include "base/text.h"
 #include "image/proc.h"
@@ -16,9 +18,21 @@ constexpr std::string_view prefix = "@ferry-claim-";
 constexpr std::size_t measured_claims_max = 64;  // the others count with the growth that they state
 
 struct Claim {
-  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes, outer_group,
+  std::uint64_t job, group, pid_namespace, pid, peak_mebibytes, growth_mebibytes,
       arriving_mebibytes;
+  std::vector<std::uint64_t> outer_groups;
 };
+
+// A name has little room. Two groups that are taken for one only make a booking more careful.
+std::uint64_t short_id(const OuterLimit& limit) {
+  return limit.group & 0xffffff;
+}
+
+std::string name_outer_groups() {
+  std::string text;
+  for (const OuterLimit& limit : outer_limits()) text += fmt::format("-{:x}", short_id(limit));
+  return text;
+}
 
 std::optional<Claim> parse_claim(std::string_view line) {
   const std::size_t at = line.find(prefix);
@@ -26,9 +40,9 @@ std::optional<Claim> parse_claim(std::string_view line) {
   std::vector<std::uint64_t> numbers;
   for (const std::string_view word : split(line.substr(at + prefix.size()), "-"))
     numbers.push_back(parse_number<std::uint64_t>(word, 16).value_or(0));
-  if (numbers.size() != 8) return std::nullopt;
+  if (numbers.size() < 7) return std::nullopt;
   return Claim{numbers[0], numbers[1], numbers[2], numbers[3],
-               numbers[4], numbers[5], numbers[6], numbers[7]};
+               numbers[4], numbers[5], numbers[6], {numbers.begin() + 7, numbers.end()}};
 }
 
 // The growth that a claim states may be a second old.
@@ -56,10 +70,10 @@ MemoryClaim::MemoryClaim(JobId job)
 
 void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes,
                           std::uint64_t arriving_bytes) {
-  static const std::uint64_t outer_group = outer_limits().group;
-  std::string name = fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}", prefix, job_, group_,
+  static const std::string outer_groups = name_outer_groups();
+  std::string name = fmt::format("{}{:x}-{:x}-{:x}-{:x}-{:x}-{:x}-{:x}{}", prefix, job_, group_,
                                  pid_namespace_, getpid(), peak_bytes / mebibyte,
-                                 growth_bytes / mebibyte, outer_group, arriving_bytes / mebibyte);
+                                 growth_bytes / mebibyte, arriving_bytes / mebibyte, outer_groups);
   if (name == name_) return;
   auto pair = make_socket_pair(SOCK_STREAM);
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -74,8 +88,7 @@ void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes,
 MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
   Growth growth;
   std::size_t measured = 0;
-  const OuterLimits outer = outer_limits();
-  std::uint64_t outer_bytes = 0;
+  std::map<std::uint64_t, std::uint64_t> by_outer_group;
   const std::string sockets = read_file("/proc/net/unix").value_or("");
   for (const std::string_view line : split(sockets, "\n")) {
     const std::optional<Claim> claim = parse_claim(line);
@@ -88,13 +101,16 @@ MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
     if (until == Until::arrived) bytes = std::min(bytes, claim->arriving_mebibytes * mebibyte);
     growth.on_machine_bytes += bytes;
     if (claim->group == group_) growth.in_group_bytes += bytes;
-    if (outer.group != 0 && claim->outer_group == outer.group) outer_bytes += bytes;
+    for (const std::uint64_t group : claim->outer_groups) by_outer_group[group] += bytes;
   }
   // Growth under an outer limit takes from this group only once the rest of that limit is used up.
-  const std::uint64_t rest =
-      outer.available_bytes - std::min(outer.available_bytes, available_memory_bytes());
-  growth.in_group_bytes =
-      std::max(growth.in_group_bytes, outer_bytes - std::min(outer_bytes, rest));
+  for (const OuterLimit& outer : outer_limits()) {
+    const std::uint64_t bytes = by_outer_group[short_id(outer)];
+    if (bytes == 0) continue;
+    const std::uint64_t rest =
+        outer.available_bytes - std::min(outer.available_bytes, available_memory_bytes());
+    growth.in_group_bytes = std::max(growth.in_group_bytes, bytes - std::min(bytes, rest));
+  }
   return growth;
 }
 
