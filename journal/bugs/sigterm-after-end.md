@@ -4,7 +4,7 @@
 
 **Cause.** After the job's end an agent that had to quit only waited 10 s for a launcher. No node [takes an exited rank](exited-rank-handed-over-at-end.md) then.
 
-**Fix.** In those 10 s, while there is no launcher, the agent copies its ranks to any open node. That node then no longer counts as finished. The sender keeps
+**Fix.** In those 10 s the agent copies its ranks to any open node. That node then no longer counts as finished. The sender keeps
 its own copy, so the root waits for one of the two, whichever report it has.
 
 **Cost.** One more field in an exited rank's message. A launcher that attaches soon afterwards waits up to the node timeout for the agent that has gone.

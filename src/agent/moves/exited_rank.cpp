@@ -1,5 +1,6 @@
 #include "agent/moves/exited_rank.h"
 
+#include "base/timeouts/job.h"
 #include "base/timeouts/moves.h"
 #include "image/files/exited_files.h"
 #include "net/bulk_stream.h"
@@ -89,7 +90,10 @@ void OutputRescue::advance() {
   if (sender_ && sender_->was_accepted()) copied_.insert(rank_);
   if (sender_ && !sender_->was_accepted()) ++refusals_;
   sender_.reset();
-  if (move_context_.tree.toward_launcher() || move_context_.output.settled()) return;
+  if (move_context_.output.settled()) return;
+  // A launcher has the first part of the agent's time. Its own reader may be taking nothing.
+  if (move_context_.tree.toward_launcher() && Clock::now() < began_ + timeouts::agent_quit / 4)
+    return;
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
     if (move_context_.ranks.process(report.rank) || copied_.contains(report.rank)) continue;
     rank_ = report.rank;

@@ -59,7 +59,7 @@ class ExitedRankSender {
 };
 
 // Copies the ranks, and so their kept output, to other nodes. For an agent that must exit while a
-// job that has ended waits for a launcher.
+// job that has ended waits for a launcher to take its output.
 class OutputRescue {
  public:
   explicit OutputRescue(MoveContext& move_context);
@@ -69,6 +69,7 @@ class OutputRescue {
   void advance();
 
   MoveContext& move_context_;
+  const Instant began_ = Clock::now();
   ExitedFiles no_files_;
   std::set<Rank> copied_;
   Rank rank_ = 0;  // of the sender
