@@ -42,7 +42,7 @@ std::string to_text(const Contact& contact) {
 // agents.
 Result<Contact> read_contact(const std::string& path) {
   const Fd file = FERRY_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
-  struct stat status {};
+  struct stat status{};
   if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid()) {
     return fail("{} belongs to another user", path);
   }

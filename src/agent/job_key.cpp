@@ -32,7 +32,7 @@ std::string keys_directory() {
 
 // A file server may have the key in its own $FERRY_HOME/keys. Its clients never open that.
 bool is_home_local() {
-  struct statfs kind {};
+  struct statfs kind{};
   return (statfs(keys_directory().c_str(), &kind) == 0 ||
           (errno == ENOENT && statfs(ferry_home().c_str(), &kind) == 0)) &&
          image::is_local_file_system(kind.f_type);
@@ -110,7 +110,7 @@ void withdraw(JobId job, const std::string& public_key) {
 // Whoever may write to the directory could give that name to any file of the user.
 Result<> check_published(JobId job, const std::string& public_key) {
   const Fd directory = FERRY_TRY(open_file(jobs_directory(), O_PATH | O_DIRECTORY));
-  struct stat status {};
+  struct stat status{};
   if (fstat(directory.get(), &status) != 0 || !is_for_owner_alone(status))
     return fail("other users may write to {0}; run chmod 700 {0}", jobs_directory());
   const std::string name = fmt::format("{}.{}", format_job_id(job), public_key);

@@ -82,7 +82,7 @@ std::uint64_t machine_available_bytes(const std::string& root) {
 }
 
 std::uint64_t limited_group() {
-  struct stat status {};
+  struct stat status{};
   for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
     if (left_in_group(hierarchy, directory) != unlimited) stat(directory.c_str(), &status);
   });

@@ -56,7 +56,7 @@ std::uint64_t measure_growth(const Claim& claim) {
 }
 
 std::uint64_t own_pid_namespace() {
-  struct stat status {};
+  struct stat status{};
   stat("/proc/self/ns/pid", &status);
   return status.st_ino;
 }

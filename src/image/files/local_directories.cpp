@@ -43,7 +43,7 @@ LocalUse read_lookups(int pid) {
 
 // The directory at `path`, or else the nearest above it.
 File nearest_directory(int pid, std::string path) {
-  struct stat status {};
+  struct stat status{};
   while ((lstat(seen_by(pid, path).c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) &&
          path.size() > 1)
     path = parent_of(path);
@@ -132,7 +132,7 @@ void add_fuse_locks(int pid, const std::vector<LocalNeighbour>& neighbours, Loca
 
 // `mkdir -p` tries to make every directory on its way, and each gets a note.
 bool is_made_by(int pid, const std::string& path) {
-  struct stat status {};
+  struct stat status{};
   return !is_common_directory(path) && !is_system_path(path, true) &&
          lstat(seen_by(pid, path).c_str(), &status) == 0 &&
          describe_directory(pid, path, status).made;
@@ -143,7 +143,7 @@ std::set<std::string> new_files_of(int pid) {
   std::set<std::string> paths;
   for (const int each : with_descendants(pid)) {
     for (const auto& [path, link] : open_for_writing(each)) {
-      struct statx status {};
+      struct statx status{};
       if (path.starts_with('/') &&
           statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status) ==
               0 &&

@@ -67,7 +67,7 @@ void before_search(const char* name, char* const* words, const char* directories
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
       before_use(path);
-      struct stat status {};
+      struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;
       if (is_found) note_if_static(path, words);
