@@ -66,7 +66,8 @@ bool is_input_removed_by_another(int pid, const std::string& path, dev_t device)
     return false;
   // Its directory may have gone too. The mark of a removed one passes to its parent.
   struct stat status{};
-  for (std::string above = parent_of(path); !has_note(above, changed_note_suffix);
+  for (std::string above = parent_of(path);
+       !has_note(above, changed_note_suffix) && !has_note(above, tidied_note_suffix);
        above = parent_of(above)) {
     if (stat(seen_by(pid, above).c_str(), &status) == 0) return status.st_dev == device;
     if (above.size() <= 1) break;

@@ -88,6 +88,8 @@ constexpr std::string_view served_note_suffix = ".served";  // a file of each ot
 constexpr std::string_view changed_note_suffix = ".changed";
 // Exists, and its removal will not count as such a change.
 constexpr std::string_view temporary_note_suffix = ".temporary";
+// A directory from which it has removed such a name, for nameless_sharing.h alone.
+constexpr std::string_view tidied_note_suffix = ".tidied";
 
 inline bool is_at_or_below(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) &&

@@ -270,10 +270,11 @@ void note_if_temporary(int directory, const char* name) {
 void note_removal(const Path& path) {
   remove_note(path.view(), tree_note_suffix);
   remove_note(path.view(), changed_note_suffix);
+  remove_note(path.view(), tidied_note_suffix);
   if (is_cache(path.view())) remove_note(path.view(), cached_note_suffix);
   if (remove_note(path.view(), temporary_note_suffix)) {
     remove_note(path.view(), name_note_suffix);
-    return;
+    return add_note(parent_of(path.view()), tidied_note_suffix);
   }
   const std::string_view parent = parent_of(path.view());
   struct statx status{};

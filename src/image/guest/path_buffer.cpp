@@ -16,6 +16,7 @@
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_acquire(void* address);
 extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_release(void* address);
+extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_mutex_create(void*, unsigned);
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace ferry::image {
@@ -29,10 +30,15 @@ struct alignas(64) Slot {
 // Only the pages of the first few are ever touched.
 std::array<Slot, 64> pool;
 
+// Go's race detector has the other two names, with other arguments.
+bool has_thread_sanitizer() {
+  return __tsan_mutex_create != nullptr;
+}
+
 char* take_slot() {
   for (Slot& slot : pool) {
     if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
-    if (__tsan_acquire != nullptr) __tsan_acquire(slot.text.data());
+    if (has_thread_sanitizer()) __tsan_acquire(slot.text.data());
     return slot.text.data();
   }
   return nullptr;
@@ -61,7 +67,7 @@ PathBuffer::~PathBuffer() {
   const std::uintptr_t offset =
       reinterpret_cast<std::uintptr_t>(data_) - reinterpret_cast<std::uintptr_t>(pool.data());
   if (offset < sizeof pool) {
-    if (__tsan_release != nullptr) __tsan_release(data_);
+    if (has_thread_sanitizer()) __tsan_release(data_);
     pool[offset / sizeof(Slot)].is_taken.store(false, std::memory_order_release);
   } else {
     const KeptErrno kept;

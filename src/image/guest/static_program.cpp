@@ -80,6 +80,12 @@ bool runs_static(const char* path) {
   return false;
 }
 
+void note_argument(const char* name) {
+  note_lookup(AT_FDCWD, name);
+  if (struct stat status{}; syscall(SYS_stat, name, &status) == 0 && S_ISDIR(status.st_mode))
+    note_listing(AT_FDCWD, name);
+}
+
 }  // namespace
 
 void note_if_static(const char* path, char* const* words) {
@@ -90,9 +96,8 @@ void note_if_static(const char* path, char* const* words) {
   note_listing(AT_FDCWD, ".");  // it may use any name there
   if (words == nullptr || *words == nullptr) return;
   while (*++words != nullptr) {
-    const char* const value = std::strchr(*words, '=');  // as in --output=PATH
-    if (value != nullptr || **words != '-')
-      note_lookup(AT_FDCWD, value != nullptr ? value + 1 : *words);
+    if (**words != '-') note_argument(*words);
+    if (const char* const equals = std::strchr(*words, '=')) note_argument(equals + 1);
   }
 }
 

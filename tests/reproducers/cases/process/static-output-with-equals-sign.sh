@@ -1,0 +1,15 @@
+# MUST NOT HARM: the same as exited-static-output-elsewhere, where the result's path has an equals sign.
+HOW=${HOW:-'$H disk/T=300/result'}
+mpicc.openmpi -x c -o model - <<<'#include <mpi.h>
+int main(void) { MPI_Init(0, 0); return MPI_Finalize(); }' || fail "set-up: the case's program does not build"
+. "$CASES/static_helper.bash"
+stage() { mkdir -p out T=300; mkdir -m 1777 sticky; chown nobody sticky; }
+. "$CASES/own_disks.bash"
+start -n 2 sh -c './model; [ $OMPI_COMM_WORLD_RANK = 0 ] || { H=$PWD/helper; '"$HOW"'; exit; }
+  touch ready; until [ -e stop ]; do sleep 0.1; done'
+has_exited() { [[ $(status ranks 1 state) == exited ]]; }
+await 60 has_exited && on_node 1 find . -name result | grep -q . || fail "set-up: rank 1 did not exit with a result"
+drain 1
+finish
+grep -q 'only copy of .*/result' "$DRAINS" || fail "\"$(tail -1 "$DRAINS")\", but it has the only copy of the result"
+must_not_harm
