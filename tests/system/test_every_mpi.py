@@ -93,5 +93,13 @@ def test_a_failure_after_mpi_finalize_ends_the_others_only_if_the_librarys_launc
     assert (run.status, run.stdout) == (3 | 4, "results\n") and "exited with status 3" in run.stderr
 
 
+def test_the_background_command_of_a_rank_that_fails_alone_finishes(ferry, build, library):
+    (ferry.directory / "stop").touch()
+    script = '"$0"; status=$?; (sleep 7; echo saved $status) & exit $status'
+    run = ferry.run("--local", 2, "-n", 2, "sh", "-c", script, build("lifetime/fails_after_finalize"))
+    assert run.status != 0
+    assert library.startswith("openmpi") or {"saved 3", "saved 4"} <= set(run.lines()), run
+
+
 def test_the_lookup_of_an_unknown_name_fails_and_the_job_goes_on(ferry, build):
     assert ferry.run("--local", 1, "-n", 2, build("lifetime/looks_up_name")).ok().stdout == 2 * "not found\n"

@@ -62,7 +62,11 @@ void Ranks::on_first_exit(Rank rank) {
   log_info("rank {}: ended with {} {}", rank, killed ? "signal" : "status",
            killed ? WTERMSIG(*wait_status) : WEXITSTATUS(*wait_status));
   hosted->report.pid = hosted->process->pid();
-  if (*wait_status != 0 && !hosted->terminated) hosted->failed_at = Clock::now();
+  hear_all(rank);
+  hosted = alive(rank);
+  if (hosted == nullptr) return;
+  const bool ends_job = killed || (*wait_status != 0 && !hosted->report.program.may_fail_alone);
+  if (ends_job && !hosted->terminated) hosted->failed_at = Clock::now();
   hosted->next_look.emplace(context_.loop);
   end_if_over(rank);
 }

@@ -299,13 +299,16 @@ void LocalSurvey::add_exited(const LocalNeighbour& neighbour, LocalView& view) c
   const NotedPaths noted = read_held_notes(notes).value_or(NotedPaths());
   // `mkdir -p` leaves notes of directories that were there before the rank came.
   const Duration came = birth_of(notes + "/.").time;
-  const auto has_made = [&](const std::string& directory) {
-    return came != Duration() && birth_of(directory).time >= came && !is_cache(directory + "/");
+  const auto has_made = [&](const std::string& directory, const struct stat& status) {
+    const Duration changed = to_duration(status.st_ctim);
+    const bool is_renamed = changed >= came && changed > to_duration(status.st_mtim);
+    return came != Duration() && (is_renamed || birth_of(directory).time >= came) &&
+           !is_cache(directory + "/");
   };
   std::set<std::string> files;
   for (struct stat status{}; const std::string& path : noted.written) {
     if (!exempt_.contains(note_hash(path)) && lstat(path.c_str(), &status) == 0 &&
-        (!S_ISDIR(status.st_mode) || has_made(path)))
+        (!S_ISDIR(status.st_mode) || has_made(path, status)))
       files.insert(path);
   }
   std::map<std::uint64_t, LocalSharing> by_device;
