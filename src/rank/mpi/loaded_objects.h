@@ -12,10 +12,10 @@
 
 namespace ferry::rank::mpi {
 
-// An object's reference to a symbol that it does not define.
+// An object's reference that the loader binds, to a symbol of its own or another's.
 struct Import {
   const char* name;
-  bool is_weak;
+  bool is_weak;      // and not defined by the object
   Elf64_Addr& word;  // where the object keeps the symbol's address
 };
 
@@ -86,8 +86,9 @@ struct Object {
       const auto type = ELF64_R_TYPE(relocation.r_info);
       if (type != R_X86_64_GLOB_DAT && type != R_X86_64_64 && type != R_X86_64_JUMP_SLOT) continue;
       const Elf64_Sym& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
-      if (symbol.st_shndx != SHN_UNDEF) continue;
-      visit(Import{names + symbol.st_name, ELF64_ST_BIND(symbol.st_info) == STB_WEAK,
+      const bool is_weak =
+          symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) == STB_WEAK;
+      visit(Import{names + symbol.st_name, is_weak,
                    *reinterpret_cast<Elf64_Addr*>(base + relocation.r_offset)});
     }
   }
