@@ -50,6 +50,19 @@ File nearest_directory(int pid, std::string path) {
   return {.path = path, .stamp = stamp_of(status), .device = status.st_dev};
 }
 
+// A link in a shared directory may lead to this host's own disk. What has come to be there since
+// counts only by its real path, under which it may travel.
+std::set<std::string> with_links_resolved(const std::set<std::string>& absent) {
+  std::set<std::string> paths;
+  for (const std::string& path : absent) {
+    std::error_code error;
+    const std::string real = std::filesystem::weakly_canonical(path, error);
+    if (!error) paths.insert(real);
+    if (error || !std::filesystem::exists(path, error)) paths.insert(path);
+  }
+  return paths;
+}
+
 // What is gone counts by the first name on its path that is free.
 std::vector<LocalArea> areas_of(int pid, const LocalUse& use) {
   std::vector<LocalArea> areas;
@@ -67,7 +80,7 @@ std::vector<LocalArea> areas_of(int pid, const LocalUse& use) {
     area.names.push_back(path.substr(begin, path.find('/', begin) - begin));
     area.directory = std::move(directory);
   }
-  for (const std::string& path : use.absent) {
+  for (const std::string& path : with_links_resolved(use.absent)) {
     File directory = nearest_directory(pid, parent_of(path));
     LocalArea& area = by_directory[directory.path];
     area.names.push_back(path.substr(directory.path == "/" ? 1 : directory.path.size() + 1));

@@ -51,14 +51,14 @@ void unbind_weak_references(const Object& object, IsAbsent is_absent) {
   });
 }
 
-const Object& own_among(const std::vector<Object>& objects) {
-  return *find_object(objects, reinterpret_cast<const void*>(&own_among));
+Object own_object() {
+  return object_at(reinterpret_cast<const void*>(&own_object));
 }
 
 // The wrappers stay visible, for an MPI that the program may load later.
 void unbind_without_mpi() {
   const std::vector<Object> objects = list_objects();
-  const Object& own = own_among(objects);
+  const Object own = own_object();
   const auto is_absent = [&](const char* name, Elf64_Addr address) {
     return own.segment_at(address, PT_LOAD) != nullptr && is_mpi_name(name) &&
            dlsym(RTLD_NEXT, name) == nullptr;
@@ -68,7 +68,7 @@ void unbind_without_mpi() {
 
 void hide_absent_from(void* library) {
   const std::vector<Object> objects = list_objects();
-  const std::vector<Elf64_Addr> wrappers = hide_wrappers(own_among(objects), library);
+  const std::vector<Elf64_Addr> wrappers = hide_wrappers(own_object(), library);
   if (wrappers.empty()) return;
   const auto is_absent = [&](const char* /*name*/, Elf64_Addr address) {
     return std::ranges::count(wrappers, address) > 0;

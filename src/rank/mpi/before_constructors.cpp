@@ -15,10 +15,22 @@
 namespace ferry::rank::mpi {
 namespace {
 
+// At the latest once the program's first libraries have started. None of those is private.
+bool is_hidden = false;
+
 // A program that is built for gprof has a __gmon_start__ of its own.
 [[gnu::constructor]] void hide_once() {
-  static bool is_done = false;
-  if (!std::exchange(is_done, true)) hide_absent_calls_at_start();
+  if (!std::exchange(is_hidden, true)) hide_absent_calls_at_start();
+}
+
+// Only for such an object is the heap used this early: a program's allocator may not be ready.
+bool asks_for_mpi(const Object& object) {
+  bool asks = false;
+  object.for_each_import(object.data_relocations(), [&](const Import& import) {
+    const std::string_view name = import.name;
+    asks |= import.is_weak && (name.starts_with("MPI") || name.starts_with("PMPI"));
+  });
+  return asks;
 }
 
 // A wrapper cannot tell whose call it has got: after a tail call it returns to another object.
@@ -38,10 +50,9 @@ void bind_to_private_stub(const Object& library) {
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 FERRY_EXPORT void __gmon_start__() {
-  hide_once();
-  const std::vector<Object> objects = list_objects();
-  const Object* const caller = find_object(objects, __builtin_return_address(0));
-  if (caller != nullptr && *caller->path != '\0') bind_to_private_stub(*caller);
+  const Object caller = object_at(__builtin_return_address(0));
+  if (!is_hidden && asks_for_mpi(caller)) hide_once();
+  if (is_hidden && *caller.path != '\0') bind_to_private_stub(caller);
 }
 
 }  // namespace ferry::rank::mpi

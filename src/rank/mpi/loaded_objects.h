@@ -106,11 +106,20 @@ inline std::vector<Object> list_objects() {
   return objects;
 }
 
-inline const Object* find_object(const std::vector<Object>& objects, const void* address) {
-  const auto found = std::ranges::find_if(objects, [&](const Object& object) {
-    return object.segment_at(reinterpret_cast<std::uintptr_t>(address), PT_LOAD) != nullptr;
-  });
-  return found != objects.end() ? &*found : nullptr;
+// This does not use the heap.
+inline Object object_at(const void* address) {
+  std::pair<const void*, Object> search{address, {}};
+  dl_iterate_phdr(
+      [](dl_phdr_info* info, std::size_t, void* argument) {
+        auto& [wanted, found] = *static_cast<decltype(search)*>(argument);
+        const Object object{info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phnum}, info->dlpi_name};
+        if (object.segment_at(reinterpret_cast<std::uintptr_t>(wanted), PT_LOAD) == nullptr)
+          return 0;
+        found = object;
+        return 1;
+      },
+      &search);
+  return search.second;
 }
 
 }  // namespace ferry::rank::mpi
