@@ -11,7 +11,7 @@ below one directory, from which every directory on the way has a default ACL of 
 
 **Still open.** A directory within such a tree may name another group with the same rights. Only a process outside the namespace could tell,
 and the rank's children have no way to ask one. That would take a process for each rank, or a service of the agent's, and has not been built. To succeed only within one directory
-would make `cp -rp` fail in every project's tree.
+would make `cp -rp` fail in every project's tree. A descriptor that was opened outside the namespace was tried, and does not help: the kernel translates the ids for the caller, and gives -1.
 
 **Cost.** `cp -p` between two such trees now fails even if they name the same group. Reading or setting such an ACL costs a call for each directory above the file that has one.
 

@@ -9,6 +9,8 @@
 **Still open.** A `close` that begins in the microseconds between the look and the stop is still interrupted. ptrace has no stop that waits for the end of a call.
 A flag that holds the wrappers of `close` back would only move the gap, to between the flag and the call. A count of the closes under way would close it, but `fclose` may wait
 for a pipe or another thread, and a cancellation or a fork would leave the count wrong, so that the rank could never move. Neither has been built.
+A second look, after the tracer has attached, would pass the test and leave the gap, between that look and the interrupt. The tracer could repeat the flush on a duplicate of the descriptor, but it would have
+to take that before it knows of the close, and closing each unused duplicate is a flush too, which would upload an unfinished file.
 
 **Cost.** One more read in `/proc` for each thread and stop; not measured.
 
