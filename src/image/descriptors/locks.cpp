@@ -153,21 +153,22 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
   return locks;
 }
 
-Result<> check_no_server_locks(const std::vector<FdInfo>& seen, const AcceptedLosses& accepted) {
-  for (const FdInfo& each : seen) {
+Result<> check_no_server_locks(int pid, const std::vector<File>& files,
+                               const AcceptedLosses& accepted) {
+  for (const File& each : files) {
     const auto has_note = [&](std::string_view suffix) {
-      const std::string note = fmt::format(server_lock_note_format, notes_directory,
-                                           each.status.st_dev, each.status.st_ino, suffix);
-      return read_link(seen_by(each.pid, note)).has_value();
+      const std::string note = fmt::format(server_lock_note_format, notes_directory, each.device,
+                                           each.stamp.inode, suffix);
+      return read_link(seen_by(pid, note)).has_value();
     };
-    if (!each.name.starts_with('/') || accepted.has(Loss::attributes)) continue;
+    if (!each.held || !each.networked || accepted.has(Loss::attributes)) continue;
     if (has_note(server_lock_suffix)) {
       return accepted.check(Loss::attributes,
                             "it has locked {} at a FUSE server, where ferry can neither see a lock "
-                            "nor take it along; close that file",
-                            each.name);
+                            "nor take it along; close and unmap that file",
+                            each.path);
     }
-    if (has_note(pending_lock_suffix)) return fail_transient("it is locking {} on FUSE", each.name);
+    if (has_note(pending_lock_suffix)) return fail_transient("it is locking {} on FUSE", each.path);
   }
   return {};
 }

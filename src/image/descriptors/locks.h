@@ -12,8 +12,9 @@ namespace ferry::image {
 
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen);
 
-// See files/server_lock_notes.h. `seen` are a rank's descriptors.
-Result<> check_no_server_locks(const std::vector<FdInfo>& seen, const AcceptedLosses& accepted);
+// See files/server_lock_notes.h. A mapping can keep such a lock too.
+Result<> check_no_server_locks(int pid, const std::vector<File>& files,
+                               const AcceptedLosses& accepted);
 
 using ReadLockList = std::function<Result<std::string>()>;
 Result<std::string> read_proc_locks();

@@ -44,8 +44,9 @@ ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind)
   const KeptErrno kept;
   const std::uint64_t moves = move_count();  // each host numbers its devices in its own way
   struct statx status{};
-  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status))
-    return;
+  constexpr int flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
+  if (syscall(SYS_statx, descriptor, "", flags, STATX_INO | STATX_TYPE, &status) != 0) return;
+  if (!S_ISREG(status.stx_mode)) return;  // the kernel keeps all other locks, on any mount
   const std::uint64_t device = makedev(status.stx_dev_major, status.stx_dev_minor);
   key_ = hash_of({device, 2 * moves + static_cast<std::uint64_t>(kind)});
   struct statfs type{};
