@@ -10,9 +10,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 
 #include "base/codec.h"
 #include "base/spawn.h"
+#include "image/files/notes.h"
+#include "image/runs_static.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -57,6 +60,30 @@ Result<> place_external_fds(const Orders& orders, std::vector<Fd>& external_fds,
   return {};
 }
 
+// The file that execvp will run.
+std::string find_program(const std::string& name) {
+  if (name.find('/') != name.npos) return name;
+  const char* const directories = std::getenv("PATH");
+  const std::string_view list = directories != nullptr ? directories : "/bin:/usr/bin";
+  for (const auto part : std::views::split(list, ':')) {
+    const std::string_view directory(part.begin(), part.end());
+    std::string path = fmt::format("{}/{}", directory.empty() ? "." : directory, name);
+    struct stat status{};
+    if (stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+        access(path.c_str(), X_OK) == 0)
+      return path;
+  }
+  return "";
+}
+
+// The preloaded library does this for every later program.
+Result<> note_if_static(const std::string& program) {
+  if (access(notes_directory, W_OK) != 0 || !runs_static(program.c_str())) return {};
+  const std::string note = fmt::format("{}/{}", notes_directory, static_program_note);
+  if (symlink(program.c_str(), note.c_str()) == 0) return {};
+  return fail("cannot note that {} is static: {}", program, std::strerror(errno));
+}
+
 Result<> execute(const Orders& orders) {
   if (!orders.working_directory.empty() && chdir(orders.working_directory.c_str()) != 0) {
     // The error number is dropped, because it would be mistaken for that of a missing program.
@@ -68,6 +95,7 @@ Result<> execute(const Orders& orders) {
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);
   environ = environment.data();
+  if (orders.identity) FERRY_TRY(note_if_static(find_program(orders.arguments[0])));
   execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
   return fail_errno("cannot run {}", orders.arguments[0]);
 }
