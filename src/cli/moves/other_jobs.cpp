@@ -50,6 +50,13 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
   return served;
 }
 
+// No report says on which node such a rank has left its files.
+bool has_exited_rank(const move::ClusterView& view) {
+  return std::ranges::any_of(view.nodes, [](const protocol::NodeView& node) {
+    return std::ranges::any_of(node.report.ranks, &protocol::RankReport::exited);
+  });
+}
+
 // Empty if the job can do without the node.
 Result<std::string> why_it_needs(const SharedNode& shared) {
   const Contact job = FERRY_TRY(find_job(agent::format_job_id(shared.job->credentials.job)));
@@ -61,8 +68,8 @@ Result<std::string> why_it_needs(const SharedNode& shared) {
   const protocol::NodeReport& report = view.nodes[shared.theirs].report;
   if (report.cordon == protocol::Cordon::drained) return "";
   if (report.ranks.empty() && report.moves.empty()) {
-    if (report.cordon == protocol::Cordon::open) return "";
-    return fmt::format("job {0} has not finished its drain; drain it with --job {0} too", job.name);
+    if (report.cordon == protocol::Cordon::open && !has_exited_rank(view)) return "";
+    return fmt::format("job {0} may have files there; drain it with --job {0} too", job.name);
   }
   return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
 }

@@ -22,6 +22,7 @@ if [[ $HOW == files ]]; then
   control || { "$FERRY" drain --job b 10.9.0.11 >>"$DRAINS" 2>&1; grep -q 'only copy' "$DRAINS"; } || fail "set-up: $(tail -1 "$DRAINS")"
   is_handed_over() { [[ $(status_of b "['ranks'][1]['node']") != 10.9.0.11 ]]; }
   control || await 30 is_handed_over || fail "set-up: the exited rank has stayed"
+  [[ -z ${UNDRAIN:-} ]] || control || "$FERRY" undrain --job b 10.9.0.11 >>"$DRAINS" 2>&1 || fail "set-up: $(tail -1 "$DRAINS")"
 else
   await 30 test -e ready.b1 || fail "set-up: $(complaint)"
   control || kill -STOP "$(status_of b "['nodes'][1]['pid']")"
