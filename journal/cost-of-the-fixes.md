@@ -4,6 +4,7 @@ The fixes in [bugs](bugs/README.md) add about 0.2 s to the progress that a drain
 it varies between runs. Each bug's file has its own costs, the moves that it now refuses, and the formats that it has changed.
 
 0432b01, before the fixes, and c66dc18e took three turns each on an idle machine with 32 cores of an AMD EPYC. All runs are here.
+The fixes after c66dc18e have not been measured. Among them are the sync of a drained node's mounts, and more work at each program's start.
 
     bench/run --short main
     bench/run latency allreduce bandwidth generator ocean --turns 5 --links 10

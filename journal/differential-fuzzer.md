@@ -208,7 +208,9 @@ Seeds 50,000 to 59,999 took 82 minutes, eight at a time, at a load average of 50
 No job died, 9,319 programs moved, and 30,746 of 40,748 attempts committed. Three programs differed.
 
 Seeds 56748 and 56361 had one cause. After a return, the rank's own directories of its earlier stay passed for another rank's, which ferry makes on demand. So one that
-it had renamed away came back. Both pass with that mended. No campaign has run since.
+it had renamed away came back. Both pass with that mended.
 
 Seed 56625 differed in a file's time, by the fuzzer's fault. A second store to a mapped page sets the time only if it faults, and after a move it does.
 With `msync` in place of the move, the undisturbed run logs the same. Each store to a shared file now faults.
+
+At 279b9046, seeds 700,000 to 709,999 ran in 98 minutes on an overloaded machine. No program failed, 9,014 moved, and 29,243 moves committed.

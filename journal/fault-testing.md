@@ -145,6 +145,9 @@ root that has missed a rank for half that time does not retire until the rank is
 
 ### The latest runs
 
+At 279b9046 the matrix passed its 2,500 cases, with loads of 100 to 250, and the simulator a million seeds from 70,000,000. Of the 96 shards of failing calls, the first
+six failed after about the limit of 900 s, and the run was stopped before it said why.
+
 At 6e73b6b the matrix passed its 1,073 cases, the soak its 1,500 drains, and the simulator a million seeds. In a new root `make demo` and `make test` passed.
 At 5aa6d37 the system tests passed on two cores, in seven parts side by side that add up to an hour; 4 of 640 skip there. So did the unit tests, `make verify`
 and the short audit. Lint and the sanitizers were not run that way.

@@ -10,6 +10,11 @@ Each could lose data, change a result or end the job. The list is taken from the
 | Onto a node without room for [the rank's peak](bugs/booking-ignores-peak-memory.md) | `peak-memory` |
 | A drain of a node with [the only copy of an exited rank's file](bugs/exited-ranks-output.md), or [its `TMPDIR`](bugs/exited-ranks-tmpdir.md) | `exited-files` |
 | A drain's exit 0, if [a mount cannot be synced](bugs/static-helper-not-synced.md) | `unsynced-mounts` |
+| A drain's exit 0, while another of the user's jobs needs the node | None; `--stay-on` |
+| Parting a rank from [an exited neighbour's local files](bugs/parted-from-exited-neighbour.md) | `exited-files` |
+| A rank that may know the inode numbers of [over 250,000 local files](bugs/forgotten-ids.md) | `local-files` |
+| A rank that has [locked a file at a FUSE server](bugs/lock-at-fuse-server.md), until it closes that | `attributes` |
+| Parting ranks while one holds a lock that a FUSE mount keeps within their node | `local-sharing` |
 | A rank with [a failed write](bugs/write-error-swallowed.md) in an open file | `write-errors` |
 | Parting [two writers of one file](bugs/cap-shared-log.md) on a file server, after many other files | `nfs-writers` |
 | A rank with [a nameless file](bugs/nameless-files.md) that another may use | `nameless-files` |

@@ -11,3 +11,5 @@ an abort, another thread thaws the rank through `Freezer::abandon`. The old work
 **Cost.** A few more switches between threads in each freeze; not measured.
 
 **Test.** `network/abort-waits-for-file-server`, `control/source-mount-hangs-in-freeze`.
+
+**Found by.** The reviews of 0432b01.

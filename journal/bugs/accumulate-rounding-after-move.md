@@ -11,3 +11,5 @@ operand that overlaps the result is copied first.
 **Cost.** An order uses a field that accumulates had left empty. Each accumulate of reals reads the mode three times.
 
 **Test.** `mpi/accumulate-rounding-after-move`.
+
+**Found by.** The reviews of 0432b01.

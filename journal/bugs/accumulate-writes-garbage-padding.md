@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `mpi/accumulate-writes-garbage-padding`.
+
+**Found by.** The reviews of 0432b01.

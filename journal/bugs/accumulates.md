@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `limits/accumulate-renamed-type` and `limits/accumulate-16-bit-reals`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** A program that defines this function itself must add `verify_asan_link_order=0`.
 
 **Test.** `process/address-sanitizer`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ size in its place, both are read in the freeze.
 **Cost.** That comparison lengthens the freeze, and `--dry-run` does not make it.
 
 **Test.** `process/agent-holds-removed-file`.
+
+**Found by.** The reviews of 0432b01.

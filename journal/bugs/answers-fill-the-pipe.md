@@ -10,3 +10,5 @@ two pipes hold about 200 answers and 400 requests.
 **Cost.** None.
 
 **Test.** `AgentStart.AnswersMoreAgentsThanItsPipesHoldLinesFor`, with 2,000 nodes.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

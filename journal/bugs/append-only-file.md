@@ -9,3 +9,5 @@
 **Cost.** Two more system calls for each file's metadata; not measured. It was not run on a node that enforces SELinux.
 
 **Test.** `limits/append-only-file` and `limits/labelled-file`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ One that it has not read yet cannot be told from a log, and is [still left out](
 after 2,000 files, which refuses the move.
 
 **Test.** `tests/system/test_local_directories.py -k 'outside_the_job or is_no_log'`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ Two good rounds came before three bad ones, and ended the check.
 **Cost.** Such a check takes up to six rounds. Two spoilt rounds in a row at its start still end it.
 
 **Test.** `BadLink.ABadSpareHidesNoBadNodeOfASmallJob`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ the peak was a mapped file, which `VmHWM` does not tell apart. An empty node as 
 `Prepare` and `Prepared` have changed.
 
 **Test.** `memory/booking-ignores-peak-memory` and `memory/peak-travels-with-rank`.
+
+**Found by.** The reviews of 0432b01.

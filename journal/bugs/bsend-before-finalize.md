@@ -10,3 +10,5 @@ MPICH, Intel MPI and Open MPI 5. Under their own launchers they end.
 **Cost.** One attribute of `MPI_COMM_SELF`.
 
 **Test.** `test_a_destructor_in_mpi_finalize_receives_and_sends_buffered_messages`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

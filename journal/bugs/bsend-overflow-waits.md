@@ -8,3 +8,5 @@
 rank that is only catching up, or is on a paused node. MPI calls an overflow an error of the program, so the wait stays.
 
 **Test.** `mpi/bsend-overflow-waits`, which is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

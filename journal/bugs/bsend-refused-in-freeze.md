@@ -11,3 +11,5 @@ take more than twice the attached size and 16 MiB. A failed call cannot be repea
 `MPI_Request_free` are wrapped. With `MPI_BUFFER_AUTOMATIC` the library still keeps the copies.
 
 **Test.** `mpi/bsend-refused-in-freeze`, `mpi/bsend-refused-in-long-freeze`, `mpi/bsend-behind-distant-freeze`, and the corner `bsend_requests`.
+
+**Found by.** The reviews of 0432b01.

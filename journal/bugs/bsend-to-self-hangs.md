@@ -10,3 +10,5 @@ MPICH ends no send before its receive.
 **Cost.** One call of `MPI_Comm_size` for each buffered send.
 
 **Test.** `mpi/bsend-to-self-hangs`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

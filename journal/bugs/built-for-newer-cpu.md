@@ -9,3 +9,5 @@
 **Cost.** Each program is decoded once at its start; not measured. A program that holds code for several CPUs and chooses by `CPUID`, as with a static OpenBLAS, now needs `--accept cpu` too.
 
 **Test.** `limits/built-for-newer-cpu`. [Libraries](library-built-for-newer-cpu.md) came later.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

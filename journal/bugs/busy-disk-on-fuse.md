@@ -10,3 +10,5 @@ may come from a disk image. Before the freeze a later time still passes, since t
 **Cost.** Up to 32 more requests to the server in each inspection. If none of those files stays unchanged between the two looks, the move is tried again. `--dry-run` does not show this refusal. The manifest has changed.
 
 **Test.** `tests/system/test_local_directories.py -k on_fuse`, and `process/replaced-file-taken-for-another` for a shared directory with no quiet file.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ ferry no receive at all. Such a rank looks like one that takes one long stream a
 **Cost.** A rank that takes streams in turn, and has a receive open for each sender's last message, takes in their short messages at the faster rate.
 
 **Test.** `mpi/busy-rank-passes-over-slowly` and `backlog_test.cpp`. `mpi/busy-rank-names-no-sender` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ as input that was opened for update does.
 **Cost.** Up to 256 such files and 256 MiB are copied in the freeze. One that differs at the destination, or that the rank has only looked up, still refuses the move.
 
 **Test.** `tests/system/test_local_directories.py -k in_a_cache`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ A rank that had read 33,000 files with long paths there could never move.
 **Cost.** From then on a spare must have those caches too.
 
 **Test.** `tests/system/test_local_directories.py -k 'data_set or cached_file'`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_call_that_a_dying_agent_resets_clears_its_contact`.
+
+**Found by.** A developer, in a run of `make test`.

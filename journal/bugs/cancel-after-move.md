@@ -9,3 +9,5 @@
 **Cost.** None measured.
 
 **Test.** `process/cancel-after-move`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ a callback of `nftw`.
 walking a tree, and cannot move.
 
 **Test.** `process/cancel-in-open`.
+
+**Found by.** The reviews of 0432b01.

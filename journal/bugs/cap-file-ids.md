@@ -9,3 +9,5 @@
 **Cost.** The freeze of such a rank walks those directories once more.
 
 **Test.** `limits/cap-file-ids`.
+
+**Found by.** The reviews of 0432b01.

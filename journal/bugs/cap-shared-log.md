@@ -13,3 +13,5 @@ job that writes a file for each step.
 about each file that two neighbours have both updated.
 
 **Test.** `limits/cap-shared-log`, and `tests/system/test_file_servers.py -k overflow`.
+
+**Found by.** The reviews of 0432b01.

@@ -15,3 +15,5 @@ in which the host writes out nothing or the file system does not answer. Other m
 been written since the last call.
 
 **Test.** `process/closed-shared-file-not-synced`, and `tests/lab/test_nfs_data_safety.py -k mapping`.
+
+**Found by.** The reviews of 0432b01.

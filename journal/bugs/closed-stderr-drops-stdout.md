@@ -10,3 +10,5 @@ already succeeded.
 **Cost.** None.
 
 **Test.** `control/closed-stderr-drops-stdout`.
+
+**Found by.** The reviews of 0432b01.

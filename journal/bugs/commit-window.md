@@ -16,3 +16,5 @@ Any process that is killed between the last look and its release counts as kille
 
 **Test.** `test_a_restore_target_that_is_killed_after_the_grant_costs_only_the_move` and `destination_test.cpp`.
 `test_a_destination_that_dies_within_the_commit_costs_only_the_move` and `test_commit_window.py` are expected to fail.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/system/test_hostile_twins.py::test_a_twin_has_no_effect_outside`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ for them, so that a busy disk delays no launch.
 **Cost.** None.
 
 **Test.** `disks/contact-file-after-power-loss`.
+
+**Found by.** The reviews of 0432b01.

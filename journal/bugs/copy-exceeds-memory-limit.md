@@ -12,3 +12,5 @@ refused by name. A node whose ranks' peaks do not fit anyway counts only what is
 **Cost.** On a nearly full node the copy has fewer streams, and the job stalls once for each turn.
 
 **Test.** `memory/copy-exceeds-memory-limit` and `memory/full-node-leaves-in-turns`.
+
+**Found by.** The reviews of 0432b01.

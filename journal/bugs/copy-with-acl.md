@@ -11,3 +11,5 @@ succeeds. Any other such ACL still gives `EINVAL`.
 **Cost.** The library [cannot tell unmapped groups apart](copy-with-other-acl.md).
 
 **Test.** `process/copy-with-acl`.
+
+**Found by.** The reviews of 0432b01.

@@ -16,3 +16,5 @@ would make `cp -rp` fail in every project's tree. A descriptor that was opened o
 **Cost.** `cp -p` between two such trees now fails even if they name the same group. Reading or setting such an ACL costs a call for each directory above the file that has one.
 
 **Test.** `process/copy-with-other-acl`. `process/copy-with-nested-acl` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ until the `exec`, so until then a fatal signal ends it without a core.
 **Cost.** None.
 
 **Test.** `Spawn.NeverLiftsTheParentsCoreLimit`.
+
+**Found by.** A developer, by reading.

@@ -10,3 +10,5 @@
 **Cost.** Under a hard limit of 0 the ranks inherit the empty filter, so such a program gets their cores without memory too. A core still has the registers.
 
 **Test.** `security/core-under-hard-limit`. It reads the limit and the filter, since `core_pattern` is the whole machine's.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

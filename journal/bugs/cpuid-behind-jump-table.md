@@ -9,3 +9,5 @@
 **Cost.** None measured. A table whose entries only a relocation fills in is not seen.
 
 **Test.** `limits/cpuid-behind-jump-table`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

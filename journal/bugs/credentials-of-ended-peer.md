@@ -10,3 +10,5 @@ lets it make the socket, and ends it.
 **Cost.** One batch of system calls in the freeze for each socket, and a process for each such pid; not measured. The image has a new field.
 
 **Test.** `limits/credentials-of-ended-peer` and `limits/credentials-of-reaped-peer`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

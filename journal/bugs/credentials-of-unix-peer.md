@@ -11,3 +11,5 @@ A process that has ended is [started again](credentials-of-ended-peer.md) for th
 **Cost.** Two more batches of system calls for each connection; not measured. The image has a new field.
 
 **Test.** `limits/credentials-of-unix-peer` and `limits/credentials-in-process-tree`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

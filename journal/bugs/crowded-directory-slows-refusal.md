@@ -10,3 +10,5 @@ their 20 s and named no cause, or blamed a file system. Meanwhile it made more f
 **Cost.** None.
 
 **Test.** `LocalListing.AWalkLooksAtNoEntryOfADirectoryThatIsTooLargeForIt` in `image_test`; `make stress-ng STRESS_NG=dirmany`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `control/cut-off-spare-logs-error`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

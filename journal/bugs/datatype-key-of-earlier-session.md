@@ -10,3 +10,5 @@ whose value ferry then took for its own.
 **Cost.** None measured.
 
 **Test.** `test_datatypes_and_buffered_sends_work_in_one_session_after_another[put]`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -14,3 +14,5 @@ library leaves them out of listings.
 **Cost.** One walk of the node's processes after its last rank has left, if there are such directories.
 
 **Test.** `limits/departed-ranks-directory`, and `tests/system/test_local_directories.py -k 'have_left or ranks_return'`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ cure.
 **Cost.** None.
 
 **Test.** `process/descriptor-100`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ watched.
 **Cost.** That of [mount-hangs-in-freeze](mount-hangs-in-freeze.md).
 
 **Test.** `memory/destination-disk-hangs-in-freeze`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ otherwise keep its memory.
 **Cost.** That of [mount-hangs-in-freeze](mount-hangs-in-freeze.md).
 
 **Test.** `limits/destination-mount-hangs`, `limits/spare-with-hung-mount`.
+
+**Found by.** The reviews of 0432b01.

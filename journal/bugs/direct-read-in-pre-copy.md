@@ -12,3 +12,5 @@ so tracking is never proof. It still guides the closing rounds and the snapshot,
 The bytes that are sent are the same. A move by replay already digested all pages.
 
 **Test.** `memory/direct-read-in-pre-copy`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ still had the directory, the move succeeded, and its mode became 700.
 **Cost.** Two more calls for each new directory.
 
 **Test.** `tests/system/test_power_loss.py -k bars_no_later_move`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

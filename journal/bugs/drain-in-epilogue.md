@@ -12,3 +12,5 @@ order still waits 5 s for `MPI_Init`, since a program that is starting often hol
 **Cost.** Such a rank has no pre-copy, because it may execute another program at any time. Reports have a new stage, `mpi_ended`.
 
 **Test.** `process/drain-in-prologue`, `process/drain-in-epilogue` and `process/drains-around-mpi`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ SIGTERM, and the job goes on.
 field.
 
 **Test.** `control/drain-of-launchers-host`, `control/undrain-leaves-srun-on-its-host`, `control/attach-on-drained-node`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ a drain, and drains it should the agent return.
 **Cost.** The drain of a dead spare exits 1.
 
 **Test.** `control/drain-of-silent-spare`, `control/slurm-drains-silent-spare`.
+
+**Found by.** The reviews of 0432b01.

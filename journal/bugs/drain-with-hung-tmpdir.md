@@ -11,3 +11,5 @@ ended.
 from it.
 
 **Test.** `control/drain-with-hung-tmpdir`, `control/destination-with-hung-tmpdir`.
+
+**Found by.** The reviews of 0432b01.

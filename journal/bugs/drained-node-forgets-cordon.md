@@ -10,3 +10,5 @@ it.
 **Cost.** The history shows a second drain.
 
 **Test.** `control/drained-node-forgets-cordon`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ directories with what it had then.
 **Cost.** New fields in a dry run's orders and answers, and in the manifest.
 
 **Test.** `limits/dry-run-of-two-arrivals`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ ranks as if those had happened.
 **Cost.** A dry run of several nodes takes the sum of their times. Orders and their answers have a new field.
 
 **Test.** `security/dry-run-of-two-nodes` and `security/dry-run-of-one-slot`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ exited rank's file.
 **Cost.** A dry run of a node with an exited rank syncs that rank's file systems.
 
 **Test.** `limits/dry-run-with-exited-rank`.
+
+**Found by.** A developer, by reading.

@@ -11,3 +11,5 @@ If a move comes in that moment, the wrapper opens another file.
 **Cost.** Two more system calls for each such open. A raw call without `O_EXCL`, as in a static program, is refused too while its file is open.
 
 **Test.** `tests/system/test_travelling_files.py -k o_tmpfile`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

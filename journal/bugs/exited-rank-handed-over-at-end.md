@@ -10,3 +10,5 @@ the root did not wait for the receiver.
 **Cost.** None.
 
 **Test.** `control/exited-rank-handed-over-at-end`.
+
+**Found by.** The reviews of 0432b01.

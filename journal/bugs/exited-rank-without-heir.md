@@ -11,3 +11,5 @@ drained.
 **Cost.** Such a drain must be given again after an `undrain`.
 
 **Test.** `control/exited-rank-without-heir`.
+
+**Found by.** The reviews of 0432b01.

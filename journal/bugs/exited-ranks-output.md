@@ -13,3 +13,5 @@ that the job survives a node that is reclaimed all the same.
 begins with one more exchange.
 
 **Test.** `limits/exited-ranks-output`, `process/drained-disk-not-synced`, and `tests/system/test_power_loss.py -k exited`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ that the notes were incomplete.
 **Cost.** Such a drain needs `--accept exited-files`, even if the rank has left nothing.
 
 **Test.** `tests/system/test_power_loss.py -k tmpdir_of_an_exited_rank`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

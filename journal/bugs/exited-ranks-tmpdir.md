@@ -12,3 +12,5 @@ directory, where nobody looked for them.
 has not ended after 20 s [fails the drain](exited-ranks-tmpdir-hangs.md).
 
 **Test.** `limits/exited-ranks-tmpdir`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

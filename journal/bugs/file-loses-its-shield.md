@@ -9,3 +9,5 @@
 **Cost.** Such moves are refused unless accepted.
 
 **Test.** `security/file-loses-its-shield`.
+
+**Found by.** The reviews of 0432b01.

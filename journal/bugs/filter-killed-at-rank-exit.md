@@ -9,3 +9,5 @@
 **Cost.** The same.
 
 **Test.** `control/filter-killed-at-rank-exit` and `control/tee-killed-at-rank-exit`.
+
+**Found by.** The reviews of 0432b01.

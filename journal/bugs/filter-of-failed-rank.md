@@ -11,3 +11,5 @@ killed are named.
 **Cost.** A failed job ends up to 5 s later if that rank has left a command that never ends, and that command gets no SIGTERM.
 
 **Test.** `process/filter-of-failed-rank`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ only the second was suspended.
 A node's report names its allocation.
 
 **Test.** `control/first-allocation-suspended`, `control/second-allocation-suspended` and `control/allocation-by-hand-suspended`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** Each program of a rank makes those lookups as it starts.
 
 **Test.** `process/first-call-in-dlopen`.
+
+**Found by.** The reviews of 0432b01.

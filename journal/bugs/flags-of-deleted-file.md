@@ -11,3 +11,5 @@ Only one descriptor of a file is opened so. A second one [refuses the move](flag
 **Cost.** Three more system calls for such a file.
 
 **Test.** `limits/flags-of-deleted-file`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

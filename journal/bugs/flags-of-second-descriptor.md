@@ -9,3 +9,5 @@
 **Cost.** Such ranks moved before. So did one with a nameless file that has either flag, and that the destination can keep only in memory.
 
 **Test.** `limits/flags-of-second-descriptor`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

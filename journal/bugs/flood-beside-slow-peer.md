@@ -8,3 +8,5 @@
 launcher: `test_a_rank_takes_in_what_it_must_pass_over` is one. Asking rank 2 does not help, since it may poll or watch a file.
 
 **Test.** `mpi/flood-beside-slow-peer`, which is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ frozen rank through others, so while it withholds credit it asks the root, throu
 freeze in the job. The root hears of a freeze with the heartbeats, so the bound may rise a few times before.
 
 **Test.** `mpi/flood-while-peer-is-frozen`, `mpi/flood-behind-distant-freeze`.
+
+**Found by.** The reviews of 0432b01.

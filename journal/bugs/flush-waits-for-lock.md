@@ -10,3 +10,5 @@ Under their own launchers it ends.
 **Cost.** None measured.
 
 **Test.** `test_a_flush_does_not_wait_for_the_lock_that_another_thread_asks_for`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -16,3 +16,5 @@ while the records have them.
 rank that has started a child, and such a rank is refused if its local directories have over 250,000 files.
 
 **Test.** `limits/ids-of-long-path`, `ids-of-long-listing`, `ids-of-many-listings`, `ids-of-tree-walk`, `ids-of-ended-helper` and `ids-of-huge-listing`. `limits/ids-by-raw-call` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

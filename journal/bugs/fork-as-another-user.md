@@ -9,3 +9,5 @@
 **Cost.** Such a process's children can have the pids of another rank's, as [all could](pid-range-used-up.md) before.
 
 **Test.** `limits/fork-as-another-user`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

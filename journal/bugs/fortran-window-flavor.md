@@ -10,3 +10,5 @@ does not call it.
 **Cost.** None.
 
 **Test.** `limits/fortran-window-flavor`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@
 The manifest has changed.
 
 **Test.** `process/freeze-before-create`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ is marked as removed before the call, and the mark counts only while the file is
 **Cost.** None.
 
 **Test.** `process/freeze-in-mkdtemp`, `process/freeze-in-unlink`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `process/fuse-call-interrupted`.
+
+**Found by.** The reviews of 0432b01.

@@ -15,3 +15,5 @@ to take that before it knows of the close, and closing each unused duplicate is 
 **Cost.** One more read in `/proc` for each thread and stop; not measured.
 
 **Test.** `process/fuse-close-interrupted`. `process/fuse-close-in-the-gap` holds the agent in the gap with strace, and is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

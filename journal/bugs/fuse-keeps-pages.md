@@ -9,3 +9,5 @@
 **Cost.** After a move, the first use of each file on FUSE reads it from the server.
 
 **Test.** `tests/system/test_file_servers.py -k fuse_has_kept`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

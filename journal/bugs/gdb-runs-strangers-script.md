@@ -10,3 +10,5 @@ it by the same path in its own.
 **Cost.** None.
 
 **Test.** `security/gdb-runs-strangers-script`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** None measured.
 
 **Test.** `mpi/get-status-sleeps`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

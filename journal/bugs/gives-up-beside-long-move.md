@@ -10,3 +10,5 @@ can no longer join. If that move lasted over 1.5 s, the drain gave the rank up a
 **Cost.** One more attempt for a rank whose obstacle does not pass.
 
 **Test.** `Drain.ARankThatMustWaitIsTriedAgainAfterItsNeighboursLongMove` in `tests/unit/protocol/drain/task_test.cpp`.
+
+**Found by.** A developer, by reading.

@@ -9,3 +9,5 @@
 **Cost.** Such a job takes no other network and no RDMA, unless it is told to.
 
 **Test.** `security/gre-over-ipv6-bypassed`, with a tun device that reports this type.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** Those kernels search such a process's page tables in the freeze; not measured. Guards from a raw system call are still missed there.
 
 **Test.** `MemoryLosses.GuardsThatTheProgramHasInstalledAreFoundWithoutTheKernelsHint`. The refusal on 6.13 and 6.14 has no test.
+
+**Found by.** A developer, by reading.

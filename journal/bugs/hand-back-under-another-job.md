@@ -10,3 +10,5 @@ agent has left the node.
 **Cost.** Such a node is handed back up to a minute after the other step has ended, or left it.
 
 **Test.** `control/hand-back-under-another-job`, `control/hand-back-under-plain-step`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** A longer freeze between different kernels; not measured. With `SA_NODEFER`, the frame of a handler that has returned delays the move until it is overwritten.
 
 **Test.** `Vdso.ADeepHandlerThatBlocksNothingIsFound` tests the search. No move between two kernels was run.
+
+**Found by.** A developer, by reading.

@@ -9,3 +9,5 @@
 **Cost.** Other such moves are refused.
 
 **Test.** `process/hard-link-to-staged-file`.
+
+**Found by.** The reviews of 0432b01.

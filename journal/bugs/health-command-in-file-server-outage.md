@@ -11,3 +11,5 @@ minute's suspension of the job, and `scancel --signal=USR1`.
 
 **Test.** `control/health-command-in-file-server-outage`, `control/health-command-in-suspended-job`,
 `control/health-command-gets-job-signal`.
+
+**Found by.** The reviews of 0432b01.

@@ -12,3 +12,5 @@ rank's tracer names a file on a disk.
 **Cost.** One thread for each run of a health command.
 
 **Test.** `control/health-command-with-hung-path`, `test_fault_matrix_hangs.py -k touch`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `security/history-of-damaged-log`.
+
+**Found by.** The reviews of 0432b01.

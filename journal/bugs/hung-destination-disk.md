@@ -10,3 +10,5 @@ cancel`.
 **Cost.** That of [mount-hangs-in-freeze](mount-hangs-in-freeze.md).
 
 **Test.** `disks/hung-destination-disk`, `disks/hung-spare-disk`.
+
+**Found by.** The reviews of 0432b01.

@@ -12,3 +12,5 @@ asked for.
 **Cost.** None.
 
 **Test.** `tests/system/test_fault_matrix_hangs.py::test_the_hung_file_system_of_another_job_costs_nothing`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ existing.
 **Cost.** None beyond [that of the notes](notes-on-failing-tmpdir.md).
 
 **Test.** `disks/hung-tmp-stalls-rank`, `disks/failed-tmp-bars-drain`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ need numbers only where the destination has another disk, so they follow its ans
 **Cost.** The messages of a move changed. A directory may be refused at a source that has under 1 KiB free for each of its files and each rank.
 
 **Test.** `memory/ids-exceed-memory-limit` and `memory/listing-exceeds-memory-limit`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

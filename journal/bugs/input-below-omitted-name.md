@@ -10,3 +10,5 @@ settings of a home directory that lay below the rank's working directory.
 **Cost.** One more `access` for each directory above one that the rank uses for the first time.
 
 **Test.** `tests/system/test_unseen_input.py -k 'no_listing_shows or settings'`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

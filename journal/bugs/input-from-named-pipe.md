@@ -10,3 +10,5 @@ So it did with a directory, and with a file that grew during the launch.
 **Cost.** None.
 
 **Test.** `security/input-from-named-pipe`, and `test_input_that_grows_during_the_launch_or_is_a_directory`.
+
+**Found by.** The reviews of 0432b01.

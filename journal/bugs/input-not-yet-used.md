@@ -10,3 +10,5 @@ give both the same answer, so it would have to refuse every move between nodes w
 A job script closes the gap by having a rank read the file, or list the directory, at its start.
 
 **Test.** `tests/system/test_local_directories.py -k no_rank_has_used`, which is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ file had lost its name just after the open.
 **Cost.** One more `readlink` when a process first reads a file of a file server.
 
 **Test.** `tests/system/test_unseen_input.py -k replaces_all_the_time`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ key, and ferry's store had not.
 **Cost.** None.
 
 **Test.** `mpi/intel-dies-of-sigusr1`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ sum was 100 for 201.
 **Cost.** None.
 
 **Test.** `mpi/intel-shared-window`.
+
+**Found by.** The reviews of 0432b01.

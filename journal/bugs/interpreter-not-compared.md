@@ -9,3 +9,5 @@
 **Cost.** A few system calls for each library outside the system's directories, when a program starts; not measured.
 
 **Test.** `tests/system/test_unseen_input.py -k 'interpreter or library'`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** The same.
 
 **Test.** `limits/io-uring-in-pre-copy`.
+
+**Found by.** The reviews of 0432b01.

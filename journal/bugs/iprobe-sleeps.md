@@ -11,3 +11,5 @@ take turns a round is one poll, and these libraries poll twice in a probe.
 **Cost.** None measured.
 
 **Test.** `mpi/iprobe-sleeps`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ families.
 **Cost.** The agent's port is then open on IPv6 too, which a site's firewall may have to cover.
 
 **Test.** `network/ipv6-only`.
+
+**Found by.** The reviews of 0432b01.

@@ -23,3 +23,5 @@ send while 1,024 wait, and the library reads them. A rank that sends before each
 Short sends with freed requests can pile up in a rank that outruns its receiver, as longer ones can.
 
 **Test.** `test_isend_of_short_messages_never_waits_for_their_receiver`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** Beyond that bound `MPI_Isend` does not return until the peer runs again.
 
 **Test.** `mpi/isends-pile-up-in-freeze`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ agent's command with the key on a pipe. Where Slurm does not use MUNGE, ferry ha
 and must be able to run ferry outside a container. The job's spec has a new field.
 
 **Test.** `security/key-asked-in-agents-place` and `KeyRequest.*`. `security/key-asked-without-munge` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** Root can no longer read a user's key file with `--key`, and needs a copy.
 
 **Test.** `security/key-of-stranger` and `security/key-behind-strangers-link`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ the input there side by side while the rank runs. The freeze finds the digests i
 `--accept local-files` spares all but open files. A source with little input sends nothing more. The state stream has a new message.
 
 **Test.** `tests/system/test_local_directories.py -k large_input`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

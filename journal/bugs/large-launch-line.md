@@ -5,3 +5,5 @@
 **Cause**, **Fix** and **Cost** are those of [many-parts](many-parts.md).
 
 **Test.** `control/large-launch-line`.
+
+**Found by.** The reviews of 0432b01.

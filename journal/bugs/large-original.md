@@ -10,3 +10,5 @@
 [the earlier measurement](../staged-input.md). The destination reads its copy. Beyond 4 GiB, `cp -p` no longer helps, and the copy must be removed by hand. A message has changed.
 
 **Test.** `tests/system/test_unseen_input.py -k another_large_file`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

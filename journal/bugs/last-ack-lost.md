@@ -12,3 +12,5 @@ that wait in the socket, and their callers dial again.
 **Cost.** None is left. At first it stopped [a wrapper with two MPI programs](two-programs-in-a-row.md).
 
 **Test.** `network/last-ack-lost`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@
 The manifest has changed.
 
 **Test.** `security/late-directory-of-stranger`.
+
+**Found by.** The reviews of 0432b01.

@@ -14,3 +14,5 @@ Outside Slurm, the watch of a job whose nodes have all lost power stays for an h
 
 **Test.** `control/launcher-cut-off-kills-srun`, `control/launcher-cut-off-ends-watch`, `control/suspended-under-salloc`.
 `control/launcher-outwaits-no-dead-step` shows that the wait ends.
+
+**Found by.** The reviews of 0432b01.

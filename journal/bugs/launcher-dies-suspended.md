@@ -10,3 +10,5 @@ launcher that is stopped and one that is dead are both silent.
 **Cost.** None.
 
 **Test.** `control/launcher-dies-suspended`.
+
+**Found by.** The reviews of 0432b01.

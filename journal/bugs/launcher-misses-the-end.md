@@ -12,3 +12,5 @@ If the launcher is lost before that, the agents wait for a node timeout, as they
 **Cost.** One more round trip at the job's end. `Ending` has a new field.
 
 **Test.** `TreeJobExit.ALauncherThatIsBrieflyCutOffAtTheEndGetsTheStatus`, which begins the cut at 80 moments.
+
+**Found by.** A developer, in a run of `make test`.

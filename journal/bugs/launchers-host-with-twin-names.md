@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `control/launchers-host-with-twin-names`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** A job ends that much later if the disk of the agent's `TMPDIR` hangs.
 
 **Test.** `process/leftovers-come-late`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ A library that runs `CPUID` may have been [built by `-march=native` all the same
 **Cost.** Such libraries are decoded at each start, on nodes that have more than the common features. One that lets another library choose for it needs `--accept cpu`.
 
 **Test.** `limits/library-built-for-newer-cpu`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -13,3 +13,5 @@ A `CPUID` in generated code, or behind data in assembly without unwind tables, i
 **Cost.** About 1 MiB of each such library is decoded at the start, on nodes that have more than the common features. One that chooses between AVX and no vectors at all needs `--accept cpu`.
 
 **Test.** `limits/library-that-asks-its-cpu`. `limits/library-partly-for-newer-cpu` and `limits/cpuid-in-generated-code` are expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

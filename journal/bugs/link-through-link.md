@@ -9,3 +9,5 @@
 **Cost.** A directory behind two links now counts with all that is in it, as one behind a single link does.
 
 **Test.** `tests/system/test_unseen_input.py -k through_a_link`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

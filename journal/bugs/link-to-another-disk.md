@@ -9,3 +9,5 @@
 **Cost.** Such a move needs `--accept local-files`, and more input may have to be read.
 
 **Test.** `tests/system/test_local_directories.py -k another_local_disk`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ namespace, a socket or an event counter, which cannot move.
 **Cost.** Two or three more system calls when a call names a symbolic link; fewer if that leads to no file.
 
 **Test.** `process/link-to-kernel-object`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

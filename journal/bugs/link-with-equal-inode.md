@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `security/link-with-equal-inode`.
+
+**Found by.** The reviews of 0432b01.

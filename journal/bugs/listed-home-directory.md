@@ -10,3 +10,5 @@ users' names, and so differs between two runs without a move too.
 **Cost.** Python lists its script's directory. So a script directly in a local home directory needs equal files beside it at the destination, or `--accept local-files`.
 
 **Test.** `tests/system/test_local_directories.py -k home_directory`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

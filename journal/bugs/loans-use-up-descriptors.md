@@ -12,3 +12,5 @@ could take the links to one and a half times their third.
 with 1,024 descriptors. An all-to-all then dials more often.
 
 **Test.** `mpi/loans-use-up-descriptors`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

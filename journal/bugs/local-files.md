@@ -11,3 +11,5 @@ node's disk are neither parted nor joined.
 The manifest has changed.
 
 **Test.** The cases `limits/late-input-*`, `limits/cap-removed-*` and the others of `@local-directories`; `test_local_directories.py`.
+
+**Found by.** The reviews of 0432b01.

@@ -14,3 +14,5 @@ Those [refuse the move](mapping-of-unknown-descriptor.md).
 **Cost.** Seven system calls in the freeze for each pair of a mapping and an open descriptor of one file; not measured. One of them is an `mmap`, which may wait for a file server. The image has a new field.
 
 **Test.** `limits/lock-after-move-through-mapping` and `limits/locked-and-mapped`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -15,3 +15,5 @@ writers in rank order so often that a step of 16 ranks took up to 59 s; it now t
 exclusive lock in a window asks rank 0. Orders have four new kinds.
 
 **Test.** `mpi/lock-all-deadlock`, and `test_locks_exclude_and_end_in_any_order`.
+
+**Found by.** The reviews of 0432b01.

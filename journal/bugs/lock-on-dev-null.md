@@ -9,3 +9,5 @@
 **Cost.** Jobs of an older ferry on the same machine do not see the new claims.
 
 **Test.** `security/lock-on-dev-null`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** Those few ranks moved before.
 
 **Test.** `limits/lock-through-mapping`, and `Locks.OneThatOnlyAMappingHoldsIsRefused`.
+
+**Found by.** The reviews of 0432b01.

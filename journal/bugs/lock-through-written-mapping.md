@@ -15,3 +15,5 @@ and keeps it for the descriptor. The second mapping is gone.
 **Cost.** Five batches of system calls in the freeze for each pair of a mapping and an open descriptor of one file, in place of two; not measured.
 
 **Test.** `limits/lock-through-written-mapping` and `limits/written-mapping-keeps-its-pages`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** The receiver needs memory for one packed instance of such a datatype.
 
 **Test.** `mpi/long-message-splits-element`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ A rank that was crowded before then told its sender so, and the next `MPI_Send` 
 **Cost.** None.
 
 **Test.** `mpi/long-messages-during-init`.
+
+**Found by.** A developer, in a run of `make test`.

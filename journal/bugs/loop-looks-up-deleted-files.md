@@ -10,3 +10,5 @@ every part of a path in `/proc` as a link, which made the test of the loop fail 
 **Cost.** A thread for each rank and question.
 
 **Test.** `test_the_event_loop_touches_no_file_when_it_is_asked_who_writes_one` in `tests/system/test_fault_matrix_hangs.py`.
+
+**Found by.** A developer, by reading.

@@ -10,3 +10,5 @@ table. Their ranks' output was missing, with status 0.
 **Cost.** The new root cannot tell whether those ranks had any output left, so such a job may get 125 although nothing is missing.
 
 **Test.** `control/lowest-nodes-lost-after-end`.
+
+**Found by.** The reviews of 0432b01.

@@ -16,3 +16,5 @@ another rank calls: one that first calls after a move would fail, although the d
 refused by name.
 
 **Test.** `process/manager-of-another-rank`, which is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

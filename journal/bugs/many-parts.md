@@ -9,3 +9,5 @@
 **Cost.** Hundreds of parts that all differ in a large environment are refused, which `mpirun` would run.
 
 **Test.** `security/many-parts`, `control/large-launch-line` and `test_many_parts_share_their_environment_or_are_refused`.
+
+**Found by.** The reviews of 0432b01.

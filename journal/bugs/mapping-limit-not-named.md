@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `MemoryLosses.TheLimitOnMappingsIsNamed`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -16,3 +16,5 @@ if its file system never joins two mappings; or if only another of the rank's pr
 that descriptor by its process too.
 
 **Test.** `limits/lock-through-mapping-in-mlock`, `limits/lock-through-mapping-after-mlockall`, `limits/lock-through-mapped-memfd`, `limits/lock-through-childs-mapping` and `limits/lock-through-deleted-mapping`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

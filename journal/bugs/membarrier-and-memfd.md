@@ -9,3 +9,5 @@
 **Cost.** The image has a set of registrations in place of a flag.
 
 **Test.** `process/membarrier-and-memfd`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ MPICH, Intel MPI and Open MPI 5 give such a message to the next communicator und
 **Cost.** One probe for each new communicator.
 
 **Test.** `test_a_message_that_comes_after_its_communicators_end_is_dropped`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ A message that is still on its way is not seen; under Intel's `mpiexec` it reach
 **Cost.** One probe for each communicator that is freed.
 
 **Test.** `limits/message-in-later-communicator`, `limits/receive-after-free`, and `stale_messages` in `test_other_mpis.py`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** Each such sender goes on dialing, about once a second.
 
 **Test.** `mpi/more-senders-than-links`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -15,3 +15,5 @@ other rank, and a source does not move that rank.
 **Test.** `control/mount-hangs-in-freeze`, `control/source-mount-hangs-in-freeze`, `control/spare-with-hung-mount`,
 `file_worker_test.cpp`,
 `control/agent-exits-beside-hung-mount`, `test_fault_matrix_hangs.py`.
+
+**Found by.** The reviews of 0432b01.

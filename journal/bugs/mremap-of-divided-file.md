@@ -9,3 +9,5 @@
 **Cost.** The first page of such a mapping is read in the freeze; not measured.
 
 **Test.** `limits/mremap-of-divided-file` and `limits/written-mapping-keeps-its-pages`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ fails for another reason takes its note back. A `mkdir` of a directory that exis
 **Cost.** One more system call for each new name, and three or more for a rename.
 
 **Test.** `process/mv-into-directory`, `process/mv-into-staged-directory`, `process/link-in-the-way`.
+
+**Found by.** The reviews of 0432b01.

@@ -18,3 +18,5 @@ its last answer was slow. It then dials the latest address that it knows.
 **Cost.** The launch waits for one lookup of each name, 64 at a time. `Address` and the contact file have one more field.
 
 **Test.** The reproducers `@name-server`.
+
+**Found by.** The reviews of 0432b01.

@@ -14,3 +14,5 @@ On FUSE the kernel itself forgets that a file was replaced once another program 
 **Cost.** Only root can count the links of a file that is only mapped. So another user's rank needs `--accept nameless-files` even if the file has no name left.
 
 **Test.** `limits/read-mapping-relinked`. `limits/nameless-file-of-outsider` and `limits/read-mapping-relinked-beside-removal` are expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

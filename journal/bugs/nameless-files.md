@@ -13,3 +13,5 @@ is refused only if one is left.
 answers.
 
 **Test.** `limits/nameless-file-of-two-nodes`, `limits/mapped-file-relinked`, and `tests/system/test_file_servers.py -k nameless`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** One `statfs` for each open file directly below `/`.
 
 **Test.** `test_an_open_message_queue_without_a_name_is_an_obstacle`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@
 The manifest has changed.
 
 **Test.** `process/neighbours-input-replaced`, `process/neighbours-input-removed`.
+
+**Found by.** The reviews of 0432b01.

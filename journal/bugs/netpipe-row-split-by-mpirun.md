@@ -10,3 +10,5 @@ those, so the test's pattern missed a row of the native run. ferry kept the rows
 **Cost.** None.
 
 **Test.** The same.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

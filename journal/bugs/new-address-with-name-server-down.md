@@ -11,3 +11,5 @@ also asks an agent for the addresses that it has last looked up, and takes one i
 waits up to 3 s more. Agents answer one more request, `AskAddresses`.
 
 **Test.** `control/new-address-with-first-name-server-down`, `control/new-address-without-name-servers`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

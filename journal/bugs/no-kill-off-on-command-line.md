@@ -12,3 +12,5 @@ node went down.
 query.
 
 **Test.** `control/no-kill-off-on-command-line`; `NoKill.ACommandLineMayTurnNoKillOff`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

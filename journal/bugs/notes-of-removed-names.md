@@ -10,3 +10,5 @@ No `--accept` helped.
 **Cost.** That directory is then compared as a whole, so the user's other files in it need `--accept local-files`.
 
 **Test.** `process/notes-of-removed-names`, and `tests/system/test_local_directories.py -k ever_new`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ fewer than 1,024.
 **Cost.** The call that finds the notes full looks at each of them once.
 
 **Test.** `process/notes-of-renamed-directories`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

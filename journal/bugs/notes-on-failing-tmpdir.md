@@ -14,3 +14,5 @@ tmpfs.
 disk was the limit.
 
 **Test.** `disks/notes-on-failing-tmpdir`; `test_local_files.py -k could_not_note` for the bound.
+
+**Found by.** The reviews of 0432b01.

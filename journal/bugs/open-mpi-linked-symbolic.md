@@ -9,3 +9,5 @@
 **Cost.** None measured. A library that hides the symbol altogether still goes round the wrapper, and then behaves as under `mpirun` on several nodes.
 
 **Test.** `limits/open-mpi-linked-symbolic`, which makes the symbol of a copy of the component bind locally.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

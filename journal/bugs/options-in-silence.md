@@ -13,3 +13,5 @@ refused option.
 **Cost.** A script that passes an empty file name or number now ends with status 2.
 
 **Test.** `security/options-in-silence`, and `test_launch_lines.py`.
+
+**Found by.** The reviews of 0432b01.

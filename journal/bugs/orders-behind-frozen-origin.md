@@ -9,3 +9,5 @@
 **Cost.** None beyond that.
 
 **Test.** `mpi/orders-behind-frozen-origin`.
+
+**Found by.** The reviews of 0432b01.

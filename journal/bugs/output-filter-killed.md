@@ -16,3 +16,5 @@ delays the end by 5 s. The agent holds two more descriptors for each rank. A pro
 has ended.
 
 **Test.** `tests/reproducers/run @rank-end`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ although nobody read the job's output. Nothing was lost.
 **Cost.** If the launcher dies during the launch, a rank that writes much waits for up to 3 s.
 
 **Test.** `SpoolLimit.SpoolsNothingWhileTheLauncherIsStillExpected`, and the test above.
+
+**Found by.** A developer, in a run of `make test`.

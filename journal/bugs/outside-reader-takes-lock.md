@@ -12,3 +12,5 @@ rank that waits at a destination in touch as present.
 **Cost.** The job stands still for as long as the reader keeps the lock. A drain that waits longer than the node timeout exits 1.
 
 **Test.** `limits/outside-reader-takes-lock`, and `test_a_reader_outside_the_job_is_waited_for_beyond_the_node_timeout`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ so an id from the old node looks like one that a neighbour has just made on the 
 **Cost.** Such a program needs `--accept ipc-objects` while the node has any object of that kind that the user may use.
 
 **Test.** `limits/outsiders-id-beside-own`, and `limits/semaphore-of-another-job` for the ranks that must still move. `limits/outsiders-id-in-perl` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ Code that has both calls may use an outsider's id too: see [outsiders-id-beside-
 **Cost.** Three reads in `/proc` for each process and inspection, and one of each library's symbol names if the node has such an object; not measured.
 
 **Test.** `limits/outsiders-semaphore-id`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@
 The manifest has changed.
 
 **Test.** `process/own-disk-on-fuse`.
+
+**Found by.** The reviews of 0432b01.

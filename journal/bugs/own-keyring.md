@@ -11,3 +11,5 @@ under `--accept credentials`. The keyring of an ssh or Slurm session does not: e
 The agent and the frozen rank now call `keyctl`, so a seccomp filter must not kill for that. A key that is changed in place, or added to a keyring within an inherited one, is not seen.
 
 **Test.** `limits/own-keyring`, `limits/key-in-inherited-keyring`, and `limits/inherited-keyring`, which must move.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** A move is refused if another user owns a path only at the destination. The manifest has changed.
 
 **Test.** `security/owners-in-container`.
+
+**Found by.** The reviews of 0432b01.

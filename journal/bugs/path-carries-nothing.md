@@ -13,3 +13,5 @@ open is [doubted by its rank](proxy-swallows-link.md).
 **Cost.** While a rank waits for a peer that does not answer, one TLS handshake and 32 KiB every 5 s for each pair of nodes.
 
 **Test.** `tests/system/test_dead_paths.py`; `DeadPath.*` in `protocol_test`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** Memory that several ranks share is booked for each, up to the rank's present size.
 
 **Test.** `memory/peak-beside-shared-memory`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

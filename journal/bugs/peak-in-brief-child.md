@@ -11,3 +11,5 @@ Other children get [a note from their parent](peak-in-brief-fork.md). Brief help
 **Cost.** One read in `/proc` at each program's exit, and a listing of a small directory with each sample.
 
 **Test.** `memory/peak-in-brief-child`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

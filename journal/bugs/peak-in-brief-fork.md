@@ -13,3 +13,5 @@ the peak of every rank that has called `system`.
 **Cost.** Two more system calls for each wait. A brief script counts with the faults of all its commands, and so can seem as large as the rank. The library exports `wait`, `waitid`, `waitpid` and `pclose`.
 
 **Test.** `memory/peak-in-brief-fork` and `memory/peak-in-killed-helper`. `memory/peak-in-helpers-huge-pages` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ not show what its parent has learnt of it.
 **Cost.** A few reads in `/proc` for each rank and second. A forked child that lasts counts with the pages that it shares.
 
 **Test.** `memory/peak-in-child`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** A new field in that state.
 
 **Test.** `memory/peak-in-pre-copy`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

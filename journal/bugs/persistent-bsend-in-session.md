@@ -10,3 +10,5 @@
 **Cost.** In such a program, one communicator for each persistent buffered send.
 
 **Test.** `test_datatypes_and_buffered_sends_work_in_one_session_after_another[bsend]`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,3 +9,5 @@
 **Cost.** Four system calls for each child. Large jobs [share ranges](pid-ranges-overlap.md). The image carries the job's pids.
 
 **Test.** `limits/pid-range-used-up`.
+
+**Found by.** The reviews of 0432b01.

@@ -12,3 +12,5 @@ Ranks that start on one node [never share a range](pids-of-large-job.md), howeve
 **Cost.** With that `pid_max`, a rank of a job of 128 or more comes back to the pid of an earlier child after about 250 others, where it was 1,000. A full node under `mpirun` repeats its pids as soon.
 
 **Test.** `limits/pid-ranges-overlap`, `limits/pids-as-another-user` and `PidRange.NeighboursNeverShareARange`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -13,3 +13,5 @@ namespace's pids before Linux 6.14, and tells the keeper of no fork. From 6.14 o
 **Cost.** With over 128 ranks on a node, the ranges are smaller than 250. A rank's identity, which is part of a move's messages, has two more fields.
 
 **Test.** `limits/pids-of-large-job`. `limits/pids-of-static-program` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ is [left to the service thread](target-does-not-poll.md).
 **Cost.** A local flush polls: every time while orders come, and otherwise once in 32 calls.
 
 **Test.** `mpi/poll-with-flush-local`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** Such a move needs `--accept local-files`. A search of `PATH` makes a few more system calls for each directory.
 
 **Test.** `tests/system/test_local_directories.py -k has_run`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ is not starved.
 **Cost.** A peer that computes for that long gets a new link. Two messages from the agent to a rank have a new field.
 
 **Test.** `control/proxy-swallows-link`; `ChannelDialing.ALinkThatStaysSilentIsMadeAnewEverMoreSeldom`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

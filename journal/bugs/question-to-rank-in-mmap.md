@@ -10,3 +10,5 @@ The first rank's agent fell silent, and the job stopped with 125.
 **Cost.** A thread for each rank and such question.
 
 **Test.** `control/question-to-rank-in-mmap`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ rank held.
 **Cost.** One short-lived thread for each reading.
 
 **Test.** `control/rank-hangs-in-mmap`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

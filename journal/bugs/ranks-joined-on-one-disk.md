@@ -11,3 +11,5 @@ directory.
 The manifest has changed.
 
 **Test.** `process/ranks-joined-on-one-disk`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ trip, and cannot tell a stopped peer from a lost write without that same word.
 **Cost.** One byte each way on the socket of an RDMA link, and two stores for each write.
 
 **Test.** `tests/lab/test_rdma_same_address.py`; `RdmaLink.TakesTcpIfWritesAreAcknowledgedAndNeverArrive` in `link_test`.
+
+**Found by.** The reviews of 0432b01.

@@ -12,3 +12,5 @@ One part is open: a reader that keeps the lock until the job does something, suc
 **Cost.** During such a wait all of the process's exclusive locks are free for others.
 
 **Test.** `test_a_reader_that_holds_one_file_and_waits_for_another_gets_it`. `test_a_reader_that_waits_for_another_ranks_lock` is expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ One of these turns is long enough for the holders to leave, and a reader that a 
 **Cost.** Readers wait for a writer, and go by orders while it is in the queue. The answer to a request for a lock has one byte.
 
 **Test.** `mpi/readers-starve-writer`, and `test_locks_exclude_and_end_in_any_order`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** A launch can take such a spare from a job that does still run, as it could have a moment earlier.
 
 **Test.** `control/rejoin-at-the-end`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ digest of the offer would not do, as the spec is no secret to a holder of the jo
 **Cost.** The job's spec has a new field.
 
 **Test.** `DaemonTest.OneThatRejoinsNeedsThePermit`.
+
+**Found by.** A developer, by reading.

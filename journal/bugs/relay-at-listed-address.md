@@ -12,3 +12,5 @@ root and its own. One that [starts later](relay-after-launch.md) stops the job. 
 **Cost.** A proxy on the node must run as root or as the job's user, and as the latter if the agent is in a user namespace.
 
 **Test.** `security/relay-at-listed-address`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -16,3 +16,5 @@ each node is made twice, and a hello can still be overtaken. A second network th
 
 **Test.** `security/relay-on-second-network`, `security/hello-sent-ahead`. `security/frame-changed-in-flight` shows what stays
 open.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** A lasting refusal takes a second attempt, 0.1 s later.
 
 **Test.** `disks/renamed-file-taken-for-hard-link`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ name in the list. The comparison of directories found the new name, and took it 
 **Cost.** None measured.
 
 **Test.** `process/renamed-file-taken-for-input`. `make applications` found it.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ agent removed it.
 **Cost.** In such a place the scratch directories of a node that lost power stay.
 
 **Test.** `security/renamed-into-old-tmpdir`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ any directory that both nodes see.
 **Cost.** A lasting refusal takes a second attempt, 0.1 s later.
 
 **Test.** `process/replaced-file-taken-for-another`, `process/rename-taken-for-hard-link`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ destination.
 **Cost.** None.
 
 **Test.** `test_replay.py -k exits_during`.
+
+**Found by.** The reviews of 0432b01.

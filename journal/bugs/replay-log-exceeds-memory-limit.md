@@ -16,3 +16,5 @@ be exact, but the program would see its `ru_maxrss` fall.
 **Cost.** A job whose peaks leave no room gets no twin, even if those peaks never come again, and so loses more time in a drain.
 
 **Test.** `memory/replay-log-exceeds-memory-limit` and `memory/snapshot-exceeds-memory-limit`.
+
+**Found by.** The reviews of 0432b01.

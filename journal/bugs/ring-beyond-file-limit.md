@@ -9,3 +9,5 @@
 **Cost.** Under a limit below 768 KiB, links within a node have rings of 16 KiB.
 
 **Test.** `security/ring-beyond-file-limit`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

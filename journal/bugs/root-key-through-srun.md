@@ -13,3 +13,5 @@ encrypts either. An agent [proves its public key](key-asked-in-agents-place.md) 
 with `--ask-key` in place of `--key -`, and what starts them must pass both streams on as they come.
 
 **Test.** `security/root-key-through-srun`, `security/keys-through-plain-shell` and `KeyDelivery.*`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ Under Intel MPI's own `mpiexec` it takes 2.3 s.
 **Cost.** The bound never falls. While a peer is frozen, a rank can take in a quarter more than it has once held.
 
 **Test.** `BacklogTest.WhatAProgramHasOnceNeededItGetsAgainWithoutARelief`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

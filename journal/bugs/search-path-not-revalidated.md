@@ -9,3 +9,5 @@
 **Cost.** More requests to the server in the first minute after a move. Libraries that the loader finds for a program or for another library are still not revalidated.
 
 **Test.** `test_file_servers.py`, `test_a_moved_rank_finds_programs_and_libraries_that_the_destination_has_cached_as_missing`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

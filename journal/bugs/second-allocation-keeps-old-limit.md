@@ -9,3 +9,5 @@
 **Cost.** A node in a second allocation is drained two minutes before its limit, and none is requested in the job's last two minutes.
 
 **Test.** `control/second-allocation-keeps-old-limit`.
+
+**Found by.** The reviews of 0432b01.

@@ -21,3 +21,5 @@ packets. A link that was made on a slower network stays there. The first case ta
 
 **Test.** `network/second-network-half-dead`, `network/second-network-stranger`, `network/second-network-lossy`;
 `DeadPath.SilentLinks*` in `protocol_test`.
+
+**Found by.** The reviews of 0432b01.

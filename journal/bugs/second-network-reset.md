@@ -12,3 +12,5 @@ address alone. Only a failure there counts against the destination. The destinat
 even if that is much slower.
 
 **Test.** `network/second-network-reset`.
+
+**Found by.** The reviews of 0432b01.

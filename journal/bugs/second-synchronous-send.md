@@ -13,3 +13,5 @@ receive is left as it was.
 and for the move if it is frozen.
 
 **Test.** `limits/second-synchronous-send`, and `test_a_synchronous_send_ends_with_its_own_receive`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** Ranks beside one that has such an object are refused; their node could not be drained before either. An object of a process [outside the job](outsiders-semaphore-id.md) counts from its first use, or sooner.
 
 **Test.** `limits/semaphore-id-by-message`, `limits/semaphore-id-used-later`, `limits/closed-message-queue` and `test_ipc_objects.py`.
+
+**Found by.** The reviews of 0432b01.

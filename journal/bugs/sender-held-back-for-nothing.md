@@ -11,3 +11,5 @@ was held back although none of its messages was left. The root needed its next o
 **Cost.** None measured.
 
 **Test.** `BacklogTest.ASenderWhoseMessagesAreAllTakenIsNotHeldBack`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `mpi/shared-file-in-tmpdir`, `mpi/mpi-file-in-tmpdir`, `test_tmpdir.py -k anothers`.
+
+**Found by.** The reviews of 0432b01.

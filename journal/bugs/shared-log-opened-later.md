@@ -39,3 +39,5 @@ What is left is the stop after a poll, above. It is possible, but it would end h
 
 **Test.** `limits/shared-log-opened-later`. What is still open is `tests/system/test_file_servers.py -k first_open`, which is
 expected to fail.
+
+**Found by.** The reviews of 0432b01.

@@ -15,3 +15,5 @@ are retried too, even those that share nothing.
 
 **Test.** `disks/sharers-parted-in-commit`, `test_fault_matrix_of_groups.py`, `group_commit_test.cpp`, `spec/group.pml`, and the simulator,
 which catches two planted bugs.
+
+**Found by.** The reviews of 0432b01.

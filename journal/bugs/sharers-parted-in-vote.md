@@ -11,3 +11,5 @@ The job exited 0.
 **Cost.** None beyond that fix's.
 
 **Test.** `control/sharers-parted-in-vote`, and the fault "name taken" in `test_fault_matrix_of_groups.py`.
+
+**Found by.** The reviews of 0432b01.

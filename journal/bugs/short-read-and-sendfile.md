@@ -9,3 +9,5 @@
 **Cost.** None measured.
 
 **Test.** `process/short-read-and-sendfile` and `process/short-random-and-copy`.
+
+**Found by.** The reviews of 0432b01.

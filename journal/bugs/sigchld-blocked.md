@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `security/sigchld-blocked`.
+
+**Found by.** The reviews of 0432b01.

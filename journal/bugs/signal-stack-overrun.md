@@ -10,3 +10,5 @@ in `rename`.
 **Cost.** None.
 
 **Test.** `process/signal-stack-overrun`, `process/small-thread-stack`.
+
+**Found by.** The reviews of 0432b01.

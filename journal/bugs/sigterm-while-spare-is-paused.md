@@ -9,3 +9,5 @@
 **Cost.** With a dead spare, SIGTERM to all other agents ends the job only after the node timeout.
 
 **Test.** `control/sigterm-while-spare-is-paused`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** "a witness is drained in the vote" in `regressions.cpp`, with that bug in `plant_bugs.py`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

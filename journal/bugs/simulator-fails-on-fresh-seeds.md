@@ -13,3 +13,5 @@ switches off only the agent that has finished. To let a new root prove no death 
 **Cost.** `Offer` has a new field, with 16 agents at most.
 
 **Test.** "a new root hears a replaced agent first" in `regressions.cpp`, with its planted bug. The eight seeds pass on that commit with this fix.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ is booked with its rank's size a second time. Elsewhere that sum is no limit, an
 **Cost.** One more query at the launch, and a field in the job's spec.
 
 **Test.** `memory/slurm-over-memory-kill`, with real Slurm daemons.
+
+**Found by.** The reviews of 0432b01.

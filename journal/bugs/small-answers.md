@@ -13,3 +13,5 @@ The mark changes when the file [gets a name](nameless-file-named-twice.md). A fi
 **Cost.** `F_GETSIG` of a marked file gives `SIGIO` in place of 0, which means the same signal. The image has new fields for nameless files and sockets.
 
 **Test.** `limits/flags-of-open-file`, `limits/exclusive-nameless-file`, `limits/name-of-unix-peer` and `limits/kinds-of-descriptors`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -7,3 +7,5 @@
 | A stuck twin kept its rank frozen for 60 s | A twin that is blocked is [given up after 2 s](twin-on-hung-file-system.md). One that runs has 60 s under `--method replay`, as the manual says |
 | Ranks with windows got twins under `--method replay` | No bug: only the planner withholds them, and the results were right. The manual now says so |
 | A node that rejoins just as the job ends declines the next job for three node timeouts | [Fixed](rejoin-at-the-end.md) |
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ move's freeze.
 **Cost.** If no move follows, the buffers stay mapped. The kernel may still drop the snapshot's pages.
 
 **Test.** `memory/snapshot-stays-after-slow-disk`.
+
+**Found by.** The reviews of 0432b01.

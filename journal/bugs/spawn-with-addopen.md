@@ -11,3 +11,5 @@ of `system` and `popen` replaces itself by one that has it.
 **Cost.** Each program that a rank starts lists its descriptors once.
 
 **Test.** `process/spawn-with-addopen`, `process/system-without-preload`.
+
+**Found by.** The reviews of 0432b01.

@@ -10,3 +10,5 @@ start with the default.
 **Cost.** That of the spool.
 
 **Test.** `control/spool-exceeds-file-size-limit`.
+
+**Found by.** The reviews of 0432b01.

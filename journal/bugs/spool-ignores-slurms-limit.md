@@ -9,3 +9,5 @@
 **Cost.** Under such a limit, an agent that keeps output reads its processes' sizes once in each tick.
 
 **Test.** `memory/spool-within-slurms-limit`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

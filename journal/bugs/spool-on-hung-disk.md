@@ -12,3 +12,5 @@ arrival beyond 256 MiB.
 grows to within 3% of its limit has that much less room.
 
 **Test.** `disks/spool-on-hung-disk` and `memory/spool-within-memory-limit`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** See there.
 
 **Test.** `disks/spool-read-error`.
+
+**Found by.** The reviews of 0432b01.

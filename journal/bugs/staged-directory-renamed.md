@@ -10,3 +10,5 @@
 The manifest has changed.
 
 **Test.** `process/staged-directory-renamed`, `process/staged-link-removed`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** The names of stale copies have changed.
 
 **Test.** `process/stale-copies-seen-by-rank`; `test_stale_copies_wait_above_the_ranks_directories`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** The names of stale copies have changed.
 
 **Test.** `disks/stale-copy-after-power-loss`.
+
+**Found by.** The reviews of 0432b01.

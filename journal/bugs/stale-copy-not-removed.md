@@ -10,3 +10,5 @@ has .ferry-stale-...".
 **Cost.** None.
 
 **Test.** `tests/system/test_failing_calls.py`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -12,3 +12,5 @@ destructor need not call the library.
 **Cost.** One probe and one attribute for each communicator that is freed. libferry.so also exports `MPII_Comm_set_attr`, which Fortran calls.
 
 **Test.** `limits/stale-message-and-persistent-receive`, `limits/receive-after-free` and `test_a_destructor_gets_its_last_message_and_the_next_communicator_none`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

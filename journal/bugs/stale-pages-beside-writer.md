@@ -14,3 +14,5 @@ process there has mapped.
 a move costs one more `statx`.
 
 **Test.** `tests/lab/test_nfs_data_safety.py -k record`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ heartbeat until its unlock has returned. The limit of 120 s is gone, and the roo
 **Cost.** A drain that waits longer than the node timeout exits 1, though the rank arrives later.
 
 **Test.** `tests/lab/test_nfs_stalls.py -k lock`, and `MoveDestination.WaitsForLocksWhileItsSourceLivesOrHasReleasedThem`.
+
+**Found by.** The reviews of 0432b01.

@@ -11,3 +11,5 @@ ranks, until the others have had time to attach.
 **Cost.** A status can wait up to 10 s while the root is silent or new.
 
 **Test.** `control/status-with-silent-root`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

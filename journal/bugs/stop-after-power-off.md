@@ -9,3 +9,5 @@
 **Cost.** With a silent node, the command takes the time of one unanswered call.
 
 **Test.** `security/stop-after-power-off`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ A process that takes the lock and releases it within the gap is not seen at all.
 **Cost.** One busy core at the destination from the second second of such a wait, or one client's stream of lock requests at a file server.
 
 **Test.** `security/stranger-takes-lock`. `test_a_process_that_may_only_read_takes_the_lock_exclusively` and `test_no_stranger_gets_the_lock_while_it_changes_hosts` are expected to fail.
+
+**Found by.** The reviews of 0432b01.

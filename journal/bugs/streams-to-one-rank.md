@@ -14,3 +14,5 @@ receives other messages. Under Open MPI 5, messages of 64 to 256 KiB take a roun
 before they receive now hang, as they do under Open MPI's and MPICH's own launchers.
 
 **Test.** `mpi/streams-to-one-rank`; `backlog_test.cpp`; against hangs, `test_a_rank_takes_in_what_it_must_pass_over` under all four MPIs.
+
+**Found by.** The reviews of 0432b01.

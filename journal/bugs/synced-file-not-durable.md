@@ -13,3 +13,5 @@ commit would keep the freeze shorter, but a failure could then not refuse the mo
 **Cost.** The freeze lasts until the destination's disk has the files. A rank with no file that travels pays nothing.
 
 **Test.** `disks/synced-file-not-durable`, `process/synced-file-not-durable` and `tests/system/test_power_loss.py`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** One more `statx` in the freeze for each local file that the rank has open or has written; not measured. A rule has 56 bytes in place of 32. A change of mode alone within the first tick of the clock after the move leaves the old time.
 
 **Test.** `process/tar-in-the-freeze`, and `state/file_times`.
+
+**Found by.** The reviews of 0432b01.

@@ -22,3 +22,5 @@ and an acknowledgement uses its lane.
 
 **Test.** The three cases under `mpi/`, `test_a_target_that_never_calls_mpi_is_served_through_moves_by_every_method` and
 `test_an_order_gets_past_messages_that_a_computing_target_holds_back`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

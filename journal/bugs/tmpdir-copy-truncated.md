@@ -10,3 +10,5 @@ of its 700,000 bytes.
 **Cost.** One `fsync` for each such file, in the freeze.
 
 **Test.** `tests/lab/test_nfs_data_safety.py -k quota`.
+
+**Found by.** The reviews of 0432b01.

@@ -15,3 +15,5 @@ it to the node's own temporary directory, and replaces nothing.
 field.
 
 **Test.** `process/tmpdir-of-job-script`, `process/rename-out-of-tmpdir`, `test_tmpdir.py`.
+
+**Found by.** The reviews of 0432b01.

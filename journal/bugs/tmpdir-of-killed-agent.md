@@ -12,3 +12,5 @@ has ended, they may be a stale copy, so they are set aside together in `ferry-le
 **Cost.** After such a failure the files take up room until somebody removes them.
 
 **Test.** `process/tmpdir-of-killed-agent` and `process/tmpdir-after-power-loss`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

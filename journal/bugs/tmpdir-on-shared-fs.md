@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `network/tmpdir-on-shared-fs`.
+
+**Found by.** The reviews of 0432b01.

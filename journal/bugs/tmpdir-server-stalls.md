@@ -10,3 +10,5 @@ the node counted as lost.
 **Cost.** None.
 
 **Test.** `network/tmpdir-server-stalls`, `control/drain-with-hung-tmpdir`.
+
+**Found by.** The reviews of 0432b01.

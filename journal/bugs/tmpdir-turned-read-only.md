@@ -10,3 +10,5 @@ behind.
 **Cost.** As there.
 
 **Test.** `process/tmpdir-turned-read-only`, `process/notes-cleaned-away`, `disks/notes-cleaned-from-tmp`.
+
+**Found by.** The reviews of 0432b01.

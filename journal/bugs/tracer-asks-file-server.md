@@ -10,3 +10,5 @@ closed a descriptor of the rank's. On a file server that hangs, the tracer would
 **Cost.** None.
 
 **Test.** `test_the_tracer_touches_no_file_that_it_finds_a_thread_writing` in `tests/system/test_fault_matrix_hangs.py`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -16,3 +16,5 @@ tunnel may be down. An IPsec policy, and a device that looks like Ethernet, cann
 
 **Test.** `security/tunnel-device-bypassed`, `security/named-tunnel-fails`, both on a tun device; `security/tunnel-bypassed`,
 whose tunnel is a veth, with `--interface`. No test has WireGuard, IPsec, or a tunnel beside RDMA.
+
+**Found by.** The reviews of 0432b01.

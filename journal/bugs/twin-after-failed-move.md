@@ -10,3 +10,5 @@
 **Cost.** Such a second attempt freezes the rank for longer.
 
 **Test.** `Drain.StartsNoTwinElsewhereAfterAMoveWithATwinHasFailed`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

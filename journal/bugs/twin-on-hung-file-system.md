@@ -12,3 +12,5 @@ move fails and is tried again without a twin.
 **Cost.** One thread of the agent stays until the server answers.
 
 **Test.** `memory/twin-on-hung-file-system`, `limits/twin-on-hung-server`.
+
+**Found by.** The reviews of 0432b01.

@@ -14,3 +14,5 @@ A rank that exits while others wait for its next program stops the job, as one d
 program has not called `MPI_Finalize`, or its process still runs.
 
 **Test.** `mpi/two-programs-in-a-row`, `process/second-mpi-program`, `process/second-program-of-one-rank` and `Receiving.AdmitsACallOnlyToTheCallersMpiProgram`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

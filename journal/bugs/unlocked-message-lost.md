@@ -10,3 +10,5 @@ with 125, and blamed the frozen copy at the source, which was gone.
 **Cost.** One message every 2.5 s while the rank waits.
 
 **Test.** `test_the_word_of_the_release_is_lost_and_a_reader_is_waited_for`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,3 +11,5 @@ node, such a file counts as written.
 **Cost.** A rank with written files on a disk that has shut down cannot move.
 
 **Test.** `disks/unreadable-file-counts-as-removed`.
+
+**Found by.** The reviews of 0432b01.

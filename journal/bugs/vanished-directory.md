@@ -10,3 +10,5 @@ it for one of the source's own disk.
 **Cost.** None.
 
 **Test.** `FileDecisions.ADirectoryThatHasGoneFromASharedOneIsNotMissing`, and `tests/promises/run --seed 206577 shuttle`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,3 +10,5 @@ come in the same turn of the loop as the timeout.
 **Cost.** None.
 
 **Test.** `CommonStalls.TellsOfATimeoutThatComesWithAnAnswer`.
+
+**Found by.** A developer, in a run of `make test`.

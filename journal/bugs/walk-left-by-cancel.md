@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `process/walk-left-by-cancel` and `process/walk-left-by-exception`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

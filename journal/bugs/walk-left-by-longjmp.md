@@ -9,3 +9,5 @@
 **Cost.** None. A directory that the walk has left open in the middle still counts as being listed.
 
 **Test.** `process/walk-left-by-longjmp`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -16,3 +16,5 @@ only once, so the second of two such signals in one move can come twice.
 
 **Test.** `control/warning-signal-after-arrival` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination` is
 expected to fail.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

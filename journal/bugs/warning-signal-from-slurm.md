@@ -14,3 +14,5 @@ default. The health command's shell ignores the usual warning signals.
 
 **Test.** `security/warning-signal-from-slurm`, `security/warning-term-from-slurm`, `security/warning-int-from-slurm`,
 `security/checkpoint-after-scancel`, `control/health-command-gets-warning-signal`.
+
+**Found by.** The reviews of 0432b01.

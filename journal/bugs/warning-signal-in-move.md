@@ -11,3 +11,5 @@ afterwards, and does not deliver them again when the source passes them on. [Lat
 **Cost.** Three more looks at each process's signal queue in the freeze.
 
 **Test.** `control/warning-signal-in-move`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

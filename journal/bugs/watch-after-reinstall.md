@@ -10,3 +10,5 @@ returned.
 **Cost.** None.
 
 **Test.** `control/watch-after-reinstall`, `control/watch-gives-up-at-start`.
+
+**Found by.** The reviews of 0432b01.

@@ -9,3 +9,5 @@
 **Cost.** With an alignment above 4096 the window is not lent, so every access is a message.
 
 **Test.** `mpi/window-alignment`.
+
+**Found by.** The reviews of 0432b01.

@@ -13,3 +13,5 @@ count.
 **Cost.** Input in `TMPDIR` is compared only once the rank has listed that directory or used a file of somebody else's there.
 
 **Test.** `tests/system/test_local_directories.py -k 'jobs_tmpdir or mpich'`.
+
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -13,3 +13,5 @@ file system that reports an error only once, to whoever asks first, the refusal 
 **Cost.** Such a rank needs `--accept write-errors` until it has closed the file.
 
 **Test.** `tests/lab/test_nfs_data_safety.py -k hears`, and `tests/system/test_power_loss.py -k failed_write`.
+
+**Found by.** The reviews of 0432b01.
