@@ -4,7 +4,7 @@
 
 **Cause.** ferry corrects bindings before each library's constructors, and used the heap for that.
 
-**Fix.** At the start it does so only for a library that has a weak reference to MPI. One that starts before such an allocator would still crash.
+**Fix.** At the start it does so only for a library that has a weak reference to MPI, or its own stub of it. One that starts before such an allocator would still crash.
 
 **Cost.** None.
 

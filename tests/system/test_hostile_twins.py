@@ -182,7 +182,11 @@ def test_a_twin_has_no_effect_outside(ferry):
     assert_predicted([move])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="twin-reads-are-real: any open of a file shows")
+class ReadSeen(Exception):
+    """The only failure that the next test expects."""
+
+
+@pytest.mark.xfail(strict=True, raises=ReadSeen, reason="twin-reads-are-real: any open of a file shows")
 @pytest.mark.parametrize("watcher", ["lease", "inotify"])
 def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
     opened, in_open = [], 0x20
@@ -201,7 +205,8 @@ def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
         seen = (fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK if watcher == "lease"
                 else select.select([file], [], [], 0)[0])
     attack.finish()
-    assert not seen
+    if seen:
+        raise ReadSeen
 
 
 def test_a_twin_takes_none_of_the_ranks_input(ferry):

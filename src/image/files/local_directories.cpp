@@ -314,7 +314,9 @@ void LocalSurvey::add_exited(const LocalNeighbour& neighbour, LocalView& view) c
   const Duration came = birth_of(notes + "/.").time;
   const auto has_made = [&](const std::string& directory, const struct stat& status) {
     const Duration changed = to_duration(status.st_ctim);
-    const bool is_renamed = changed >= came && changed > to_duration(status.st_mtim);
+    const bool is_renamed =
+        changed >= came && !is_common_directory(directory) &&
+        (changed > to_duration(status.st_mtim) || time_of_change(parent_of(directory)) >= came);
     return came != Duration() && (is_renamed || birth_of(directory).time >= came) &&
            !is_cache(directory + "/");
   };

@@ -76,12 +76,18 @@ std::string find_program(const std::string& name) {
   return "";
 }
 
-// The preloaded library does this for every later program.
-Result<> note_if_static(const std::string& program) {
+// The preloaded library notes where a static program may write, as it starts one. So env starts it.
+// If that cannot be, it is noted only as static.
+Result<> start_if_static(std::vector<std::string> arguments) {
+  const std::string program = find_program(arguments[0]);
   if (access(notes_directory, W_OK) != 0 || !runs_static(program.c_str())) return {};
   const std::string note = fmt::format("{}/{}", notes_directory, static_program_note);
-  if (symlink(program.c_str(), note.c_str()) == 0) return {};
-  return fail("cannot note that {} is static: {}", program, std::strerror(errno));
+  if (symlink(program.c_str(), note.c_str()) != 0)
+    return fail("cannot note that {} is static: {}", program, std::strerror(errno));
+  if (arguments[0].find('=') != std::string::npos) return {};  // env would take it for a variable
+  arguments.insert(arguments.begin(), {"env", "--"});
+  execv("/usr/bin/env", pointers_to(arguments).data());
+  return {};
 }
 
 Result<> execute(const Orders& orders) {
@@ -95,7 +101,7 @@ Result<> execute(const Orders& orders) {
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);
   environ = environment.data();
-  if (orders.identity) FERRY_TRY(note_if_static(find_program(orders.arguments[0])));
+  if (orders.identity) FERRY_TRY(start_if_static(orders.arguments));
   execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
   return fail_errno("cannot run {}", orders.arguments[0]);
 }

@@ -15,7 +15,6 @@
 namespace ferry::rank::mpi {
 namespace {
 
-// At the latest once the program's first libraries have started. None of those is private.
 bool is_hidden = false;
 
 // A program that is built for gprof has a __gmon_start__ of its own.
@@ -52,7 +51,7 @@ void bind_to_private_stub(const Object& library) {
 FERRY_EXPORT void __gmon_start__() {
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
-  if (is_hidden && *caller.path != '\0') bind_to_private_stub(caller);
+  if (*caller.path != '\0') bind_to_private_stub(caller);
 }
 
 }  // namespace ferry::rank::mpi
