@@ -7,7 +7,8 @@ cp -p "$SCRATCH/key" exported/key
 serve exported mounted
 key=$PWD/mounted/key
 control && key=$SCRATCH/key
-launch 1 --key "$key" -n 1 echo started
+"$FERRY" run --local 1 --key "$key" -n 1 echo started >"$OUT" 2>"$ERR"
+JOB_STATUS=$?
 control && must_be_right started
 ((JOB_STATUS != 0)) || fail "the job has started with a key that came from the file server"
 ok

@@ -1,0 +1,13 @@
+# A rank that has unlocked a mapped file on FUSE cannot move
+
+**Symptom.** It had locked, mapped, unlocked and closed the file. Its drain is refused until it unmaps that.
+
+**Cause.** [The note of a lock at the server](lock-at-fuse-server.md) outlasts the unlock.
+
+**Fix.** None was tried. `--accept attributes` moves the rank.
+
+**Cost.** None.
+
+**Test.** `process/unlocked-mapping-on-fuse`, which is expected to fail.
+
+**Found by.** A tester of recent fixes.
