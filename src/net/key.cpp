@@ -20,6 +20,11 @@ namespace {
 constexpr std::size_t secret_bytes_min = 16;
 constexpr std::size_t permit_digest_bytes = 16;
 
+// A worker thread may still be in OpenSSL when the process exits. Only the first call can say so.
+[[gnu::constructor]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 Result<> check_owner(const std::string& path, const struct stat& status) {
   if (status.st_uid == geteuid() || status.st_uid == 0) return {};
   return fail("key file {} belongs to user {}, and must belong to user {}; make one of your own",

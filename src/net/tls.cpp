@@ -54,8 +54,7 @@ unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsign
 }
 
 SSL_CTX* make_context() {
-  // A worker thread may still be in OpenSSL when the process exits.
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   FERRY_CHECK(context != nullptr);
   const bool configured = SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
