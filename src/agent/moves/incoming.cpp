@@ -84,7 +84,7 @@ void Incoming::act(Destination::Book) {
 void Incoming::act(Destination::GetReady) {
   // An aborted arrival could remove a directory that this one has found, or take one for its own.
   const AbandonedWork& earlier = move_context_.abandoned_arrival;
-  const bool is_hung = !earlier.state.expired();
+  const bool is_hung = !earlier.state.has_ended();
   if (is_hung && Clock::now() >= earlier.awaited_until) return abort_move(earlier.error);
   if (is_hung || move_context_.is_discarding()) {
     if (!std::exchange(has_waited_for_discard_, true))
@@ -265,7 +265,7 @@ void Incoming::act(Destination::Discard) {
 void Incoming::abandon_work(const Error& hang) {
   syscall(SYS_pidfd_send_signal, restore_target_.get(), SIGKILL, nullptr, 0);
   const bool was_early = !machine().abort_reason().reason.ends_with(hang.message);
-  move_context_.abandoned_arrival = {move_context_.discarding, hang,
+  move_context_.abandoned_arrival = {move_context_.watch_discard(), hang,
                                      was_early ? move_context_.discard_deadline : Clock::now()};
 }
 

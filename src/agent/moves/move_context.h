@@ -8,6 +8,7 @@
 #include "agent/moves/left_copies.h"
 #include "agent/moves/meter.h"
 #include "agent/moves/node_memory.h"
+#include "base/lifetime.h"
 #include "base/log.h"
 #include "net/file_worker.h"
 #include "protocol/directory/holders.h"
@@ -24,7 +25,7 @@ class Outgoing;
 
 // The work of a failed move that still hangs in a file system.
 struct AbandonedWork {
-  std::weak_ptr<void> state;  // expires when it has returned and cleaned up
+  Lifetime::Watch state;  // ends when it has returned and cleaned up
   Error error;
   Instant awaited_until;  // it may have been given up early, for the sake of a thaw
 };
@@ -56,7 +57,7 @@ struct MoveContext {
 
   // Shared by the tasks that remove aborted arrivals or stale copies. Drains and new arrivals wait
   // for them.
-  std::weak_ptr<void> discarding;
+  std::weak_ptr<Lifetime> discarding;
   Instant discard_deadline;
 
   // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
@@ -65,10 +66,15 @@ struct MoveContext {
   bool is_discarding() const { return !discarding.expired() && Clock::now() < discard_deadline; }
 
   std::shared_ptr<void> begin_discard() {
-    std::shared_ptr<void> token = discarding.lock();
-    if (!token) discarding = token = std::make_shared<bool>();
+    std::shared_ptr<Lifetime> token = discarding.lock();
+    if (!token) discarding = token = std::make_shared<Lifetime>();
     discard_deadline = Clock::now() + timeouts::discard_restorer;
     return token;
+  }
+
+  Lifetime::Watch watch_discard() const {
+    const std::shared_ptr<Lifetime> token = discarding.lock();
+    return token ? token->watch() : Lifetime::Watch();
   }
 
   // After all other work of that worker.
@@ -78,7 +84,7 @@ struct MoveContext {
                [this, has_copies = token != nullptr, done](const Result<>& renamed) {
                  if (!renamed && has_copies) {
                    say("copies that are out of date keep their names: {}", renamed.error().message);
-                   abandoned_arrival = {discarding, renamed.error()};
+                   abandoned_arrival = {watch_discard(), renamed.error()};
                  }
                  done();
                });

@@ -115,7 +115,7 @@ void Outgoing::act(const move::Send& send) {
 void Outgoing::act(Source::Inspect) {
   if (!worker_state_->process) return abort_for_exit();
   if (const AbandonedWork& earlier = move_context_.abandoned_departures[rank()];
-      !earlier.state.expired()) {
+      !earlier.state.has_ended()) {
     // The file system may just have returned, so the work gets as long to end as a thaw does.
     const Instant began = first_counters_.read_at;
     if (Clock::now() >= std::max(earlier.awaited_until, began + timeouts::thaw_of_abandoned_rank))
@@ -194,7 +194,8 @@ void Outgoing::thaw_beside_hang(const Error& hang) {
   log_info("{}: resuming it here, although the work of its move has not ended", log_.subject());
   const bool was_early = outcome().reason.find(hang.message) == std::string::npos;
   move_context_.abandoned_departures[rank()] = {
-      worker_state_, hang, Clock::now() + (was_early ? timeouts::file_system_hang : 0s)};
+      worker_state_->lifetime.watch(), hang,
+      Clock::now() + (was_early ? timeouts::file_system_hang : 0s)};
   hang_timer_.after(timeouts::thaw_of_abandoned_rank, [this] { finish_resume(); });
   thaw_worker_.emplace(move_context_.context.loop)
       .run(

@@ -68,6 +68,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   // What the worker's thread uses. The loop touches it only between the worker's tasks, except to
   // cancel the streams and for the atomic members.
   struct WorkerState {
+    Lifetime lifetime;
     std::shared_ptr<image::Process> process;
     AcceptedLosses accepted;
     std::shared_ptr<image::Checkpointer> checkpointer;
