@@ -4,7 +4,7 @@
 
 **Cause.** Neither was read.
 
-**Fix.** The label is set on the copy, and refuses the move under `file-attributes` if a destination that uses labels denies that. The flags `a` and `i` refuse it likewise: such a file cannot be renamed at either end. The other flags affect only speed and backups.
+**Fix.** The label is set on the copy, and refuses the move under `file-attributes` if a destination that uses labels denies that. The flags `a` and `i` refuse it likewise: such a file cannot be renamed at either end. The other flags [came later](silent-changes-to-files.md).
 
 **Cost.** Two more system calls for each file's metadata; not measured. It was not run on a node that enforces SELinux.
 

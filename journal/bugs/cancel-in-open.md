@@ -7,8 +7,8 @@ a callback of `nftw`.
 
 **Fix.** The wrappers are compiled without exceptions, so their frames have no such routine.
 
-**Cost.** Their destructors do not run in such an unwinding. A process that has left `nftw` or `scandir` that way still counts as
-walking a tree, and cannot move.
+**Cost.** Their destructors do not run in such an unwinding. A process that has left `nftw` or `scandir` that way counted as
+walking a tree, until [a later fix](walk-left-by-cancel.md).
 
 **Test.** `process/cancel-in-open`.
 

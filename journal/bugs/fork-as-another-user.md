@@ -6,7 +6,7 @@
 
 **Fix.** It does not wait if the signal is refused.
 
-**Cost.** Such a process's children can have the pids of another rank's, as [all could](pid-range-used-up.md) before.
+**Cost.** Such a process's children could have the pids of another rank's, until [a later fix](pid-ranges-overlap.md).
 
 **Test.** `limits/fork-as-another-user`.
 

@@ -6,7 +6,7 @@
 take turns a round is one poll, and these libraries poll twice in a probe.
 
 **Fix.** The wrappers also mark the call's start, and no poll within it sleeps. `MPI_Parrived` is wrapped too.
-`MPI_Request_get_status_all`, `_any` and `_some` are not: a program that finds such a symbol takes it that its MPI has the call.
+`MPI_Request_get_status_all`, `_any` and `_some` [came later](get-status-sleeps.md).
 
 **Cost.** None measured.
 
