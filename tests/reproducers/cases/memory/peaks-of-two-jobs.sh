@@ -21,7 +21,7 @@ for job in "${names[@]}"; do
   await 10 listens 0.0.0.0:$port && await 10 listens_on 0 $port || fail "set-up: an agent did not start"
   mkdir $job
   env -C $job "$FERRY" run --job $job --bind-to none --launcher none --key "$SCRATCH/key" --host 10.9.0.1:$port,10.9.0.10:$port \
-    --spares 1 -n $ranks ../program 100 500 1 1e9 >>"$OUT" 2>>"$ERR" &
+    --spares 1 -n $ranks ../program 100 500 1 1000000000 >>"$OUT" 2>>"$ERR" &
   launchers+=($!)
 done
 for job in "${names[@]}"; do await 30 test -e $job/ready || fail "set-up: $(complaint)"; done
