@@ -12,10 +12,12 @@
 #include "base/codec.h"
 #include "base/text.h"
 #include "base/timeouts/rank.h"
+#include "image/guest/kept_descriptors.h"
 #include "link/rdma/verbs.h"
 #include "protocol/report.h"
 #include "protocol/topic.h"
 #include "rank/engine/engine.h"
+#include "rank/lent_memory.h"
 #include "rank/replay/calls.h"
 
 namespace ferry::rank {
@@ -230,6 +232,16 @@ void Endpoint::finalize(bool may_fail_alone) {
   end_if_twin();
   engine_.linger();
   if (!finalized.exchange(true)) engine_.report(protocol::Finalized{may_fail_alone});
+}
+
+void Endpoint::keep_descriptors(bool keeps) {
+  if (!keeps) return void(image::is_kept_descriptor = nullptr);
+  static const Engine& engine = instance().engine_;
+  static const LentMemory& lent = LentMemory::instance();
+  image::is_kept_descriptor = [](int descriptor) {
+    return descriptor >= 0 && !engine.is_service_thread() && getpid() == own_pid &&
+           (engine.has_descriptor(descriptor) || lent.has_descriptor(descriptor));
+  };
 }
 
 void Endpoint::abort_job(int exit_status, std::string_view reason) {

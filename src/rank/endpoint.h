@@ -112,6 +112,9 @@ class Endpoint {
 
   // Waits until every peer has all that was sent to it, then tells the agent.
   void finalize(bool may_fail_alone);
+  // Whether the program's calls to close leave ferry's descriptors open. While they do, it must
+  // make no other call here.
+  static void keep_descriptors(bool keeps);
   [[noreturn]] void abort_job(int exit_status, std::string_view reason);
 
  private:

@@ -142,6 +142,8 @@ const LentMemory::Loan* LentMemory::open_gate() {
             reopen_for_borrowers(file_)};
   if (!loan.memory || ftruncate(loan.gate.get(), sizeof(Gate)) != 0) return nullptr;
   if (gate_mapping_.emplace(loan.gate.get(), sizeof(Gate)).start() == nullptr) return nullptr;
+  gate_number_ = loan.gate.get();
+  loan_number_ = loan.memory.get();
   return &loan_.emplace(std::move(loan));
 }
 
@@ -154,6 +156,7 @@ bool LentMemory::try_close_gate() {
                           [](const auto& each) { return each.has_visitor.load(); }))
     return false;
   gate_mapping_.reset();
+  gate_number_ = loan_number_ = -1;
   loan_.reset();
   return true;
 }

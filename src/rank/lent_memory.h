@@ -56,6 +56,11 @@ class LentMemory {
   };
   Block allocate(std::size_t bytes);
 
+  // Needs no lock, once the program makes no more windows.
+  bool has_descriptor(int descriptor) const {
+    return descriptor == file_.get() || descriptor == gate_number_ || descriptor == loan_number_;
+  }
+
   // ---- For the service thread.
 
   struct Loan {
@@ -82,6 +87,8 @@ class LentMemory {
 
   std::optional<Loan> loan_;
   std::optional<SharedMapping> gate_mapping_;  // set whenever loan_ is
+  std::atomic<int> gate_number_ = -1;          // loan_'s descriptors, for other threads
+  std::atomic<int> loan_number_ = -1;
   std::uint64_t gates_made_ = 0;
 };
 

@@ -142,7 +142,6 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closing-after-finalize: ferry's descriptors are closed too")
 def test_a_rank_may_close_all_descriptors_after_mpi_finalize(ferry):
     job = ferry.start("--local", 2, "--spares", 1, "-n", 1, program("lifetime/closes_after_finalize"))
     job.wait_for_output("closed")

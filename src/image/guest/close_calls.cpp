@@ -6,10 +6,15 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <climits>
+
 #include "base/agent_socket.h"
+#include "image/guest/kept_descriptors.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
+#include "image/guest/open_descriptors.h"
 
 using ferry::agent_socket_number;
 using namespace ferry::image;
@@ -30,17 +35,43 @@ int close_all(unsigned first, unsigned last, int flags) {
   return static_cast<int>(syscall(SYS_close_range, first, last, flags));
 }
 
+bool is_kept(int descriptor) {
+  const auto ask = is_kept_descriptor.load();
+  if (ask == nullptr) return false;
+  const KeptErrno kept;
+  return ask(descriptor);
+}
+
+// Closes the range up to its last kept descriptor, and returns the first number of the rest.
+unsigned close_around_kept(unsigned first, unsigned last) {
+  if (is_kept_descriptor.load() == nullptr) return first;
+  const KeptErrno kept;
+  unsigned rest = first;
+  for_each_descriptor([&](int descriptor) {
+    const auto number = static_cast<unsigned>(descriptor);
+    if (number >= rest && number <= last && is_kept(descriptor)) rest = number + 1;
+  });
+  for (unsigned number = first; number < rest; ++number) {
+    if (!is_kept(static_cast<int>(number))) syscall(SYS_close, number);
+  }
+  return rest;
+}
+
 }  // namespace
 
 #pragma GCC visibility push(default)
 
 int close(int descriptor) {
-  if (has_unused_agent_socket(descriptor, descriptor)) return 0;
+  if (has_unused_agent_socket(descriptor, descriptor) || is_kept(descriptor)) return 0;
   note_close(descriptor, false);
   return FERRY_NEXT(close)(descriptor);
 }
 
 int close_range(unsigned first, unsigned last, int flags) noexcept {
+  if (flags == 0 && first <= last) {
+    first = close_around_kept(first, last);
+    if (first > last) return 0;
+  }
   constexpr unsigned kept = agent_socket_number;
   if (!has_unused_agent_socket(first, last)) return close_all(first, last, flags);
   if (first < kept && close_all(first, kept - 1, flags) != 0) return -1;
@@ -48,6 +79,7 @@ int close_range(unsigned first, unsigned last, int flags) noexcept {
 }
 
 void closefrom(int first) noexcept {
+  first = static_cast<int>(close_around_kept(std::max(first, 0), INT_MAX));
   if (has_unused_agent_socket(first, agent_socket_number)) {
     for (; first <= agent_socket_number; ++first) close(first);
   }

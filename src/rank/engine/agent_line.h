@@ -27,6 +27,7 @@ class AgentLine {
 
   std::optional<Call> receive();
   pollfd wait_entry() const;
+  int descriptor() const { return socket_.get(); }
 
  private:
   Fd socket_;

@@ -1,6 +1,7 @@
 #include "rank/engine/engine.h"
 
 #include "base/timeouts/rank.h"
+#include "base/transient.h"
 
 namespace ferry::rank {
 namespace {
@@ -147,6 +148,12 @@ bool Engine::is_usable() {
     std::this_thread::sleep_for(timeouts::engine_lock_poll_interval);
   }
   return false;
+}
+
+bool Engine::has_descriptor(int descriptor) const {
+  return descriptor == agent_.descriptor() || descriptor == links_.signal() ||
+         descriptor == program_wakeup_.descriptor() || descriptor == service_wakeup_.descriptor() ||
+         fcntl(descriptor, F_GETSIG) == transient_mark;
 }
 
 void Engine::tell_agent(const protocol::FromRank& message) {

@@ -52,6 +52,9 @@ class Engine final : protocol::channel::Host {
 
   bool is_service_thread() const { return std::this_thread::get_id() == service_.get_id(); }
 
+  // Needs no lock.
+  bool has_descriptor(int descriptor) const;
+
  private:
   using Envelope = protocol::channel::Envelope;
   using ReceiveTarget = protocol::channel::ReceiveTarget;

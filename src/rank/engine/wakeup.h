@@ -14,6 +14,7 @@ class Wakeup {
  public:
   Wakeup();
 
+  int descriptor() const { return event_.get(); }
   bool has_sleepers() const { return sleepers_ > 0; }
   void wake() {
     if (has_sleepers() && !waking_) start_waking();

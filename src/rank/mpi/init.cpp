@@ -137,12 +137,15 @@ int initialize_world(const char* name, Arguments... arguments) {
 
 int finalize(const char* name) {
   const int status = find_next<int()>(name)();
-  if (wrapped && !has_sessions) pmi::leave_job_together();
+  if (!wrapped || has_sessions) return status;
+  pmi::leave_job_together();
+  Endpoint::keep_descriptors(true);
   return status;
 }
 
 int open_session(const char* name, std::intptr_t info, std::intptr_t handler, void* session) {
   has_sessions = true;
+  Endpoint::keep_descriptors(false);
   return initialize(name, info, handler, session);
 }
 
