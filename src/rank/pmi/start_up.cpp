@@ -35,6 +35,15 @@ void stop_if_ferry_was_missed() {
   }
 }
 
+// Programs expect that, because mpirun gives them a terminal. A buffer of one byte shows that the
+// program has asked for none. A stream that has been used is flushed, and heeds the new mode, only
+// if it is given another buffer.
+void buffer_output_by_line() {
+  static std::array<char, 4 * kibibyte> buffer;
+  const std::size_t bytes = __fbufsize(stdout);
+  if (bytes != 1) std::setvbuf(stdout, bytes == 0 ? nullptr : buffer.data(), _IOLBF, buffer.size());
+}
+
 }  // namespace
 
 void note_launcher_found() {
@@ -55,9 +64,7 @@ void name_library(std::string_view name) {
 }
 
 void begin_start_up() {
-  // Programs expect line buffering, because mpirun gives them a terminal. A buffer of one byte
-  // shows that the program has asked for none.
-  if (__fbufsize(stdout) != 1) std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  buffer_output_by_line();
   // Some libraries give up by calling exit().
   std::atexit(stop_if_ferry_was_missed);
 }
