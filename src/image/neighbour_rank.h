@@ -25,6 +25,7 @@ struct NeighbourRank {
 struct LocalNeighbour : NeighbourRank {
   std::vector<std::string> left_paths;   // from Process::left_paths()
   std::shared_ptr<const Fd> held_notes;  // only if it has exited; it has no pid then
+  bool began_together = true;            // on one host
 };
 
 }  // namespace ferry::image

@@ -61,6 +61,12 @@ def test_a_move_to_another_makers_cpu_must_be_accepted(ferry, site):
     assert before == after
 
 
+def test_a_rank_moves_from_a_cpu_with_avx2_to_one_without_avx(ferry, site):
+    job = start(ferry, site(HASWELL, Machine(cpu="Nehalem")), "--common-cpu", program("lab/matmul"))
+    job.move([0], "host1")
+    finish(ferry, job)
+
+
 def test_a_rank_moves_from_and_to_a_cpu_without_xsave(ferry, site):
     job = start(ferry, site(Machine(cpu="Nehalem"), SANDY_BRIDGE), "--common-cpu", program("lab/matmul"))
     job.move([0], "host1")

@@ -15,6 +15,8 @@ std::vector<image::LocalNeighbour> Outgoing::neighbours() const {
     found.push_back(
         {{other.pid, other.rank, group_->is_alive(other.rank) ? accompanies : otherwise},
          process->left_paths()});
+    const std::vector<NodeId>& first_nodes = move_context_.context.spec.first_nodes;
+    found.back().began_together = first_nodes.at(other.rank) == first_nodes.at(rank());
   }
   for (const auto& [exited, notes] : move_context_.ranks.notes_of_exited())
     found.push_back({{.rank = exited}, {}, notes});

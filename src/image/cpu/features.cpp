@@ -40,6 +40,8 @@ void limit_c_library(std::vector<std::string>& environment, const CpuFeatures& f
   for (const KnownFeature& feature : known_features) {
     if (!has(features, feature.name)) masks += fmt::format(",-{}", feature.name);
   }
+  // memcpy goes by this preference, which glibc derives from AVX2 before it reads the masks.
+  if (!has(features, "AVX")) masks += ",-AVX_Fast_Unaligned_Load";
   append(environment, "GLIBC_TUNABLES", masks);
   // Lazy binding saves registers in a space that was sized for the first CPU.
   suggest(environment, "LD_BIND_NOW", "1");

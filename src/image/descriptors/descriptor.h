@@ -110,6 +110,7 @@ struct Lock {
   std::string path;
   std::uint64_t inode = 0;
   bool visible_to_others = false;  // the file has a name outside the scratch directory
+  std::uint64_t scope = 0;         // if it needs a fence; see lock_scope()
 
   // Whether the two copies of a process may be unable to hold it at the same time.
   bool needs_fence() const { return exclusive && visible_to_others; }

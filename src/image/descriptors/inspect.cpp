@@ -39,13 +39,15 @@ bool same_inode(const FdInfo& seen, std::uint64_t device, std::uint64_t inode) {
   return seen.status.st_dev == device && seen.status.st_ino == inode;
 }
 
-// Of two external descriptors of one pipe, the one with the same number.
+// Of two external descriptors of one pipe, the one with the same number. A pipe can be opened anew
+// in another mode, as Fortran opens /dev/stdout.
 std::optional<int> external_fd_of(const FdInfo& seen,
                                   const std::vector<ExternalFdMark>& external_fds) {
   std::optional<int> found;
   for (const ExternalFdMark& external_fd : external_fds) {
-    const bool matches = same_inode(seen, external_fd.device, external_fd.inode) &&
-                         (seen.flags & O_ACCMODE) == external_fd.access_mode;
+    const bool matches =
+        same_inode(seen, external_fd.device, external_fd.inode) &&
+        (S_ISFIFO(seen.status.st_mode) || (seen.flags & O_ACCMODE) == external_fd.access_mode);
     if (matches && (!found || external_fd.number == seen.number)) found = external_fd.number;
   }
   return found;

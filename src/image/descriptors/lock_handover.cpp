@@ -82,6 +82,13 @@ Result<bool> try_lock(Tracee& restore_target, int number, const Lock& lock) {
   return fail("at the destination: {}", taken.error().message);
 }
 
+// Not if each host has a file system of its own there.
+bool may_be_held_by_source(int pid, int number, const Lock& lock) {
+  if (lock.scope == 0) return true;
+  const std::uint64_t here = lock_scope(proc_path(pid, fmt::format("fd/{}", number)));
+  return here == 0 || here == lock.scope;
+}
+
 void pause_briefly(Instant began) {
   std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - began) / 32,
                                                    timeouts::lock_poll_interval_min,
@@ -143,7 +150,8 @@ Result<> LockHandover::take_available(Tracee& restore_target,
     for (const Lock& lock : descriptor.locks) {
       if (FERRY_TRY(try_lock(restore_target, descriptor.number, lock))) {
         shares_with_source_ |= lock.visible_to_others && !lock.exclusive;
-      } else if (lock.needs_fence()) {
+      } else if (lock.needs_fence() &&
+                 may_be_held_by_source(restore_target.pid(), descriptor.number, lock)) {
         const Contents before =
             FERRY_TRY(read_contents(restore_target.pid(), descriptor.number, lock));
         remaining_.push_back({descriptor.number, lock, before});

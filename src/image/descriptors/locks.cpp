@@ -14,6 +14,7 @@
 #include "image/files/notes.h"
 #include "image/files/server_lock_notes.h"
 #include "image/proc.h"
+#include "image/wire.h"
 
 namespace ferry::image {
 namespace {
@@ -131,6 +132,13 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   return {};
 }
 
+// The locks on FUSE that ferry can see are the kernel's own. See files/fuse_locks.h.
+std::uint64_t lock_scope(const std::string& path) {
+  struct stat status{};
+  if ((is_networked(path) && !is_on_fuse(path)) || stat(path.c_str(), &status) != 0) return 0;
+  return digest_of(as_bytes(boot_id()), status.st_dev) | 1;
+}
+
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
   const std::string duplicate_info = FERRY_TRY(info_of_duplicate(seen));
   std::vector<Lock> locks;
@@ -148,6 +156,7 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
                                    seen.name != lock_gate_path};
     if (words.at(8) != "EOF")
       lock.length = static_cast<std::int64_t>(leading_number(words[8])) - lock.start + 1;
+    if (lock.needs_fence()) lock.scope = lock_scope(seen.link);
     locks.push_back(lock);
   }
   return locks;

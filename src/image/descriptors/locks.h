@@ -10,6 +10,10 @@
 
 namespace ferry::image {
 
+// Tells a file system that keeps its locks within this host from all others. Zero for a file
+// server.
+std::uint64_t lock_scope(const std::string& path);
+
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen);
 
 // See files/server_lock_notes.h. A mapping can keep such a lock too.

@@ -46,7 +46,8 @@ class Opener {
       return fail("the destination has no tether {}", wanted.number);
     const auto first = tree_.opened_external_fds.lower_bound({wanted.number, 0});
     const bool is_first =
-        first == tree_.opened_external_fds.end() || first->first.first != wanted.number;
+        (first == tree_.opened_external_fds.end() || first->first.first != wanted.number) &&
+        (fcntl(external_fd->descriptor.get(), F_GETFL) & O_ACCMODE) == (flags_ & O_ACCMODE);
     Fd& opened = tree_.opened_external_fds[{wanted.number, flags_}];
     if (is_first) opened.reset(fcntl(external_fd->descriptor.get(), F_DUPFD_CLOEXEC, 0));
     if (!opened) opened = FERRY_TRY(open_file(path_to(external_fd->descriptor.get()), flags_));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "image/wire.h"
 
 namespace ferry::image {
 namespace {
@@ -12,9 +13,11 @@ namespace {
 // rule would stay for ever.
 constexpr std::size_t inherited_rules_max = 8192;
 
-// The top bit stays zero, since some programs keep an inode number in a signed variable.
-std::uint64_t random_inode_mask() {
-  return random_number() >> 1;
+// New at each move, and the same for ranks that move together, which may compare their ids. The
+// top bit stays zero, since some programs keep an inode number in a signed variable.
+std::uint64_t new_inode_mask(std::uint64_t origin, std::uint64_t moves, std::uint64_t device) {
+  const std::array words{origin, moves, device};
+  return digest_of(std::as_bytes(std::span(words))) >> 1;
 }
 
 // No file system is assumed to use inode numbers with this prefix.
@@ -23,7 +26,7 @@ constexpr std::uint64_t spare_prefix = 0x6665'7279;
 
 class MapBuilder {
  public:
-  explicit MapBuilder(const IdMap& source) : source_(source) {}
+  MapBuilder(const IdMap& source, std::uint64_t origin) : source_(source), origin_(origin) {}
 
   void add_shared_device(const IdPair& pair) {
     const std::uint64_t device = pair.at_destination.device;
@@ -38,7 +41,8 @@ class MapBuilder {
   void add_device(const IdPair& pair) {
     const std::uint64_t device = pair.at_destination.device;
     if (devices_.contains(device)) return;
-    devices_[device] = {device, pair.virtual_id.device, random_inode_mask()};
+    devices_[device] = {device, pair.virtual_id.device,
+                        new_inode_mask(origin_, source_.moves, device)};
   }
 
   void add_file(FileId real, FileId virtual_id, FileTimes times = {}) {
@@ -88,6 +92,7 @@ class MapBuilder {
   }
 
   const IdMap& source_;
+  std::uint64_t origin_;
   std::map<std::uint64_t, DeviceRule> devices_;
   // Real devices: from the source's number to this host's.
   std::map<std::uint64_t, std::uint64_t> shared_;
@@ -97,8 +102,9 @@ class MapBuilder {
 
 }  // namespace
 
-IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs) {
-  MapBuilder builder(at_source);
+IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
+                     std::uint64_t origin) {
+  MapBuilder builder(at_source, origin);
   for (const IdPair& pair : pairs) builder.add_shared_device(pair);
   for (const IdPair& pair : pairs) {
     builder.add_device(pair);

@@ -29,6 +29,8 @@ struct IdPair {
 
 // Keeps the virtual id of each pair's file, and of every file on a file system that both hosts
 // see. Any other file gets an id that is new. Of two pairs that conflict, the first counts.
-IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs);
+// `origin` is LocalView::origin.
+IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
+                     std::uint64_t origin = 0);
 
 }  // namespace ferry::image

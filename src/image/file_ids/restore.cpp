@@ -126,9 +126,10 @@ KnownFile at_any_size_if_written(KnownFile file, const TreeImage& image) {
   return file;
 }
 
-Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredIds& ids) {
-  const Bytes table = FERRY_TRY(
-      encode_id_table(map_after_move(ids.at_source, pairs_in(ids.matches)), ids.revalidate_until));
+Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredIds& ids,
+                      const TreeImage& image) {
+  const IdMap map = map_after_move(ids.at_source, pairs_in(ids.matches), image.files.local.origin);
+  const Bytes table = FERRY_TRY(encode_id_table(map, ids.revalidate_until));
   for (const Guest& guest : guests) FERRY_TRY(guest.state.write_table(table));
   const Fd file =
       FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
@@ -156,7 +157,7 @@ Result<RestoredIds> restore_file_ids(const Process::State& rank,
   for (const auto& [process, memory, state] : guests)
     FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files,
                                 pairs_in(ids.matches)));
-  FERRY_TRY(write_tables(pid, guests, ids));
+  FERRY_TRY(write_tables(pid, guests, ids, image));
   return ids;
 }
 
@@ -181,7 +182,7 @@ Result<> add_ids_of_neighbours_files(const Process::State& rank,
       has_changed = true;
     }
   }
-  return has_changed ? write_tables(rank.kept->pid(), guests, ids) : Result<>();
+  return has_changed ? write_tables(rank.kept->pid(), guests, ids, image) : Result<>();
 }
 
 // A failure only shows the process the times of the copies.

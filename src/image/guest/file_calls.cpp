@@ -50,8 +50,8 @@ void note_opening(int directory, const char* name, int flags) {
     note_original(directory, name, (flags & O_NOFOLLOW) == 0);
 }
 
-void note_created(int directory, const char* name, int flags) {
-  if ((flags & O_EXCL) != 0) note_if_temporary(directory, name);
+void note_created(int directory, const char* name, int flags, mode_t mode) {
+  if ((flags & O_EXCL) != 0) note_if_temporary(directory, name, mode);
   if ((flags & O_CREAT) != 0) note_lookup(directory, name);
 }
 
@@ -95,7 +95,7 @@ FILE* opening_tmpfile_stream(Open open) {
 }
 
 template <class Open>
-int opening(int directory, const char* name, int flags, Open open) {
+int opening(int directory, const char* name, int flags, Open open, mode_t mode = ACCESSPERMS) {
   const FreshPath fresh(directory, name);
   note_opening(directory, name, flags);
   const Duration before = file_time();
@@ -103,7 +103,7 @@ int opening(int directory, const char* name, int flags, Open open) {
                              ? opening_tmpfile((flags & O_EXCL) != 0, open, close)
                              : open();
   if (descriptor >= 0) note_opened(descriptor, flags, before);
-  if (descriptor >= 0) note_created(directory, name, flags);
+  if (descriptor >= 0) note_created(directory, name, flags, mode);
   return descriptor;
 }
 
@@ -139,7 +139,7 @@ void note_mapping(int flags, int descriptor) {
 
 template <class Make>
 int making_temporary(const char* pattern, Make make) {
-  return opening(AT_FDCWD, pattern, O_RDWR | O_CREAT | O_EXCL, make);
+  return opening(AT_FDCWD, pattern, O_RDWR | O_CREAT | O_EXCL, make, S_IRUSR | S_IWUSR);
 }
 
 bool takes_mode(int flags) {
@@ -158,7 +158,8 @@ int removing(int directory, const char* name, Remove remove) {
 // A rank that tries to make a directory relies on it, even if it is there already. Any other name
 // that is taken is not the rank's.
 template <class Make>
-int making(int directory, const char* name, Make make, mode_t shared_type = 0) {
+int making(int directory, const char* name, Make make, mode_t mode = ACCESSPERMS,
+           mode_t shared_type = 0) {
   const FreshPath fresh(directory, name);
   if (const mode_t type = type_at(directory, name); type != 0 && type != shared_type) {
     const int result = make();
@@ -167,7 +168,7 @@ int making(int directory, const char* name, Make make, mode_t shared_type = 0) {
   }
   note_name(directory, name);
   const int result = make();
-  result == 0 ? note_if_temporary(directory, name) : forget_name(directory, name);
+  result == 0 ? note_if_temporary(directory, name, mode) : forget_name(directory, name);
   return result;
 }
 
@@ -207,13 +208,14 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
 
 }  // namespace
 
-#define FERRY_OPEN(name, parameters, at, ...)                                                    \
-  int name parameters {                                                                          \
-    va_list rest;                                                                                \
-    va_start(rest, flags);                                                                       \
-    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;                            \
-    va_end(rest);                                                                                \
-    return opening(at, path, flags, [&] { return FERRY_NEXT(name)(__VA_ARGS__, flags, mode); }); \
+#define FERRY_OPEN(name, parameters, at, ...)                                               \
+  int name parameters {                                                                     \
+    va_list rest;                                                                           \
+    va_start(rest, flags);                                                                  \
+    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;                       \
+    va_end(rest);                                                                           \
+    return opening(                                                                         \
+        at, path, flags, [&] { return FERRY_NEXT(name)(__VA_ARGS__, flags, mode); }, mode); \
   }
 
 // Each of these has a variant for large files. Programs built with _FORTIFY_SOURCE call the
@@ -275,12 +277,12 @@ int fclose(FILE* stream) {
 }
 
 int mkdir(const char* name, mode_t mode) noexcept {
-  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, S_IFDIR);
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkdir)(name, mode); }, mode, S_IFDIR);
 }
 
 int mkdirat(int directory, const char* name, mode_t mode) noexcept {
   return making(
-      directory, name, [&] { return FERRY_NEXT(mkdirat)(directory, name, mode); }, S_IFDIR);
+      directory, name, [&] { return FERRY_NEXT(mkdirat)(directory, name, mode); }, mode, S_IFDIR);
 }
 
 // The C library's would choose the name too late for a note ahead of the call.
@@ -290,18 +292,18 @@ char* mkdtemp(char* pattern) noexcept {
     if (!choose_temporary_name(pattern, attempt == 0)) return nullptr;
     errno = error;
     const auto make = [&] { return FERRY_NEXT(mkdir)(pattern, S_IRWXU); };
-    if (making(AT_FDCWD, pattern, make) == 0) return pattern;
+    if (making(AT_FDCWD, pattern, make, S_IRWXU) == 0) return pattern;
     if (errno != EEXIST) break;
   }
   return nullptr;
 }
 
 int mkfifo(const char* name, mode_t mode) noexcept {
-  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkfifo)(name, mode); });
+  return making(AT_FDCWD, name, [&] { return FERRY_NEXT(mkfifo)(name, mode); }, mode);
 }
 
 int mkfifoat(int directory, const char* name, mode_t mode) noexcept {
-  return making(directory, name, [&] { return FERRY_NEXT(mkfifoat)(directory, name, mode); });
+  return making(directory, name, [&] { return FERRY_NEXT(mkfifoat)(directory, name, mode); }, mode);
 }
 
 int symlink(const char* target, const char* name) noexcept {

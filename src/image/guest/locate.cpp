@@ -1,6 +1,7 @@
 #include "image/guest/locate.h"
 
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <atomic>
@@ -11,10 +12,10 @@ namespace {
 
 // Asking a file server for its type takes a round trip, so the last answer is cached. The key
 // includes the guest's file system, because another host numbers its devices differently.
-bool is_local(int descriptor, const struct stat& status, const struct stat& guest) {
+bool is_local(int descriptor, dev_t device, const struct stat& guest) {
   static std::atomic<std::uint64_t> last_networked = 0;
-  const std::uint64_t key = status.st_dev + (guest.st_dev << 20) +
-                            (static_cast<std::uint64_t>(guest.st_ctim.tv_nsec) << 34);
+  const std::uint64_t key =
+      device + (guest.st_dev << 20) + (static_cast<std::uint64_t>(guest.st_ctim.tv_nsec) << 34);
   if (key == last_networked) return false;
   struct statfs kind{};
   if (fstatfs(descriptor, &kind) != 0 || is_local_file_system(kind.f_type)) return true;
@@ -29,7 +30,7 @@ Storage storage_of(int descriptor, struct stat& status) {
     return Storage::none;
   if (status.st_nlink == 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)))
     return Storage::none;
-  return is_local(descriptor, status, guest) ? Storage::local : Storage::network;
+  return is_local(descriptor, status.st_dev, guest) ? Storage::local : Storage::network;
 }
 
 }  // namespace
@@ -57,6 +58,14 @@ Storage find_path(int directory, const char* name, Path& path) {
   syscall(SYS_close, parent);
   path.append("{}{}", path.view() == "/" ? "" : "/", last);
   return path.view() == scratch_mount ? Storage::none : storage;
+}
+
+bool is_on_network(int descriptor) {
+  struct stat guest{};
+  struct statx status{};
+  return syscall(SYS_stat, guest_mount, &guest) == 0 &&
+         syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+         !is_local(descriptor, makedev(status.stx_dev_major, status.stx_dev_minor), guest);
 }
 
 bool locate(int descriptor, Path& path) {

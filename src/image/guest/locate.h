@@ -11,6 +11,9 @@ enum class Storage : std::uint8_t { none, local, network };
 Storage find_path(int descriptor, Path& path, struct stat& status);
 Storage find_path(int directory, const char* name, Path& path);
 
+// Unlike the others, this does not make an NFS client write the file out.
+bool is_on_network(int descriptor);
+
 // These find only what is on a local disk.
 bool locate(int descriptor, Path& path);
 bool locate(int directory, const char* name, Path& path);

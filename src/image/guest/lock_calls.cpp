@@ -15,6 +15,7 @@
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
+#include "image/guest/notes.h"
 #include "image/guest/server_locks.h"
 
 namespace ferry::image {
@@ -76,7 +77,8 @@ int through_gate(int descriptor, bool interruptible, Call call) {
 }
 
 template <class Call>
-int take_lock(int descriptor, LockKind kind, bool interruptible, Call call) {
+int take_lock(int descriptor, LockKind kind, bool exclusive, bool interruptible, Call call) {
+  if (exclusive) note_exclusive_lock(descriptor);
   return through_gate(descriptor, interruptible, [&] {
     const ServerLockWatch watch(descriptor, kind);
     const int result = call();
@@ -93,14 +95,15 @@ int control(decltype(&fcntl) next, int descriptor, int command, void* argument) 
   const auto* range = static_cast<const struct flock*>(argument);
   if (tests) return through_gate(descriptor, false, call);
   const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
-  return locks ? take_lock(descriptor, LockKind::range, waits, call) : call();
+  return locks ? take_lock(descriptor, LockKind::range, range->l_type == F_WRLCK, waits, call)
+               : call();
 }
 
 int lock_section(decltype(&lockf) next, int descriptor, int command, off_t length) {
   const auto call = [&] { return next(descriptor, command, length); };
   if (command == F_TEST) return through_gate(descriptor, false, call);
   return command == F_ULOCK ? call()
-                            : take_lock(descriptor, LockKind::range, command == F_LOCK, call);
+                            : take_lock(descriptor, LockKind::range, true, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -135,7 +138,8 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return take_lock(descriptor, LockKind::flock, (operation & LOCK_NB) == 0, call);
+  return take_lock(descriptor, LockKind::flock, (operation & LOCK_EX) != 0,
+                   (operation & LOCK_NB) == 0, call);
 }
 }
 #pragma GCC visibility pop

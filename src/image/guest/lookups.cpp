@@ -9,6 +9,7 @@
 #include "image/files/cache_notes.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
+#include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
@@ -157,6 +158,7 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
     const bool lists_home = is_named_by("HOME", directory) && !is_common_directory(directory);
     if (last.empty() ? lists_home : !is_system_path(path.view(), is_users))
       add_note(path.view(), name_note_suffix);
+    if (is_file && !last.empty()) note_if_handed_over(path);
     return false;
   }
   if (is_file)
@@ -258,11 +260,9 @@ void note_pattern(const char* pattern) {
   note_last_name(AT_FDCWD, whole.substr(0, whole.rfind('/', wildcard) + 1));
 }
 
-void note_if_temporary(int directory, const char* name) {
+void note_if_temporary(int directory, const char* name, mode_t mode) {
   const KeptErrno kept;
-  struct statx status{};
-  if (!look(directory, name, status, AT_SYMLINK_NOFOLLOW)) return;
-  if (Path path; (status.stx_mode & (S_IRWXG | S_IRWXO)) == 0 && locate(directory, name, path))
+  if (Path path; (mode & (S_IRWXG | S_IRWXO)) == 0 && locate(directory, name, path))
     write_note(note_for(path.view(), temporary_note_suffix), path);
 }
 

@@ -19,7 +19,8 @@ void note_listing(int directory, const char* name);
 void note_pattern(const char* pattern);
 
 // After mkdir or an exclusive open. What is private too counts as temporary, as from mkstemp.
-void note_if_temporary(int directory, const char* name);
+// `mode` is what the call has asked for, since a umask can make everything private.
+void note_if_temporary(int directory, const char* name, mode_t mode);
 
 // After the path has been removed or renamed.
 void note_removal(const Path& path);

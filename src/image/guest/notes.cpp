@@ -133,6 +133,18 @@ void note_path(const Path& path) {
   if (write_note(note_for(path), path)) ++path_notes;
 }
 
+// For a use by which the ranks of one host can affect each other, although the file stays the same.
+void note_as_changed(const Path& path) {
+  if (!is_system_path(path.view(), false) && !is_cache(path.view()) && !is_noted_as_written(path))
+    write_note(note_for(path, changed_note_suffix), path);
+}
+
+void note_named_pipe(int descriptor, Path& path) {
+  if (path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()) &&
+      path.view().starts_with('/') && !is_on_network(descriptor))
+    note_as_changed(path);
+}
+
 // The bounds keep `rm -r` of a large tree quick. A copy of an original that has no note is another
 // file, which refuses the move.
 void write_original_note(const Path& path, std::uint64_t size) {
@@ -192,6 +204,7 @@ void note_open_for_write(int descriptor, bool appends) {
   struct stat status{};
   const Storage storage = find_path(descriptor, path, status);
   if (storage == Storage::local) note_path(path);
+  if (S_ISFIFO(status.st_mode)) note_named_pipe(descriptor, path);
   if (storage == Storage::network) refresh_status(descriptor, status);
   if (storage == Storage::network) note_file_system(path, status.st_dev);
   if (storage != Storage::network || in_mpi_file_open) return;
@@ -207,6 +220,7 @@ void note_open_for_update(int descriptor, Duration before) {
   if (storage == Storage::network) note_file_system(path, status.st_dev);
   if (storage == Storage::network && !in_mpi_file_open && !watch_for_change(descriptor, status))
     note_network_write(path, status.st_size == 0);
+  if (S_ISFIFO(status.st_mode)) note_named_pipe(descriptor, path);
   if (storage != Storage::local) return;
   if (!is_older_than(status, before)) return note_path(path);
   write_note(note_for(path, conditional_note_suffix),
@@ -221,6 +235,19 @@ void note_close(int descriptor, bool has_buffered_output) {
   struct stat status{};
   if (Path path; find_path(descriptor, path, status) == Storage::network)
     note_network_write(path, at_open->size == 0);
+}
+
+void note_exclusive_lock(int descriptor) {
+  const KeptErrno kept;
+  Path path;
+  if (!is_on_network(descriptor) && locate(descriptor, path)) note_as_changed(path);
+}
+
+void note_if_handed_over(const Path& path) {
+  struct stat status{};
+  if (syscall(SYS_lstat, path.c_str(), &status) == 0 && status.st_uid == geteuid() &&
+      (status.st_mode & ALLPERMS) == (S_IRUSR | S_IWUSR) && is_born_since_rank_start(path))
+    note_as_changed(path);
 }
 
 Duration file_time() {

@@ -17,6 +17,14 @@ void note_open_for_update(int descriptor, Duration before);
 // Before the descriptor is closed.
 void note_close(int descriptor, bool has_buffered_output);
 
+// Before the call. On a local disk the lock excludes only the ranks of this host, so it counts as a
+// change.
+void note_exclusive_lock(int descriptor);
+
+// For a file that counts only by its name. A private one that is younger than the rank, and not its
+// own, is taken for a neighbour's temporary file.
+void note_if_handed_over(const Path& path);
+
 // No later write gives a file an earlier time than this.
 Duration file_time();
 

@@ -37,6 +37,11 @@ bool is_listed(int descriptor, LockKind kind) {
   return kind == LockKind::flock ? has("FLOCK") : has("POSIX") || has("OFDLCK");
 }
 
+[[gnu::noinline]] void note_fuse_lock(int descriptor, std::uint64_t key) {
+  if (Path path; path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()))
+    write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, fuse_lock_note_suffix), path);
+}
+
 }  // namespace
 
 ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind)
@@ -64,6 +69,7 @@ void ServerLockWatch::finish(bool has_locked) const {
   if (device_ == 0) return;
   const KeptErrno kept;
   if (has_locked && is_listed(descriptor_, kind_)) {
+    note_fuse_lock(descriptor_, key_);
     slot_of(key_) = key_;
   } else if (has_locked) {
     write_note(note_of(device_, inode_, server_lock_suffix), Path().append("lock"));
