@@ -94,18 +94,21 @@ Result<> RecordReader::receive_at_least(std::size_t count) {
     if (added == 0) return fail("the other end closed the connection");
     if (added < 0 && errno != EAGAIN) return fail_errno("the connection broke");
     size += std::max<ssize_t>(added, 0);
-    if (size < count) wait_for(count - size);
+    if (size < count) FERRY_TRY(wait_for(count - size));
   }
   received_ = std::span(buffer_).first(size);
   return {};
 }
 
-// The thread wakes once for the rest of a record, and not for each packet.
-void RecordReader::wait_for(std::size_t count) {
+// The thread wakes once for the rest of a record, and not for each packet. An earlier, larger
+// count might never be reached.
+Result<> RecordReader::wait_for(std::size_t count) {
   const int wanted = static_cast<int>(count);
-  if (std::exchange(wake_bytes_, wanted) != wanted)
-    (void)setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &wanted, sizeof wanted);
+  if (std::exchange(wake_bytes_, wanted) != wanted &&
+      setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &wanted, sizeof wanted) != 0)
+    return fail_errno("cannot wait for the connection");
   wait_until(socket_, POLLIN);
+  return {};
 }
 
 }  // namespace ferry::net

@@ -35,7 +35,7 @@ class RecordReader {
   Result<MutableByteView> next_record();
   Result<MutableByteView> take(std::size_t count);
   Result<> receive_at_least(std::size_t count);
-  void wait_for(std::size_t count);
+  Result<> wait_for(std::size_t count);
 
   int socket_;
   RecordCipher cipher_;

@@ -1,8 +1,13 @@
 #include "net/records.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
+#include <future>
 #include <thread>
 
 #include "base/fd.h"
@@ -86,6 +91,28 @@ TEST(Records, SwappedRecordsAndAnotherKeyAreNoticed) {
   EXPECT_THAT(error_of_reading(wire, 32, {}), HasSubstr("damaged"));
   std::ranges::rotate(wire, wire.begin() + std::ssize(wire) / 2);
   EXPECT_THAT(error_of_reading(wire, 32), HasSubstr("damaged"));
+}
+
+void let_setsockopt_fail_in_this_thread() {
+  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                   BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_setsockopt, 0, 1),
+                                   BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOMEM),
+                                   BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{code.size(), code.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
+
+TEST(Records, AReaderThatCannotSayWhenToWakeDoesNotWait) {
+  const auto [near, far] = make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK).value();
+  auto outcome = std::async(std::launch::async, [socket = far.get()] {
+    let_setsockopt_fail_in_this_thread();
+    Bytes bytes(1);
+    return RecordReader(socket, key).read(bytes);
+  });
+  EXPECT_EQ(outcome.wait_for(std::chrono::seconds(20)), std::future_status::ready);
+  shutdown(near.get(), SHUT_RDWR);
+  EXPECT_FALSE(outcome.get());
 }
 
 }  // namespace
