@@ -4,7 +4,7 @@
 
 **Cause.** Only writes and removals kept ranks together or apart. On FUSE a lock counted only while it was held.
 
-**Fix.** An exclusive lock on a local file, and opening a local named pipe for writing, count as changes of it. Ranks that have both used locks on one FUSE mount stay together.
+**Fix.** An exclusive lock on a local file, and opening a local named pipe for writing, count as changes of it. Ranks that have both used locks on one FUSE mount stay together, if either has used an exclusive one.
 
 **Still open,** with no fix tried: on a file server, a closed named pipe does not keep ranks together (`process/fifo-on-server-parted`), and a free FUSE lock does not keep them apart (`process/fuse-lock-joined-later`).
 

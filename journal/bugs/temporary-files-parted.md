@@ -4,7 +4,7 @@
 
 **Cause.** A temporary file counted only while it existed.
 
-**Fix.** Ranks stay together if one has removed a temporary file or directory where the other has read. In a directory like `/tmp`, using a private file that is younger than the rank, and not its own, counts as changing it.
+**Fix.** Reading counts as a change if the file, or its directory, is private, younger than the rank's stay, and not the rank's own. A first attempt went by the directory in which one rank had removed temporary files and another had read. It also bound ranks that only share their input.
 
 **Cost.** Such ranks need `--accept local-sharing` to be parted.
 

@@ -28,9 +28,12 @@ constexpr std::size_t forecast_entries_max = 10'000;
 LocalUse read_lookups(int pid) {
   LocalUse use;
   const std::map<std::string_view, std::set<std::string>*> kinds{
-      {tree_note_suffix, &use.trees},          {name_note_suffix, &use.names},
-      {absent_note_suffix, &use.absent},       {served_note_suffix, &use.served},
-      {changed_note_suffix, &use.changed},     {tidied_note_suffix, &use.tidied},
+      {tree_note_suffix, &use.trees},
+      {name_note_suffix, &use.names},
+      {absent_note_suffix, &use.absent},
+      {served_note_suffix, &use.served},
+      {changed_note_suffix, &use.changed},
+      {shared_fuse_lock_note_suffix, &use.shared_fuse_locks},
       {fuse_lock_note_suffix, &use.fuse_locks}};
   for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
     const auto kind = kinds.find(note.extension().native());
@@ -144,30 +147,18 @@ void add_fuse_locks(int pid, const std::vector<LocalNeighbour>& neighbours, Loca
   }
 }
 
-// A lock that is free now will be taken again, if both have used locks on that mount.
-void add_earlier_fuse_locks(int pid, const NeighbourRank& neighbour, const LocalUse& ours,
-                            const LocalUse& theirs, LocalView& view) {
-  if (ours.fuse_locks.empty()) return;
+// A lock that is free now will be taken again. It matters if one of the two takes it exclusively.
+void add_earlier_fuse_locks(int pid, const NeighbourRank& neighbour, const LocalUse& writer,
+                            const LocalUse& other, LocalView& view) {
+  if (writer.fuse_locks.empty()) return;
   std::set<std::uint64_t> devices;
-  for (const std::string& path : theirs.fuse_locks)
-    devices.insert(nearest_directory(pid, path).device);
-  for (const std::string& path : ours.fuse_locks) {
+  for (const auto* paths : {&other.fuse_locks, &other.shared_fuse_locks}) {
+    for (const std::string& path : *paths) devices.insert(nearest_directory(pid, path).device);
+  }
+  for (const std::string& path : writer.fuse_locks) {
     if (const std::uint64_t device = nearest_directory(pid, path).device; devices.erase(device) > 0)
       view.sharing.push_back({neighbour, path, {.device = device}, true});
   }
-}
-
-// Where one has removed its temporary files and directories, which the other may have read.
-std::set<std::string> tidied_in_trees(int pid, const LocalUse& writer, const LocalUse& reader) {
-  std::set<std::string> paths;
-  for (const std::string& path : writer.tidied) {
-    const auto has_used = [&](const std::string& tree) {
-      return is_at_or_below(path, tree) ||
-             (parent_of(tree) == path && nearest_directory(pid, tree).path != tree);
-    };
-    if (std::ranges::any_of(reader.trees, has_used)) paths.insert(path);
-  }
-  return paths;
 }
 
 // `mkdir -p` tries to make every directory on its way, and each gets a note.
@@ -313,11 +304,13 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
   std::map<std::uint64_t, LocalSharing> by_device;
   add_sharing(pid_, neighbour, use_.written, by_device);
   add_sharing(pid_, neighbour, theirs.written, by_device);
-  for (const auto& changed : {use_.changed, theirs.changed, tidied_in_trees(pid_, use_, theirs),
-                              tidied_in_trees(pid_, theirs, use_)}) {
-    for (const std::string& path : changed) add_sharing(pid_, neighbour, {path}, by_device);
+  for (const auto* changed : {&use_.changed, &theirs.changed}) {
+    for (const std::string& path : *changed) add_sharing(pid_, neighbour, {path}, by_device);
   }
-  if (neighbour.began_together) add_earlier_fuse_locks(pid_, neighbour, use_, theirs, view);
+  if (neighbour.began_together) {
+    add_earlier_fuse_locks(pid_, neighbour, use_, theirs, view);
+    add_earlier_fuse_locks(pid_, neighbour, theirs, use_, view);
+  }
   if (by_device.empty()) return;
   for (auto& [device, sharing] : by_device) view.sharing.push_back(std::move(sharing));
   for (const std::string& path : theirs.written) add_exempt(path);

@@ -20,7 +20,7 @@ struct LocalUse {
   std::set<std::string> written;      // and still there
   std::set<std::string> directories;  // those of `written` that are
   std::set<std::string> changed;
-  std::set<std::string> tidied;
+  std::set<std::string> shared_fuse_locks;
   std::set<std::string> fuse_locks;
 
   // Nothing tells when a program will first write to its working directory, so that counts as

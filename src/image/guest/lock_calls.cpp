@@ -80,7 +80,7 @@ template <class Call>
 int take_lock(int descriptor, LockKind kind, bool exclusive, bool interruptible, Call call) {
   if (exclusive) note_exclusive_lock(descriptor);
   return through_gate(descriptor, interruptible, [&] {
-    const ServerLockWatch watch(descriptor, kind);
+    const ServerLockWatch watch(descriptor, kind, exclusive);
     const int result = call();
     watch.finish(result == 0);
     return result;

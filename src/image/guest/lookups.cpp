@@ -9,7 +9,6 @@
 #include "image/files/cache_notes.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
-#include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
@@ -158,7 +157,6 @@ bool note_directory(std::string_view directory, const struct statx& status, std:
     const bool lists_home = is_named_by("HOME", directory) && !is_common_directory(directory);
     if (last.empty() ? lists_home : !is_system_path(path.view(), is_users))
       add_note(path.view(), name_note_suffix);
-    if (is_file && !last.empty()) note_if_handed_over(path);
     return false;
   }
   if (is_file)
@@ -276,6 +274,10 @@ void note_removal(const Path& path) {
     remove_note(path.view(), name_note_suffix);
     return add_note(parent_of(path.view()), tidied_note_suffix);
   }
+  note_change(path);
+}
+
+void note_change(const Path& path) {
   const std::string_view parent = parent_of(path.view());
   struct statx status{};
   const bool is_own = look(AT_FDCWD, parent, status) && is_in_noted_tree(parent, id_of(status));

@@ -25,4 +25,7 @@ void note_if_temporary(int directory, const char* name, mode_t mode);
 // After the path has been removed or renamed.
 void note_removal(const Path& path);
 
+// Within a tree, the path's directory gets the mark.
+void note_change(const Path& path);
+
 }  // namespace ferry::image

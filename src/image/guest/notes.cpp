@@ -136,7 +136,19 @@ void note_path(const Path& path) {
 // For a use by which the ranks of one host can affect each other, although the file stays the same.
 void note_as_changed(const Path& path) {
   if (!is_system_path(path.view(), false) && !is_cache(path.view()) && !is_noted_as_written(path))
-    write_note(note_for(path, changed_note_suffix), path);
+    note_change(path);
+}
+
+// Private, younger than the rank's stay on this host, and not made by the rank.
+[[gnu::noinline]] bool is_anothers_temporary(std::string_view name) {
+  Path path;
+  path.append("{}", name);
+  struct stat status{};
+  if (syscall(SYS_lstat, path.c_str(), &status) != 0 || status.st_uid != geteuid() ||
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    return false;
+  return syscall(SYS_stat, scratch_mount, &status) == 0 &&
+         birth_of(path.c_str()) > to_duration(status.st_ctim) && !is_noted_as_written(path);
 }
 
 void note_named_pipe(int descriptor, Path& path) {
@@ -244,9 +256,7 @@ void note_exclusive_lock(int descriptor) {
 }
 
 void note_if_handed_over(const Path& path) {
-  struct stat status{};
-  if (syscall(SYS_lstat, path.c_str(), &status) == 0 && status.st_uid == geteuid() &&
-      (status.st_mode & ALLPERMS) == (S_IRUSR | S_IWUSR) && is_born_since_rank_start(path))
+  if (is_anothers_temporary(path.view()) || is_anothers_temporary(directory_of(path.view())))
     note_as_changed(path);
 }
 

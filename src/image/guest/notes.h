@@ -21,8 +21,7 @@ void note_close(int descriptor, bool has_buffered_output);
 // change.
 void note_exclusive_lock(int descriptor);
 
-// For a file that counts only by its name. A private one that is younger than the rank, and not its
-// own, is taken for a neighbour's temporary file.
+// For a local file that it reads. If that is a neighbour's temporary file, more will follow.
 void note_if_handed_over(const Path& path);
 
 // No later write gives a file an earlier time than this.

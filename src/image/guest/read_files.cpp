@@ -9,6 +9,7 @@
 #include "image/files/lock_gate_file.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/locate.h"
+#include "image/guest/notes.h"
 #include "image/guest/state.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
@@ -68,6 +69,7 @@ void note_open_for_read(int descriptor) {
     return;
   if (is_cache(path.view()) && !is_bytecode_cache(path.view()) && has_room_for_cache_notes())
     write_note(note_for(path.view(), cached_note_suffix), path);
+  note_if_handed_over(path);
   if (!add_to_filter(path.view())) write_note(note_for(path.view(), read_note_suffix), path);
 }
 

@@ -37,15 +37,15 @@ bool is_listed(int descriptor, LockKind kind) {
   return kind == LockKind::flock ? has("FLOCK") : has("POSIX") || has("OFDLCK");
 }
 
-[[gnu::noinline]] void note_fuse_lock(int descriptor, std::uint64_t key) {
+[[gnu::noinline]] void note_fuse_lock(int descriptor, std::uint64_t key, std::string_view suffix) {
   if (Path path; path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()))
-    write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, fuse_lock_note_suffix), path);
+    write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, suffix), path);
 }
 
 }  // namespace
 
-ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind)
-    : descriptor_(descriptor), kind_(kind) {
+ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind, bool exclusive)
+    : descriptor_(descriptor), kind_(kind), exclusive_(exclusive) {
   const KeptErrno kept;
   const std::uint64_t moves = move_count();  // each host numbers its devices in its own way
   struct statx status{};
@@ -53,7 +53,7 @@ ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind)
   if (syscall(SYS_statx, descriptor, "", flags, STATX_INO | STATX_TYPE, &status) != 0) return;
   if (!S_ISREG(status.stx_mode)) return;  // the kernel keeps all other locks, on any mount
   const std::uint64_t device = makedev(status.stx_dev_major, status.stx_dev_minor);
-  key_ = hash_of({device, 2 * moves + static_cast<std::uint64_t>(kind)});
+  key_ = hash_of({device, 4 * moves + (exclusive ? 2 : 0) + static_cast<std::uint64_t>(kind)});
   struct statfs type{};
   if (slot_of(key_) == key_ || syscall(SYS_fstatfs, descriptor, &type) != 0) return;
   if (type.f_type != FUSE_SUPER_MAGIC) {
@@ -69,7 +69,8 @@ void ServerLockWatch::finish(bool has_locked) const {
   if (device_ == 0) return;
   const KeptErrno kept;
   if (has_locked && is_listed(descriptor_, kind_)) {
-    note_fuse_lock(descriptor_, key_);
+    note_fuse_lock(descriptor_, key_,
+                   exclusive_ ? fuse_lock_note_suffix : shared_fuse_lock_note_suffix);
     slot_of(key_) = key_;
   } else if (has_locked) {
     write_note(note_of(device_, inode_, server_lock_suffix), Path().append("lock"));

@@ -11,12 +11,13 @@ enum class LockKind : std::uint8_t { flock, range };
 
 class ServerLockWatch {
  public:
-  ServerLockWatch(int descriptor, LockKind kind);
+  ServerLockWatch(int descriptor, LockKind kind, bool exclusive);
   void finish(bool has_locked) const;
 
  private:
   int descriptor_;
   LockKind kind_;
+  bool exclusive_;
   std::uint64_t device_ = 0;  // zero if the kernel is known to list the lock
   std::uint64_t inode_ = 0;
   std::uint64_t key_ = 0;
