@@ -16,6 +16,7 @@ EXCUSES = re.compile(
 SHARING = "--accept local-sharing"
 JOINS = re.compile(rf"it would share {DISK}/\S+ with a rank of the destination")
 PARTS = re.compile(rf"it and rank (\d+) share {DISK}/\S+, on their node's own disk")
+FUSE_LOCK = re.compile(r"it or rank \d+ has locked /media/\S+, and that FUSE mount keeps its locks within their node")
 FOLLOWS = re.compile(r"it (?:moves together|shares files on its node's own disk) with rank (\d+), which stays")
 
 
@@ -46,6 +47,9 @@ class Refusals(Checks):
 
     def may_refuse(self, order, move, alone):
         """To keep ranks and their local files together, for a memory limit, or for what the actors do."""
+        if FUSE_LOCK.search(move["reason"]):
+            self.totals["moves refused for a lock on FUSE"] += 1
+            return self.locks_on_fuse and (not alone or self.leaves_a_neighbour(order, move))
         if SHARING in move["reason"]:
             joins = JOINS.search(move["reason"]) and (not alone or self.would_meet(order, move))
             return self.works_locally and (joins or PARTS.search(move["reason"]))
@@ -107,6 +111,21 @@ class Refusals(Checks):
     def works_locally(self):
         """A working directory on a node's own disk ties ranks even before they write there."""
         return self.plan["own_directories"] or self.plan["tmpdir"] == "local"
+
+    @property
+    def locks_on_fuse(self):
+        """Hosts with kernels of their own have the job's directories through FUSE."""
+        features = self.plan["load"]["with"].split(",")
+        return self.plan["own_kernels"] and (
+            "locks" in features or "files" in features and not self.plan["own_directories"]
+        )
+
+    def leaves_a_neighbour(self, order, move):
+        """No drain does, so none that is undisturbed may plead a lock."""
+        return order["words"][0] == "move" and any(
+            move["from"] in self.places(rank, order["time"]) and str(rank) not in named_nodes(order)
+            for rank in self.record.ranks
+        )
 
     def would_meet(self, order, move):
         """A rank that was at the destination, or on its way there from another node."""

@@ -101,3 +101,15 @@ def refused_for_a_rank_that_was_not_there(record):
 def refused_for_a_shared_directory(record):
     for move in _true_refusal(record)[2]:
         move["reason"] = JOINS.sub("it would share /media/work with a rank of the destination", move["reason"])
+
+
+@breaks(13)
+def drain_refused_for_a_lock_on_fuse(record):
+    checker = Checker(record)
+    order = next(order for order in _free_drains(checker) if checker.locks_on_fuse and order["status"] == 0)
+    _refuse(record, order)
+    for move in order["answer"]["moves"]:
+        move["reason"] = (
+            "it or rank 0 has locked /media/work/table, and that FUSE mount keeps its locks within their node; "
+            f"give {SHARING}"
+        )

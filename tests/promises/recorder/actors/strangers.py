@@ -17,19 +17,23 @@ STRANGER = 54321
 
 
 def _as_stranger(host, script):
+    """A script that never starts gets nothing either, so each shows first that it runs."""
     process = host.spawn(
         "timeout",
         40,
         "bash",
         "-c",
-        f"export HOME=/run/stranger FERRY_HOME=/run/stranger TMPDIR=/run/stranger; {script}",
+        f"export HOME=/run/stranger FERRY_HOME=/run/stranger TMPDIR=/run/stranger; echo $UID; {script}",
         uid=STRANGER,
+        directory="/",
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,
         text=True,
         errors="replace",
     )
-    output = process.communicate()[0]
+    user, _, output = process.communicate()[0].partition("\n")
+    if user != str(STRANGER):
+        raise RuntimeError(f"the stranger's script did not start, and gave {process.returncode}")
     return process.returncode, output
 
 
@@ -37,11 +41,15 @@ def _contact(job):
     return next(job.hosts["head"].path(job.lab.environment["FERRY_HOME"]).glob("jobs/*.json"))
 
 
+def _ticket(key):
+    return hmac.digest(key, b"\6\0\0\0ticket", "sha256").hex()
+
+
 def _give_wrong_keys(job, host):
     """The stranger knows all about the job but its key."""
     contact, home = _contact(job), host.path("/run/stranger")
     (home / "jobs").mkdir(parents=True, exist_ok=True)
-    ticket = hmac.new(b"\x5a" * 32, b"\6\0\0\0ticket", "sha256").hexdigest()
+    ticket = _ticket(b"\x5a" * 32)
     (home / "jobs" / contact.name).write_text(json.dumps({**json.loads(contact.read_text()), "ticket": ticket}))
     (home / "keys").mkdir(exist_ok=True)
     (home / "keys" / contact.stem).write_text("5a" * 32)
@@ -67,8 +75,8 @@ def stranger(job, rng):
                 f"run --launcher none --key /run/stranger/key --host {other} true",
             ]
         )
-        status, output = _as_stranger(host, f"{FERRY} {order}")
-        job.note("intrusion", without="key", what=order, got=output[:200] if status == 0 else None)
+        status, output = _as_stranger(host, f"{FERRY} {order} 2>&1")
+        job.note("intrusion", without="key", what=order, got=output[:200] if status == 0 else None, said=output[:400])
         _as_stranger(host, f"for n in 1 5 64 4000 100000; do head -c $n /dev/urandom >/dev/tcp/{other}/{PORT}; done")
 
         _as_stranger(host, f"{FERRY} drain --here --no-wait")
@@ -103,6 +111,8 @@ def _forms_of_keys(job):
     """The root key and the job's, as text and as bytes."""
     root_key, number = bytes.fromhex((ROOT / "key").read_text()), int(_contact(job).stem, 16)
     keys = [root_key, hmac.digest(root_key, b"\3\0\0\0job" + number.to_bytes(8, "little"), "sha256")]
+    if _ticket(keys[1]) != json.loads(_contact(job).read_text())["ticket"]:
+        raise ValueError("the key that the spy looks for is not the job's")
     return [form for key in keys for form in (key.hex().encode(), key)]
 
 
