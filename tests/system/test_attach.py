@@ -224,3 +224,13 @@ def test_a_job_that_nobody_attaches_to_goes_after_the_time_set(ferry):
     ferry.wait_all_gone()
     assert not list(ferry.home.rglob("*.json"))
     assert ferry.command("attach").status == 125
+
+
+def test_input_is_whole_after_attach_has_lost_its_reader(ferry):
+    (ferry.directory / "input").write_bytes(data := os.urandom(3_000_000))
+    detach(ferry, "--local", 2, "-n", 2, CHATTER)
+    left = ferry.execute("bash", "-c", f"set -o pipefail; {FERRY} attach <input | head -1")
+    assert left.status == 125 and "the job goes on" in left.stderr
+    (ferry.directory / "stop").touch()
+    ferry.execute("bash", "-c", f"{FERRY} attach <input").ok()
+    assert (ferry.directory / "input.copy").read_bytes() == data
