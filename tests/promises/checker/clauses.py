@@ -95,6 +95,8 @@ class Clauses(Checks):
     def check_twins_of_windows(self):
         """Only --method may ask for one."""
         for order in self.orders if "windows" in self.plan["load"]["with"] else []:
+            twins = sum(move["method"] == "replay" for move in attempts(order))
+            self.totals["twins of ranks with windows"] += twins
             if not option(order, "--method") and not self.disturbances(order["time"], order["end"], but=order):
                 for move in attempts(order):
                     self.hold(35, move["method"] != "replay", f"{self.describe(order)} gave a rank with windows a twin")
