@@ -71,6 +71,8 @@ def make_plan(name, seed, mpis, seconds):
     plan.update(SCENARIOS[name](rng))
     if plan["language"] != "c":
         plan["mpi"] = "openmpi4"
+    if plan["mpi"] == "intel" and "Nehalem" in plan["cpus"]:  # it needs RDTSCP, which QEMU's Nehalem lacks
+        plan["mpi"] = "openmpi4"
     if plan["rdma"]:  # the device has an interface of its own, so TCP outlasts its faults
         plan["options"] = ["--link", "rdma", "--interface", "eth0"]
     plan["load"] = {"mb": 1, "traffic": 2, "big": 300000, "pace": 20000, "group": 2, "seed": seed,
