@@ -8,7 +8,6 @@
 is a warning. The reserved extents follow a file's contents, also those beyond its end. They come from `FIEMAP`, and on tmpfs from `cachestat`.
 
 **Still open.** Where neither answers, as on tmpfs before Linux 6.5, only a wholly reserved file stays so. `mincore` and `SEEK_DATA` both pass over a reserved page, and `st_blocks` also counts huge pages.
-A staged file does not travel if only its flags have changed (`process/staged-flag-undone`, which is expected to fail). A wrapper of `ioctl` could note that; it has not been tried.
 
 **Cost.** An `open` and an `ioctl` more for each local file at each inspection. The image and the stream of contents have changed.
 

@@ -3,12 +3,16 @@
 #include "image/guest/attribute_calls.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 #include <utime.h>
+
+#include <cstdarg>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
@@ -156,6 +160,17 @@ int futimes(int descriptor, const timeval times[2]) noexcept {
 int fchmod(int descriptor, mode_t mode) noexcept {
   note_if(changes_mode_to(mode), descriptor);
   return FERRY_NEXT(fchmod)(descriptor, mode);
+}
+
+// chattr's two requests. The kernel ignores the upper half of the number.
+int ioctl(int descriptor, unsigned long request, ...) noexcept {
+  va_list rest;
+  va_start(rest, request);
+  void* const argument = va_arg(rest, void*);
+  va_end(rest);
+  const auto number = static_cast<unsigned>(request);
+  if (number == FS_IOC_SETFLAGS || number == FS_IOC_FSSETXATTR) note_if(is_ours, descriptor);
+  return FERRY_NEXT(ioctl)(descriptor, request, argument);
 }
 
 int futimens(int descriptor, const timespec times[2]) noexcept {
