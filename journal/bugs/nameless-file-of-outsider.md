@@ -9,10 +9,10 @@ A shared mapping that is only read is now refused like one that is written, if s
 written, do not count.
 On FUSE the kernel itself forgets that a file was replaced once another program has looked at the name.
 
-**Still open.** A rank that has itself removed a file in the same directory is taken to have removed this one. To refuse it barred a rank that writes a file, maps it and removes it.
+**Still open.** A rank that has itself removed a file in the same directory is taken to have removed this one, unless [another name shows](mapping-relinked-beside-removal.md).
 
 **Cost.** Only root can count the links of a file that is only mapped. So another user's rank needs `--accept nameless-files` even if the file has no name left.
 
-**Test.** `limits/read-mapping-relinked`. `limits/nameless-file-of-outsider` and `limits/read-mapping-relinked-beside-removal` are expected to fail.
+**Test.** `limits/read-mapping-relinked`. `limits/nameless-file-of-outsider` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

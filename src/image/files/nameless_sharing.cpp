@@ -1,9 +1,11 @@
 #include "image/files/nameless_sharing.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/sysmacros.h>
 
 #include <filesystem>
+#include <memory>
 
 #include "image/files/client_cache.h"
 #include "image/files/mounts.h"
@@ -54,9 +56,38 @@ bool was_removed_by_another(int pid, const std::string& path) {
   return read_link(seen_by(pid, note)) == path && lstat(seen_by(pid, path).c_str(), &status) != 0;
 }
 
-// Of a file that the rank has written and removed, only the mark on its directory is left. Nobody
-// writes an upgraded file of the system or a replaced cache, and a memfd has never had a name.
-bool is_input_removed_by_another(int pid, const std::string& path, dev_t device) {
+// The kernel tells that only to root.
+std::optional<nlink_t> count_links(int pid, const File& file) {
+  std::error_code error;
+  std::filesystem::directory_iterator link(proc_path(pid, "map_files"), error);
+  for (struct stat status{}; !error && link != decltype(link)(); link.increment(error)) {
+    if (read_link(link->path()) == file.path && stat(link->path().c_str(), &status) == 0 &&
+        status.st_ino == file.stamp.inode)
+      return status.st_nlink;
+  }
+  return std::nullopt;
+}
+
+// For a local file. Other users than root can only look beside the old name. While the file is
+// mapped, no other can get its inode number.
+bool is_known_to_have_a_name(int pid, const File& file) {
+  const std::string directory = seen_by(pid, parent_of(file.path));
+  struct stat status{};
+  if (stat(directory.c_str(), &status) != 0 || status.st_dev != file.device ||
+      is_networked(directory))
+    return false;
+  if (const std::optional<nlink_t> links = count_links(pid, file)) return *links > 0;
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(directory.c_str()), closedir);
+  while (const dirent* const entry = listing ? readdir(listing.get()) : nullptr) {
+    if (entry->d_ino == file.stamp.inode && entry->d_type == DT_REG) return true;
+  }
+  return false;
+}
+
+// Of a file that the rank has written and removed, only the mark on its directory is left, so that
+// mark excuses any file that shows no other name. Nobody writes an upgraded file of the system or a
+// replaced cache, and a memfd has never had a name.
+bool is_input_removed_by_another(int pid, const std::string& path, const File& file) {
   const auto has_note = [&](const std::string& of, std::string_view suffix) {
     const std::string note = fmt::format("{}/{:x}{}", notes_directory, note_hash(of), suffix);
     return read_link(seen_by(pid, note)).has_value();
@@ -69,22 +100,10 @@ bool is_input_removed_by_another(int pid, const std::string& path, dev_t device)
   for (std::string above = parent_of(path);
        !has_note(above, changed_note_suffix) && !has_note(above, tidied_note_suffix);
        above = parent_of(above)) {
-    if (stat(seen_by(pid, above).c_str(), &status) == 0) return status.st_dev == device;
-    if (above.size() <= 1) break;
+    if (stat(seen_by(pid, above).c_str(), &status) == 0) return status.st_dev == file.device;
+    if (above.size() <= 1) return false;
   }
-  return false;
-}
-
-// The kernel tells that only to root.
-bool is_known_to_have_no_name(int pid, const File& file) {
-  std::error_code error;
-  std::filesystem::directory_iterator link(proc_path(pid, "map_files"), error);
-  for (struct stat status{}; !error && link != decltype(link)(); link.increment(error)) {
-    if (read_link(link->path()) == file.path && stat(link->path().c_str(), &status) == 0 &&
-        status.st_ino == file.stamp.inode)
-      return status.st_nlink == 0;
-  }
-  return false;
+  return is_known_to_have_a_name(pid, file);
 }
 
 }  // namespace
@@ -115,8 +134,8 @@ Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
     if (file.kind != FileKind::shared_memory || !file.path.ends_with(deleted_mark)) continue;
     const std::string name = file.path.substr(0, file.path.size() - deleted_mark.size());
     const bool is_removed = file.written ? was_removed_by_another(pid, name)
-                                         : is_input_removed_by_another(pid, name, file.device);
-    if (!is_removed || is_known_to_have_no_name(pid, file)) continue;
+                                         : is_input_removed_by_another(pid, name, file);
+    if (!is_removed || count_links(pid, file) == nlink_t{0}) continue;
     FERRY_TRY(accepted.check(Loss::nameless_files,
                              "it {} a mapping of {}, which somebody else has removed and "
                              "may have given another name",
