@@ -5,7 +5,7 @@
 **Cause.** `dlopen` noted only names with a slash. The [wrapper of `dlclose`](interpreter-not-compared.md) was not in `exports.map`, so it never ran, and no test needed it.
 
 **Fix.** `dlopen` notes the name in each directory that the loader will search. `dlclose`, now exported, and the end of a program note all that is loaded, so also the libraries that came with another.
-One of those is missed if its process ends by `_exit`, `exec` or a signal.
+Those are [now noted at once](library-that-came-with-another.md).
 
 **Cost.** A few system calls for each directory of the search, and for each loaded library outside the system's directories; not measured.
 

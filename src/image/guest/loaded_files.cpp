@@ -1,5 +1,7 @@
 // The kernel opens a script's interpreter, and the loader a program's libraries, by calls that no
 // wrapper sees. A move compares them while they are mapped. These notes outlast that.
+#include "image/guest/loaded_files.h"
+
 #include <dlfcn.h>
 #include <fcntl.h>
 
@@ -14,6 +16,9 @@
 
 namespace ferry::image {
 namespace {
+
+// Before that, the program's allocator may not be ready.
+bool has_started = false;
 
 void note_if_local(const char* name) {
   if (std::strchr(name, '/') == nullptr || is_system_path(name, false)) return;
@@ -33,9 +38,15 @@ void note_if_local(const char* name) {
   const KeptErrno kept;
   if (Path program; program.read_link("/proc/self/exe")) note_if_local(program.c_str());
   note_new_libraries();
+  has_started = true;
 }
 
 }  // namespace
+
+void note_libraries_being_loaded() {
+  if (has_started) note_new_libraries();
+}
+
 }  // namespace ferry::image
 
 [[gnu::visibility("default")]] int dlclose(void* library) noexcept {

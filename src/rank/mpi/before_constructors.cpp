@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "image/guest/loaded_files.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
 #include "rank/mpi/loaded_objects.h"
@@ -52,6 +53,7 @@ FERRY_EXPORT void __gmon_start__() {
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
   if (*caller.path != '\0') bind_to_private_stub(caller);
+  image::note_libraries_being_loaded();
 }
 
 }  // namespace ferry::rank::mpi

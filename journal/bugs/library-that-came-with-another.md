@@ -1,0 +1,16 @@
+# A library that came with another was not compared if its process had ended abruptly
+
+**Symptom.** A helper loaded a module that needed a library of the node's own disk, and ended by `_exit`, `exec` or a signal. After a drain the next helper got the spare's other version, and the job exited 0.
+
+**Cause.** Such libraries were [noted only at `dlclose` and by a destructor](library-found-by-search.md). The wrapper of `dlopen` cannot act after the call, since the loader goes by its return address.
+
+**Fix.** The C library's start files make each new library call `__gmon_start__` before its constructors, and ferry defines that. It now notes all libraries of that `dlopen`.
+
+**Still open.** Nothing calls it if none of the new libraries has the start files, and a program that is built for `gprof` has its own. Wrappers of `_exit` and `exec` could not take over: they may
+run in a signal handler or a child of `vfork`, where the loader's lock and the heap are barred.
+
+**Cost.** The lookups that were made at the exit are made in `dlopen`, and each library costs one more `dlsym`; not measured.
+
+**Test.** `limits/library-that-came-with-another`. `limits/library-without-start-files` is expected to fail.
+
+**Found by.** The fixer of an earlier bug, by reading.
