@@ -11,6 +11,7 @@ A flag that holds the wrappers of `close` back would only move the gap, to betwe
 for a pipe or another thread, and a cancellation or a fork would leave the count wrong, so that the rank could never move. Neither has been built.
 A second look, after the tracer has attached, would pass the test and leave the gap, between that look and the interrupt. The tracer could repeat the flush on a duplicate of the descriptor, but it would have
 to take that before it knows of the close, and closing each unused duplicate is a flush too, which would upload an unfinished file.
+To close a duplicate as well, so that an interrupted flush could be repeated, was tried on a small server: it then uploaded each file twice, with no move at all.
 
 **Cost.** One more read in `/proc` for each thread and stop; not measured.
 

@@ -9,6 +9,6 @@ while another arrival still held the new one there.
 
 **Cost.** Two looks into each neighbour's notes for each written file.
 
-**Test.** `process/group-writes-staged-file`. The undoing of an aborted commit has no test of its own.
+**Test.** `process/group-writes-staged-file`, and `process/aborted-commit-restores-copy` for the undoing of an aborted commit.
 
 **Found by.** A tester of files and directories.

@@ -1,0 +1,31 @@
+# MUST NOT HARM: four ranks have added lines to a staged file. Their move is aborted when that has already replaced the spare's copy.
+# Rule: the spare has its own copy again, and nothing of the move's. The ranks keep their file.
+export FERRY_HOLD_POINTS=$SCRATCH/holds
+mkdir "$FERRY_HOLD_POINTS"
+stage() { echo "day 0" >restart; echo coarse >grid; }
+. "$CASES/obey.bash"
+NODES=(--launcher none --key "$SCRATCH/key" --host 127.0.0.10:4,127.0.0.11:4 --spares 1)
+start -n 4 sh -c 'exec ./program 3<disk/grid'
+for rank in 0 1 2 3; do as $rank "echo $rank >>restart"; done
+look() { on_node 1 sh -c 'ls -A; stat -c "%i %y" restart; cat restart' 2>&1; }
+before=$(look)
+is_replaced() { on_node 1 grep -qsx 3 restart; }
+is_restored() { [[ $(look) == "$before" ]]; }
+
+# One arrival is held while the others put the file in place. It then finds another grid, and aborts.
+if ! control; then
+  touch "$FERRY_HOLD_POINTS/destination.request"
+  drain 0 &
+  order=$!
+  await 30 test -e "$FERRY_HOLD_POINTS/destination.request.held" || fail "set-up: no move was held"
+  await 30 is_replaced || fail "set-up: the spare's copy was never replaced"
+  on_node 1 sh -c 'echo fine >new; mv new grid'
+  rm "$FERRY_HOLD_POINTS/destination.request.held"
+  wait $order
+  DRAIN_STATUS=$?
+  ((DRAIN_STATUS == 1)) || fail "set-up: the drain exited with $DRAIN_STATUS"
+fi
+await 30 is_restored || fail "the spare has $(look)"
+as 0 'cat restart'
+finish
+must_not_harm "day 0" 0 1 2 3
