@@ -123,7 +123,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         pclose wait waitid waitpid
         madvise
         __readlink_chk __readlinkat_chk statfs statfs64 statvfs statvfs64 lutimes
-        listxattr llistxattr removexattr lremovexattr fremovexattr fchown futimes futimesat lchmod
+        listxattr llistxattr removexattr lremovexattr fremovexattr ioctl fchown futimes futimesat lchmod
         semop semtimedop semctl msgsnd msgrcv shmat mq_open __mq_open_2
         close close_range closefrom closedir fclose rewinddir msgget sem_open sem_unlink semget shm_open shm_unlink shmget
         chmod chown clock clock_gettime creat creat64 eaccess euidaccess execl execle execlp execv
