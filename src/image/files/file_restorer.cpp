@@ -342,6 +342,8 @@ Result<> FileRestorer::sync_names() const {
   for (const Place& place : places_) {
     if (place.staged) changed.insert(place.directory->path);
   }
+  for (const auto& stale : stale_copies_) changed.insert(stale->directory());
+  for (const std::string& path : directories_->outdated()) changed.insert(parent_of(path));
   return sync_directories(restore_target_.pid(), changed);
 }
 

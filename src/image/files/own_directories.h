@@ -51,6 +51,7 @@ class DirectoryRestorer {
   // Call this before restore(), because the modes that it sets may forbid the removal. An abort
   // need not undo it: the process has already removed these directories at the source.
   Result<> remove_outdated();
+  const std::set<std::string>& outdated() const { return outdated_; }
 
   // Call this once all files are in place, because a directory's mode may forbid adding files.
   Result<> restore(const std::vector<File>& directories, DirectoryTree& tree,

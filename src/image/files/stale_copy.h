@@ -41,6 +41,8 @@ class StaleCopy {
   // Renames the copy, so that its original name is free.
   Result<> hide();
 
+  const std::string& directory() const { return directory_->path; }
+
   // After hide(). Returns the copy if it is still here, under its stale name.
   std::optional<LeftCopy> remove();
 
