@@ -1,0 +1,14 @@
+# A local directory is listed in another order after a move
+
+**Symptom.** In step i a rank took entry i of a directory that nobody changed. After a drain it used some files twice and others never.
+
+**Cause.** POSIX gives no order. ext4 lists by a hash, with a seed of each disk's own, and tmpfs by the time of creation.
+
+**Fix.** None. No call sets the order on ext4. The wrappers could sort each listing, but would have to do so from the start, so that a job without any move would get other results than under `mpirun`.
+They could keep the source's order only by recording every listing in full. To refuse would bar each rank that has listed a local directory, as Python does for its imports. None of these has been built.
+
+**Cost.** None.
+
+**Test.** `process/listing-order`, which is expected to fail.
+
+**Found by.** A tester of the core promises.
