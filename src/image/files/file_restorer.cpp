@@ -40,11 +40,14 @@ FileRestorer::~FileRestorer() {
   restore_target_.ask(keeper::KeepDirectories{});
 }
 
-// Keeps the new directories that another process here has started to use.
+// Keeps the new directories that another process here has started to use. A fellow arrival keeps
+// its own if it commits. If it has aborted, its process may outlast its entry as an arrival.
 void FileRestorer::keep_directories_in_use() {
   const std::set<std::string> created = tree_->created_paths();
   if (created.empty()) return;
-  const std::set<std::string> unused = without_paths_in_use(created, scratch_inode_);
+  fellow_arrivals_.merge(arrivals_from(list_.local.origin));
+  const std::set<std::string> unused =
+      without_paths_in_use(created, scratch_inode_, {}, fellow_arrivals_);
   for (const std::string& path : created) {
     if (!unused.contains(path)) tree_->keep(path);
   }
@@ -64,6 +67,7 @@ Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
       list_, FERRY_TRY(find_outdated_directories(list_, scratch_inode_, policy_.accepted)));
   FileRequest request = FERRY_TRY(place_all());
   FERRY_TRY(open_directories());
+  fellow_arrivals_ = arrivals_from(list_.local.origin);
   request.needs_neighbours = needs_neighbours;
   if (!policy_.accepted.has(Loss::local_files)) request.unshared_areas = std::move(unshared_areas);
   request.creates_names =

@@ -90,6 +90,7 @@ class FileRestorer {
   FreeMemory free_memory_;
   LocalArrival arrival_;
   Inode scratch_inode_;
+  std::set<Inode> fellow_arrivals_;  // from the same host, by their directories of notes
   std::vector<ScratchItem> scratch_;
   FileList list_;
   std::optional<DirectoryTree> tree_;

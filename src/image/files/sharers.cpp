@@ -210,7 +210,8 @@ Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted) {
 }
 
 std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch,
-                                           const std::set<Inode>& ignored_notes) {
+                                           const std::set<Inode>& ignored_notes,
+                                           const std::set<Inode>& ignored_ranks) {
   const auto others = list_proc(getpid(), "..");
   if (!others) return {};
   std::set notes_read{std::optional<Inode>()};
@@ -218,6 +219,8 @@ std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ig
   for (const int other : *others) {
     if (other == getpid()) continue;
     if (inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;
+    const std::optional<Inode> notes = inode_at(seen_by(other, notes_directory));
+    if (notes && ignored_ranks.contains(*notes)) continue;
     // A process with other mounts may have another file under that path.
     const auto used = [&](const std::string& path) {
       if (paths.contains(path) && inode_at(seen_by(other, path)) == inode_at(path))
@@ -226,7 +229,7 @@ std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ig
     used(read_link(proc_path(other, "cwd")).value_or(""));
     for (const int number : list_proc(other, "fd").value_or(std::vector<int>()))
       used(read_link(proc_path(other, fmt::format("fd/{}", number))).value_or(""));
-    if (!notes_read.insert(inode_at(seen_by(other, notes_directory))).second) continue;
+    if (!notes_read.insert(notes).second) continue;
     const NotedPaths noted = read_notes_of(other, paths);
     std::ranges::for_each(noted.written, used);
     std::ranges::for_each(noted.unchanged, used);

@@ -30,7 +30,9 @@ Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted);
 // Removes the paths that a process here has noted, has open or uses as its working directory. The
 // host does not count, and neither do the processes with the scratch directory `ignored_scratch`.
 // Nor do the notes in the directories `ignored_notes`.
+// Nothing counts of the processes whose directories of notes are among `ignored_ranks`.
 std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch,
-                                           const std::set<Inode>& ignored_notes = {});
+                                           const std::set<Inode>& ignored_notes = {},
+                                           const std::set<Inode>& ignored_ranks = {});
 
 }  // namespace ferry::image
