@@ -44,6 +44,21 @@ LocalUse read_lookups(int pid) {
   return use;
 }
 
+// The files that a rank which has exited has found on this host, and removed.
+std::vector<std::string> list_removed_by(const LocalNeighbour& exited) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  std::filesystem::directory_iterator note(path_to(exited.held_notes->get()), error);
+  for (struct stat status{}; !error && note != decltype(note)(); note.increment(error)) {
+    if (note->path().extension() != removed_note_suffix) continue;
+    const std::string target = read_link(note->path()).value_or("");
+    const std::string path = target.substr(std::min(target.find('/'), target.size()));
+    if (!path.empty() && !is_cache(path) && lstat(path.c_str(), &status) != 0)
+      paths.push_back(path);
+  }
+  return paths;
+}
+
 // The directory at `path`, or else the nearest above it.
 File nearest_directory(int pid, std::string path) {
   struct stat status{};
@@ -280,6 +295,10 @@ LocalSurvey::LocalSurvey(const Process::State& process, const std::vector<HeldDi
   for (const HeldDirectory& each : held) {
     if (each.working) use_.add_working_directory(pid_, each.file.path);
   }
+  if (process.accepted.has(Loss::exited_files)) return;
+  // The process may yet look for those, so the destination must lack them too.
+  for (const LocalNeighbour& neighbour : process.exited_neighbours)
+    std::ranges::move(list_removed_by(neighbour), std::inserter(use_.names, use_.names.end()));
 }
 
 Result<> LocalSurvey::walk() {
