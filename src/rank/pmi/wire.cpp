@@ -16,6 +16,7 @@
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
+#include "rank/pmi/whole_writes.h"
 
 namespace ferry::rank::pmi {
 namespace {
@@ -102,7 +103,9 @@ FERRY_EXPORT ssize_t write(int descriptor, const void* data, std::size_t bytes) 
     const std::string_view line(static_cast<const char*>(data), bytes);
     if (line.starts_with("cmd=abort ")) handle_abort(line);
   }
-  return FERRY_NEXT(write)(descriptor, data, bytes);
+  const auto next = FERRY_NEXT(write);
+  if (!needs_whole_writes(descriptor)) return next(descriptor, data, bytes);
+  return write_whole(next, descriptor, static_cast<const char*>(data), bytes);
 }
 
 }  // namespace ferry::rank::pmi

@@ -1,0 +1,13 @@
+# A signal cut off a Python rank's large print
+
+**Symptom.** With no move, a rank was printing a large table to a slow reader. The job was suspended and continued, or got a signal that it handles. 67,388 of 10,000,000 lines arrived, and the status was 0.
+
+**Cause.** ferry sets `PYTHONUNBUFFERED`, in place of `mpirun`'s terminal. Python then writes straight to the descriptor, and ignores a short count.
+
+**Fix.** In a program that has Python in it from its start, ferry's `write` finishes a short write to descriptor 1 or 2. Python has no variable for line buffering.
+
+**Cost.** A handler that is written in Python runs only when that write has ended.
+
+**Test.** `process/python-short-write`.
+
+**Found by.** A tester of the MPI layer.

@@ -1,0 +1,31 @@
+// ferry sets PYTHONUNBUFFERED, in place of mpirun's terminal. Python then drops the rest of a write
+// that a signal or a stop has cut short.
+#pragma once
+
+#include <unistd.h>
+
+#include <cerrno>
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::weak, gnu::visibility("default")]] int Py_IsInitialized();
+
+namespace ferry::rank::pmi {
+
+inline bool needs_whole_writes(int descriptor) {
+  return (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) &&
+         &Py_IsInitialized != nullptr;
+}
+
+// Like write(), but once a byte is out, only an error ends it early.
+template <class Write>
+ssize_t write_whole(Write write, int descriptor, const char* data, std::size_t bytes) {
+  ssize_t total = write(descriptor, data, bytes);
+  while (total > 0 && static_cast<std::size_t>(total) < bytes) {
+    const ssize_t count = write(descriptor, data + total, bytes - total);
+    if (count > 0) total += count;
+    if (count == 0 || (count < 0 && errno != EINTR)) break;
+  }
+  return total;
+}
+
+}  // namespace ferry::rank::pmi
