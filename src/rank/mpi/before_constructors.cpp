@@ -4,6 +4,8 @@
 // before its constructors.
 #include <dlfcn.h>
 
+#include <algorithm>
+#include <array>
 #include <string_view>
 #include <utility>
 
@@ -33,17 +35,48 @@ bool asks_for_mpi(const Object& object) {
   return asks;
 }
 
+template <class Visit>
+void for_each_mpi_import(const Object& library, Visit visit) {
+  const auto filter = [&](const Import& import) {
+    if (std::string_view(import.name).starts_with("MPI_")) visit(import);
+  };
+  library.for_each_import(library.data_relocations(), filter);
+  library.for_each_import(library.call_relocations(), filter);
+}
+
+// Returns the stub's function, if there is one.
+void* bind_to_stub(const Object& library, const Import& import) {
+  void* const stub = find_private_stub(library.path, import.name);
+  if (stub != nullptr) library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
+  dlerror();
+  return stub;
+}
+
+// Unless the loader has bound some to a true MPI, which then comes first in the library's scope.
+void bind_other_calls(const Object& library, const Object& stub) {
+  const Object own = object_at(&is_hidden);
+  const std::array known{&library, &stub, &own};
+  bool has_true_mpi = false;
+  for_each_mpi_import(library, [&](const Import& import) {
+    const auto holds = [&](const Object* each) { return each->segment_at(import.word, PT_LOAD); };
+    has_true_mpi |= import.word != 0 && std::ranges::none_of(known, holds);
+  });
+  if (has_true_mpi) return;
+  for_each_mpi_import(library, [&](const Import& import) {
+    if (dlsym(RTLD_DEFAULT, import.name) != nullptr) bind_to_stub(library, import);
+  });
+  dlerror();
+}
+
 // A wrapper cannot tell whose call it has got: after a tail call it returns to another object.
 void bind_to_private_stub(const Object& library) {
-  const auto bind = [&](const Import& import) {
+  const void* stub = nullptr;
+  for_each_mpi_import(library, [&](const Import& import) {
     const std::string_view name = import.name;
     if (name != "MPI_Init" && name != "MPI_Init_thread" && name != "MPI_Finalize") return;
-    if (void* const stub = find_private_stub(library.path, import.name))
-      library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
-    dlerror();
-  };
-  library.for_each_import(library.data_relocations(), bind);
-  library.for_each_import(library.call_relocations(), bind);
+    stub = bind_to_stub(library, import) ?: stub;
+  });
+  if (stub != nullptr) bind_other_calls(library, object_at(stub));
 }
 
 }  // namespace
