@@ -8,6 +8,9 @@ constexpr const char* provider_name = "ferry";
 // A decimal number. Open MPI 4 reads it under this name.
 constexpr const char* job_number_variable = "FLUX_JOB_ID";
 
+// MPICH's PMI_FD, until libferry.so puts a real descriptor there.
+constexpr int unserved_pmi_descriptor = 1'000'000'000;
+
 // When the job began, in nanoseconds of Unix time. MPI_Wtime counts from there on all ranks.
 constexpr const char* time_origin_variable = "FERRY_WTIME_ORIGIN";
 

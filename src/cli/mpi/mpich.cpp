@@ -1,12 +1,13 @@
 // MPICH (ch4:ofi) and its descendants.
 #include "cli/mpi/libraries.h"
+#include "protocol/mpi_variables.h"
 
 namespace ferry::cli::mpi {
 
 void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
   // libferry.so puts a real descriptor here. An MPICH that it cannot reach, linked statically
   // behind a script, then fails instead of running each rank as a job of its own.
-  variables.require("PMI_FD", "1000000000");
+  variables.require("PMI_FD", std::to_string(protocol::unserved_pmi_descriptor));
   variables.require("MPIR_CVAR_PMI_VERSION", "1");
   if (spec.native) return;
   variables.require("MPIR_CVAR_CH4_NETMOD", "ofi");

@@ -20,10 +20,11 @@ std::atomic<bool> launcher_found = false;
 std::atomic<bool> channels_found = false;
 std::atomic<bool> expects_hydra = false;
 std::atomic<bool> left = false;
-std::array<char, 128> library{"of unknown make"};
+std::array<char, 128> library{};
 void (*library_progress)() = nullptr;
 
 void stop_if_ferry_was_missed() {
+  if (!channels_found && !job_is_native()) stop_if_wrappers_were_missed();
   if (!launcher_found) {
     refuse_library(
         "did not find ferry as its launcher, so each rank would run as a job of its own");
@@ -63,6 +64,13 @@ void name_library(std::string_view name) {
   name.copy(library.data(), library.size() - 1);
 }
 
+void stop_if_wrappers_were_missed() {
+  if (library.front() != '\0') return;
+  refuse(
+      "the program has started MPI past ferry's library: by dlsym on its MPI's handle, as ctypes "
+      "does, under RTLD_DEEPBIND, or with an MPI that is linked in statically (see docs/mpi.md)");
+}
+
 void begin_start_up() {
   buffer_output_by_line();
   // Some libraries give up by calling exit().
@@ -99,7 +107,8 @@ void refuse(std::string_view reason) {
 }
 
 void refuse_library(std::string_view what_it_does) {
-  refuse(fmt::format("the program's MPI ({}) {} (see docs/mpi.md)", library.data(), what_it_does));
+  refuse(fmt::format("the program's MPI ({}) {} (see docs/mpi.md)",
+                     library.front() != '\0' ? library.data() : "of unknown make", what_it_does));
 }
 
 void refuse_dynamic_processes() {

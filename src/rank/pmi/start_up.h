@@ -11,6 +11,9 @@ void note_channels_found();
 
 void name_library(std::string_view name);  // for refuse_library()
 
+// For an MPI that turns to its launcher. Stops the job unless name_library() has been called.
+void stop_if_wrappers_were_missed();
+
 // Call these around the MPI library's own initialisation. end_start_up() stops the job if MPI has
 // missed the launcher or the channels.
 void begin_start_up();

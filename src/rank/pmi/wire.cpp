@@ -9,6 +9,7 @@
 
 #include "base/fd.h"
 #include "image/guest/next.h"
+#include "protocol/mpi_variables.h"
 #include "rank/background_thread.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
@@ -103,6 +104,7 @@ FERRY_EXPORT ssize_t write(int descriptor, const void* data, std::size_t bytes) 
     const std::string_view line(static_cast<const char*>(data), bytes);
     if (line.starts_with("cmd=abort ")) handle_abort(line);
   }
+  if (descriptor == protocol::unserved_pmi_descriptor) stop_if_wrappers_were_missed();
   const auto next = FERRY_NEXT(write);
   if (!needs_whole_writes(descriptor)) return next(descriptor, data, bytes);
   return write_whole(next, descriptor, static_cast<const char*>(data), bytes);
