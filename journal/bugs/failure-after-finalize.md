@@ -7,7 +7,7 @@ launchers of MPICH and Intel MPI let them finish, and exit with the OR of all st
 
 **Fix.** The rank says with `Finalized` which rule its library has. Under that of MPICH, a rank that then exits is reported as
 exited, with its status. The root joins the statuses when all ranks have exited, or when others wait for the failed rank in a
-second `MPI_Init`. Death by a signal still ends the job, as under MPICH; Intel's launcher lets the others finish then too.
+second `MPI_Init`. Death by a signal still ends the job, as under MPICH, [except under Intel MPI](intel-signal-after-finalize.md).
 
 **Cost.** `Finalized` and `RankReport` have new fields.
 

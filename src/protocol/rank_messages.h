@@ -42,6 +42,7 @@ struct Initialized {
 
 struct Finalized {
   bool may_fail_alone = false;  // see MpiProgram
+  bool may_die_alone = false;
 };
 
 // MPI_Abort, or libferry has found something that must stop the job.

@@ -28,6 +28,7 @@ struct MpiProgram {
   std::int32_t pid = 0;      // as it sees it; 0 before the first
   // It is through MPI_Finalize, and its own launcher would now let the others outlast its failure.
   bool may_fail_alone = false;
+  bool may_die_alone = false;  // likewise, if a signal kills it
   bool operator==(const MpiProgram&) const = default;
 };
 

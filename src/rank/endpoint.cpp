@@ -228,10 +228,10 @@ void Endpoint::note_taken(Rank sender, std::size_t bytes) {
   call_unlogged([&] { engine_.note_taken(sender, bytes); });
 }
 
-void Endpoint::finalize(bool may_fail_alone) {
+void Endpoint::finalize(bool may_fail_alone, bool may_die_alone) {
   end_if_twin();
   engine_.linger();
-  if (!finalized.exchange(true)) engine_.report(protocol::Finalized{may_fail_alone});
+  if (!finalized.exchange(true)) engine_.report(protocol::Finalized{may_fail_alone, may_die_alone});
 }
 
 void Endpoint::keep_descriptors(bool keeps) {

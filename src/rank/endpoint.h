@@ -111,7 +111,7 @@ class Endpoint {
   void note_taken(Rank sender, std::size_t bytes);
 
   // Waits until every peer has all that was sent to it, then tells the agent.
-  void finalize(bool may_fail_alone);
+  void finalize(bool may_fail_alone, bool may_die_alone);
   // Whether the program's calls to close leave ferry's descriptors open. While they do, it must
   // make no other call here.
   static void keep_descriptors(bool keeps);

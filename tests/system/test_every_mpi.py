@@ -93,6 +93,16 @@ def test_a_failure_after_mpi_finalize_ends_the_others_only_if_the_librarys_launc
     assert (run.status, run.stdout) == (3 | 4, "results\n") and "exited with status 3" in run.stderr
 
 
+def test_a_signal_after_mpi_finalize_ends_the_others_only_if_the_librarys_launcher_would(ferry, build, library):
+    job = ferry.start("--local", 2, "-n", 2, build("lifetime/dies_after_finalize"))
+    if library == "intel":
+        job.wait_for(lambda: "exited" in job.ferry("status").stdout, "rank 0 to die")
+        (ferry.directory / "stop").touch()
+    run = job.wait()
+    assert (run.status, run.stdout) == (137, "results\n" if library == "intel" else "")
+    assert "was killed by signal 9" in run.stderr
+
+
 def test_the_background_command_of_a_rank_that_fails_alone_finishes(ferry, build, library):
     (ferry.directory / "stop").touch()
     script = '"$0"; status=$?; (sleep 7; echo saved $status) & exit $status'

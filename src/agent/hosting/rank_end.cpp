@@ -16,6 +16,14 @@ namespace ferry::agent {
 
 using protocol::RankStage;
 
+namespace {
+
+bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
+  return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
+}
+
+}  // namespace
+
 void Ranks::watch_mpi_process(Rank rank) {
   Hosted& hosted = *alive(rank);
   hosted.mpi_exit_watch.reset();
@@ -65,7 +73,7 @@ void Ranks::on_first_exit(Rank rank) {
   hear_all(rank);
   hosted = alive(rank);
   if (hosted == nullptr) return;
-  const bool ends_job = killed || (*wait_status != 0 && !hosted->report.program.may_fail_alone);
+  const bool ends_job = *wait_status != 0 && !ends_alone(hosted->report.program, *wait_status);
   if (ends_job && !hosted->terminated) hosted->failed_at = Clock::now();
   hosted->next_look.emplace(context_.loop);
   end_if_over(rank);
@@ -90,22 +98,22 @@ void Ranks::end_if_over(Rank rank) {
   Hosted* hosted = alive(rank);
   if (hosted == nullptr) return;
   const int wait_status = hosted->process->wait_status().value_or(SIGKILL);
-  const bool may_fail_alone = hosted->report.program.may_fail_alone && WIFEXITED(wait_status);
-  if (!may_fail_alone && (!waits || wait_status != 0 || has_mpi_process_ended)) {
-    if (const auto job_exit = job_exit_for_exit(describe(rank), hosted->report.stage, wait_status))
-      end_job(*job_exit);
-  }
+  const auto job_exit = job_exit_for_exit(describe(rank), hosted->report.stage, wait_status);
+  if (job_exit && !ends_alone(hosted->report.program, wait_status) &&
+      (!waits || wait_status != 0 || has_mpi_process_ended))
+    end_job(*job_exit);
   if (waits) {
     return hosted->next_look->after(timeouts::rank_end_poll_interval,
                                     [this, rank] { end_if_over(rank); });
   }
   protocol::RankReport report = hosted->report;
   report.exited = !ending_;
-  if (report.exited) report.exit_status = WEXITSTATUS(wait_status);
-  const std::string warning =
-      ending_ && !hosted->is_spared()
-          ? ""
-          : warning_of_killed(describe(rank), hosted->process->process_names());
+  if (report.exited && job_exit) report.exit_status = job_exit->exit_status;
+  std::string warning = ending_ && !hosted->is_spared()
+                            ? ""
+                            : warning_of_killed(describe(rank), hosted->process->process_names());
+  if (report.exited && job_exit && WIFSIGNALED(wait_status))
+    warning += "ferry: " + job_exit->reason + "\n";
   count_departure(*hosted);
   hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());

@@ -187,6 +187,7 @@ void Ranks::hear(Rank rank, const protocol::FromRank& message) {
   const auto* finalized = std::get_if<protocol::Finalized>(&message);
   if (initialized || finalized) {
     hosted_.at(rank)->report.program.may_fail_alone = finalized && finalized->may_fail_alone;
+    hosted_.at(rank)->report.program.may_die_alone = finalized && finalized->may_die_alone;
     using Stage = protocol::RankStage;
     hosted_.at(rank)->report.stage = initialized ? Stage::initialized : Stage::finalized;
     handlers_.on_change(rank);

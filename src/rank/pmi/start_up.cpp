@@ -84,7 +84,9 @@ void end_start_up() {
 
 void leave_job() {
   stop_if_ferry_was_missed();
-  if (!left.exchange(true)) Endpoint::instance().finalize(expects_hydra);
+  // Intel's launcher lets the other ranks finish even if a signal kills this one now.
+  const bool is_intel = std::string_view(library.data()).starts_with("Intel");
+  if (!left.exchange(true)) Endpoint::instance().finalize(expects_hydra, is_intel);
 }
 
 void leave_job_together() {
