@@ -12,6 +12,7 @@
 #include "base/mapping_hint.h"
 #include "base/transient.h"
 #include "image/lent_memfd.h"
+#include "rank/own_descriptor.h"
 #include "rank/replay/log.h"
 
 namespace ferry::rank {
@@ -80,7 +81,7 @@ LentMemory::Block LentMemory::allocate(std::size_t bytes) {
   if (std::getenv("FERRY_PRIVATE_WINDOWS") != nullptr) return {};
   bytes = whole_pages(bytes);
   const Lock lock(mutex_);
-  if (!file_) file_.reset(memfd_create(image::lent_memfd_name, MFD_CLOEXEC));
+  if (!file_) file_ = above_standard(Fd(memfd_create(image::lent_memfd_name, MFD_CLOEXEC)));
   const std::uint64_t offset = find_room(bytes);
   const bool is_kept = offset + bytes <= kept_bytes;
   if (is_kept && kept_ == nullptr) kept_ = map_part(0, kept_bytes);
@@ -138,8 +139,8 @@ const LentMemory::Loan* LentMemory::open_gate() {
     if (!try_close_gate()) return nullptr;
   }
   if (!has_file_ || !is_within_file_limit(sizeof(Gate))) return nullptr;
-  Loan loan{++gates_made_, Fd(memfd_create(transient_memfd_name, MFD_CLOEXEC)),
-            reopen_for_borrowers(file_)};
+  Loan loan{++gates_made_, above_standard(Fd(memfd_create(transient_memfd_name, MFD_CLOEXEC))),
+            above_standard(reopen_for_borrowers(file_))};
   if (!loan.memory || ftruncate(loan.gate.get(), sizeof(Gate)) != 0) return nullptr;
   if (gate_mapping_.emplace(loan.gate.get(), sizeof(Gate)).start() == nullptr) return nullptr;
   gate_number_ = loan.gate.get();

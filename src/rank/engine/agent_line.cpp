@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "protocol/report.h"
+#include "rank/own_descriptor.h"
 
 namespace ferry::rank {
 namespace {
@@ -42,6 +43,7 @@ void AgentLine::send_queued() {
 
 std::optional<AgentLine::Call> AgentLine::receive() {
   while (std::optional<Packet> packet = or_stop(receive_packet(socket_.get()))) {
+    for (Fd& each : packet->descriptors) each = above_standard(std::move(each));
     const auto [message, pid] = or_stop(decode<protocol::Addressed>(packet->bytes));
     if (pid != 0 && pid != getpid()) continue;
     if (std::holds_alternative<protocol::Resume>(message)) adopt(socket_.get());
