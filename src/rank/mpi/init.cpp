@@ -3,6 +3,7 @@
 // names.
 #include <fmt/core.h>
 #include <unistd.h>
+#include <unwind.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -84,6 +85,12 @@ void let_malloc_keep_some_memory() {
   std::free(block);
 }
 
+// An error handler may throw through the wrappers. The system's unwinder then calls this library's
+// private one for their clean-ups, which aborts unless it has once filled its table of registers.
+void prepare_unwinder() {
+  _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
+}
+
 // A profiling tool's MPI_Init calls PMPI_Init, so these calls can nest.
 bool wrapped = false;
 // Sessions may continue after MPI_Finalize.
@@ -110,6 +117,7 @@ int start_library(const char* name, Arguments... arguments) {
   const int status = original(arguments...);
   pmi::end_start_up();
   let_malloc_keep_some_memory();
+  prepare_unwinder();
   return status;
 }
 
