@@ -4,7 +4,7 @@
 
 **Cause.** The process ends with its last thread, and ferry's threads outlive `MPI_Finalize`.
 
-**Fix.** ferry takes its threads out of the C library's count. glibc shows that count from 2.34 on; with an older one the job still hangs. To keep the main thread waiting for the others would deadlock a thread that joins it.
+**Fix.** ferry takes its threads out of the C library's count. glibc shows that count from 2.34 on; [older ones](pthread-exit-with-older-glibc.md) need another way. To keep the main thread waiting for the others would deadlock a thread that joins it.
 
 **Cost.** None.
 

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "base/thread_without_signals.h"
+#include "rank/last_thread.h"
 
 namespace ferry::rank {
 
@@ -17,10 +18,16 @@ std::thread start_background_thread(Run run) {
       static_cast<unsigned*>(dlvsym(RTLD_DEFAULT, "__nptl_nthreads", "GLIBC_PRIVATE"));
   std::thread thread = start_thread_without_signals([count, run = std::move(run)]() mutable {
     run();
+    if (count == nullptr) --counted_threads;
     // The C library now subtracts one, and calls exit at 0. If it was 0, exit is already running.
     if (count != nullptr && std::atomic_ref(*count)++ == 0) ++std::atomic_ref(*count);
   });
-  if (count != nullptr) --std::atomic_ref(*count);
+  if (count != nullptr) {
+    --std::atomic_ref(*count);
+  } else {
+    ++counted_threads;
+    exit_after_last_thread();
+  }
   return thread;
 }
 

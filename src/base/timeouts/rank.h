@@ -84,6 +84,8 @@ constexpr Duration mutex_sleep = 5ms;
 // The interval between a bounded number of tries for that mutex, by a thread that may itself hold
 // it.
 constexpr Duration engine_lock_poll_interval = 1ms;
+// Between looks at whether the program's last thread has ended. The job lasts that much longer.
+constexpr Duration last_thread_poll_interval = 100ms;
 // The interval between checks of the fork gate by a rank that waits to start a child.
 constexpr Duration fork_gate_poll_interval = 2ms;
 // The interval between reliefs of the senders that a crowded rank holds back. A sender that waits
