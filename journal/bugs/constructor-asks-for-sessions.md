@@ -1,13 +1,14 @@
-# A library's constructor finds a call that its MPI lacks
+# A library's constructor found a call that its MPI lacks
 
-**Symptom.** It asks `dlsym` for `MPI_Session_init` under Open MPI 4, and gets ferry's wrapper.
+**Symptom.** It asked `dlsym` for `MPI_Session_init` under Open MPI 4, and got ferry's wrapper.
 
-**Cause.** The [absent calls](absent-calls-seem-present.md) are hidden before a library's constructors only if it has a weak reference to MPI.
+**Cause.** The [absent calls](absent-calls-seem-present.md) were hidden before a library's constructors only if it had a weak reference to MPI.
 
-**Fix.** None. Hiding them before every library mended this, but a failed `dlsym` uses the heap, which [crashed other programs](allocator-with-constructor.md). A search of the symbol tables without the heap was not tried.
+**Fix.** They are also hidden before those of a library that calls `dlsym`. ferry then searches the loaded objects' hash tables itself, since a failed `dlsym` uses the heap, which has
+[crashed other programs](allocator-with-constructor.md). If any object lacks a GNU hash table, the calls are hidden as late as before.
 
-**Cost.** None.
+**Cost.** Each library that starts before ferry's has its relocations read once more.
 
-**Test.** `mpi/constructor-asks-for-sessions`, which is expected to fail.
+**Test.** `mpi/constructor-asks-for-sessions`.
 
 **Found by.** A tester of recent fixes.

@@ -6,6 +6,7 @@
 #include <array>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "rank/mpi/loaded_objects.h"
@@ -24,9 +25,10 @@ bool is_newer_than_mpi_3(std::string_view name) {
   return is_mpi_name(name) && (name.ends_with("_c") || std::ranges::any_of(parts, is_in_name));
 }
 
-// The loader passes over a symbol whose value is 0. Returns the wrappers' addresses.
-std::vector<Elf64_Addr> hide_wrappers(const Object& own, void* library) {
-  std::vector<Elf64_Addr> wrappers;
+// The loader passes over a symbol whose value is 0. Returns whether it has hidden any.
+template <class IsPresent>
+bool hide_wrappers(const Object& own, IsPresent is_present) {
+  bool any = false;
   const char* const names = own.table<const char>(DT_STRTAB);
   // Only the hash table tells where the symbols end: at the last one of its last chain.
   const auto* const hashes = own.table<const std::uint32_t>(DT_GNU_HASH);
@@ -35,12 +37,11 @@ std::vector<Elf64_Addr> hide_wrappers(const Object& own, void* library) {
   while ((buckets.data()[buckets.size() + last - hashes[1]] & 1) == 0) ++last;
   for (Elf64_Sym& symbol : std::span(own.table<Elf64_Sym>(DT_SYMTAB), last + 1)) {
     const char* const name = names + symbol.st_name;
-    if (symbol.st_value == 0 || !is_newer_than_mpi_3(name) || dlsym(library, name) != nullptr)
-      continue;
-    wrappers.push_back(own.base + symbol.st_value);
+    if (symbol.st_value == 0 || !is_newer_than_mpi_3(name) || is_present(name)) continue;
+    any = true;
     own.set(symbol.st_value, 0);
   }
-  return wrappers;
+  return any;
 }
 
 // `is_absent` gets the name and the address that it is bound to.
@@ -66,17 +67,32 @@ void unbind_without_mpi() {
   for (const Object& object : objects) unbind_weak_references(object, is_absent);
 }
 
+bool references_are_left = false;  // to wrappers that have been hidden
+
 void hide_absent_from(void* library) {
   const std::vector<Object> objects = list_objects();
-  const std::vector<Elf64_Addr> wrappers = hide_wrappers(own_object(), library);
-  if (wrappers.empty()) return;
-  const auto is_absent = [&](const char* /*name*/, Elf64_Addr address) {
-    return std::ranges::count(wrappers, address) > 0;
+  const Object own = own_object();
+  const auto is_present = [&](const char* name) { return dlsym(library, name) != nullptr; };
+  references_are_left |= hide_wrappers(own, is_present);
+  if (!std::exchange(references_are_left, false)) return;
+  const auto is_absent = [&](const char* name, Elf64_Addr address) {
+    return own.segment_at(address, PT_LOAD) != nullptr && is_newer_than_mpi_3(name) &&
+           !is_present(name);
   };
   for (const Object& object : objects) unbind_weak_references(object, is_absent);
 }
 
 }  // namespace
+
+void hide_absent_calls_from_dlsym() {
+  const Object own = own_object();
+  const auto is_present = [&](const char* name) {
+    return find_object(
+               [&](const Object& each) { return each.base != own.base && each.may_define(name); })
+        .has_value();
+  };
+  if (is_present("PMPI_Init")) references_are_left |= hide_wrappers(own, is_present);
+}
 
 // It opens no library, since that would run the library's constructors out of their order.
 void hide_absent_calls_at_start() {

@@ -35,6 +35,16 @@ bool asks_for_mpi(const Object& object) {
   return asks;
 }
 
+bool calls_dlsym(const Object& object) {
+  bool calls = false;
+  const auto look = [&](const Import& import) {
+    calls |= std::string_view(import.name) == "dlsym";
+  };
+  object.for_each_import(object.data_relocations(), look);
+  object.for_each_import(object.call_relocations(), look);
+  return calls;
+}
+
 template <class Visit>
 void for_each_mpi_import(const Object& library, Visit visit) {
   const auto filter = [&](const Import& import) {
@@ -85,6 +95,7 @@ void bind_to_private_stub(const Object& library) {
 FERRY_EXPORT void __gmon_start__() {
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
+  if (!is_hidden && calls_dlsym(caller)) hide_absent_calls_from_dlsym();
   if (*caller.path != '\0') bind_to_private_stub(caller);
   image::note_libraries_being_loaded();
 }

@@ -5,7 +5,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -47,6 +49,22 @@ struct Object {
   Type* table(Elf64_Sxword tag) const {
     const std::uintptr_t address = entry(tag);
     return reinterpret_cast<Type*>(address < base ? base + address : address);
+  }
+
+  // True for any name if the object has only the older kind of hash table.
+  bool may_define(std::string_view name) const {
+    if (entry(DT_GNU_HASH) == 0) return true;
+    const auto* const hashes = table<const std::uint32_t>(DT_GNU_HASH);
+    const std::span buckets(hashes + 4 + 2 * std::size_t{hashes[2]}, hashes[0]);
+    std::uint32_t hash = 5381;
+    for (const unsigned char letter : name) hash = hash * 33 + letter;
+    if (buckets.empty() || buckets[hash % buckets.size()] == 0) return false;
+    for (std::uint32_t index = buckets[hash % buckets.size()];; ++index) {
+      const Elf64_Sym& symbol = table<const Elf64_Sym>(DT_SYMTAB)[index];
+      if (symbol.st_shndx != SHN_UNDEF && name == table<const char>(DT_STRTAB) + symbol.st_name)
+        return true;
+      if ((buckets.data()[buckets.size() + index - hashes[1]] & 1) != 0) return false;
+    }
   }
 
   int protection_of(std::uintptr_t address) const {
@@ -106,20 +124,27 @@ inline std::vector<Object> list_objects() {
   return objects;
 }
 
-// This does not use the heap.
-inline Object object_at(const void* address) {
-  std::pair<const void*, Object> search{address, {}};
+// These do not use the heap.
+template <class IsWanted>
+std::optional<Object> find_object(IsWanted is_wanted) {
+  std::pair<IsWanted&, std::optional<Object>> search{is_wanted, {}};
   dl_iterate_phdr(
       [](dl_phdr_info* info, std::size_t, void* argument) {
-        auto& [wanted, found] = *static_cast<decltype(search)*>(argument);
+        auto& [wants, found] = *static_cast<decltype(search)*>(argument);
         const Object object{info->dlpi_addr, {info->dlpi_phdr, info->dlpi_phnum}, info->dlpi_name};
-        if (object.segment_at(reinterpret_cast<std::uintptr_t>(wanted), PT_LOAD) == nullptr)
-          return 0;
-        found = object;
-        return 1;
+        if (wants(object)) found = object;
+        return found ? 1 : 0;
       },
       &search);
   return search.second;
+}
+
+inline Object object_at(const void* address) {
+  const auto number = reinterpret_cast<std::uintptr_t>(address);
+  const auto holds = [&](const Object& each) {
+    return each.segment_at(number, PT_LOAD) != nullptr;
+  };
+  return find_object(holds).value_or(Object{});
 }
 
 }  // namespace ferry::rank::mpi
