@@ -5,7 +5,8 @@
 **Cause.** ferry [bound only `MPI_Init` and `MPI_Finalize`](stub-inside-module.md) to the stub. Its other wrappers passed the stub's handles to the true MPI.
 
 **Fix.** In a library that takes one of those two from a stub, the other wrapped calls are bound to it too. That is left out if the loader has bound any of the library's calls to a true MPI.
-A library that calls neither of the two is not looked at, since that would take the heap and the loader before the constructors of every library that uses MPI.
+
+**Still open.** A library that calls neither of the two is not looked at, since that would take the heap and the loader before the constructors of every library that uses MPI.
 
 **Cost.** None.
 

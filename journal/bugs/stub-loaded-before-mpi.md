@@ -4,9 +4,7 @@
 
 **Cause.** Among privately loaded libraries, ferry took the first that had `MPI_Init`, whoever the caller was.
 
-**Fix.** A library with a true MPI goes first. A module that has only a stub gets the stub's `MPI_Init`, `MPI_Init_thread` and `MPI_Finalize`.
-
-**Still open.** Its other calls that ferry wraps, such as `MPI_Wait`, go to the true MPI. MUMPS's stub has none of those but `MPI_Wtime`, which is harmless.
+**Fix.** A library with a true MPI goes first. A module that has only a stub gets the stub's `MPI_Init`, `MPI_Init_thread` and `MPI_Finalize`, and [its other calls](stub-frees-communicator.md).
 
 **Cost.** A few lookups of symbols at the start and the end of MPI.
 

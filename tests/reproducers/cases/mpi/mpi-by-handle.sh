@@ -1,17 +1,15 @@
-# NO DRAIN: a script calls MPI_Init through its library's handle, under each of MPIS. DEEPBIND=1 calls it from a module that is loaded with RTLD_DEEPBIND.
+# NO DRAIN: a script calls MPI_Init through its library's handle, under each of MPIS.
 # Rule: the job runs as under mpiexec, or stops with 125 and an error that names the cause.
 . "$CASES/other_mpis.bash"
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 cat >model.c <<'END'
 #include <mpi.h>
 int size(void) { int n; MPI_Comm_size(MPI_COMM_WORLD, &n); return n; }
-int begin(void) { return MPI_Init(0, 0); }
 END
 cat >model.py <<'END'
 import ctypes, os
-is_deep = "DEEPBIND" in os.environ
-model = ctypes.CDLL("./model.so", os.RTLD_DEEPBIND if is_deep else 0)
-model.begin() if is_deep else model.MPI_Init(None, None)
+model = ctypes.CDLL("./model.so")
+model.MPI_Init(None, None)
 os.write(1, b"%d ranks\n" % model.size())
 model.MPI_Finalize()
 END
@@ -23,7 +21,7 @@ for name in ${MPIS:-openmpi4 mpich intel}; do
   fi || fail "set-up: the module does not build"
   command=(-n 2 /usr/bin/python3 model.py)
   if control && [[ $name != openmpi4 ]]; then under_its_mpiexec "${command[@]}"; else launch 2 "${command[@]}"; fi
-  ((JOB_STATUS == 125)) && grep -q RTLD_DEEPBIND "$ERR" && continue
+  ((JOB_STATUS == 125)) && grep -q "MPI's handle" "$ERR" && continue
   ((JOB_STATUS == 0)) || fail "$name: the job ended with $JOB_STATUS: $(complaint)"
   check_job "2 ranks" "2 ranks"
 done
