@@ -14,6 +14,7 @@
 #include "image/files/notes.h"
 #include "image/files/server_lock_notes.h"
 #include "image/proc.h"
+#include "image/threads/clocks.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -139,7 +140,7 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
 std::uint64_t lock_scope(const std::string& path) {
   struct stat status{};
   if ((is_networked(path) && !is_on_fuse(path)) || stat(path.c_str(), &status) != 0) return 0;
-  return digest_of(as_bytes(boot_id()), status.st_dev) | 1;
+  return digest_of(encode(kernel_start_time()), status.st_dev) | 1;
 }
 
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
