@@ -14,6 +14,7 @@
 #include "image/files/fuse_locks.h"
 #include "image/files/local_listing.h"
 #include "image/files/notes.h"
+#include "image/files/tree_claims.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -23,6 +24,7 @@ namespace {
 struct Arriving {
   std::uint64_t origin = 0;
   LocalUse use;
+  std::vector<Fd> claims;
 };
 
 // By their directories of notes. The mutex is never held during a call to a file system.
@@ -62,14 +64,24 @@ std::optional<std::string> find_meeting(const LocalUse& writer, const LocalUse& 
   return std::nullopt;
 }
 
-Result<> check_apart(const LocalUse& one, const LocalUse& other, const AcceptedLosses& accepted) {
-  std::optional<std::string> path = find_meeting(one, other);
-  if (!path) path = find_meeting(other, one);
+Result<> refuse_meeting(const std::optional<std::string>& path, const AcceptedLosses& accepted) {
   if (!path) return {};
   return accepted.check(Loss::local_sharing,
                         "it would share {} with a rank of the destination, and each has had its "
                         "own; choose a node without ranks, or use a shared file system",
                         *path);
+}
+
+Result<> check_apart(const LocalUse& one, const LocalUse& other, const AcceptedLosses& accepted) {
+  std::optional<std::string> path = find_meeting(one, other);
+  if (!path) path = find_meeting(other, one);
+  return refuse_meeting(path, accepted);
+}
+
+std::set<std::string> written_trees(const LocalUse& use) {
+  std::set<std::string> trees = use.trees;
+  std::erase_if(trees, [&](const std::string& tree) { return !has_any_below(use.written, tree); });
+  return trees;
 }
 
 LocalUse use_of(const FileList& list, const std::vector<std::uint32_t>& areas) {
@@ -264,12 +276,13 @@ Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
       written_by_others_.insert(other.written.begin(), other.written.end());
     return check_apart(use, other, accepted);
   };
+  std::vector<Fd> claims = claim_trees(written_trees(use));
   {
     const std::lock_guard lock(arriving_mutex);
     for (const auto& [notes, other] : arriving) {
       if (other.origin != list.local.origin) FERRY_TRY(meet(other.use));
     }
-    arriving[notes_] = {list.local.origin, use};
+    arriving[notes_] = {list.local.origin, use, std::move(claims)};
   }
   FERRY_TRY(notice_.post(encode_use(use)));  // first, so that one of two jobs sees the other
   std::vector<LocalUse> others;
@@ -283,6 +296,7 @@ Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
     }
     FERRY_TRY(meet(other));
   }
+  FERRY_TRY(refuse_meeting(find_claimed_tree(use.trees), accepted));
   return areas;
 }
 
