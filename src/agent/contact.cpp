@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "agent/job_key.h"
+#include "agent/launcher_addresses.h"
 #include "base/directories.h"
 #include "base/fd.h"
 #include "base/json.h"
@@ -139,6 +140,7 @@ Result<bool> write_contact(const Contact& contact) {
 
 void remove_contact(JobId job) {
   remove_key(job);
+  unlink(launcher_addresses_path(job).c_str());
   unlink(contact_path(job).c_str());
 }
 

@@ -47,6 +47,7 @@ Result<> Launch::start_agents_and_ranks() {
   agent::Offering offering(loop_, spec_, root_key_, {0, spec_.node_count()}, on_step_done());
   FERRY_TRY(await_step());
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
+  note_launchers_addresses(spec_);
   offering.start();
   return {};
 }

@@ -3,11 +3,15 @@
 #include <ifaddrs.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <set>
 
+#include "agent/launcher_addresses.h"
+#include "base/fd.h"
 #include "base/log.h"
+#include "base/text.h"
 #include "cli/launch/launchers.h"
 
 namespace ferry::cli {
@@ -25,6 +29,10 @@ std::set<std::string> own_ips() {
       ips.insert(ip.data());
   }
   return ips;
+}
+
+bool is_loopback_ip(const std::string& ip) {
+  return ip.starts_with("127.") || ip == "::1";
 }
 
 std::string without_domain(const std::string& name) {
@@ -55,6 +63,23 @@ std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes
 
 void mark_launchers_host(std::span<protocol::NodeSpec> nodes) {
   for (const NodeId node : nodes_on_this_host(nodes)) nodes[node].runs_launcher = true;
+}
+
+void note_launchers_addresses(const protocol::JobSpec& spec) {
+  const std::set<std::string> ips = own_ips();
+  const auto stands_in = [&](const protocol::NodeSpec& node) {
+    return ips.contains(node.address.ip_at_launch) || is_loopback_ip(node.address.ip_at_launch);
+  };
+  if (std::ranges::all_of(spec.nodes, stands_in)) return;
+  std::string text;
+  for (const std::string& ip : ips) text += is_loopback_ip(ip) ? "" : ip + '\n';
+  const Result<> noted = agent::replace_file(agent::launcher_addresses_path(spec.id), text);
+  if (!noted) say("drains of other jobs will not spare this host: {}", noted.error().message);
+}
+
+bool was_launched_at(JobId job, const std::string& ip) {
+  const std::string text = read_file(agent::launcher_addresses_path(job)).value_or("");
+  return std::ranges::any_of(split(text, "\n"), [&](std::string_view line) { return line == ip; });
 }
 
 // A job without spares may never be drained, and mpirun would say nothing.

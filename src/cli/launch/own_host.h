@@ -13,6 +13,10 @@ std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes
 // Once the nodes' addresses are known.
 void mark_launchers_host(std::span<protocol::NodeSpec> nodes);
 
+// For the drains of other jobs. Call it once the contact file is there.
+void note_launchers_addresses(const protocol::JobSpec& spec);
+bool was_launched_at(JobId job, const std::string& ip);
+
 void warn_of_launchers_host(const protocol::JobSpec& spec);
 
 }  // namespace ferry::cli

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/timeouts/commands.h"
+#include "cli/launch/own_host.h"
 #include "cli/moves/dispatch.h"
 
 namespace ferry::cli {
@@ -86,6 +87,16 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
       reason =
           fmt::format("job {} has an agent there: {}", shared.job->name, reason.error().message);
     if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
+  }
+  for (const Contact& job : jobs) {
+    if (job.credentials.job == own.credentials.job) continue;
+    for (const NodeId node : nodes) {
+      if (!needs.contains(node) &&
+          was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch) &&
+          !is_over(job))
+        needs[node] =
+            fmt::format("job {} was started there, and a shutdown would stop it", job.name);
+    }
   }
   return needs;
 }
