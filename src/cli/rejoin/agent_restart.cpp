@@ -12,6 +12,7 @@
 #include "base/timeouts/network.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/slurm_allocation.h"
+#include "cli/rejoin/drained_boot.h"
 #include "cli/slurm/steps.h"
 
 namespace ferry::cli {
@@ -123,6 +124,10 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
     AgentCommand command = slurm::step_command({&target.name, 1}, spec.agents, agent);
     command.nodes = {node};
     return command;
+  }
+  if (unless_boot > 0U && !spec.agents.prefix.empty()) {
+    const std::vector<std::string> check = unless_boot_is_drained(*unless_boot);
+    agent.insert(agent.begin(), check.begin(), check.end());
   }
   if (is_loopback(host) || host == own_host_name()) {
     agent.emplace_back("--background");

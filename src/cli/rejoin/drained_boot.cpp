@@ -37,4 +37,16 @@ bool is_boot_drained() {
   return has_note_of(0) || has_note_of(geteuid());
 }
 
+// In one line, since the login shell may be csh.
+std::vector<std::string> unless_boot_is_drained(std::uint64_t last_boot) {
+  const std::string script = fmt::format(
+      R"sh(boot=$(sed 's/-.*//; s/^0*//' /proc/sys/kernel/random/boot_id 2>/dev/null); )sh"
+      R"sh([ "$boot" = {:x} ] || for user in 0 $(id -u); do for place in /run/lock /tmp; do )sh"
+      R"sh(if [ "$(stat -c %u "$place/ferry-drained-$boot-$user" 2>/dev/null)" = "$user" ]; then )sh"
+      R"sh(echo 'it was drained in this boot' >&2; exit 1; fi; done; done; )sh"
+      R"sh(exec env "$@")sh",
+      last_boot);
+  return {"/bin/sh", "-c", script, "sh"};
+}
+
 }  // namespace ferry::cli
