@@ -6,6 +6,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/log.h"
 #include "base/random.h"
 #include "image/files/shared_registry.h"
 #include "image/files/sync.h"
@@ -29,6 +30,26 @@ bool is_orphaned(std::string_view name) {
   if (!name.starts_with(prefix)) return true;
   const auto host = static_cast<int>(leading_number(name.substr(prefix.size())));
   return host > 0 && kill(host, 0) != 0 && errno == ESRCH;
+}
+
+// Another arrival may have given the directory its final mode, and may do so again at any time.
+// Only whoever has found the directory read-only makes it so again.
+Result<> put_in_place(int directory, const std::string& hidden_name, const std::string& path) {
+  constexpr int attempts_max = 100;
+  int error_number = EACCES;
+  for (int attempt = 0; attempt < attempts_max && error_number == EACCES; ++attempt) {
+    struct stat status{};
+    const bool is_opened = attempt > 0 && fstat(directory, &status) == 0 &&
+                           (status.st_mode & S_IWUSR) == 0 &&
+                           chmod(path_to(directory).c_str(), status.st_mode | S_IRWXU) == 0;
+    error_number =
+        rename_without_replacing(directory, hidden_name, base_name(path)) == 0 ? 0 : errno;
+    if (is_opened && chmod(path_to(directory).c_str(), status.st_mode) != 0)
+      log_warning("cannot make {} read-only again", parent_of(path));
+  }
+  if (error_number == 0) return {};
+  errno = error_number;
+  return fail_errno("cannot put {} in place", path);
 }
 
 }  // namespace
@@ -122,8 +143,7 @@ void StagedFile::replaces(std::shared_ptr<StaleCopy> copy) {
 Result<> StagedFile::publish() {
   const std::lock_guard lock(mutex_);
   if (published_) return {};
-  if (rename_without_replacing(directory_->get(), hidden_name_, base_name(source_.path)) != 0)
-    return fail_errno("cannot put {} in place", source_.path);
+  FERRY_TRY(put_in_place(directory_->get(), hidden_name_, source_.path));
   published_ = true;
   return {};
 }
