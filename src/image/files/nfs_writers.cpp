@@ -200,8 +200,9 @@ bool NfsWriters::may_have_forgotten(int pid) const {
 
 Result<> check_separation(const std::string& path, const AcceptedLosses& accepted) {
   return accepted.check(Loss::nfs_writers,
-                        "it and another rank on its node write {} without locks, and from two "
-                        "clients of its file server they would overwrite each other's records",
+                        "it and another rank on its node write {} without locks, or under locks "
+                        "that its mount may keep within their node, and from two clients of its "
+                        "file server they would overwrite each other's records",
                         path);
 }
 
