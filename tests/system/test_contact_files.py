@@ -33,7 +33,7 @@ def test_the_file_of_a_job_that_is_out_of_reach_does_not_hide_a_running_one(ferr
     lost = nodes.start("--job", "model", "-n", 1, ENDS, "never").wait_running()
     lost.process.kill()
     nodes.power_off("host0")
-    (stale,) = ferry.home.glob("jobs/*")
+    (stale,) = ferry.home.glob("jobs/*.json")
     job = ferry.start("--job", "model", "--local", 1, ENDS, "never", inside=nodes.network.inside("head"))
     job.wait_for_output("ready")
     status = nodes.command("status", "--json").ok()
