@@ -7,12 +7,12 @@
 **Fix.** Under ssh with automatic rejoin, a drain that finds the host up and without an agent first tries the return itself, and drains the new agent. `ferry drain --here` leaves an empty
 file for this boot, and an agent that would return because of a reboot does not start beside it, even if the node had left as an open spare. Under every launcher, a drain waits for an agent that has not joined yet.
 
-`--here` is still open for a standing agent that has not joined: that would have to learn when the file was made, and which jobs it was for. It was not tried.
+`--here` reaches a standing agent that has not joined [in another way](drain-here-before-agent-joins.md).
 
 A node that cannot be logged in to counts as still booting, and returns afterwards. Under Slurm a node returns when Slurm has it in service, whatever ferry was told since.
 
 **Cost.** One login, for a drain of a drained node that is up and has no agent. One empty file in `/run/lock` or `/tmp` for each boot and user.
 
-**Test.** `test_a_drain_between_a_reboot_and_the_return_keeps_the_node_drained`, and the tests beside it. `control/drain-here-before-agent-joins` is expected to fail.
+**Test.** `test_a_drain_between_a_reboot_and_the_return_keeps_the_node_drained`, and the tests beside it.
 
 **Found by.** A tester of the operator's commands.

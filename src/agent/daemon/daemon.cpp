@@ -94,6 +94,7 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::AgentKey& key, Lifetime li
       name_(std::move(name)),
       idle_after_(loop),
       listener_(loop, std::move(socket), key, listener_handlers()) {
+  if (lifetime == Lifetime::standing) drain_socket_.emplace();
   await_offer();
 }
 
@@ -336,11 +337,18 @@ void Daemon::serve(protocol::Offer offer) {
            format_job_id(offer.spec.id), offer.running ? "rejoining" : "starting",
            offer.spec.nodes[offer.nodes.first].name, offer.spec.rank_count(),
            offer.spec.node_count(), to_seconds(offer.spec.node_timeout));
+  const bool rejoins = offer.running;
   // The job is destroyed from the loop, and not from within one of its own parts.
   job_ = std::make_unique<Job>(loop_, std::move(offer), credentials,
                                [this] { idle_after_.after(0s, [this] { become_idle(); }); });
   job_->start();
-  if (left_closed_.erase(job_->spec().id) > 0) job_->drain_again();
+  // A later `ferry drain --here` finds the job's own socket. A new job starts on an open node.
+  const bool has_order = drain_socket_ && drain_socket_->take_orders();
+  if (left_closed_.erase(job_->spec().id) > 0) {
+    job_->drain("it was drained before it lost touch");
+  } else if (has_order && rejoins) {
+    job_->drain("ferry drain --here, before its agent joined");
+  }
 }
 
 void Daemon::become_idle() {
@@ -351,6 +359,7 @@ void Daemon::become_idle() {
     last_job_ = job_->spec().id;
     last_job_ended_ = Clock::now();
     if (job_->has_left_closed()) left_closed_.insert(last_job_);
+    if (drain_socket_) drain_socket_->take_orders();  // the job has had them too
     job_.reset();
   }
   if (lifetime_ == Lifetime::one_job) loop_.stop();

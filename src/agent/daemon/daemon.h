@@ -6,6 +6,7 @@
 
 #include "agent/daemon/job.h"
 #include "agent/daemon/offering.h"
+#include "agent/health/local_drain_socket.h"
 #include "net/listener.h"
 
 namespace ferry::agent {
@@ -70,6 +71,7 @@ class Daemon {
   JobId last_job_ = 0;
   Instant last_job_ended_;
   std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained
+  std::optional<StandingDrainSocket> drain_socket_;
   net::Timer idle_after_;
   net::Listener listener_;
 };

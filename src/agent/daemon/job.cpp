@@ -336,8 +336,8 @@ bool Job::has_left_closed() const {
   return (parts_->tree.has_given_up() || is_still_looking()) && !parts_->moves.is_open();
 }
 
-void Job::drain_again() {
-  parts_->moves.drain_unasked({.cause = "it was drained before it lost touch"}, [](const auto&) {});
+void Job::drain(std::string cause) {
+  parts_->moves.drain_unasked({.cause = std::move(cause)}, [](const auto&) {});
 }
 
 void Job::start() {

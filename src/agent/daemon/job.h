@@ -26,7 +26,7 @@ class Job {
   bool has_left_closed() const;
 
   void start();  // the node's first ranks, unless the job already runs
-  void drain_again();
+  void drain(std::string cause);
 
   // Called when the agent is told to exit. SIGTERM drains the node first. Any other signal stops
   // the job if the job has ranks here.

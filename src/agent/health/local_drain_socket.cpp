@@ -24,8 +24,8 @@ ByteView bytes_of(const Token& token) {
   return std::as_bytes(std::span(token));
 }
 
-DrainSocketAddress random_address() {
-  DrainSocketAddress address{fmt::format("{}{:016x}", drain_socket_prefix, random_number())};
+DrainSocketAddress random_address(std::string_view prefix) {
+  DrainSocketAddress address{fmt::format("{}{:016x}", prefix, random_number())};
   fmt::format_to(address.token.data(), "{:016x}{:016x}", random_number(), random_number());
   return address;
 }
@@ -79,14 +79,33 @@ bool starts_with(ByteView packet, const Token& token) {
          std::ranges::equal(packet.first(token.size()), bytes_of(token));
 }
 
+// The socket is bound last, so that it already has its filter and the token can already be read.
+Result<TokenSocket> open_socket(std::string_view prefix) {
+  TokenSocket own{random_address(prefix), FERRY_TRY(make_socket())};
+  const auto& [name, token] = own.address;
+  FERRY_TRY(admit_only(own.socket, token));
+  const std::string label = fmt::format("{} {}", name, as_text(bytes_of(token)));
+  own.address_file.reset(memfd_create(label.c_str(), MFD_CLOEXEC));
+  if (!own.address_file) return fail_errno("cannot make a memfd");
+  FERRY_TRY(use_name(own.socket, name, bind));
+  return own;
+}
+
+TokenSocket open_or_warn(std::string_view prefix) {
+  Result<TokenSocket> opened = open_socket(prefix);
+  if (opened) return std::move(*opened);
+  say("`ferry drain --here` will not find this agent: {}", opened.error().message);
+  return {};
+}
+
 }  // namespace
 
 // The link reads "/memfd:NAME TOKEN (deleted)".
-std::optional<DrainSocketAddress> DrainSocketAddress::from_link(std::string_view target) {
+std::optional<DrainSocketAddress> DrainSocketAddress::from_link(std::string_view target, std::string_view prefix) {
   constexpr std::string_view memfd = "/memfd:";
   if (!target.starts_with(memfd)) return std::nullopt;
   const auto words = split(target.substr(memfd.size()), " ");
-  if (words.size() != 3 || !words[0].starts_with(drain_socket_prefix)) return std::nullopt;
+  if (words.size() != 3 || !words[0].starts_with(prefix)) return std::nullopt;
   DrainSocketAddress address{std::string(words[0])};
   words[1].copy(address.token.data(), address.token.size());
   return address;
@@ -104,32 +123,28 @@ Result<> send_drain_order(const DrainSocketAddress& address, const move::DrainOr
   return {};
 }
 
-LocalDrainSocket::LocalDrainSocket(Context& context, Moves& moves)
-    : context_(context), moves_(moves), address_(random_address()) {
-  if (const Result<> opened = open(); !opened) {
-    say("`ferry drain --here` will not find this agent: {}", opened.error().message);
-  }
+StandingDrainSocket::StandingDrainSocket() : own_(open_or_warn(standing_socket_prefix)) {}
+
+bool StandingDrainSocket::take_orders() const {
+  bool has_order = false;
+  while (const auto packet = receive_packet(own_.socket.get()).value_or(std::nullopt))
+    has_order |= starts_with(packet->bytes, own_.address.token);
+  return has_order;
 }
 
-// The socket is bound last, so that it already has its filter and the token can already be read.
-Result<> LocalDrainSocket::open() {
-  socket_ = FERRY_TRY(make_socket());
-  FERRY_TRY(admit_only(socket_, address_.token));
-  const std::string label = fmt::format("{} {}", address_.name, as_text(bytes_of(address_.token)));
-  address_file_.reset(memfd_create(label.c_str(), MFD_CLOEXEC));
-  if (!address_file_) return fail_errno("cannot make a memfd");
-  FERRY_TRY(use_name(socket_, address_.name, bind));
-  watch_.emplace(context_.loop, socket_.get());
+LocalDrainSocket::LocalDrainSocket(Context& context, Moves& moves)
+    : context_(context), moves_(moves), own_(open_or_warn(drain_socket_prefix)) {
+  if (!own_.socket) return;
+  watch_.emplace(context_.loop, own_.socket.get());
   watch_->when_readable([this] { hear(); });
-  return {};
 }
 
 void LocalDrainSocket::hear() {
   watch_->when_readable([this] { hear(); });
-  auto packet = receive_packet(socket_.get()).value_or(std::nullopt);
-  if (!packet || !starts_with(packet->bytes, address_.token)) return;
+  auto packet = receive_packet(own_.socket.get()).value_or(std::nullopt);
+  if (!packet || !starts_with(packet->bytes, own_.address.token)) return;
   packet->descriptors.resize(1);
-  execute(ByteView(packet->bytes).subspan(address_.token.size()),
+  execute(ByteView(packet->bytes).subspan(own_.address.token.size()),
           std::make_shared<Fd>(std::move(packet->descriptors.front())));
 }
 

@@ -13,13 +13,14 @@
 namespace ferry::agent {
 
 constexpr std::string_view drain_socket_prefix = "ferry-agent-";
+constexpr std::string_view standing_socket_prefix = "ferry-standing-";
 
 struct DrainSocketAddress {
   using Token = std::array<char, 32>;
 
   // Parses the target of a link in /proc/PID/fd. Returns nothing if the link is not such an
   // address.
-  static std::optional<DrainSocketAddress> from_link(std::string_view target);
+  static std::optional<DrainSocketAddress> from_link(std::string_view target, std::string_view prefix);
 
   std::string name;  // of the socket
   Token token{};
@@ -38,21 +39,36 @@ struct DrainSocketAnswer {
 Result<> send_drain_order(const DrainSocketAddress& address, const move::DrainOrder& order,
                           std::span<const int> answer_sockets);
 
+struct TokenSocket {
+  DrainSocketAddress address;
+  Fd socket;
+  Fd address_file;  // an empty memfd, whose name is the address
+};
+
+// A standing agent has one more such socket, which outlasts its jobs. It keeps the order for a job
+// that the agent has yet to join, and never answers.
+class StandingDrainSocket {
+ public:
+  StandingDrainSocket();
+
+  bool take_orders() const;  // whether any has come since the last call
+
+ private:
+  TokenSocket own_;
+};
+
 class LocalDrainSocket {
  public:
   LocalDrainSocket(Context& context, Moves& moves);
 
  private:
-  Result<> open();
   void hear();
   void execute(ByteView order_bytes, const std::shared_ptr<Fd>& answer_socket);
   void answer(const Fd& socket, const std::string& failure) const;
 
   Context& context_;
   Moves& moves_;
-  DrainSocketAddress address_;
-  Fd socket_;
-  Fd address_file_;  // an empty memfd, whose name is the address
+  TokenSocket own_;
   std::optional<net::Watch> watch_;
 };
 

@@ -24,4 +24,7 @@ struct LocalAgents {
 
 Result<LocalAgents> find_local_agents();
 
+// With their sockets for the jobs that they have yet to join.
+std::vector<LocalAgent> find_standing_agents();
+
 }  // namespace ferry::cli

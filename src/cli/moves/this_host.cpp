@@ -141,6 +141,9 @@ class Orders {
 void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summary) {
   raise_descriptor_limit();
   note_drained_boot(false);
+  // These come first, so that no agent joins a job unseen. A full socket has an order already.
+  for (const LocalAgent& agent : find_standing_agents())
+    std::ignore = agent::send_drain_order(agent.drain_socket, order, {});
   const Result<LocalAgents> agents = find_local_agents();
   if (!agents) return summary.add_failure(agents.error().message);
   Orders orders(order, summary);
