@@ -66,7 +66,8 @@ struct Job::Parts {
         drain_socket(context, moves),
         contact(loop, {spec.name, credentials, spec.nodes}),
         contact_check(loop),
-        quit_deadline(loop) {
+        quit_deadline(loop),
+        quit_question(loop) {
     output.on_settled([this] { leave_if_finished(); });
     mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
     serve_commands();
@@ -124,7 +125,7 @@ struct Job::Parts {
                                 .boot = boot_number()};
     report.allocation = own_allocation();
     report.ranks = ranks.reports();
-    report.quitting = drain_on_sigterm.has_value();
+    report.quitting = quitting || drain_on_sigterm.has_value();
     report.networks = link_broker.paths().networks_in_use();
     moves.describe(report);
     slow_node_watch.describe(report);
@@ -263,18 +264,28 @@ struct Job::Parts {
 
   // Without this deadline, output that no launcher takes would keep the agent alive for a day.
   void finish_soon() {
+    quitting = true;
+    quit_question.after(timeouts::agent_quit_question, [this] { ask_whether_others_stay(); });
     quit_deadline.after(timeouts::agent_quit, [this] {
-      ranks.is_in_grace() && ranks.any_alive() ? finish_soon() : finish();
+      ranks.is_in_grace() && ranks.any_alive() ? finish_soon() : finish(others_stay);
     });
   }
 
-  void finish() {
+  void ask_whether_others_stay() {
+    tree.request_cluster_view([this](const std::vector<protocol::NodeView>& nodes) {
+      others_stay = std::ranges::any_of(nodes, [](const protocol::NodeView& node) {
+        return node.in_touch && !node.report.quitting;
+      });
+    });
+  }
+
+  void finish(bool leaves_early = false) {
     contact_check.cancel();
     // On a shared file system the contact is also that of the nodes that may be going on. But
     // this node may have restored it after the job's end, before it knew that it was cut off.
     using enum ContactPublisher::Removal;
     const bool others_go_on =
-        tree.has_given_up() || (moves.has_rescued_output() && !output.settled());
+        leaves_early || tree.has_given_up() || (moves.has_rescued_output() && !output.settled());
     contact.remove(others_go_on ? if_restored : always, on_over);
   }
 
@@ -285,6 +296,8 @@ struct Job::Parts {
   bool ending = false;
   bool moves_ended = false;
   bool leaving = false;
+  bool quitting = false;     // finish_soon() was called
+  bool others_stay = false;  // as the root said since: some agent is not quitting
   std::map<NodeId, Instant> next_trouble_line;
   Instant next_fallback_note;
   net::Mesh mesh;
@@ -306,6 +319,7 @@ struct Job::Parts {
   ContactPublisher contact;
   net::Timer contact_check;
   net::Timer quit_deadline;
+  net::Timer quit_question;
 };
 
 Job::Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
