@@ -6,7 +6,6 @@
 #include "agent/run_program.h"
 #include "base/log.h"
 #include "base/timeouts/commands.h"
-#include "cli/reach.h"
 #include "cli/slurm/query.h"
 #include "cli/slurm/steps.h"
 
@@ -22,8 +21,8 @@ bool may_have_agents(const Result<std::string>& steps, const protocol::JobSpec& 
 
 }  // namespace
 
-StepPoll::StepPoll(net::Loop& loop, const protocol::JobSpec& spec, Console& console)
-    : loop_(loop), spec_(spec), console_(console), timer_(loop) {
+StepPoll::StepPoll(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials, Console& console)
+    : loop_(loop), spec_(spec), contact_{spec.name, credentials, spec.nodes}, console_(console), timer_(loop) {
   console.keep_waiting(true);
   timer_.every(timeouts::slurm_step_poll_interval, [this] { poll(); });
 }
@@ -46,7 +45,20 @@ void StepPoll::hear(const Result<std::string>& steps) {
   if (waits && Clock::now() > in_touch_at_ + spec_.node_timeout &&
       !std::exchange(has_warned_, true))
     say("the job's ranks are out of reach; waiting for as long as Slurm may still run them");
+  if (steps && !waits && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents();
   squeue_.reset();
+}
+
+// The job may go on in other allocations, so each node must say that it has no agent.
+void StepPoll::look_for_agents() {
+  search_ = reach_any_agent(loop_, contact_, [this](const Result<Reached>& reached) {
+    has_found_none_ = !reached && reached.error().error_number == ESRCH;
+    if (has_found_none_ && !console_.knows_the_end()) {
+      say("Slurm's step with the job's agents has ended, as it does after `scancel`");
+      for (const NodeId node : contact_.all_nodes()) console_.agent_died(node);
+    }
+    search_.reset();
+  });
 }
 
 // Slurm's controller is asked only while no agent answers.

@@ -3,23 +3,28 @@
 #pragma once
 
 #include "cli/console/console.h"
+#include "cli/reach.h"
 
 namespace ferry::cli {
 
 class StepPoll {
  public:
-  StepPoll(net::Loop& loop, const protocol::JobSpec& spec, Console& console);
+  StepPoll(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials, Console& console);
 
  private:
   void poll();
   void hear(const Result<std::string>& steps);
+  void look_for_agents();
 
   net::Loop& loop_;
   protocol::JobSpec spec_;
+  Contact contact_;
   Console& console_;
   Instant in_touch_at_ = Clock::now();
   bool has_warned_ = false;  // since in_touch_at_
+  bool has_found_none_ = false;
   net::Pending squeue_;
+  net::Pending search_;
   net::Timer timer_;
 };
 

@@ -215,6 +215,10 @@ bool Console::sees_every_rank() const {
   return state_->membership->sees_every_rank();
 }
 
+bool Console::knows_the_end() const {
+  return state_->membership->facts().ending.has_value();
+}
+
 void Console::agent_died(NodeId node) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.agent_died(node, now); });

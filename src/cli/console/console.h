@@ -45,6 +45,7 @@ class Console {
   // While this is set, a launcher that cannot reach the job does not give up.
   void keep_waiting(bool waits);
   bool sees_every_rank() const;
+  bool knows_the_end() const;
 
  private:
   struct State;
