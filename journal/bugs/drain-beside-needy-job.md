@@ -6,7 +6,7 @@
 
 **Fix.** A node that B is draining must stay on until that drain has succeeded. Once a rank of B has exited, so must every node of B that is not drained. If B's agent is silent, the command asks B's other agents.
 
-**Cost.** A spare of such a job needs a drain of its own, although it may never have had a rank. A silent agent of another job delays the command by 10 to 30 s, whatever its `--timeout`.
+**Cost.** A spare of such a job needs a drain of its own, although it may never have had a rank. A silent agent of another job delays the command by 10 to 30 s, [unless it has a `--timeout`](drain-beside-silent-job.md).
 
 **Test.** `control/drain-beside-needy-job`, `control/drain-beside-undrained-job` and `control/drain-beside-paused-job`.
 

@@ -101,7 +101,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Dr
   Completions completions = order.move_options.dry_run
                                 ? dispatch_dry_run(contact, nodes, order, limit)
                                 : dispatch(contact, to_each(nodes, order), limit);
-  auto needs_of_other_jobs = find_needs_of_other_jobs(contact, nodes);
+  auto needs_of_other_jobs = find_needs_of_other_jobs(contact, nodes, limit);
   for (auto& [node, completion] : completions) {
     if (!completion && is_drained_already(contact, node, limit, completion.error())) {
       if (const Result<> kept_away = forestall_return(contact, node, order, limit, completion);

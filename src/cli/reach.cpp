@@ -14,14 +14,19 @@ namespace {
 
 constexpr std::size_t calls_max = 128;
 
+Duration until(Instant limit, Duration at_most) {
+  return limit == never ? at_most : std::clamp<Duration>(limit - Clock::now(), 0s, at_most);
+}
+
 class Search {
  public:
-  Search(net::Loop& loop, Contact contact, std::vector<NodeId> candidates, OnReached done,
+  Search(net::Loop& loop, Contact contact, std::vector<NodeId> candidates, OnReached done, Instant limit,
          protocol::LaunchRequest request = protocol::Ping{})
       : loop_(loop),
         contact_(std::move(contact)),
         candidates_(std::move(candidates)),
         done_(std::move(done)),
+        limit_(limit),
         request_(std::move(request)),
         next_call_(loop) {
     next_call_.after(0s, [this] { widen(); });
@@ -38,7 +43,7 @@ class Search {
 
   void call(NodeId node) {
     calls_[node] = agent::request(loop_, contact_.nodes.at(node).address, contact_.credentials,
-                                  request_, timeouts::agent_ping,
+                                  request_, until(limit_, timeouts::agent_ping),
                                   [this, node](const auto& answer) { hear(node, answer); });
   }
 
@@ -89,6 +94,7 @@ class Search {
   Contact contact_;
   std::vector<NodeId> candidates_;
   OnReached done_;
+  Instant limit_;
   protocol::LaunchRequest request_;
   net::Timer next_call_;
   std::map<NodeId, net::Pending> calls_;
@@ -123,18 +129,19 @@ struct Liveness {
   std::vector<Contact> unreachable;
 };
 
-Liveness probe(const std::vector<Contact>& contacts) {
+Liveness probe(const std::vector<Contact>& contacts, Instant limit = never) {
   net::Loop loop;
   Liveness found;
   std::size_t waiting = contacts.size();
   std::vector<net::Pending> searches;
   searches.reserve(contacts.size());
   for (const Contact& contact : contacts) {
-    searches.push_back(reach_any_agent(loop, contact, [&](const Result<Reached>& reached) {
+    const auto hear = [&](const Result<Reached>& reached) {
       if (reached) found.answering.push_back(contact);
       if (!reached && reached.error().error_number != ESRCH) found.unreachable.push_back(contact);
       if (--waiting == 0) loop.stop();
-    }));
+    };
+    searches.push_back(reach_agent(loop, contact, contact.all_nodes(), hear, limit));
   }
   if (waiting > 0) loop.run();
   return found;
@@ -147,10 +154,10 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
   }
 }
 
-Result<Contact> choose_job(const std::string& name) {
+Result<Contact> choose_job(const std::string& name, Instant limit) {
   const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
-  const auto [answering, unreachable] = probe(contacts);
+  const auto [answering, unreachable] = probe(contacts, limit);
   if (answering.size() > 1)
     return fail("several jobs run; pick one with --job: {}", list(answering));
   if (answering.empty() && unreachable.size() == 1) return unreachable.front();
@@ -162,13 +169,13 @@ Result<Contact> choose_job(const std::string& name) {
 }
 
 // Whoever has read the ticket could answer too, but not with a key that fits it.
-Result<net::Key> fetch_key(const Contact& contact) {
+Result<net::Key> fetch_key(const Contact& contact, Instant limit) {
   const net::KeyReceiver receiver;
   const protocol::AskKey question{receiver.public_key()};
   FERRY_TRY(agent::publish(contact.credentials.job, question.public_key));
   net::Loop loop;
   const Result<Reached> reached = await<Reached>(loop, [&](auto done) {
-    return std::make_shared<Search>(loop, contact, contact.all_nodes(), done, question);
+    return std::make_shared<Search>(loop, contact, contact.all_nodes(), done, limit, question);
   });
   agent::withdraw(contact.credentials.job, question.public_key);
   if (!reached) return tl::unexpected(reached.error());
@@ -181,8 +188,8 @@ Result<net::Key> fetch_key(const Contact& contact) {
 
 }  // namespace
 
-bool is_over(const Contact& contact) {
-  const auto [answering, unreachable] = probe({contact});
+bool is_over(const Contact& contact, Instant limit) {
+  const auto [answering, unreachable] = probe({contact}, limit);
   return answering.empty() && unreachable.empty();
 }
 
@@ -192,25 +199,25 @@ bool job_answers(const std::string& name) {
   return !answering.empty();
 }
 
-Result<Contact> find_job(const std::string& name) {
-  Contact contact = FERRY_TRY(choose_job(name));
+Result<Contact> find_job(const std::string& name, Instant limit) {
+  Contact contact = FERRY_TRY(choose_job(name, limit));
   if (contact.credentials.is_ticket)
-    contact.credentials = {contact.credentials.job, FERRY_TRY(fetch_key(contact))};
+    contact.credentials = {contact.credentials.job, FERRY_TRY(fetch_key(contact, limit))};
   return contact;
 }
 
 // A node may die after it has answered the Ping and before it sends the spec. The other nodes are
 // then tried.
-Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
+Result<protocol::JobSpec> fetch_spec(const Contact& contact, Instant limit) {
   std::vector<NodeId> unasked = contact.all_nodes();
   net::Loop loop;
   while (!unasked.empty()) {
     const Reached reached = FERRY_TRY(
-        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, unasked, done); }));
+        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, unasked, done, limit); }));
     std::erase(unasked, reached.node);
     auto response = await<agent::Response>(loop, [&](auto done) {
       return agent::request(loop, contact.nodes[reached.node].address, contact.credentials,
-                            protocol::AskSpec{}, timeouts::attach, done);
+                            protocol::AskSpec{}, until(limit, timeouts::attach), done);
     });
     if (auto* spec = response ? std::get_if<protocol::JobSpec>(&response->reply) : nullptr) {
       return std::move(*spec);
@@ -220,8 +227,8 @@ Result<protocol::JobSpec> fetch_spec(const Contact& contact) {
 }
 
 net::Pending reach_agent(net::Loop& loop, const Contact& contact, std::vector<NodeId> candidates,
-                         OnReached done) {
-  return std::make_shared<Search>(loop, contact, std::move(candidates), std::move(done));
+                         OnReached done, Instant limit) {
+  return std::make_shared<Search>(loop, contact, std::move(candidates), std::move(done), limit);
 }
 
 net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done) {

@@ -1,4 +1,5 @@
-// How a command finds its job and gets through to an agent.
+// How a command finds its job and gets through to an agent. An agent that has not answered by a
+// `limit` counts as silent.
 #pragma once
 
 #include "agent/contact.h"
@@ -13,15 +14,15 @@ using agent::Contact;
 // only if several contact files match or this host lacks the key, so the job may still turn out to
 // be over. A job that answers is preferred to unreachable jobs, whose files may be left from a loss
 // of power.
-Result<Contact> find_job(const std::string& name);
+Result<Contact> find_job(const std::string& name, Instant limit = never);
 
 // A job whose nodes are unreachable may still run, so it counts as running.
-bool is_over(const Contact& contact);
+bool is_over(const Contact& contact, Instant limit = never);
 
 // Whether some agent serves a job of that name. Warns if such a job is unreachable.
 bool job_answers(const std::string& name);
 
-Result<protocol::JobSpec> fetch_spec(const Contact& contact);
+Result<protocol::JobSpec> fetch_spec(const Contact& contact, Instant limit = never);
 
 // Runs the loop until the work that `start` begins has called back.
 template <class T, class Start>
@@ -48,7 +49,7 @@ using OnReached = std::function<void(Result<Reached>)>;
 // Otherwise, for one candidate, it is ECONNREFUSED if that has no agent, and EAGAIN if its agent
 // has not joined the job.
 [[nodiscard]] net::Pending reach_agent(net::Loop& loop, const Contact& contact,
-                                       std::vector<NodeId> candidates, OnReached done);
+                                       std::vector<NodeId> candidates, OnReached done, Instant limit = never);
 [[nodiscard]] net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done);
 
 }  // namespace ferry::cli

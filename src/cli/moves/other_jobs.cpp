@@ -27,17 +27,18 @@ bool is_same_node(const protocol::NodeSpec& one, const protocol::NodeSpec& other
 // A contact file may outlast its job, so a job does not count if the node has no agent of it. One
 // that is silent may only be slow.
 std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const NodeId> nodes,
-                                          std::span<const Contact> jobs) {
+                                          std::span<const Contact> jobs, Instant limit) {
   net::Loop loop;
   std::vector<SharedNode> served;
   std::vector<net::Pending> calls;
   std::size_t answers = 0;
   const auto call = [&](const SharedNode& shared) {
-    calls.push_back(reach_agent(loop, *shared.job, {shared.theirs}, [&, shared](auto reached) {
+    const auto hear = [&, shared](const Result<Reached>& reached) {
       if (reached || reached.error().error_number == ETIMEDOUT)
         served.push_back({shared.own, shared.job, shared.theirs, !reached});
       if (++answers == calls.size()) loop.stop();
-    }));
+    };
+    calls.push_back(reach_agent(loop, *shared.job, {shared.theirs}, hear, limit));
   };
   for (const Contact& job : jobs) {
     if (job.credentials.job == own.credentials.job) continue;
@@ -59,12 +60,12 @@ bool has_exited_rank(const move::ClusterView& view) {
 }
 
 // Empty if the job can do without the node.
-Result<std::string> why_it_needs(const SharedNode& shared) {
-  const Contact job = FERRY_TRY(find_job(agent::format_job_id(shared.job->credentials.job)));
-  if (FERRY_TRY(fetch_spec(job)).agents.launcher == protocol::Launcher::stand_in) return "";
+Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
+  const Contact job = FERRY_TRY(find_job(agent::format_job_id(shared.job->credentials.job), limit));
+  if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in) return "";
   const std::string reason = job.nodes[shared.theirs].why_it_must_stay_on();
   if (!reason.empty()) return fmt::format("job {} needs it: {}", job.name, reason);
-  const Instant limit = shared.is_silent ? Clock::now() + timeouts::agent_ping : never;
+  if (shared.is_silent) limit = std::min(limit, Clock::now() + timeouts::agent_ping);
   const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, limit));
   const protocol::NodeReport& report = view.nodes[shared.theirs].report;
   if (report.cordon == protocol::Cordon::drained) return "";
@@ -78,12 +79,15 @@ Result<std::string> why_it_needs(const SharedNode& shared) {
 }  // namespace
 
 std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
-                                                       std::span<const NodeId> nodes) {
+                                                       std::span<const NodeId> nodes, Instant limit) {
+  const Instant now = Clock::now();
+  limit = std::max(limit, now + timeouts::other_jobs_min);
+  const Instant halfway = now + (limit - now) / 2;  // the rest is for a silent agent's fellows
   const std::vector<Contact> jobs = agent::read_contacts();
   std::map<NodeId, std::string> needs;
-  for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs)) {
-    Result<std::string> reason = why_it_needs(shared);
-    if (!reason && !is_over(*shared.job))
+  for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs, halfway)) {
+    Result<std::string> reason = why_it_needs(shared, limit);
+    if (!reason && !is_over(*shared.job, limit))
       reason =
           fmt::format("job {} has an agent there: {}", shared.job->name, reason.error().message);
     if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
