@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <mutex>
 #include <optional>
@@ -14,13 +15,26 @@
 namespace ferry::agent {
 namespace {
 
+// A default in the user's profile, such as SQUEUE_PARTITION, would hide the job from the command.
+std::vector<std::string> environment_for(const std::vector<std::string>& arguments) {
+  constexpr std::pair<std::string_view, std::string_view> defaults[] = {
+      {"squeue", "SQUEUE_"}, {"sinfo", "SINFO_"}, {"scancel", "SCANCEL_"}};
+  std::vector<std::string> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
+  for (const auto& [program, prefix] : defaults) {
+    if (std::ranges::count(arguments, program) == 0) continue;
+    std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
+  }
+  return environment;
+}
+
 // Starting a program and waiting for its end can both wait for a file system, so a worker does
 // them.
 class Child {
  public:
-  Result<> start(std::vector<std::string> arguments, int out) {
+  Result<> start(const std::vector<std::string>& arguments, int out) {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDONLY));
-    const pid_t pid = FERRY_TRY(spawn({std::move(arguments), {nothing.get(), out, out}}));
+    const pid_t pid = FERRY_TRY(spawn({arguments, {nothing.get(), out, out}, environment_for(arguments)}));
     const std::scoped_lock lock(mutex_);
     pid_ = pid;
     return {};
