@@ -7,7 +7,7 @@
 **Fix.** Once the step is gone the launcher calls every node, since the job may go on in another allocation. If each says that it has no agent of the job, the launcher
 says that the step has ended, and exits with 125. If a node is silent, as one that was drained and is off, the node timeout still has to pass.
 
-**Cost.** A search for an agent every 5 s, while the launcher is out of touch and the step is gone.
+**Cost.** A search for an agent every 5 s, while the launcher is out of touch.
 
 **Test.** `control/step-cancelled`.
 

@@ -1,5 +1,7 @@
 #include "cli/step_poll.h"
 
+#include <unistd.h>
+
 #include <csignal>
 #include <thread>
 
@@ -40,21 +42,24 @@ void StepPoll::poll() {
 }
 
 void StepPoll::hear(const Result<std::string>& steps) {
-  const bool waits = may_have_agents(steps, spec_);
+  const bool waits = !has_found_none_ && may_have_agents(steps, spec_);
   console_.keep_waiting(waits);
   if (waits && Clock::now() > in_touch_at_ + spec_.node_timeout &&
       !std::exchange(has_warned_, true))
     say("the job's ranks are out of reach; waiting for as long as Slurm may still run them");
-  if (steps && !waits && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents();
+  if (steps && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents(waits);
   squeue_.reset();
 }
 
-// The job may go on in other allocations, so each node must say that it has no agent.
-void StepPoll::look_for_agents() {
-  search_ = reach_any_agent(loop_, contact_, [this](const Result<Reached>& reached) {
-    has_found_none_ = !reached && reached.error().error_number == ESRCH;
-    if (has_found_none_ && !console_.knows_the_end()) {
-      say("Slurm's step with the job's agents has ended, as it does after `scancel`");
+// The job may go on in other allocations, so each node must say that it has no agent. A firewall
+// can say the same, so a step that is listed must also have a reason to be left over.
+void StepPoll::look_for_agents(bool is_listed) {
+  search_ = reach_any_agent(loop_, contact_, [=, this](const Result<Reached>& reached) {
+    has_found_none_ = !reached && reached.error().error_number == ESRCH &&
+                      !console_.knows_the_end() && (!is_listed || slurm::has_rebooted_node(spec_));
+    if (has_found_none_) {
+      if (!is_listed) say("Slurm's step with the job's agents has ended, as it does after `scancel`");
+      console_.keep_waiting(false);
       for (const NodeId node : contact_.all_nodes()) console_.agent_died(node);
     }
     search_.reset();
@@ -73,7 +78,11 @@ void hold_allocation(const protocol::JobSpec& spec, const net::Credentials& cred
   const auto ask_slurm = [&](auto done) {
     return agent::run_program(loop, slurm::steps_arguments(spec.agents.allocation), done);
   };
-  while (await<Reached>(loop, reach) || may_have_agents(await<std::string>(loop, ask_slurm), spec))
+  const auto is_left_over = [&] {
+    return access(agent::contact_path(spec.id).c_str(), F_OK) != 0 && errno == ENOENT &&
+           slurm::has_rebooted_node(spec);
+  };
+  while (await<Reached>(loop, reach) || (may_have_agents(await<std::string>(loop, ask_slurm), spec) && !is_left_over()))
     std::this_thread::sleep_for(timeouts::slurm_step_poll_interval);
 }
 

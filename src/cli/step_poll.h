@@ -14,7 +14,7 @@ class StepPoll {
  private:
   void poll();
   void hear(const Result<std::string>& steps);
-  void look_for_agents();
+  void look_for_agents(bool is_listed);
 
   net::Loop& loop_;
   protocol::JobSpec spec_;

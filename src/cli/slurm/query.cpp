@@ -47,6 +47,15 @@ bool may_poll_memory() {
          });
 }
 
+std::vector<std::string_view> values_in(std::string_view output, std::string_view name) {
+  std::vector<std::string_view> values;
+  for (const std::string_view word : split(output, " \n")) {
+    if (word.starts_with(name) && word.substr(name.size()).starts_with('='))
+      values.push_back(word.substr(name.size() + 1));
+  }
+  return values;
+}
+
 std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
                                          std::string_view field) {
   return {"sinfo",

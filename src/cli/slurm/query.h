@@ -23,6 +23,9 @@ std::string query(std::vector<std::string> command);
 // does not answer.
 bool may_poll_memory();
 
+// The value of NAME= in the output of `scontrol show`, once for each record.
+std::vector<std::string_view> values_in(std::string_view output, std::string_view name);
+
 // The command that prints one field, such as "%T", for each of these nodes.
 std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
                                          std::string_view field);

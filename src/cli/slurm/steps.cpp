@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "agent/contact.h"
+#include "base/hostlist.h"
 #include "base/text.h"
 #include "base/timeouts/job.h"
 #include "cli/slurm/query.h"
@@ -37,6 +38,21 @@ std::vector<Step> parse_steps(std::string_view output) {
 
 bool lists_agents(std::string_view output, const protocol::JobSpec& spec) {
   return std::ranges::count(parse_steps(output), spec.agents.step_name, &Step::name) > 0;
+}
+
+bool has_rebooted_node(const protocol::JobSpec& spec) {
+  const auto latest = [](const char* kind, const std::string& which, std::string_view field) {
+    const std::string output = query({"env", "SLURM_TIME_FORMAT=%s", "scontrol", "show", kind, which});
+    std::optional<std::int64_t> time;
+    for (const std::string_view value : values_in(output, field))
+      time = std::max(time, parse_number<std::int64_t>(value));
+    return time;
+  };
+  std::vector<std::string> names;
+  names.reserve(spec.nodes.size());
+  for (const protocol::NodeSpec& node : spec.nodes) names.push_back(node.name);
+  const auto start = latest("job", job_argument(spec.agents.allocation), "StartTime");
+  return start && latest("node", compress_hostlist(names), "BootTime") > start;
 }
 
 // A child of srun cancels the step when srun dies, so both must stop before either does.

@@ -25,6 +25,10 @@ std::vector<Step> parse_steps(std::string_view output);
 // Whether the output names a step that carries agents of the job.
 bool lists_agents(std::string_view output, const protocol::JobSpec& spec);
 
+// A node that reboots never reports the end of its part of a step, which then stays listed for as
+// long as the allocation lasts. False if Slurm does not answer.
+bool has_rebooted_node(const protocol::JobSpec& spec);
+
 // Ends an srun whose agents listen, and lets its step run on. srun would kill the whole step at any
 // error on its connection to one node, whatever its options say. It must lead a process group.
 void leave_step(pid_t srun);
