@@ -110,8 +110,11 @@ std::optional<std::uint64_t> slurm_memory_limit_bytes() {
     const char* value = std::getenv(name);
     return parse_number<std::uint64_t>(value != nullptr ? value : "").value_or(0);
   };
-  std::uint64_t mebibytes = number("SLURM_MEM_PER_NODE");
-  if (mebibytes == 0) mebibytes = number("SLURM_MEM_PER_CPU") * number("SLURM_CPUS_ON_NODE");
+  const auto limit = [&](const char* per_node, const char* per_cpu) {
+    return number(per_node) > 0 ? number(per_node) : number(per_cpu) * number("SLURM_CPUS_ON_NODE");
+  };
+  std::uint64_t mebibytes = limit("FERRY_SLURM_MEM_PER_NODE", "FERRY_SLURM_MEM_PER_CPU");
+  if (mebibytes == 0) mebibytes = limit("SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU");
   return mebibytes > 0 ? std::optional(mebibytes * mebibyte) : std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 #include "cli/launch/slurm_allocation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/hostlist.h"
@@ -16,6 +17,29 @@ namespace {
 
 // JOB_ID:NODELIST. The id is there because a job that a script submits inherits the variable.
 constexpr const char* gone_variable = "FERRY_GONE_NODES";
+
+// Slurm writes a size as in 250M or 1.50G.
+std::uint64_t mebibytes_in(std::string_view size) {
+  const std::size_t unit = size.empty() ? size.npos : std::string_view("MGT").find(size.back());
+  if (unit == size.npos) return 0;
+  const double count = std::strtod(std::string(size).c_str(), nullptr);
+  return static_cast<std::uint64_t>(std::ldexp(count, 10 * static_cast<int>(unit)));
+}
+
+// Agents take the job's limit from Slurm's variables. salloc sets none for a site's default, and a
+// shell outside the allocation has none.
+std::vector<std::string> memory_variables(const std::string& allocation) {
+  const bool has_own = !(variable("SLURM_MEM_PER_NODE") + variable("SLURM_MEM_PER_CPU")).empty();
+  if (has_own && variable("SLURM_JOB_ID") == allocation) return {};
+  const std::string job = query({"scontrol", "show", "job", job_argument(allocation)});
+  std::vector<std::string> variables;
+  for (const auto& [field, name] : {std::pair("MinMemoryNode", "FERRY_SLURM_MEM_PER_NODE"),
+                                    std::pair("MinMemoryCPU", "FERRY_SLURM_MEM_PER_CPU")}) {
+    if (const auto sizes = values_in(job, field); !sizes.empty())
+      variables.push_back(fmt::format("{}={}", name, mebibytes_in(sizes.front())));
+  }
+  return variables;
+}
 
 // Nothing if the variable is missing, or stale because the allocation has shrunk.
 std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t node_count) {
@@ -128,6 +152,7 @@ AgentCommand step_command(std::span<const std::string> names, const AgentOptions
         "SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_LABELIO"}) {
     arguments.push_back(fmt::format("--unset={}", name));
   }
+  std::ranges::move(memory_variables(agents.allocation), std::back_inserter(arguments));
   arguments.insert(
       arguments.end(),
       {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=" + agents.step_name,
