@@ -82,6 +82,16 @@ TEST(Input, NobodyGoesOnBehindAHoleUnlessTheUserSaysSo) {
   EXPECT_TRUE(inlet.take(claim(second, inlet, {other_pipe.source, true})));
 }
 
+TEST(Input, TheNullDeviceHasNoHole) {
+  const InputClaim null{{"/dev/null", "/dev/null"}};
+  Feeder first(1);
+  Feeder second(2);
+  Inlet inlet;
+  feed(first, inlet, "", null);
+  EXPECT_FALSE(inlet.take(claim(second, inlet, pipe)));
+  EXPECT_TRUE(inlet.take(claim(second, inlet, null)));
+}
+
 TEST(Input, AFullInletAsksForNothing) {
   const Inlet inlet{.unread = Bytes(Inlet::capacity_bytes)};
   EXPECT_FALSE(inlet.request());
