@@ -1,10 +1,12 @@
 #include "cli/reach.h"
 
+#include <filesystem>
 #include <map>
 #include <set>
 
 #include "agent/job_key.h"
 #include "agent/request.h"
+#include "base/fd.h"
 #include "base/log.h"
 #include "base/timeouts/commands.h"
 #include "net/key_delivery.h"
@@ -154,6 +156,18 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
   }
 }
 
+// An earlier ferry wrote the key where the ticket is now.
+void warn_of_older_jobs() {
+  std::error_code error;
+  std::filesystem::directory_iterator entry(agent::jobs_directory(), error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
+    std::error_code ignored;
+    if (entry->path().extension() != ".json" || !entry->is_regular_file(ignored)) continue;
+    if (read_file(entry->path()).value_or("").find(R"("key":)") != std::string::npos)
+      say("{} is of a job that an older ferry started; use that version's commands", entry->path().native());
+  }
+}
+
 Result<Contact> choose_job(const std::string& name, Instant limit) {
   const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
@@ -164,6 +178,7 @@ Result<Contact> choose_job(const std::string& name, Instant limit) {
   warn_of_unreachable(unreachable);
   if (!answering.empty()) return answering.front();
   if (!unreachable.empty()) return fail("cannot reach any node of the jobs {}", list(unreachable));
+  warn_of_older_jobs();
   return fail("no job {}is running (looked in {})", name.empty() ? "" : "named " + name + " ",
               agent::ferry_home());
 }

@@ -25,6 +25,7 @@
 #include "base/timeouts/image.h"
 #include "image/files/leftovers.h"
 #include "image/namespace_advice.h"
+#include "protocol/topic.h"
 
 namespace ferry::image {
 namespace {
@@ -147,7 +148,7 @@ Result<> Kept::send_orders(const keeper::Orders& orders,
   std::vector<int> descriptors{text.get()};
   for (const ExternalFd& external_fd : host_resources.external_fds)
     descriptors.push_back(external_fd.descriptor.get());
-  FERRY_TRY(send_packet(socket(), as_bytes("orders"), descriptors));
+  FERRY_TRY(send_packet(socket(), as_bytes(std::to_string(protocol::wire_version)), descriptors));
   return {};
 }
 

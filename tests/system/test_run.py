@@ -151,6 +151,15 @@ def test_a_library_of_another_version_than_the_agent_stops_the_job(ferry):
     assert run.status == 125 and own == agents + 1
 
 
+def test_a_keeper_of_another_version_than_the_agent_says_so():
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with ours, theirs, open(os.devnull) as orders:
+        socket.send_fds(ours, [b"1"], [orders.fileno()])
+        keeper = Path(FERRY).parents[1] / "lib/ferry/ferry-keeper"
+        assert subprocess.run(["sh", "-c", 'exec "$0" 3<&0 </dev/null', keeper], stdin=theirs).returncode == 1
+        assert re.search(rb"ferry-keeper has wire version \d+ and its agent has 1;", ours.recv(4096))
+
+
 def test_a_time_limit_ends_the_job(ferry):
     assert ferry.run("--timeout", 0.2, "sleep", 1000).status == 110
     ferry.check_nothing_left()

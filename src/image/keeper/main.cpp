@@ -27,6 +27,7 @@
 #include "image/keeper/namespaces.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
+#include "protocol/topic.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -91,6 +92,9 @@ class Keeper {
   Result<std::vector<Fd>> take_orders() {
     std::optional<Packet> packet = FERRY_TRY(receive_packet(host_socket));
     if (!packet || packet->descriptors.empty()) return fail("the keeper got no orders");
+    if (as_text(packet->bytes) != std::to_string(protocol::wire_version)) {
+      return fail("ferry-keeper has wire version {} and its agent has {}; install a new ferry beside one that jobs use, and not over it", protocol::wire_version, as_text(packet->bytes));
+    }
     std::vector<Fd>& descriptors = packet->descriptors;
     const std::string text = FERRY_TRY(read_to_end(descriptors.front().get()));
     orders_ = FERRY_TRY(decode<Orders>(as_bytes(text)));
