@@ -34,7 +34,8 @@ class Child {
  public:
   Result<> start(const std::vector<std::string>& arguments, int out) {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDONLY));
-    const pid_t pid = FERRY_TRY(spawn({arguments, {nothing.get(), out, out}, environment_for(arguments)}));
+    const pid_t pid =
+        FERRY_TRY(spawn({arguments, {nothing.get(), out, out}, environment_for(arguments)}));
     const std::scoped_lock lock(mutex_);
     pid_ = pid;
     return {};

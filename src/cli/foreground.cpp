@@ -31,7 +31,8 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
       witness_(loop, mesh_, random_number()),
       suspension_(loop) {
   log_.begin(spec);
-  if (spec.agents.launcher == protocol::Launcher::slurm) step_poll_.emplace(loop, spec, credentials, console_);
+  if (spec.agents.launcher == protocol::Launcher::slurm)
+    step_poll_.emplace(loop, spec, credentials, console_);
   console_.on_event([this](const protocol::history::Event& event) { log_.add(event); });
   mesh_.subscribe<protocol::move::Message>(
       net::Topic::move,

@@ -22,8 +22,8 @@ Duration until(Instant limit, Duration at_most) {
 
 class Search {
  public:
-  Search(net::Loop& loop, Contact contact, std::vector<NodeId> candidates, OnReached done, Instant limit,
-         protocol::LaunchRequest request = protocol::Ping{})
+  Search(net::Loop& loop, Contact contact, std::vector<NodeId> candidates, OnReached done,
+         Instant limit, protocol::LaunchRequest request = protocol::Ping{})
       : loop_(loop),
         contact_(std::move(contact)),
         candidates_(std::move(candidates)),
@@ -164,7 +164,8 @@ void warn_of_older_jobs() {
     std::error_code ignored;
     if (entry->path().extension() != ".json" || !entry->is_regular_file(ignored)) continue;
     if (read_file(entry->path()).value_or("").find(R"("key":)") != std::string::npos)
-      say("{} is of a job that an older ferry started; use that version's commands", entry->path().native());
+      say("{} is of a job that an older ferry started; use that version's commands",
+          entry->path().native());
   }
 }
 
@@ -227,8 +228,8 @@ Result<protocol::JobSpec> fetch_spec(const Contact& contact, Instant limit) {
   std::vector<NodeId> unasked = contact.all_nodes();
   net::Loop loop;
   while (!unasked.empty()) {
-    const Reached reached = FERRY_TRY(
-        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, unasked, done, limit); }));
+    const Reached reached = FERRY_TRY(await<Reached>(
+        loop, [&](auto done) { return reach_agent(loop, contact, unasked, done, limit); }));
     std::erase(unasked, reached.node);
     auto response = await<agent::Response>(loop, [&](auto done) {
       return agent::request(loop, contact.nodes[reached.node].address, contact.credentials,

@@ -49,7 +49,8 @@ using OnReached = std::function<void(Result<Reached>)>;
 // Otherwise, for one candidate, it is ECONNREFUSED if that has no agent, and EAGAIN if its agent
 // has not joined the job.
 [[nodiscard]] net::Pending reach_agent(net::Loop& loop, const Contact& contact,
-                                       std::vector<NodeId> candidates, OnReached done, Instant limit = never);
+                                       std::vector<NodeId> candidates, OnReached done,
+                                       Instant limit = never);
 [[nodiscard]] net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done);
 
 }  // namespace ferry::cli

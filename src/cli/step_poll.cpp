@@ -23,8 +23,13 @@ bool may_have_agents(const Result<std::string>& steps, const protocol::JobSpec& 
 
 }  // namespace
 
-StepPoll::StepPoll(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials, Console& console)
-    : loop_(loop), spec_(spec), contact_{spec.name, credentials, spec.nodes}, console_(console), timer_(loop) {
+StepPoll::StepPoll(net::Loop& loop, const protocol::JobSpec& spec,
+                   const net::Credentials& credentials, Console& console)
+    : loop_(loop),
+      spec_(spec),
+      contact_{spec.name, credentials, spec.nodes},
+      console_(console),
+      timer_(loop) {
   console.keep_waiting(true);
   timer_.every(timeouts::slurm_step_poll_interval, [this] { poll(); });
 }
@@ -58,7 +63,8 @@ void StepPoll::look_for_agents(bool is_listed) {
     has_found_none_ = !reached && reached.error().error_number == ESRCH &&
                       !console_.knows_the_end() && (!is_listed || slurm::has_rebooted_node(spec_));
     if (has_found_none_) {
-      if (!is_listed) say("Slurm's step with the job's agents has ended, as it does after `scancel`");
+      if (!is_listed)
+        say("Slurm's step with the job's agents has ended, as it does after `scancel`");
       console_.keep_waiting(false);
       for (const NodeId node : contact_.all_nodes()) console_.agent_died(node);
     }
@@ -82,7 +88,8 @@ void hold_allocation(const protocol::JobSpec& spec, const net::Credentials& cred
     return access(agent::contact_path(spec.id).c_str(), F_OK) != 0 && errno == ENOENT &&
            slurm::has_rebooted_node(spec);
   };
-  while (await<Reached>(loop, reach) || (may_have_agents(await<std::string>(loop, ask_slurm), spec) && !is_left_over()))
+  while (await<Reached>(loop, reach) ||
+         (may_have_agents(await<std::string>(loop, ask_slurm), spec) && !is_left_over()))
     std::this_thread::sleep_for(timeouts::slurm_step_poll_interval);
 }
 

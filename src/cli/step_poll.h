@@ -9,7 +9,8 @@ namespace ferry::cli {
 
 class StepPoll {
  public:
-  StepPoll(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials, Console& console);
+  StepPoll(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
+           Console& console);
 
  private:
   void poll();

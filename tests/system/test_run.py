@@ -3,7 +3,9 @@
 import os
 import re
 import signal
+import socket
 import stat
+import subprocess
 import time
 from pathlib import Path
 

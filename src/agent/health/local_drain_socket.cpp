@@ -101,7 +101,8 @@ TokenSocket open_or_warn(std::string_view prefix) {
 }  // namespace
 
 // The link reads "/memfd:NAME TOKEN (deleted)".
-std::optional<DrainSocketAddress> DrainSocketAddress::from_link(std::string_view target, std::string_view prefix) {
+std::optional<DrainSocketAddress> DrainSocketAddress::from_link(std::string_view target,
+                                                                std::string_view prefix) {
   constexpr std::string_view memfd = "/memfd:";
   if (!target.starts_with(memfd)) return std::nullopt;
   const auto words = split(target.substr(memfd.size()), " ");

@@ -20,7 +20,8 @@ struct DrainSocketAddress {
 
   // Parses the target of a link in /proc/PID/fd. Returns nothing if the link is not such an
   // address.
-  static std::optional<DrainSocketAddress> from_link(std::string_view target, std::string_view prefix);
+  static std::optional<DrainSocketAddress> from_link(std::string_view target,
+                                                     std::string_view prefix);
 
   std::string name;  // of the socket
   Token token{};

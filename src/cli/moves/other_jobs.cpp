@@ -79,7 +79,8 @@ Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
 }  // namespace
 
 std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
-                                                       std::span<const NodeId> nodes, Instant limit) {
+                                                       std::span<const NodeId> nodes,
+                                                       Instant limit) {
   const Instant now = Clock::now();
   limit = std::max(limit, now + timeouts::other_jobs_min);
   const Instant halfway = now + (limit - now) / 2;  // the rest is for a silent agent's fellows

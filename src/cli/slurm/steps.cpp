@@ -42,7 +42,8 @@ bool lists_agents(std::string_view output, const protocol::JobSpec& spec) {
 
 bool has_rebooted_node(const protocol::JobSpec& spec) {
   const auto latest = [](const char* kind, const std::string& which, std::string_view field) {
-    const std::string output = query({"env", "SLURM_TIME_FORMAT=%s", "scontrol", "show", kind, which});
+    const std::string output =
+        query({"env", "SLURM_TIME_FORMAT=%s", "scontrol", "show", kind, which});
     std::optional<std::int64_t> time;
     for (const std::string_view value : values_in(output, field))
       time = std::max(time, parse_number<std::int64_t>(value));

@@ -93,7 +93,10 @@ class Keeper {
     std::optional<Packet> packet = FERRY_TRY(receive_packet(host_socket));
     if (!packet || packet->descriptors.empty()) return fail("the keeper got no orders");
     if (as_text(packet->bytes) != std::to_string(protocol::wire_version)) {
-      return fail("ferry-keeper has wire version {} and its agent has {}; install a new ferry beside one that jobs use, and not over it", protocol::wire_version, as_text(packet->bytes));
+      return fail(
+          "ferry-keeper has wire version {} and its agent has {}; install a new ferry beside one "
+          "that jobs use, and not over it",
+          protocol::wire_version, as_text(packet->bytes));
     }
     std::vector<Fd>& descriptors = packet->descriptors;
     const std::string text = FERRY_TRY(read_to_end(descriptors.front().get()));

@@ -15,7 +15,8 @@ auto order_of(const InputProgress& progress) {
 bool may_read(const InputProgress& progress, Incarnation launcher, const InputClaim& claim) {
   if (launcher <= progress.launcher) return launcher == progress.launcher;
   if (!progress.source || claim.is_declared_rest) return true;
-  const bool may_have_hole = progress.reading && !progress.source->origin && progress.source->identity != "/dev/null";
+  const bool may_have_hole =
+      progress.reading && !progress.source->origin && progress.source->identity != "/dev/null";
   return claim.source.identity == progress.source->identity && !may_have_hole;
 }
 
