@@ -78,7 +78,7 @@ struct NodeReport {
   std::vector<RankReport> ranks;
   std::vector<MoveReport> moves;
   std::string suspicion;  // why the node seems to hold the job back; empty if it does not
-  bool quitting = false;  // its agent has had a signal to quit
+  bool quitting = false;  // its agent has had SIGTERM
   // Differs from `cordon` after a failed drain, which keeps the cordon.
   bool drain_under_way = false;
   std::uint32_t stalls_ready = all_stalls;  // of its drain

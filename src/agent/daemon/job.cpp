@@ -265,7 +265,8 @@ struct Job::Parts {
   // Without this deadline, output that no launcher takes would keep the agent alive for a day.
   void finish_soon() {
     quitting = true;
-    quit_question.after(timeouts::agent_quit_question, [this] { ask_whether_others_stay(); });
+    // Agents that quit together have all said so by then.
+    quit_question.after(timeouts::agent_quit / 2, [this] { ask_whether_others_stay(); });
     quit_deadline.after(timeouts::agent_quit, [this] {
       ranks.is_in_grace() && ranks.any_alive() ? finish_soon() : finish(others_stay);
     });

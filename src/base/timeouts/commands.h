@@ -32,8 +32,6 @@ constexpr Duration cordon_at_root = 1s;
 constexpr Duration order_silence = 90s;
 // The extra time after --timeout, in which the agent aborts its moves and resumes the ranks.
 constexpr Duration abort_after_timeout = 5s;
-// What the other jobs on a drained node get to answer, even if a silent node has used up --timeout.
-constexpr Duration other_jobs_min = 3s;
 // How long to wait for a local agent, because any user can pose as an agent that never answers. A
 // real agent answers at once, unless it drains.
 constexpr Duration local_agent_answer = 10s;

@@ -44,9 +44,6 @@ constexpr Duration last_processes = 5s;
 // How long an agent that must quit waits for a launcher to take its output. Without this it would
 // wait a day.
 constexpr Duration agent_quit = 10s;
-// When in that time it asks whether other agents stay. Those that quit with it have said so by
-// then.
-constexpr Duration agent_quit_question = 5s;
 // How long to try to tell an agent that no job will come. An agent that is not told exits later by
 // itself.
 constexpr Duration agent_dismissal = 3s;

@@ -82,7 +82,8 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
                                                        std::span<const NodeId> nodes,
                                                        Instant limit) {
   const Instant now = Clock::now();
-  limit = std::max(limit, now + timeouts::other_jobs_min);
+  // A silent node of this job may have used up the time.
+  limit = std::max(limit, now + timeouts::abort_after_timeout / 2);
   const Instant halfway = now + (limit - now) / 2;  // the rest is for a silent agent's fellows
   const std::vector<Contact> jobs = agent::read_contacts();
   std::map<NodeId, std::string> needs;

@@ -13,7 +13,7 @@ SlurmdLogFile=$SCRATCH/slurm/log-%n.txt" start_slurm 3
 
 # A drain that succeeds has brought 600 MiB under a limit of 500.
 drain_onto_full_node() {
-  ferry drain "$@" >>"$DRAINS" 2>&1 || { grep -qi memory "$DRAINS" || fail "set-up: $(drain_complaint)"; return; }
-  await 15 grep -q 'exceeded.*limit' "$SCRATCH"/slurm/*.txt
+  ferry drain "$@" >>"$DRAINS" 2>&1 || { grep -qi memory "$DRAINS" && return; }
+  await 40 grep -q 'exceeded.*limit' "$SCRATCH"/slurm/*.txt || fail "no refusal for memory: $(tail -1 "$DRAINS")"
   fail "the drain has exceeded Slurm's limit: $(grep -hm1 'exceeded.*limit' "$SCRATCH"/slurm/*.txt)"
 }
