@@ -1,13 +1,15 @@
-# Agents without `squeue` take a suspended allocation for lost
+# Agents without `squeue` took a suspended allocation for lost
 
 **Symptom.** Slurm suspended a second allocation, and the job stopped after the node timeout.
 
 **Cause.** The root asks `squeue` why nodes are silent, and a container may not have it.
 
-**Fix.** None was tried. `ferry watch` runs outside the container, and could tell the root.
+**Fix.** With `--agent-prefix`, `ferry watch` asks too, since it runs outside the container. While an allocation of the job is suspended, it sends the root `Stay`, which starts the node timeout anew.
 
-**Cost.** None.
+That does not help if Slurm suspends the batch job in which `ferry watch` itself runs.
 
-**Test.** `control/suspended-without-squeue`, which is expected to fail.
+**Cost.** With `--agent-prefix` under Slurm, six calls of `squeue` in each node timeout. An agent that serves a job now accepts `Stay`.
+
+**Test.** `control/suspended-without-squeue`. `control/batch-job-suspended-without-squeue` is expected to fail.
 
 **Found by.** The fixer of the suspended allocations, by reading.

@@ -10,6 +10,7 @@
 #include "cli/slurm/steps.h"
 #include "cli/subcommands.h"
 #include "cli/watch/slurm_watch.h"
+#include "cli/watch/suspension_relay.h"
 
 namespace ferry::cli {
 namespace {
@@ -51,6 +52,7 @@ Result<int> watch(const std::string& job) {
   const ViewPoll poll(
       loop, *contact,
       {on_view, cancel_requests, [&] { loop.stop(); }, [&] { return is_listed_by_slurm(*spec); }});
+  SuspensionRelay suspension_relay(loop, *spec, *contact);
   bool signalled = false;
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int) {
     signalled = true;

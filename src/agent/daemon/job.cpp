@@ -167,6 +167,7 @@ struct Job::Parts {
   protocol::LaunchReply answer(const protocol::LaunchRequest& request,
                                const net::Connection& connection) {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
+    if (std::holds_alternative<protocol::Stay>(request)) return stay();
     if (std::holds_alternative<protocol::Ping>(request)) return protocol::Serving{true};
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
     if (std::holds_alternative<protocol::AskAddresses>(request)) return tell_addresses();
@@ -182,6 +183,12 @@ struct Job::Parts {
     for (const protocol::NodeSpec& node : spec.nodes)
       known.ips.push_back(net::last_found_ip(context.loop, node.address));
     return known;
+  }
+
+  // `ferry watch` has seen that Slurm has suspended an allocation of the job.
+  protocol::LaunchReply stay() {
+    if (spec.agents.launcher == protocol::Launcher::slurm) tree.excuse_silence();
+    return protocol::Accepted{};
   }
 
   protocol::LaunchReply dismiss() const {

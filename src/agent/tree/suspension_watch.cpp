@@ -14,6 +14,27 @@ std::uint32_t own_allocation() {
   return parse_number<std::uint32_t>(id != nullptr ? id : "").value_or(0);
 }
 
+std::vector<std::string> suspensions_arguments() {
+  return {"squeue",         "--all",
+          "--noheader",     "--states=SUSPENDED",
+          "--format=%A %j", fmt::format("--user={}", getuid())};
+}
+
+// A new root may lack a node's report. But the names of the allocations that `ferry watch` requests
+// begin like that of the job's step.
+bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
+                      std::span<const protocol::NodeView> nodes) {
+  return std::ranges::any_of(split(output, "\n"), [&](std::string_view line) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() < 2) return false;
+    if (words[0] == spec.agents.allocation || words[1].starts_with(spec.agents.step_name))
+      return true;
+    return std::ranges::any_of(nodes, [&](const protocol::NodeView& node) {
+      return parse_number<std::uint32_t>(words[0]) == node.report.allocation;
+    });
+  });
+}
+
 SuspensionWatch::SuspensionWatch(Context& context, Tree& tree)
     : context_(context), tree_(tree), timer_(context.loop) {
   if (context.spec.agents.launcher != protocol::Launcher::slurm) return;
@@ -26,30 +47,14 @@ void SuspensionWatch::poll() {
   has_told_ &= misses_ranks;
   if (!std::exchange(missed_ranks_, misses_ranks) || !misses_ranks || squeue_) return;
   const auto hear = [this](const Result<std::string>& output) {
-    const auto is_ours = [this](std::string_view line) { return is_of_this_job(line); };
-    if (output && std::ranges::any_of(split(*output, "\n"), is_ours)) {
+    if (output && lists_suspension(*output, context_.spec, tree_.guess_overview().nodes)) {
       if (!std::exchange(has_told_, true))
         log_warning("tree: Slurm has suspended an allocation of the job; waiting for its ranks");
       tree_.excuse_silence();
     }
     squeue_.reset();
   };
-  squeue_ = run_program(context_.loop,
-                        {"squeue", "--all", "--noheader", "--states=SUSPENDED", "--format=%A %j",
-                         fmt::format("--user={}", getuid())},
-                        hear);
-}
-
-// A new root may lack a node's report. But the names of the allocations that `ferry watch` requests
-// begin like that of the job's step.
-bool SuspensionWatch::is_of_this_job(std::string_view line) const {
-  const std::vector<std::string_view> words = split(line, " ");
-  const protocol::AgentOptions& agents = context_.spec.agents;
-  if (words.size() < 2) return false;
-  if (words[0] == agents.allocation || words[1].starts_with(agents.step_name)) return true;
-  return std::ranges::any_of(tree_.guess_overview().nodes, [&](const protocol::NodeView& node) {
-    return parse_number<std::uint32_t>(words[0]) == node.report.allocation;
-  });
+  squeue_ = run_program(context_.loop, suspensions_arguments(), hear);
 }
 
 }  // namespace ferry::agent

@@ -8,13 +8,17 @@ namespace ferry::agent {
 
 std::uint32_t own_allocation();  // 0 outside Slurm
 
+// The command that lists the user's suspended allocations, and whether it has named one of the job.
+std::vector<std::string> suspensions_arguments();
+bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
+                      std::span<const protocol::NodeView> nodes);
+
 class SuspensionWatch {
  public:
   SuspensionWatch(Context& context, Tree& tree);
 
  private:
   void poll();
-  bool is_of_this_job(std::string_view line) const;
 
   Context& context_;
   Tree& tree_;

@@ -3,9 +3,11 @@
 
 static void pass_around(void) {
   static char token[65536];
-  if (rank > 0) MPI_Recv(token, sizeof token, MPI_BYTE, rank - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (rank > 0)
+    MPI_Recv(token, sizeof token, MPI_BYTE, rank - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   MPI_Send(token, sizeof token, MPI_BYTE, (rank + 1) % ranks, 0, MPI_COMM_WORLD);
-  if (rank == 0) MPI_Recv(token, sizeof token, MPI_BYTE, ranks - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  if (rank == 0)
+    MPI_Recv(token, sizeof token, MPI_BYTE, ranks - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
 int main(void) {
