@@ -12,13 +12,18 @@ ENDS = program("launch/ends")
 NODE_TIMEOUT = 12
 
 
+def has_sockets_of_a_job(nodes, host):
+    """A standing agent keeps one socket between jobs."""
+    return "ferry" in nodes.network.hosts[host].shell("ss -Hax").replace("@ferry-standing-", "")
+
+
 def test_a_spare_that_is_cut_off_as_the_job_ends_leaves_no_file(ferry, cluster):
     nodes = cluster(2)
     job = nodes.start("-n", 1, "--spares", 1, "--node-timeout", NODE_TIMEOUT, ENDS, "never")
     job.wait_running().wait_for(lambda: job.node("host1")["state"] == "spare", "the spare")
 
-    def serves_the_job():  # only then does an agent listen for `drain --here`
-        return "ferry" in nodes.network.hosts["host1"].shell("ss -Hax")
+    def serves_the_job():
+        return has_sockets_of_a_job(nodes, "host1")
 
     assert serves_the_job()
     nodes.network.isolate("host1")
@@ -54,4 +59,4 @@ def test_an_agent_serves_its_job_while_the_directory_of_contact_files_hangs(ferr
         job.move([0], "host1")
         (ferry.directory / "stop").touch()
         job.wait().ok()
-        wait_until(lambda: "ferry" not in nodes.network.hosts["host1"].shell("ss -Hax"), "host1 to be idle")
+        wait_until(lambda: not has_sockets_of_a_job(nodes, "host1"), "host1 to be idle")
