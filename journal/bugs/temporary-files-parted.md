@@ -4,7 +4,7 @@
 
 **Cause.** A temporary file counted only while it existed.
 
-**Fix.** Reading counts as a change if the file, or its directory, is private, younger than the rank's stay, and not the rank's own. A first attempt went by the directory in which one rank had removed temporary files and another had read. It also bound ranks that only share their input.
+**Fix.** Reading counts as a change if the file, or its directory, is private, younger than the rank's stay, and not the rank's own. A first attempt went by the directory in which one rank had removed temporary files and another had read. It also bound ranks that only share their input (`process/gettempdir-bars-drain`), as a tester of that fix found.
 
 **Cost.** Such ranks need `--accept local-sharing` to be parted.
 
