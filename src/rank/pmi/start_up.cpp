@@ -1,6 +1,7 @@
 #include "rank/pmi/start_up.h"
 
 #include <stdio_ext.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -38,11 +39,13 @@ void stop_if_ferry_was_missed() {
 
 // Programs expect that, because mpirun gives them a terminal. A buffer of one byte shows that the
 // program has asked for none. A stream that has been used is flushed, and heeds the new mode, only
-// if it is given another buffer.
+// if it is given another buffer. A stream in memory, which has no descriptor, must keep its own.
 void buffer_output_by_line() {
   static std::array<char, 4 * kibibyte> buffer;
   const std::size_t bytes = __fbufsize(stdout);
-  if (bytes != 1) std::setvbuf(stdout, bytes == 0 ? nullptr : buffer.data(), _IOLBF, buffer.size());
+  const bool needs_buffer = bytes > 0 && fileno(stdout) == STDOUT_FILENO;
+  if (bytes != 1)
+    std::setvbuf(stdout, needs_buffer ? buffer.data() : nullptr, _IOLBF, buffer.size());
 }
 
 }  // namespace
