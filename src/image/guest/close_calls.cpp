@@ -46,6 +46,8 @@ bool is_kept(int descriptor) {
 unsigned close_around_kept(unsigned first, unsigned last) {
   if (is_kept_descriptor.load() == nullptr) return first;
   const KeptErrno kept;
+  while (first <= last && is_kept(static_cast<int>(first))) ++first;
+  if (first <= last) syscall(SYS_close, first);  // the listing needs a free number
   unsigned rest = first;
   for_each_descriptor([&](int descriptor) {
     const auto number = static_cast<unsigned>(descriptor);
