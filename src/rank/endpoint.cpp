@@ -234,13 +234,15 @@ void Endpoint::finalize(bool may_fail_alone, bool may_die_alone) {
   if (!finalized.exchange(true)) engine_.report(protocol::Finalized{may_fail_alone, may_die_alone});
 }
 
-void Endpoint::keep_descriptors(bool keeps) {
+void Endpoint::keep_descriptors(bool keeps, int one_more) {
   if (!keeps) return void(image::is_kept_descriptor = nullptr);
   static const Engine& engine = instance().engine_;
   static const LentMemory& lent = LentMemory::instance();
+  static const int other = one_more;
   image::is_kept_descriptor = [](int descriptor) {
     return descriptor >= 0 && !engine.is_service_thread() && getpid() == own_pid &&
-           (engine.has_descriptor(descriptor) || lent.has_descriptor(descriptor));
+           (descriptor == other || engine.has_descriptor(descriptor) ||
+            lent.has_descriptor(descriptor));
   };
 }
 

@@ -114,7 +114,7 @@ class Endpoint {
   void finalize(bool may_fail_alone, bool may_die_alone);
   // Whether the program's calls to close leave ferry's descriptors open. While they do, it must
   // make no other call here.
-  static void keep_descriptors(bool keeps);
+  static void keep_descriptors(bool keeps, int one_more = -1);
   [[noreturn]] void abort_job(int exit_status, std::string_view reason);
 
  private:

@@ -147,7 +147,7 @@ int finalize(const char* name) {
   const int status = find_next<int()>(name)();
   if (!wrapped || has_sessions) return status;
   pmi::leave_job_together();
-  Endpoint::keep_descriptors(true);
+  Endpoint::keep_descriptors(true, pmi::served_descriptor());
   return status;
 }
 

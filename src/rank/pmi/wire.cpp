@@ -23,6 +23,9 @@ namespace ferry::rank::pmi {
 namespace {
 
 std::atomic<int> library_end = -1;  // of the socket
+// The other end. It outlasts the thread, so that its number never changes hands while the program
+// may be closing all descriptors.
+std::atomic<int> server_end = -1;
 
 std::string answer_get(const std::string& key) {
   const std::optional<std::string> value = Store::instance().get(key);
@@ -68,15 +71,15 @@ std::string answer(const std::string& line) {
   refuse_dynamic_processes();
 }
 
-void serve(const Fd& socket) {
+void serve(int socket) {
   std::string unanswered;
   std::array<char, 4 * kibibyte> buffer;
-  for (ssize_t count = 0; (count = read(socket.get(), buffer.data(), buffer.size())) != 0;) {
+  for (ssize_t count = 0; (count = read(socket, buffer.data(), buffer.size())) != 0;) {
     if (count < 0 && errno != EINTR) return;
     unanswered.append(buffer.data(), std::max<ssize_t>(count, 0));
     for (std::size_t end = 0; (end = unanswered.find('\n')) != std::string::npos;) {
       const std::string reply = fmt::format("cmd={}\n", answer(unanswered.substr(0, end)));
-      if (!write_all(socket.get(), as_bytes(reply))) return;
+      if (!write_all(socket, as_bytes(reply))) return;
       unanswered.erase(0, end + 1);
     }
   }
@@ -93,7 +96,12 @@ void serve_on_descriptor() {
   // Set these again, because a wrapper may have changed them.
   setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
   setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
-  start_background_thread([socket = std::move(ends->second)] { serve(socket); }).detach();
+  server_end = ends->second.release();
+  start_background_thread([] { serve(server_end); }).detach();
+}
+
+int served_descriptor() {
+  return server_end;
 }
 
 // Intercepts MPICH's request to abort. MPICH writes that request, does not wait for an answer, and

@@ -6,5 +6,6 @@ namespace ferry::rank::pmi {
 
 // Starts that thread and sets PMI_FD, PMI_RANK and PMI_SIZE.
 void serve_on_descriptor();
+int served_descriptor();  // ferry's end, or -1
 
 }  // namespace ferry::rank::pmi
