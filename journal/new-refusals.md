@@ -10,11 +10,15 @@ Each could lose data, change a result or end the job. The list is taken from the
 | Onto a node without room for [the rank's peak](bugs/booking-ignores-peak-memory.md) | `peak-memory` |
 | A drain of a node with [the only copy of an exited rank's file](bugs/exited-ranks-output.md), or [its `TMPDIR`](bugs/exited-ranks-tmpdir.md) | `exited-files` |
 | A drain's exit 0, if [a mount cannot be synced](bugs/static-helper-not-synced.md) | `unsynced-mounts` |
-| A drain's exit 0, while another of the user's jobs needs the node | None; `--stay-on` |
+| A drain's exit 0, while another of the user's jobs needs the node, or [has its launcher there](bugs/launcher-of-other-job.md) | None; `--stay-on` |
 | Parting a rank from [an exited neighbour's local files](bugs/parted-from-exited-neighbour.md) | `exited-files` |
 | A rank that may know the inode numbers of [over 250,000 local files](bugs/forgotten-ids.md) | `local-files` |
 | A rank that has [locked a file at a FUSE server](bugs/lock-at-fuse-server.md), until it closes that | `attributes` |
 | Parting ranks while one holds a lock that a FUSE mount keeps within their node | `local-sharing` |
+| Parting or joining ranks that have used [an exclusive lock or a named pipe](bugs/local-lock-parted.md) on a node's disk, or [each other's temporary files](bugs/temporary-files-parted.md) | `local-sharing` |
+| Onto a node where [a rank in another container](bugs/two-containers-joined.md) arrives in the same local directory | `local-sharing` |
+| Onto a node that still has [a file which an exited neighbour has removed](bugs/exited-neighbour-removed.md) | `local-files` |
+| A rank whose lock [somebody holds on the destination's own copy](bugs/lock-on-other-copy.md) | None |
 | A rank with [a failed write](bugs/write-error-swallowed.md) in an open file | `write-errors` |
 | Parting [two writers of one file](bugs/cap-shared-log.md) on a file server, after many other files | `nfs-writers` |
 | A rank with [a nameless file](bugs/nameless-files.md) that another may use | `nameless-files` |
