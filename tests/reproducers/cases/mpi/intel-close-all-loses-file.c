@@ -1,8 +1,5 @@
 // After MPI_Finalize each rank closes all descriptors and opens files, which it writes at the end.
-// A child has the old ones open until the files are there.
-#include <signal.h>
-#include <sys/wait.h>
-
+// It spares PMI_FD if its MPI still has that open, as MPICH has until the exit.
 #include "job.h"
 
 enum { files = 8 };
@@ -12,15 +9,12 @@ int main(void) {
   int results[files], written = 0;
   begin();
   MPI_Finalize();
-  const pid_t child = fork();
-  while (child == 0) pause();
-  closefrom(3);
+  const int launcher = atoi(getenv("PMI_FD"));
+  closefrom(fcntl(launcher, F_GETFD) < 0 ? 3 : launcher + 1);
   for (int i = 0; i < files; i++) {
     sprintf(name, "result.%d.%d", rank, i);
     results[i] = creat(name, 0644);
   }
-  kill(child, SIGKILL);
-  wait(NULL);
   sprintf(name, "opened%d", rank);
   mkdir(name, 0777);
   while (access("stop", F_OK) != 0) usleep(10000);
