@@ -99,7 +99,7 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
     for (const NodeId node : nodes) {
       if (!needs.contains(node) &&
           was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch) &&
-          !is_over(job))
+          !is_over(job, limit))
         needs[node] =
             fmt::format("job {} was started there, and a shutdown would stop it", job.name);
     }
