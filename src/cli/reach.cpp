@@ -66,9 +66,9 @@ class Search {
       return call(node);
     // Another key means that another job's agent has the port now.
     if (number == ECONNREFUSED || number == ESRCH || number == EACCES) ++gone_;
-    absence_ = number == ESRCH                                 ? EAGAIN
-               : number == ECONNREFUSED || number == ETIMEDOUT ? number
-                                                               : 0;
+    absence_ = number == ESRCH                                                              ? EAGAIN
+               : number == ECONNREFUSED || number == ETIMEDOUT || number == EPROTONOSUPPORT ? number
+                                                                                            : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }
@@ -156,19 +156,6 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
   }
 }
 
-// An earlier ferry wrote the key where the ticket is now.
-void warn_of_older_jobs() {
-  std::error_code error;
-  std::filesystem::directory_iterator entry(agent::jobs_directory(), error);
-  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    std::error_code ignored;
-    if (entry->path().extension() != ".json" || !entry->is_regular_file(ignored)) continue;
-    if (read_file(entry->path()).value_or("").find(R"("key":)") != std::string::npos)
-      say("{} is of a job that an older ferry started; use that version's commands",
-          entry->path().native());
-  }
-}
-
 Result<Contact> choose_job(const std::string& name, Instant limit) {
   const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
@@ -179,7 +166,8 @@ Result<Contact> choose_job(const std::string& name, Instant limit) {
   warn_of_unreachable(unreachable);
   if (!answering.empty()) return answering.front();
   if (!unreachable.empty()) return fail("cannot reach any node of the jobs {}", list(unreachable));
-  warn_of_older_jobs();
+  for (const auto& [path, text] : read_older_contact_files())
+    say("{} is of a job that an older ferry started; use that version's commands", path);
   return fail("no job {}is running (looked in {})", name.empty() ? "" : "named " + name + " ",
               agent::ferry_home());
 }
@@ -203,6 +191,21 @@ Result<net::Key> fetch_key(const Contact& contact, Instant limit) {
 }
 
 }  // namespace
+
+std::map<std::string, std::string> read_older_contact_files() {
+  constexpr std::string_view old_field = R"("key":)";
+  std::map<std::string, std::string> files;
+  std::error_code error;
+  std::filesystem::directory_iterator entry(agent::jobs_directory(), error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
+    std::error_code ignored;
+    if (entry->path().extension() != ".json" || !entry->is_regular_file(ignored)) continue;
+    std::string text = read_file(entry->path()).value_or("");
+    if (const std::size_t at = text.find(old_field); at != text.npos)
+      files[entry->path()] = text.replace(at, old_field.size(), R"("ticket":)");
+  }
+  return files;
+}
 
 bool is_over(const Contact& contact, Instant limit) {
   const auto [answering, unreachable] = probe({contact}, limit);

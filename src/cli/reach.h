@@ -2,6 +2,8 @@
 // `limit` counts as silent.
 #pragma once
 
+#include <map>
+
 #include "agent/contact.h"
 #include "net/connection.h"
 #include "protocol/launch_messages.h"
@@ -15,6 +17,9 @@ using agent::Contact;
 // be over. A job that answers is preferred to unreachable jobs, whose files may be left from a loss
 // of power.
 Result<Contact> find_job(const std::string& name, Instant limit = never);
+
+// An older ferry wrote the key where the ticket is now. By path, their texts in today's form.
+std::map<std::string, std::string> read_older_contact_files();
 
 // A job whose nodes are unreachable may still run, so it counts as running.
 bool is_over(const Contact& contact, Instant limit = never);
@@ -47,7 +52,7 @@ using OnReached = std::function<void(Result<Reached>)>;
 // Connects to the first candidate that answers. Earlier candidates get a head start. If every node
 // of the job says that the job is over, the contact file is removed and the error number is ESRCH.
 // Otherwise, for one candidate, it is ECONNREFUSED if that has no agent, and EAGAIN if its agent
-// has not joined the job.
+// has not joined the job. It is EPROTONOSUPPORT for an agent of another version.
 [[nodiscard]] net::Pending reach_agent(net::Loop& loop, const Contact& contact,
                                        std::vector<NodeId> candidates, OnReached done,
                                        Instant limit = never);

@@ -34,7 +34,8 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
   std::size_t answers = 0;
   const auto call = [&](const SharedNode& shared) {
     const auto hear = [&, shared](const Result<Reached>& reached) {
-      if (reached || reached.error().error_number == ETIMEDOUT)
+      const int absence = reached ? 0 : reached.error().error_number;
+      if (reached || absence == ETIMEDOUT || absence == EPROTONOSUPPORT)
         served.push_back({shared.own, shared.job, shared.theirs, !reached});
       if (++answers == calls.size()) loop.stop();
     };
@@ -76,6 +77,38 @@ Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
   return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
 }
 
+// Such a job cannot be asked, so it counts if anything but this job's agent has its port.
+std::optional<std::string> find_older_job_at(const protocol::NodeSpec& own,
+                                             std::span<const Contact> jobs, Instant limit) {
+  net::Loop loop;
+  for (const Contact& job : jobs) {
+    for (const protocol::NodeSpec& node : job.nodes) {
+      if (!is_same_node(own, node) || node.address.port == own.address.port) continue;
+      const Duration timeout = std::min(limit - Clock::now(), timeouts::agent_ping);
+      if (await<Fd>(loop,
+                    [&](auto done) { return net::connect_to(loop, node.address, timeout, done); }))
+        return job.name;
+    }
+  }
+  return std::nullopt;
+}
+
+std::map<NodeId, std::string> find_needs_of_older_jobs(const Contact& own,
+                                                       std::span<const NodeId> nodes,
+                                                       Instant limit) {
+  std::vector<Contact> jobs;
+  for (const auto& [path, text] : read_older_contact_files()) {
+    if (auto job = agent::parse_contact(text)) jobs.push_back(std::move(*job));
+  }
+  std::map<NodeId, std::string> needs;
+  if (jobs.empty()) return needs;
+  for (const NodeId node : nodes) {
+    if (const auto name = find_older_job_at(own.nodes[node], jobs, limit))
+      needs[node] = fmt::format("job {} of an older ferry has an agent there", *name);
+  }
+  return needs;
+}
+
 }  // namespace
 
 std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
@@ -86,7 +119,7 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
   limit = std::max(limit, now + timeouts::abort_after_timeout / 2);
   const Instant halfway = now + (limit - now) / 2;  // the rest is for a silent agent's fellows
   const std::vector<Contact> jobs = agent::read_contacts();
-  std::map<NodeId, std::string> needs;
+  std::map<NodeId, std::string> needs = find_needs_of_older_jobs(own, nodes, halfway);
   for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs, halfway)) {
     Result<std::string> reason = why_it_needs(shared, limit);
     if (!reason && !is_over(*shared.job, limit))

@@ -12,4 +12,5 @@ run_job b --host 127.0.0.11:7602
 await 30 test -e ready.a -a -e ready.b || fail "set-up: $(complaint)"
 control || sed -i 's/"ticket"/"key"/' "$(grep -lE '"job": ?"b"' "$FERRY_HOME"/jobs/*.json)" || fail "set-up: b has no contact file"
 "$FERRY" drain --job a 127.0.0.11 >>"$DRAINS" 2>&1 && fail "exit 0: $(tail -1 "$DRAINS")"
+grep -q 'must stay on: job b' "$DRAINS" || fail "the drain says: $(tail -1 "$DRAINS")"
 ok
