@@ -1,16 +1,18 @@
-# Staged input had another time of modification after a move
+# Staged input has another time of modification after a move (open)
 
 **Symptom.** Input was copied to each node with a plain `cp`. A rank that read it again whenever its time changed did so after a drain, and printed 10 for 5.
 
-**Cause.** The rank goes on with the destination's equal copy. `stat` showed the original's numbers and its times of change and birth, but the copy's time of modification.
+**Cause.** The rank goes on with the destination's equal copy. `stat` shows the original's numbers and its times of change and birth, but the copy's time of modification.
+A staged directory also shows the destination's time, and a staged file that is only read shows its mode and owner.
 
-**Fix.** A regular file that the move has compared shows the original's time, until its own changes. A file that a neighbour may write, and one on a file server, always shows its own.
+**Fix.** None. An attempt showed the original's time for each compared file that the rank had seen. All other files still showed the destination's times, so an index that was newer
+than its data on every node seemed outdated. That was no better, and was undone. A true fix needs the time of each file that the rank may yet look at.
 
-**Still open.** A staged directory shows the destination's time, and a staged file that is only read shows its mode and owner. A directory's time changes with each file that any arrival brings, so a kept one could hide a neighbour's
-new file. A kept mode would not be the one that the kernel applies. To refuse for a time would bar all staging by `cp`.
+A directory's time changes with each file that any arrival brings, so a kept one could hide a neighbour's new file. A kept mode would not be the one that the kernel applies.
+To refuse for a time would bar all staging by `cp`. Staging by `cp -p` avoids the bug for files.
 
-**Cost.** 8 bytes more for each rule and each known file, so the table and the image have changed. Python may compile a module of a local environment again, since the destination's bytecode has the copy's time.
+**Cost.** None.
 
-**Test.** `process/staged-time-differs`. `process/staged-directory-time-differs` is expected to fail.
+**Test.** `process/staged-time-differs` and `process/staged-directory-time-differs` are expected to fail. `process/staged-times-keep-their-order` fails with the attempt.
 
-**Found by.** A tester of the core promises, and a review of the manual.
+**Found by.** A tester of the core promises, and a review of the manual. A tester of the attempt found its fault.

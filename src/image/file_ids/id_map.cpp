@@ -45,15 +45,14 @@ class MapBuilder {
                         new_inode_mask(origin_, source_.moves, device)};
   }
 
-  void add_file(FileId real, FileId virtual_id, FileTimes times = {},
-                Duration shown_modified = {}) {
+  void add_file(FileId real, FileId virtual_id, FileTimes times = {}) {
     if (!files_.contains(real) && taken_.insert(virtual_id).second)
-      files_[real] = {real, virtual_id, times, shown_modified};
+      files_[real] = {real, virtual_id, times};
   }
 
   void inherit_rules() {
     const std::size_t size_max = files_.size() + inherited_rules_max;
-    for (const auto& [real, virtual_id, times, shown_modified] : source_.files) {
+    for (const auto& [real, virtual_id, times] : source_.files) {
       const auto shared = shared_.find(real.device);
       if (shared != shared_.end() && files_.size() < size_max)
         add_file({shared->second, real.inode}, virtual_id);
@@ -109,7 +108,7 @@ IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
   for (const IdPair& pair : pairs) builder.add_shared_device(pair);
   for (const IdPair& pair : pairs) {
     builder.add_device(pair);
-    builder.add_file(pair.at_destination, pair.virtual_id, pair.times, pair.shown_modified);
+    builder.add_file(pair.at_destination, pair.virtual_id, pair.times);
   }
   builder.inherit_rules();
   builder.resolve_collisions();

@@ -106,7 +106,6 @@ class Collector {
     KnownFile& file = known_.files.back();
     file.times = to_virtual(times_of(status), id_of(status), S_ISDIR(status.stx_mode), map_.files,
                             map_.arrived);
-    file.really_modified = times_of(status).modified;
     file.has_virtual_times = file.times != times_of(status);
   }
 

@@ -21,7 +21,6 @@ struct KnownFile {
   // The size that a file on another host must have to count as this file.
   std::optional<std::uint64_t> size;
   FileTimes times;  // as the process sees them
-  Duration really_modified{};
   bool has_virtual_times = false;
 };
 

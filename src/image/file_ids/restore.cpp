@@ -14,20 +14,14 @@
 namespace ferry::image {
 namespace {
 
-std::string path_at(const std::string& place) {
-  return place.substr(std::min(place.find('/'), place.size()));
-}
-
 class Matcher {
  public:
   Matcher(PlaceReader reader, const FileList& list)
-      : reader_(std::move(reader)),
-        exempt_(list.local.listing.exempt),
-        on_source_machine_(list.boot_id == boot_id()) {}
+      : reader_(std::move(reader)), on_source_machine_(list.boot_id == boot_id()) {}
 
   Result<IdPair> match(const KnownFile& file, const FileRestorer& files) const {
     const struct stat status = FERRY_TRY(files.status_of(std::get<FileIndex>(file.place)));
-    return pair_of(file, id_of(status), to_duration(status.st_mtim), file.networked, true);
+    return pair_of(file, id_of(status), to_duration(status.st_mtim), file.networked);
   }
 
   std::optional<IdPair> match(const KnownFile& file, const std::string& place) {
@@ -36,38 +30,23 @@ class Matcher {
     if (file.size && *file.size != status->stx_size) return std::nullopt;
     const FileId real = id_of(*status);
     return pair_of(file, real, times_of(*status).modified,
-                   file.networked || reader_.is_networked(place, real.device),
-                   file.size && is_compared(path_at(place)));
+                   file.networked || reader_.is_networked(place, real.device));
   }
 
  private:
-  bool is_compared(const std::string& path) const {
-    return !is_system_path(path, false) && !is_cache(path) &&
-           !std::ranges::binary_search(exempt_, note_hash(path));
-  }
-
-  // A file keeps its time of modification only if nobody can have written it since the freeze: the
-  // time is still the same, or the file is a copy that the move has made or compared.
   // A file server's disk is networked for its clients, but local for the server itself.
-  IdPair pair_of(const KnownFile& file, FileId real, Duration modified, bool networked_on_either,
-                 bool is_equal_if_copy) const {
+  IdPair pair_of(const KnownFile& file, FileId real, Duration modified,
+                 bool networked_on_either) const {
     const bool same_file_system =
         file.real && ((on_source_machine_ && real.device == file.real->device) ||
                       (networked_on_either && real.inode == file.real->inode));
     const bool is_copy = !same_file_system || real.inode != file.real->inode;
     const FileTimes times{file.times.changed, file.times.born, modified};
-    const bool is_unchanged = modified == file.really_modified || (is_copy && is_equal_if_copy);
-    const bool keeps_time = is_unchanged && !networked_on_either && file.times.modified > 0s;
-    return {file.virtual_id,
-            file.real,
-            real,
-            same_file_system,
-            is_copy || file.has_virtual_times ? times : FileTimes(),
-            keeps_time ? file.times.modified : Duration()};
+    return {file.virtual_id, file.real, real, same_file_system,
+            is_copy || file.has_virtual_times ? times : FileTimes()};
   }
 
   PlaceReader reader_;
-  const std::vector<std::uint64_t>& exempt_;
   bool on_source_machine_;
 };
 
@@ -140,7 +119,8 @@ std::vector<IdPair> pairs_in(const RestoredIds::Matches& matches) {
 
 // A neighbour may have written its file since this process froze, or may already run again.
 KnownFile at_any_size_if_written(KnownFile file, const TreeImage& image) {
-  const std::string path = path_at(std::get<std::string>(file.place));
+  const std::string& place = std::get<std::string>(file.place);
+  const std::string path = place.substr(std::min(place.find('/'), place.size()));
   if (std::ranges::binary_search(image.files.local.listing.exempt, note_hash(path)))
     file.size.reset();
   return file;

@@ -67,8 +67,7 @@ inline FileTimes times_of(const struct stat& status) {
 struct FileRule {
   FileId real;
   FileId virtual_id;
-  FileTimes times;            // as the process knew them, but `modified` is the copy's when it came
-  Duration shown_modified{};  // until the copy's time changes; zero if it shows its own
+  FileTimes times;  // as the process knew them, but `modified` is the copy's when it came
 };
 
 // A copy shows the times of its original until it changes. The clock of files is coarse, so a write
@@ -81,8 +80,6 @@ inline FileTimes to_virtual(FileTimes times, FileId real, bool is_directory,
     times.born = rule->times.born;
   if (times.changed <= arrived && (is_directory || times.modified == rule->times.modified))
     times.changed = rule->times.changed;
-  if (!is_directory && rule->shown_modified != 0s && times.modified == rule->times.modified)
-    times.modified = rule->shown_modified;
   return times;
 }
 

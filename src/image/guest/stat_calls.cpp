@@ -26,7 +26,6 @@ void set_id(struct statx& status, FileId id) {
 
 void set_times(struct stat& status, FileTimes times) {
   status.st_ctim = to_timespec(times.changed);
-  if (times.modified != times_of(status).modified) status.st_mtim = to_timespec(times.modified);
 }
 
 void set_times(struct statx& status, FileTimes times) {
@@ -35,7 +34,6 @@ void set_times(struct statx& status, FileTimes times) {
                            static_cast<std::uint32_t>(to_timespec(time).tv_nsec)};
   };
   status.stx_ctime = stamp(times.changed);
-  if (times.modified != times_of(status).modified) status.stx_mtime = stamp(times.modified);
   if (times.born != Duration()) status.stx_btime = stamp(times.born);
 }
 
