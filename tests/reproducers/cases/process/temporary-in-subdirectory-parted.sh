@@ -1,0 +1,23 @@
+# MUST NOT HARM: as temporary-directory-parted, but the file is in a plain subdirectory of the directory from mkdtemp.
+# Rule: the job ends with 0 and the undisturbed output. The drain may succeed or exit 1.
+. "$CASES/own_disks.bash"
+NODES=(--launcher none --key "$SCRATCH/key" --spares 2 --host 127.0.0.10:2,127.0.0.11:1,127.0.0.12:1)
+cat >p.py <<'G'
+import os, tempfile, time
+from mpi4py import MPI
+w = MPI.COMM_WORLD
+def step():
+    if w.rank == 0:
+        with tempfile.TemporaryDirectory(dir="disk") as top, open((os.mkdir(top + "/s") or top) + "/s/data", "w") as f:
+            f.write("data"); f.flush(); w.send(f.name, 1); w.Barrier()
+    else:
+        name = w.recv()
+        print(open(name).read() if os.path.exists(name) else "no file"); w.Barrier()
+step(); w.Barrier(); open("ready", "w").close()
+while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02)
+step()
+G
+start -n 2 /usr/bin/python3 p.py
+drain 1
+finish
+must_not_harm data data
