@@ -11,4 +11,4 @@ and one bad port would then put all healthy links on trial. The job goes on by i
 
 **Test.** `network/second-network-half-dead-in-turn`, which is expected to fail.
 
-**Found by.** A tester saw the 70 s. Its fixer found the cause.
+**Found by.** Not recorded. It was among the known issues, without a test or a cause.

@@ -11,4 +11,4 @@ says that the step has ended, and exits with 125. If a node is silent, as one th
 
 **Test.** `control/step-cancelled`.
 
-**Found by.** A tester.
+**Found by.** Not recorded. It was among the known issues, without a test.

@@ -14,4 +14,4 @@ A rank's programs without MPI still check no version, and no fix was tried: they
 
 **Test.** `test_a_keeper_of_another_version_than_the_agent_says_so`, `control/job-of-older-ferry` and `control/drain-beside-older-job`. `control/helper-of-another-version` is expected to fail.
 
-**Found by.** A tester of operations, by reading.
+**Found by.** Not recorded. It was among the known issues, without a test.
