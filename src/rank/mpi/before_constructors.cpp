@@ -54,9 +54,16 @@ void for_each_mpi_import(const Object& library, Visit visit) {
   library.for_each_import(library.call_relocations(), filter);
 }
 
-// Returns the stub's function, if there is one.
+// The program's own definition comes before this library's.
+bool reaches_wrapper(const char* name) {
+  const auto address = reinterpret_cast<std::uintptr_t>(dlsym(RTLD_DEFAULT, name));
+  return object_at(&is_hidden).segment_at(address, PT_LOAD) != nullptr;
+}
+
+// Returns the stub's function, if it has bound the import to one.
 void* bind_to_stub(const Object& library, const Import& import) {
-  void* const stub = find_private_stub(library.path, import.name);
+  void* const stub =
+      reaches_wrapper(import.name) ? find_private_stub(library.path, import.name) : nullptr;
   if (stub != nullptr) library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
   dlerror();
   return stub;
@@ -72,10 +79,7 @@ void bind_other_calls(const Object& library, const Object& stub) {
     has_true_mpi |= import.word != 0 && std::ranges::none_of(known, holds);
   });
   if (has_true_mpi) return;
-  for_each_mpi_import(library, [&](const Import& import) {
-    if (dlsym(RTLD_DEFAULT, import.name) != nullptr) bind_to_stub(library, import);
-  });
-  dlerror();
+  for_each_mpi_import(library, [&](const Import& import) { bind_to_stub(library, import); });
 }
 
 // A wrapper cannot tell whose call it has got: after a tail call it returns to another object.
