@@ -54,6 +54,10 @@ void note_launcher_found() {
   launcher_found = true;
 }
 
+bool has_found_launcher() {
+  return launcher_found;
+}
+
 void note_hydra_expected() {
   expects_hydra = true;
 }

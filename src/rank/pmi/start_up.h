@@ -7,6 +7,7 @@
 namespace ferry::rank::pmi {
 
 void note_launcher_found();
+bool has_found_launcher();
 void note_channels_found();
 
 void name_library(std::string_view name);  // for refuse_library()

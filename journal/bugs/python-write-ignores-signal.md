@@ -1,0 +1,13 @@
+# A Python helper that was blocked in a print ran no signal handler
+
+**Symptom.** With no move, a rank interrupted such a helper and waited for it, for ever.
+
+**Cause.** ferry [finished the short write](python-short-write.md), and Python runs its handlers only when that has returned.
+
+**Fix.** Only the rank's own command and a process that has started MPI get whole writes. Their reader is the agent or a filter, which waits for no handler.
+
+**Cost.** None.
+
+**Test.** `process/python-write-ignores-signal`.
+
+**Found by.** A tester of recent fixes.
