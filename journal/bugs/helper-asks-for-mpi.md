@@ -7,6 +7,7 @@
 **Fix.** In a process that starts without one, weak references to the wrappers are set to null.
 
 **Still open.** `dlsym`, and a library that is loaded later, still find the wrappers. They must stay visible for an MPI that the program may load later, as Python does.
+Hiding them only where no object imports `dlopen` was tried, and passed the case. But it stopped a host that loads its MPI and is built with Clang's AddressSanitizer, which defines `dlopen` in the program.
 
 **Cost.** Each program without MPI goes through its relocations once as it starts.
 
