@@ -43,8 +43,11 @@ void note_if_local(const char* name) {
 
 }  // namespace
 
-void note_libraries_being_loaded() {
-  if (has_started) note_new_libraries();
+// The C library loads modules of its own, and leaves the program's dlerror as it is. The notes
+// would clear it. Those modules are the system's, but for a compiler's own unwinder.
+void note_libraries_being_loaded(const char* path) {
+  if (has_started && !is_system_path(path, false) && std::strstr(path, "/libgcc_s.so") == nullptr)
+    note_new_libraries();
 }
 
 }  // namespace ferry::image

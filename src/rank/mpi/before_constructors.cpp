@@ -101,7 +101,7 @@ FERRY_EXPORT void __gmon_start__() {
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
   if (!is_hidden && calls_dlsym(caller)) hide_absent_calls_from_dlsym();
   if (*caller.path != '\0') bind_to_private_stub(caller);
-  image::note_libraries_being_loaded();
+  image::note_libraries_being_loaded(caller.path);
 }
 
 }  // namespace ferry::rank::mpi
