@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `mpi/stub-frees-communicator`.
+**Test.** `mpi/stub-frees-communicator`. `mpi/stub-without-init` is expected to fail.
 
 **Found by.** A tester of the MPI layer.

@@ -13,6 +13,7 @@
 #include "rank/background_thread.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/own_descriptor.h"
 #include "rank/pmi/line.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
@@ -91,12 +92,12 @@ void serve_on_descriptor() {
   note_hydra_expected();
   auto ends = make_socket_pair(SOCK_STREAM);
   if (!ends) refuse(ends.error().message);
-  library_end = ends->first.release();
+  library_end = above_standard(std::move(ends->first)).release();
   setenv("PMI_FD", std::to_string(library_end).c_str(), 1);
   // Set these again, because a wrapper may have changed them.
   setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
   setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
-  server_end = ends->second.release();
+  server_end = above_standard(std::move(ends->second)).release();
   start_background_thread([] { serve(server_end); }).detach();
 }
 
