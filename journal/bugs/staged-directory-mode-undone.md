@@ -1,16 +1,15 @@
-# A move undid `chmod` of a staged directory
+# A move undoes `chmod` of a staged directory (open)
 
 **Symptom.** A rank made a directory private that all nodes had. After a drain it was open to all again.
 
-**Cause.** A directory that the destination had already was left as it was.
+**Cause.** A directory that the destination has already is left as it is. So a change of its owner, ACL, attributes or flags is undone too.
 
-**Fix.** The wrappers of `chmod` note a local directory that is older than the rank. After the commit the destination gives its own directory of that name the same mode.
-A refusal would have barred every job that unpacks an archive over its working directory.
+**Fix.** None. In an attempt, the wrappers of `chmod` noted the directory, and the destination gave its own of that name the same mode. That took the right to write from a rank
+which lived there, and ended the job. It also opened a spare's private directory to other users. Both are worse, so it was undone.
+A refusal would bar every job that unpacks an archive over its working directory.
 
-**Still open.** A change of such a directory's owner, ACL, attributes or flags is still undone, and so is its mode on a file system that keeps no time of birth. No fix was tried for those.
+**Cost.** None.
 
-**Cost.** The other processes of that node see the new mode too. The image has changed.
+**Test.** `process/staged-directory-mode-undone` and `process/staged-directory-group-undone` are expected to fail. `process/chmod-hits-resident` and `process/chmod-opens-spares-directory` fail with the attempt.
 
-**Test.** `process/staged-directory-mode-undone`. `process/staged-directory-group-undone` is expected to fail.
-
-**Found by.** A review of the manual.
+**Found by.** A review of the manual. A tester of the attempt found its faults.

@@ -377,7 +377,6 @@ std::pair<std::vector<LeftCopy>, std::vector<LeftDirectory>> FileRestorer::keep(
   for (const auto& stale : stale_copies_) {
     if (const auto kept = stale->remove()) list_.left_copies.push_back(*kept);
   }
-  repeat_changes_of_mode(list_, *tree_);
   return {std::move(list_.left_copies), directories_->finish()};
 }
 

@@ -34,8 +34,7 @@ LocalUse read_lookups(int pid) {
       {served_note_suffix, &use.served},
       {changed_note_suffix, &use.changed},
       {shared_fuse_lock_note_suffix, &use.shared_fuse_locks},
-      {fuse_lock_note_suffix, &use.fuse_locks},
-      {mode_note_suffix, &use.changed_modes}};
+      {fuse_lock_note_suffix, &use.fuse_locks}};
   for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
     const auto kind = kinds.find(note.extension().native());
     const std::string path = kind != kinds.end() ? read_link(note).value_or("") : "";
@@ -388,10 +387,6 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   for (const File& directory : list.crowded_directories) use_.changed.insert(directory.path);
   view.areas = areas_of(pid_, use_);
   view.changed.assign(use_.changed.begin(), use_.changed.end());
-  for (struct stat status{}; const std::string& path : use_.changed_modes) {
-    if (lstat(seen_by(pid_, path).c_str(), &status) == 0 && S_ISDIR(status.st_mode))
-      view.changed_modes.push_back(file_from(path, status));
-  }
   for (const std::string& path : use_.served) view.served.push_back(describe_served(pid_, path));
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) add_exempt(file.path);

@@ -22,7 +22,6 @@ struct LocalUse {
   std::set<std::string> changed;
   std::set<std::string> shared_fuse_locks;
   std::set<std::string> fuse_locks;
-  std::set<std::string> changed_modes;
 
   // Nothing tells when a program will first write to its working directory, so that counts as
   // changed from the start.

@@ -87,8 +87,6 @@ constexpr std::string_view served_note_suffix = ".served";  // a file of each ot
 // A directory from which it has removed something, or a removed name outside its trees. These count
 // alike: an exclusive lock, writing to a named pipe, and reading another's temporary file.
 constexpr std::string_view changed_note_suffix = ".changed";
-// A directory, older than the process, whose mode it has changed.
-constexpr std::string_view mode_note_suffix = ".mode";
 // Exists, and its removal will not count as such a change.
 constexpr std::string_view temporary_note_suffix = ".temporary";
 // A directory from which it has removed such a name, for nameless_sharing.h alone.

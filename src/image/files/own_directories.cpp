@@ -4,13 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
 #include <ranges>
 #include <set>
 
 #include "base/kernel_time.h"
-#include "base/log.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/files/stale_copy.h"
@@ -166,18 +164,6 @@ Result<std::vector<File>> choose_directories_to_restore(const FileList& list, Di
     }
   }
   return chosen;
-}
-
-// The deepest come first, since a mode may bar the way down.
-void repeat_changes_of_mode(const FileList& list, DirectoryTree& tree) {
-  for (const File& directory : std::views::reverse(list.local.changed_modes)) {
-    const DirectoryPtr here = tree.open(directory.path).value_or(nullptr);
-    if (!here || !here->trusted || is_networked(here->get()) ||
-        is_same_file(directory, list, here->get(), here->status))
-      continue;
-    if (chmod(path_to(here->get()).c_str(), directory.metadata.mode) != 0)
-      log_warning("cannot give {} its mode: {}", directory.path, std::strerror(errno));
-  }
 }
 
 Result<Metadata> shielded_metadata(const File& file, const std::set<std::string>& exposed,

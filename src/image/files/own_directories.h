@@ -32,10 +32,6 @@ Result<std::vector<File>> choose_directories_to_restore(const FileList& list, Di
                                                         const MetadataPolicy& policy,
                                                         std::set<std::string>& exposed);
 
-// After the commit, so that an abort has nothing to undo: gives this host's own directories the
-// modes that the process has given to those of the source.
-void repeat_changes_of_mode(const FileList& list, DirectoryTree& tree);
-
 // For a file that travels. In an exposed directory it stays private too.
 Result<Metadata> shielded_metadata(const File& file, const std::set<std::string>& exposed,
                                    const MetadataPolicy& policy);

@@ -13,7 +13,6 @@
 #include <utime.h>
 
 #include <cstdarg>
-#include <type_traits>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
@@ -29,13 +28,11 @@ bool is_ours(const struct stat& status) {
 }
 
 // These tell whether the call will change a file. A needless note could tie a rank to its node.
-struct ChangesMode {
-  mode_t mode;
-
-  bool operator()(const struct stat& status) const {
+auto changes_mode_to(mode_t mode) {
+  return [mode](const struct stat& status) {
     return is_ours(status) && (status.st_mode & ALLPERMS) != (mode & ALLPERMS);
-  }
-};
+  };
+}
 
 auto changes_size_to(off_t size) {
   return [size](const struct stat& status) { return status.st_size != size; };
@@ -60,10 +57,8 @@ template <class Changes>
 void note_if(Changes changes, int descriptor) {
   const KeptErrno kept;
   struct stat status{};
-  if (syscall(SYS_fstat, descriptor, &status) != 0 || !changes(status)) return;
-  if (S_ISDIR(status.st_mode) && std::is_same_v<Changes, ChangesMode>)
-    note_mode_of_directory(descriptor);
-  if (!S_ISREG(status.st_mode)) return;
+  if (syscall(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode) || !changes(status))
+    return;
   if (Path path; locate(descriptor, path)) note_original(AT_FDCWD, path.c_str(), false);
   note_open(descriptor);
 }
@@ -109,7 +104,7 @@ void ferry::image::before_attribute_change(const char* name, int flags) {
 #pragma GCC visibility push(default)
 extern "C" {
 
-FERRY_CHANGING_CALL(chmod, ChangesMode{mode}, (const char* name, mode_t mode), mode)
+FERRY_CHANGING_CALL(chmod, changes_mode_to(mode), (const char* name, mode_t mode), mode)
 FERRY_CHANGING_CALL(truncate, changes_size_to(size), (const char* name, off_t size), size)
 FERRY_CHANGING_CALL(truncate64, changes_size_to(size), (const char* name, off64_t size), size)
 FERRY_CHANGING_CALL(utime, changes_times, (const char* name, const utimbuf* times), times)
@@ -117,7 +112,7 @@ FERRY_CHANGING_CALL(utimes, changes_times, (const char* name, const timeval time
 FERRY_CHANGING_CALL(chown, changes_owner_to(user, group),
                     (const char* name, uid_t user, gid_t group), user, group)
 FERRY_CHANGING_CALL(removexattr, changes_attribute, (const char* name, const char* key), key)
-FERRY_CHANGING_LINK_CALL(lchmod, ChangesMode{mode}, (const char* name, mode_t mode), mode)
+FERRY_CHANGING_LINK_CALL(lchmod, changes_mode_to(mode), (const char* name, mode_t mode), mode)
 FERRY_CHANGING_LINK_CALL(lutimes, changes_times, (const char* name, const timeval times[2]), times)
 FERRY_CHANGING_LINK_CALL(lchown, changes_owner_to(user, group),
                          (const char* name, uid_t user, gid_t group), user, group)
@@ -125,7 +120,7 @@ FERRY_CHANGING_LINK_CALL(lremovexattr, changes_attribute, (const char* name, con
 
 int fchmodat(int directory, const char* name, mode_t mode, int flags) noexcept {
   const FreshPath fresh(directory, name);
-  note_if(ChangesMode{mode}, directory, name, flags);
+  note_if(changes_mode_to(mode), directory, name, flags);
   return FERRY_NEXT(fchmodat)(directory, name, mode, flags);
 }
 
@@ -163,7 +158,7 @@ int futimes(int descriptor, const timeval times[2]) noexcept {
 }
 
 int fchmod(int descriptor, mode_t mode) noexcept {
-  note_if(ChangesMode{mode}, descriptor);
+  note_if(changes_mode_to(mode), descriptor);
   return FERRY_NEXT(fchmod)(descriptor, mode);
 }
 

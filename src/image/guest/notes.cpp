@@ -290,15 +290,6 @@ void note_inherited(int descriptor) {
     note_path(path);
 }
 
-// A move brings the mode of a directory that the rank has made anyway.
-void note_mode_of_directory(int descriptor) {
-  const KeptErrno kept;
-  Path path;
-  if (!locate(descriptor, path) || is_common_directory(path.view())) return;
-  if (const Duration birth = birth_of(path.c_str()); birth != Duration() && birth < rank_start_time)
-    write_note(note_for(path, mode_note_suffix), path);
-}
-
 void note_tree(int directory, const char* name) {
   const KeptErrno kept;
   if (Path path; locate(directory, name, path)) write_tree_note(path);
