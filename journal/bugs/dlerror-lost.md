@@ -4,9 +4,10 @@
 
 **Cause.** ferry [notes new libraries before their constructors](library-that-came-with-another.md), by calls that clear the error. It did so for the C library's own modules too.
 
-**Fix.** It does not for a library in the system's directories, which gets no note anyway, or for `libgcc_s`. A module for NSS or iconv from another directory still clears the error.
+**Fix.** It does not for the modules of iconv and NSS, or for `libgcc_s`. A library that such a module needs still clears the error. To pass over all of the system's libraries
+was tried first, and brought back [the hang in a handler's exit](exit-in-handler-hangs.md).
 
-**Cost.** None.
+**Cost.** After such a load the destructor has work again, so that hang is possible until the next `dlopen`.
 
 **Test.** `process/dlerror-lost`.
 

@@ -43,11 +43,13 @@ void note_if_local(const char* name) {
 
 }  // namespace
 
-// The C library loads modules of its own, and leaves the program's dlerror as it is. The notes
-// would clear it. Those modules are the system's, but for a compiler's own unwinder.
+// The C library loads these modules by itself, and leaves the program's dlerror as it is. The notes
+// would clear it.
 void note_libraries_being_loaded(const char* path) {
-  if (has_started && !is_system_path(path, false) && std::strstr(path, "/libgcc_s.so") == nullptr)
-    note_new_libraries();
+  for (const char* part : {"/gconv/", "/libnss_", "/libgcc_s.so"}) {
+    if (std::strstr(path, part) != nullptr) return;
+  }
+  if (has_started) note_new_libraries();
 }
 
 }  // namespace ferry::image
