@@ -9,5 +9,6 @@
 **Cost.** None.
 
 **Test.** `process/allocator-with-constructor`.
+`process/weak-mpi-before-allocator` is expected to fail.
 
 **Found by.** A tester of recent fixes.

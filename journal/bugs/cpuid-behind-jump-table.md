@@ -9,5 +9,6 @@
 **Cost.** None measured. A table whose entries only a relocation fills in is not seen.
 
 **Test.** `limits/cpuid-behind-jump-table`.
+`limits/cpuid-behind-relocated-table` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

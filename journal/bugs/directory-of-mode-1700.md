@@ -9,5 +9,6 @@
 **Cost.** On a file system without such attributes, what a dead arrival has left stays, and passes for the node's own.
 
 **Test.** `tests/system/test_unseen_input.py -k 1700`.
+`disks/unfinished-directory-without-attributes` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,5 +9,6 @@
 **Cost.** Such a move needs `--accept exited-files`.
 
 **Test.** `process/exited-neighbours-marker`.
+`process/exited-neighbours-directory-without-birth` is expected to fail.
 
 **Found by.** A tester of recent fixes.

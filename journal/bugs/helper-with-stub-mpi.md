@@ -10,5 +10,6 @@ That command is known by its parent, so a tool that replaces its wrapper by `exe
 **Cost.** One lookup of a symbol.
 
 **Test.** `mpi/helper-with-stub-mpi`.
+`mpi/stub-tool-started-by-exec` is expected to fail.
 
 **Found by.** A tester of the MPI layer.

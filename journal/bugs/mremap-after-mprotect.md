@@ -11,5 +11,6 @@ The tracker registers a mapping together with all that adjoins it.
 **Cost.** A few more system calls for each such mapping; not measured. Not covered: a mapping that takes the place of several others during the pre-copy and is then divided.
 
 **Test.** `limits/mremap-after-mprotect` and `limits/mremap-after-pre-copy`. The differential fuzzer now grows mappings that were divided.
+`limits/mremap-of-replaced-mappings` is expected to fail.
 
 **Found by.** The reviews of 0432b01.

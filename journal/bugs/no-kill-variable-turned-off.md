@@ -11,5 +11,6 @@ command line, as [the script](no-kill-off-on-command-line.md) does. There it is 
 **Cost.** At a site without accounting, `--assume-no-kill` is needed for every batch job, and wherever `salloc` is no ancestor of `ferry run`.
 
 **Test.** `control/no-kill-variable-turned-off` and `control/no-kill-variable-set-late`.
+`control/no-kill-variable-set-in-script` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -11,5 +11,6 @@ Other children get [a note from their parent](peak-in-brief-fork.md). Brief help
 **Cost.** One read in `/proc` at each program's exit, and a listing of a small directory with each sample.
 
 **Test.** `memory/peak-in-brief-child`.
+`memory/peak-of-several-brief-children` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -13,5 +13,6 @@ of that order at their present sizes, for as long as it has no others. Their pea
 occupied destination, or a second order onto the same one, is still judged by the sum of the peaks.
 
 **Test.** `memory/first-peak-bars-equal-spare`, `memory/mapped-file-bars-equal-spare`, and for the other side `memory/peaks-bar-smaller-spare`.
+`memory/peak-on-slightly-smaller-spare` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -10,5 +10,6 @@ and against the limits of the control groups that they share. An agent publishes
 **Cost.** One descriptor for each agent, and a few readings of `/proc/net/unix` for each move. Two jobs that book at once can both be refused where one would fit. Agents in different network namespaces do not see each other.
 
 **Test.** `memory/peaks-of-two-jobs` and `memory/peaks-under-common-parent`.
+`memory/peaks-in-two-network-namespaces` is expected to fail.
 
 **Found by.** A tester of the operator's commands.

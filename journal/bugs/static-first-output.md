@@ -9,5 +9,6 @@
 **Cost.** One more exec for such a rank.
 
 **Test.** `process/static-first-output`.
+`process/static-first-output-without-env` is expected to fail.
 
 **Found by.** A tester of recent fixes.

@@ -9,5 +9,6 @@
 **Cost.** A walk that a coroutine abandons, or leaves by `longjmp`, counts for good, so that rank's moves are refused by name.
 
 **Test.** `process/walk-in-abandoned-coroutine`.
+`process/move-after-abandoned-walk` is expected to fail.
 
 **Found by.** A tester of recent fixes.

@@ -186,6 +186,25 @@ class TestSsh:
         (ferry.directory / "stop").touch()
         job.wait().ok()
 
+    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing records a drain of a node that is still booting")
+    def test_a_drain_during_a_reboot_keeps_the_node_drained(self, ferry, hosts):
+        job = hosts.start("-n", 2, "--host", "host[0-1]", CHATTER).wait_running()
+        job.drain("host1")
+        watch = [pid for pid in ferry.processes() if b"\0watch\0" in proc_cmdline(pid)]
+        send_signal(watch, signal.SIGSTOP)
+        hosts.power_off("host1")
+        job.ferry("drain", "host1").ok()
+        hosts.power_on("host1")
+        send_signal(watch, signal.SIGCONT)
+        log = ferry.home / "logs/watch.log"
+        takes_ranks = lambda: job.node("host1")["state"] in ("spare", "active")
+        job.wait_for(lambda: takes_ranks() or log.exists() and "has not rebooted" in log.read_text(), "an attempt")
+        is_back = takes_ranks()
+        (ferry.directory / "stop").touch()
+        job.wait().ok()
+        if is_back:
+            pytest.fail("host1 may take ranks again")
+
     def test_drain_here_keeps_a_spare_away_that_has_rebooted_without_a_drain(self, ferry, hosts):
         job = hosts.start("-n", 1, "--host", "host[0-1]", "--spares", 1, CHATTER).wait_running()
         wait_for_state(job, "host1", "spare")
