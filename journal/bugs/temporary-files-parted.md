@@ -4,13 +4,15 @@
 
 **Cause.** A temporary file counted only while it existed.
 
-**Fix.** Reading counts as a change if the file, or its directory, is private, younger than the rank's stay, and not the rank's own. A first attempt went by the directory in which one rank had removed temporary files and another had read. It also bound ranks that only share their input (`process/gettempdir-bars-drain`), as a tester of that fix found.
+**Fix.** Two ranks stay together if one has removed a temporary file or directory, and the other has read there a new file that is not its own, and that was private or in a new directory.
 
-**Still open.** A file that the reader only tests for, or one in a plain subdirectory of the private directory, does not count. `process/temporary-only-tested-parted` and
-`process/temporary-in-subdirectory-parted` are expected to fail. A wider rule was not tried, since both rules so far have also bound ranks that share nothing but input.
+Each half alone was tried first, and bound ranks that share nothing: the first those with common input (`process/gettempdir-bars-drain`), the second those that read a renewed token
+(`process/renewed-token-parted`, `process/renewed-token-joined`, `process/private-input-parted`). Testers of the fixes found both.
 
-**Cost.** Such ranks need `--accept local-sharing` to be parted.
+**Still open.** A file that the reader only tests for does not count (`process/temporary-only-tested-parted`). The first attempt went by lookups, and is the one that barred plain drains.
 
-**Test.** `process/temporary-parted`, `process/temporary-directory-parted`, `process/temporary-in-tmp-parted`.
+**Cost.** Such ranks need `--accept local-sharing` to be parted. The first opening of a local file takes two more system calls.
+
+**Test.** `process/temporary-parted`, `process/temporary-directory-parted`, `process/temporary-in-subdirectory-parted`, `process/temporary-in-tmp-parted`.
 
 **Found by.** A tester of moves.

@@ -33,6 +33,8 @@ LocalUse read_lookups(int pid) {
       {absent_note_suffix, &use.absent},
       {served_note_suffix, &use.served},
       {changed_note_suffix, &use.changed},
+      {tidied_note_suffix, &use.tidied},
+      {borrowed_note_suffix, &use.borrowed},
       {shared_fuse_lock_note_suffix, &use.shared_fuse_locks},
       {fuse_lock_note_suffix, &use.fuse_locks}};
   for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
@@ -174,6 +176,17 @@ void add_earlier_fuse_locks(int pid, const NeighbourRank& neighbour, const Local
     if (const std::uint64_t device = nearest_directory(pid, path).device; devices.erase(device) > 0)
       view.sharing.push_back({neighbour, path, {.device = device}, true});
   }
+}
+
+// Where one has removed temporary files or directories that the other seems to have read.
+std::set<std::string> find_handovers(int pid, const LocalUse& writer, const LocalUse& reader) {
+  std::set<std::string> directories;
+  if (writer.tidied.empty()) return directories;
+  for (const std::string& path : reader.borrowed) {
+    std::string left = nearest_directory(pid, path).path;
+    if (writer.tidied.contains(left)) directories.insert(std::move(left));
+  }
+  return directories;
 }
 
 // `mkdir -p` tries to make every directory on its way, and each gets a note.
@@ -323,8 +336,9 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
   std::map<std::uint64_t, LocalSharing> by_device;
   add_sharing(pid_, neighbour, use_.written, by_device);
   add_sharing(pid_, neighbour, theirs.written, by_device);
-  for (const auto* changed : {&use_.changed, &theirs.changed}) {
-    for (const std::string& path : *changed) add_sharing(pid_, neighbour, {path}, by_device);
+  for (const auto& changed : {use_.changed, theirs.changed, find_handovers(pid_, use_, theirs),
+                              find_handovers(pid_, theirs, use_)}) {
+    for (const std::string& path : changed) add_sharing(pid_, neighbour, {path}, by_device);
   }
   if (neighbour.began_together) {
     add_earlier_fuse_locks(pid_, neighbour, use_, theirs, view);

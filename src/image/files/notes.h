@@ -85,12 +85,14 @@ constexpr std::string_view name_note_suffix = ".name";  // it has looked that up
 constexpr std::string_view absent_note_suffix = ".absent";  // see guest/absent_libraries.h
 constexpr std::string_view served_note_suffix = ".served";  // a file of each other file system
 // A directory from which it has removed something, or a removed name outside its trees. These count
-// alike: an exclusive lock, writing to a named pipe, and reading another's temporary file.
+// alike: an exclusive lock, and writing to a named pipe.
 constexpr std::string_view changed_note_suffix = ".changed";
 // Exists, and its removal will not count as such a change.
 constexpr std::string_view temporary_note_suffix = ".temporary";
-// A directory from which it has removed such a name, for nameless_sharing.h alone.
+// A directory from which it has removed such a name.
 constexpr std::string_view tidied_note_suffix = ".tidied";
+// A directory in which it has read what may be another process's temporary file.
+constexpr std::string_view borrowed_note_suffix = ".borrowed";
 // The first file of a FUSE mount on which it has held an exclusive lock that stays within the node.
 constexpr std::string_view fuse_lock_note_suffix = ".fuse-lock";
 constexpr std::string_view shared_fuse_lock_note_suffix = ".shared-fuse-lock";  // likewise

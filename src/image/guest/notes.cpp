@@ -139,16 +139,11 @@ void note_as_changed(const Path& path) {
     note_change(path);
 }
 
-// Private, younger than the rank's stay on this host, and not made by the rank.
-[[gnu::noinline]] bool is_anothers_temporary(std::string_view name) {
-  Path path;
-  path.append("{}", name);
-  struct stat status{};
-  if (syscall(SYS_lstat, path.c_str(), &status) != 0 || status.st_uid != geteuid() ||
-      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
-    return false;
-  return syscall(SYS_stat, scratch_mount, &status) == 0 &&
-         birth_of(path.c_str()) > to_duration(status.st_ctim) && !is_noted_as_written(path);
+// Younger than the rank's stay on this host, and not made by the rank.
+bool is_anothers_new(const Path& path) {
+  struct stat arrival{};
+  return syscall(SYS_stat, scratch_mount, &arrival) == 0 &&
+         birth_of(path.c_str()) > to_duration(arrival.st_ctim) && !is_noted_as_written(path);
 }
 
 void note_named_pipe(int descriptor, Path& path) {
@@ -255,9 +250,12 @@ void note_exclusive_lock(int descriptor) {
   if (!is_on_network(descriptor) && locate(descriptor, path)) note_as_changed(path);
 }
 
-void note_if_handed_over(const Path& path) {
-  if (is_anothers_temporary(path.view()) || is_anothers_temporary(directory_of(path.view())))
-    note_as_changed(path);
+[[gnu::noinline]] void note_if_handed_over(const Path& path, mode_t mode) {
+  if (!is_anothers_new(path)) return;
+  Path directory;
+  directory.append("{}", directory_of(path.view()));
+  if ((mode & (S_IRWXG | S_IRWXO)) == 0 || is_anothers_new(directory))
+    write_note(note_for(directory, borrowed_note_suffix), directory);
 }
 
 Duration file_time() {

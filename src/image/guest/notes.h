@@ -22,7 +22,7 @@ void note_close(int descriptor, bool has_buffered_output);
 void note_exclusive_lock(int descriptor);
 
 // For a local file that it reads. If that is a neighbour's temporary file, more will follow.
-void note_if_handed_over(const Path& path);
+void note_if_handed_over(const Path& path, mode_t mode);
 
 // No later write gives a file an earlier time than this.
 Duration file_time();

@@ -61,7 +61,7 @@ void note_open_for_read(int descriptor) {
   const KeptErrno kept;
   struct statx status{};
   if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-              STATX_TYPE | STATX_INO | STATX_UID | STATX_CTIME, &status) != 0 ||
+              STATX_TYPE | STATX_MODE | STATX_INO | STATX_UID | STATX_CTIME, &status) != 0 ||
       !S_ISREG(status.stx_mode) || !is_first_sight(status))
     return;
   Path path;
@@ -69,7 +69,7 @@ void note_open_for_read(int descriptor) {
     return;
   if (is_cache(path.view()) && !is_bytecode_cache(path.view()) && has_room_for_cache_notes())
     write_note(note_for(path.view(), cached_note_suffix), path);
-  note_if_handed_over(path);
+  if (status.stx_uid == geteuid()) note_if_handed_over(path, status.stx_mode);
   if (!add_to_filter(path.view())) write_note(note_for(path.view(), read_note_suffix), path);
 }
 
