@@ -15,8 +15,9 @@ NODES=(--ssh "$SSH" --host 10.9.0.10,10.9.0.11,10.9.0.12 --accept local-files,lo
 control || NODES+=(--agent-prefix "bwrap --ro-bind / / --dev /dev --bind /proc /proc --tmpfs /run --tmpfs /tmp --bind $SCRATCH $SCRATCH")
 start -n 3 ./program
 "$FERRY" drain 10.9.0.11 >>"$DRAINS" 2>&1 || fail "set-up: $(drain_complaint)"
-reboot() { power_off 1; await 10 is_off || fail "set-up: the node stays on"; plug_in 1; boot 1 "$@"; }
-is_off() { [[ -z $(ip netns pids node1) ]]; }
+reboot() { await 30 is_off || fail "set-up: the node stays on"; plug_in 1; boot 1 "$@"; }
+# A killed process leaves its network namespace before the kernel has closed its sockets.
+is_off() { power_off 1; [[ -z $(ip netns pids node1; on 1 ss -Hltn; on 1 ss -Hax) ]]; }
 has_agent() { [[ -n $(on 1 ss -Hltn not sport = 22) ]]; }
 is_refused() { grep -qs "it was drained$(control || echo ' in this boot')" "$FERRY_HOME/logs/watch.log"; }
 has_tried() { is_refused || has_agent; }
