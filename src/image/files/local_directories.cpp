@@ -33,6 +33,7 @@ LocalUse read_lookups(int pid) {
       {absent_note_suffix, &use.absent},
       {served_note_suffix, &use.served},
       {changed_note_suffix, &use.changed},
+      {rights_note_suffix, &use.changed_rights},
       {tidied_note_suffix, &use.tidied},
       {borrowed_note_suffix, &use.borrowed},
       {shared_fuse_lock_note_suffix, &use.shared_fuse_locks},
@@ -401,6 +402,11 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   for (const File& directory : list.crowded_directories) use_.changed.insert(directory.path);
   view.areas = areas_of(pid_, use_);
   view.changed.assign(use_.changed.begin(), use_.changed.end());
+  for (struct stat status{}; const std::string& path : use_.changed_rights) {
+    if (!use_.written.contains(path) && lstat(seen_by(pid_, path).c_str(), &status) == 0 &&
+        S_ISDIR(status.st_mode))
+      view.changed_rights.push_back(file_from(path, status));
+  }
   for (const std::string& path : use_.served) view.served.push_back(describe_served(pid_, path));
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) add_exempt(file.path);

@@ -20,6 +20,7 @@ struct LocalUse {
   std::set<std::string> written;      // and still there
   std::set<std::string> directories;  // those of `written` that are
   std::set<std::string> changed;
+  std::set<std::string> changed_rights;
   std::set<std::string> tidied;
   std::set<std::string> borrowed;
   std::set<std::string> shared_fuse_locks;

@@ -197,6 +197,22 @@ Result<> check_served(const FileList& list, const AcceptedLosses& accepted,
   return {};
 }
 
+// A move leaves the rights of this host's own directories alone, since others may rely on them.
+Result<> check_changed_rights(const FileList& list, const AcceptedLosses& accepted) {
+  for (struct stat here{}; const File& directory : list.local.changed_rights) {
+    const Metadata& wanted = directory.metadata;
+    if (lstat(directory.path.c_str(), &here) != 0 || is_seen_here(directory, list) ||
+        ((here.st_mode & ALLPERMS) == wanted.mode && here.st_uid == wanted.owner &&
+         here.st_gid == wanted.group))
+      continue;
+    FERRY_TRY(accepted.check(Loss::attributes,
+                             "it has given {} another mode, owner or group than the destination's "
+                             "own directory has; change that one too",
+                             directory.path));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted) {
@@ -264,6 +280,7 @@ LocalArrival::~LocalArrival() {
 Result<std::vector<std::uint32_t>> LocalArrival::join(const FileList& list,
                                                       const AcceptedLosses& accepted, Look look) {
   FERRY_TRY(check_served(list, accepted, look));
+  FERRY_TRY(check_changed_rights(list, accepted));
   std::vector<std::uint32_t> areas;
   for (std::uint32_t index = 0; index < list.local.areas.size(); ++index) {
     if (!is_seen_here(list.local.areas[index].directory, list)) areas.push_back(index);

@@ -63,6 +63,7 @@ struct LocalView {
   std::uint64_t origin = 0;  // tells the source from all other hosts
   std::vector<LocalArea> areas;
   std::vector<std::string> changed;  // as in notes.h, and its working directories
+  std::vector<File> changed_rights;  // directories that it has not made
   std::vector<ServedFile> served;
   std::vector<LocalSharing> sharing;
   std::vector<LocalSharing> left_by_exited;  // files of neighbours that have exited

@@ -87,6 +87,8 @@ constexpr std::string_view served_note_suffix = ".served";  // a file of each ot
 // A directory from which it has removed something, or a removed name outside its trees. These count
 // alike: an exclusive lock, and writing to a named pipe.
 constexpr std::string_view changed_note_suffix = ".changed";
+// A directory that it has found on a host, and whose mode, owner or group it has changed.
+constexpr std::string_view rights_note_suffix = ".rights";
 // Exists, and its removal will not count as such a change.
 constexpr std::string_view temporary_note_suffix = ".temporary";
 // A directory from which it has removed such a name.

@@ -13,6 +13,7 @@
 #include <utime.h>
 
 #include <cstdarg>
+#include <type_traits>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
@@ -54,11 +55,16 @@ bool changes_attribute(const struct stat& status) {
 }
 
 template <class Changes>
+constexpr bool changes_rights = std::is_same_v<Changes, decltype(changes_mode_to(0))> ||
+                                std::is_same_v<Changes, decltype(changes_owner_to(0, 0))>;
+
+template <class Changes>
 void note_if(Changes changes, int descriptor) {
   const KeptErrno kept;
   struct stat status{};
-  if (syscall(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode) || !changes(status))
-    return;
+  if (syscall(SYS_fstat, descriptor, &status) != 0 || !changes(status)) return;
+  if (S_ISDIR(status.st_mode) && changes_rights<Changes>) note_rights_of_directory(descriptor);
+  if (!S_ISREG(status.st_mode)) return;
   if (Path path; locate(descriptor, path)) note_original(AT_FDCWD, path.c_str(), false);
   note_open(descriptor);
 }

@@ -139,11 +139,15 @@ void note_as_changed(const Path& path) {
     note_change(path);
 }
 
-// Younger than the rank's stay on this host, and not made by the rank.
+// When the rank came to the host that it is on now.
+Duration arrival_time() {
+  struct stat status{};
+  return syscall(SYS_stat, scratch_mount, &status) == 0 ? to_duration(status.st_ctim)
+                                                        : Duration::max();
+}
+
 bool is_anothers_new(const Path& path) {
-  struct stat arrival{};
-  return syscall(SYS_stat, scratch_mount, &arrival) == 0 &&
-         birth_of(path.c_str()) > to_duration(arrival.st_ctim) && !is_noted_as_written(path);
+  return birth_of(path.c_str()) > arrival_time() && !is_noted_as_written(path);
 }
 
 void note_named_pipe(int descriptor, Path& path) {
@@ -286,6 +290,16 @@ void note_inherited(int descriptor) {
   if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || !locate(descriptor, path)) return;
   if (!exists(note_for(path, conditional_note_suffix)) && !is_noted_as_written(path))
     note_path(path);
+}
+
+// A move brings the rights of a directory that the job has made anyway.
+void note_rights_of_directory(int descriptor) {
+  const KeptErrno kept;
+  Path path;
+  if (!locate(descriptor, path) || is_common_directory(path.view()) || is_cache(path.view()))
+    return;
+  if (const Duration birth = birth_of(path.c_str()); birth != Duration() && birth < arrival_time())
+    write_note(note_for(path, rights_note_suffix), path);
 }
 
 void note_tree(int directory, const char* name) {

@@ -36,6 +36,9 @@ void note_tree(int directory, const char* name);  // and all that is below it
 bool has_note(int directory, const char* name);
 void drop_note(int directory, const char* name);
 
+// Before a call that changes the mode, owner or group of that directory.
+void note_rights_of_directory(int descriptor);
+
 // For a descriptor that the program was started with.
 void note_inherited(int descriptor);
 
