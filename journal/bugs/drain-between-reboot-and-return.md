@@ -14,6 +14,6 @@ A node that cannot be logged in to counts as still booting, and returns afterwar
 **Cost.** One login, for a drain of a drained node that is up and has no agent. One empty file in `/run/lock` or `/tmp` for each boot and user.
 
 **Test.** `test_a_drain_between_a_reboot_and_the_return_keeps_the_node_drained`, and the tests beside it.
-`test_a_drain_during_a_reboot_keeps_the_node_drained` is expected to fail.
+`test_a_drain_during_a_reboot_keeps_the_node_drained` and `control/drain-of-node-back-in-service` are expected to fail.
 
 **Found by.** A tester of the operator's commands.

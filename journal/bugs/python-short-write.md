@@ -10,6 +10,6 @@
 
 **Cost.** A handler that is written in Python runs only when that write has ended.
 
-**Test.** `process/python-short-write`. `process/python-helper-short-write` is expected to fail.
+**Test.** `process/python-short-write`. `process/python-helper-short-write` and `process/python-by-dlopen-short-write` are expected to fail.
 
 **Found by.** A tester of the MPI layer.
