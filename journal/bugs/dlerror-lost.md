@@ -10,5 +10,6 @@ was tried first, and brought back [the hang in a handler's exit](exit-in-handler
 **Cost.** After such a load the destructor has work again, so that hang is possible until the next `dlopen`.
 
 **Test.** `process/dlerror-lost`.
+`process/exit-in-handler-after-iconv` is expected to fail.
 
 **Found by.** A tester of recent fixes.
