@@ -53,6 +53,15 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
   return served;
 }
 
+// The files of a job that has lost power may stay for as long as one of its nodes is off.
+bool has_agent_that_answers(const Contact& job, Instant limit) {
+  net::Loop loop;
+  const auto reach = [&](auto done) {
+    return reach_agent(loop, job, job.all_nodes(), done, limit);
+  };
+  return await<Reached>(loop, reach).has_value();
+}
+
 // No report says on which node such a rank has left its files.
 bool has_exited_rank(const move::ClusterView& view) {
   return std::ranges::any_of(view.nodes, [](const protocol::NodeView& node) {
@@ -132,7 +141,7 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
     for (const NodeId node : nodes) {
       if (!needs.contains(node) &&
           was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch) &&
-          !is_over(job, limit))
+          has_agent_that_answers(job, limit))
         needs[node] =
             fmt::format("job {} was started there, and a shutdown would stop it", job.name);
     }
