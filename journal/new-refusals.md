@@ -18,6 +18,7 @@ Each could lose data, change a result or end the job. The list is taken from the
 | Parting or joining ranks that have used [an exclusive lock or a named pipe](bugs/local-lock-parted.md) on a node's disk, or [each other's temporary files](bugs/temporary-files-parted.md) | `local-sharing` |
 | Onto a node where [a rank in another container](bugs/two-containers-joined.md) arrives in the same local directory | `local-sharing` |
 | Onto a node that still has [a file which an exited neighbour has removed](bugs/exited-neighbour-removed.md) | `local-files` |
+| A rank that has [changed the rights of a directory](bugs/staged-directory-mode-undone.md) which the destination has with others | `attributes` |
 | A rank whose lock [somebody holds on the destination's own copy](bugs/lock-on-other-copy.md) | None |
 | A rank with [a failed write](bugs/write-error-swallowed.md) in an open file | `write-errors` |
 | Parting [two writers of one file](bugs/cap-shared-log.md) on a file server, after many other files | `nfs-writers` |
