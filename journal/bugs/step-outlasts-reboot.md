@@ -6,14 +6,14 @@ So did a launcher whose last agent had been killed.
 **Cause.** The rebooted node never reports that its part of the step has ended, and [srun is gone](srun-aborts-for-drained-node.md). So `squeue` lists the step for as long as the
 allocation lasts, even after `scancel`. The launcher took a step that was listed for one with agents.
 
-**Fix.** A listed step no longer counts if Slurm shows that a node of the job has booted since the allocation began, and the job is otherwise known to be over. For the launcher,
-every node must refuse its call. For a launcher that has stepped down, no agent may answer, and the contact file must be gone. Refusals alone are not enough, since a firewall can send them.
+**Fix.** For a launcher that has stepped down, a listed step no longer counts if Slurm shows that a node of the job has booted since the allocation began, no agent answers, and the contact file is gone.
 
-Two cases stay open, because there this rule would kill healthy jobs. If the last agent loses power, its silence cannot be told from a cut. And a later job cannot tell such a step from that
+**Still open.** The same rule was tried for a launcher that still prints the output, with a refusal from every node as the sign. A firewall can send those, and a tester of the fix ended a healthy job so.
+That is worse than waiting for a dead one, so that part was undone. If the last agent loses power, its silence cannot be told from a cut. And a later job cannot tell such a step from that
 of a running job with another `FERRY_HOME`, so it hands no node back, and says why.
 
-**Cost.** A launcher that is out of touch calls the nodes every 5 s. After a reboot, a firewall that refuses its calls to every node, but not to Slurm's controller, ends it.
+**Cost.** After a reboot, a firewall that refuses every call to the nodes, but not to Slurm's controller, ends a launcher that has stepped down. That needs three rare events, and the bug only two.
 
-**Test.** `control/batch-job-after-reboot` and `control/launcher-after-reboot`. `control/last-agent-lost-after-reboot` and `control/hand-back-after-reboot` are expected to fail.
+**Test.** `control/batch-job-after-reboot` and `control/firewall-after-reboot`. `control/launcher-after-reboot`, `control/last-agent-lost-after-reboot` and `control/hand-back-after-reboot` are expected to fail.
 
 **Found by.** A tester of the operator's commands.

@@ -47,25 +47,22 @@ void StepPoll::poll() {
 }
 
 void StepPoll::hear(const Result<std::string>& steps) {
-  const bool waits = !has_found_none_ && may_have_agents(steps, spec_);
+  const bool waits = may_have_agents(steps, spec_);
   console_.keep_waiting(waits);
   if (waits && Clock::now() > in_touch_at_ + spec_.node_timeout &&
       !std::exchange(has_warned_, true))
     say("the job's ranks are out of reach; waiting for as long as Slurm may still run them");
-  if (steps && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents(waits);
+  if (!waits && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents();
   squeue_.reset();
 }
 
-// The job may go on in other allocations, so each node must say that it has no agent. A firewall
-// can say the same, so a step that is listed must also have a reason to be left over.
-void StepPoll::look_for_agents(bool is_listed) {
-  search_ = reach_any_agent(loop_, contact_, [=, this](const Result<Reached>& reached) {
-    has_found_none_ = !reached && reached.error().error_number == ESRCH &&
-                      !console_.knows_the_end() && (!is_listed || slurm::has_rebooted_node(spec_));
+// The job may go on in other allocations, so each node must say that it has no agent.
+void StepPoll::look_for_agents() {
+  search_ = reach_any_agent(loop_, contact_, [this](const Result<Reached>& reached) {
+    has_found_none_ =
+        !reached && reached.error().error_number == ESRCH && !console_.knows_the_end();
     if (has_found_none_) {
-      if (!is_listed)
-        say("Slurm's step with the job's agents has ended, as it does after `scancel`");
-      console_.keep_waiting(false);
+      say("Slurm's step with the job's agents has ended, as it does after `scancel`");
       for (const NodeId node : contact_.all_nodes()) console_.agent_died(node);
     }
     search_.reset();

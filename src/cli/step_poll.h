@@ -15,7 +15,7 @@ class StepPoll {
  private:
   void poll();
   void hear(const Result<std::string>& steps);
-  void look_for_agents(bool is_listed);
+  void look_for_agents();
 
   net::Loop& loop_;
   protocol::JobSpec spec_;

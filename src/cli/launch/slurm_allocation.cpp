@@ -26,19 +26,31 @@ std::uint64_t mebibytes_in(std::string_view size) {
   return static_cast<std::uint64_t>(std::ldexp(count, 10 * static_cast<int>(unit)));
 }
 
+// Threads that the job does not use count among its CPUs, but bring no memory. The details show
+// that, as in "CPU_IDs=0-3,8 Mem=500".
+std::uint64_t mebibytes_per_cpu(std::string_view job, std::uint64_t asked) {
+  const auto lists = values_in(job, "CPU_IDs");
+  const auto sizes = values_in(job, "Mem");
+  for (std::size_t index = 0; index < std::min(lists.size(), sizes.size()); ++index) {
+    const auto cpus = expand_hostlist(fmt::format("cpu[{}]", lists[index]));
+    const auto size = parse_number<std::uint64_t>(sizes[index]).value_or(0);
+    if (cpus && !cpus->empty() && size >= cpus->size())
+      asked = std::min(asked, size / cpus->size());
+  }
+  return asked;
+}
+
 // Agents take the job's limit from Slurm's variables. salloc sets none for a site's default, and a
 // shell outside the allocation has none.
 std::vector<std::string> memory_variables(const std::string& allocation) {
-  const bool has_own = !(variable("SLURM_MEM_PER_NODE") + variable("SLURM_MEM_PER_CPU")).empty();
-  if (has_own && variable("SLURM_JOB_ID") == allocation) return {};
-  const std::string job = query({"scontrol", "show", "job", job_argument(allocation)});
-  std::vector<std::string> variables;
-  for (const auto& [field, name] : {std::pair("MinMemoryNode", "FERRY_SLURM_MEM_PER_NODE"),
-                                    std::pair("MinMemoryCPU", "FERRY_SLURM_MEM_PER_CPU")}) {
-    if (const auto sizes = values_in(job, field); !sizes.empty())
-      variables.push_back(fmt::format("{}={}", name, mebibytes_in(sizes.front())));
-  }
-  return variables;
+  if (!variable("SLURM_MEM_PER_NODE").empty() && variable("SLURM_JOB_ID") == allocation) return {};
+  const std::string job = query({"scontrol", "show", "job", job_argument(allocation), "--details"});
+  if (const auto sizes = values_in(job, "MinMemoryNode"); !sizes.empty())
+    return {fmt::format("FERRY_SLURM_MEM_PER_NODE={}", mebibytes_in(sizes.front()))};
+  const auto sizes = values_in(job, "MinMemoryCPU");
+  if (sizes.empty()) return {};
+  return {fmt::format("FERRY_SLURM_MEM_PER_CPU={}",
+                      mebibytes_per_cpu(job, mebibytes_in(sizes.front())))};
 }
 
 // Nothing if the variable is missing, or stale because the allocation has shrunk.

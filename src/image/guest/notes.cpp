@@ -298,8 +298,7 @@ void note_rights_of_directory(int descriptor) {
   Path path;
   if (!locate(descriptor, path) || is_common_directory(path.view()) || is_cache(path.view()))
     return;
-  if (birth_of(path.c_str()) < arrival_time())
-    write_note(note_for(path, rights_note_suffix), path);
+  if (birth_of(path.c_str()) < arrival_time()) write_note(note_for(path, rights_note_suffix), path);
 }
 
 void note_tree(int directory, const char* name) {

@@ -1,0 +1,13 @@
+# A long freeze takes more control messages than the bound (open)
+
+**Symptom.** Under `--method replay`, on a machine with far more busy threads than cores, twins did not catch up, and the freeze waited its 60 s. The move took 105 control messages for 3 channels, where the audit allows 56. The results were right.
+
+**Cause.** Not found. The count seems to grow with the wait.
+
+**Fix.** None was tried.
+
+**Cost.** None.
+
+**Test.** `tests/promises/run --seed 7700008 medley` showed it three times under such a load. No test of `make test` does.
+
+**Found by.** The audit.
