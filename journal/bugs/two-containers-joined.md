@@ -5,15 +5,15 @@
 **Cause.** An agent finds the ranks and arrivals of other jobs only in `/proc`, which does not show those of another pid namespace.
 
 **Fix.** An arrival also claims each local tree in which it has written, by the abstract name of a Unix socket. It then refuses a tree that an agent of
-another pid namespace has claimed. Once the first has arrived, its files are there, and the comparison of directories refuses the second.
+another pid namespace has claimed. Beyond 16 trees it claims their file systems. Once the first has arrived, its files are there, and the comparison of directories refuses the second.
 
 **Still open.** A rank in another pid namespace that has arrived, or has started there, counts only by its files. If it has left the directory as the
 arrival knows it, the two are joined. The attempt ends there: such a rank's directories are in its notes, which its agent reads only for a move, so it has nothing to claim them by.
-A claim also misses another network namespace, a tree above or below the claimed one, and an arrival's trees after the first 16.
+A claim also misses another network namespace, and a tree above or below the claimed one.
 
 **Cost.** Both may be refused, and must then be drained one after the other. An arrival with local directories reads `/proc/net/unix` twice, once in the freeze.
 Another user can make a move fail by a false claim; `--accept local-sharing` overrides that.
 
-**Test.** `control/two-containers-joined`. `control/container-joins-resident` is expected to fail.
+**Test.** `control/two-containers-joined`, `control/two-containers-many-trees`. `control/container-joins-resident` is expected to fail.
 
 **Found by.** A tester of the operator's tools.

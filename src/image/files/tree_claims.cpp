@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view prefix = "@ferry-tree-";
 
-// Each takes a descriptor. Other trees are only compared, as those of ranks that are here already.
+// Each takes a descriptor. For further trees, their whole file systems are claimed.
 constexpr std::size_t claims_max = 16;
 
 std::string own_prefix() {
@@ -35,6 +35,10 @@ std::vector<std::string> keys_of(const std::string& tree) {
   }
 }
 
+std::string key_of_file_system(const std::string& key) {
+  return key.substr(0, key.find('.'));
+}
+
 Fd bind_name(const std::string& name) {
   auto pair = make_socket_pair(SOCK_STREAM);
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -48,13 +52,15 @@ Fd bind_name(const std::string& name) {
 }  // namespace
 
 std::vector<Fd> claim_trees(const std::set<std::string>& trees) {
-  std::vector<Fd> claims;
+  std::set<std::string> wanted;
   for (const std::string& tree : trees) {
-    if (claims.size() == claims_max) break;
-    const std::vector<std::string> keys = keys_of(tree);
-    if (keys.empty()) continue;
-    claims.push_back(bind_name(fmt::format("{}{:x}-{}", own_prefix(), random_number(), keys[0])));
+    if (const std::vector<std::string> keys = keys_of(tree); !keys.empty())
+      wanted.insert(wanted.size() < claims_max ? keys[0] : key_of_file_system(keys[0]));
   }
+  std::vector<Fd> claims;
+  claims.reserve(wanted.size());
+  for (const std::string& key : wanted)
+    claims.push_back(bind_name(fmt::format("{}{:x}-{}", own_prefix(), random_number(), key)));
   return claims;
 }
 
@@ -69,7 +75,9 @@ std::optional<std::string> find_claimed_tree(const std::set<std::string>& trees)
   }
   if (claimed.empty()) return std::nullopt;
   for (const std::string& tree : trees) {
-    for (const std::string& key : keys_of(tree)) {
+    const std::vector<std::string> keys = keys_of(tree);
+    if (!keys.empty() && claimed.contains(key_of_file_system(keys[0]))) return tree;
+    for (const std::string& key : keys) {
       if (claimed.contains(key)) return tree;
     }
   }
