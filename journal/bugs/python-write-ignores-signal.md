@@ -4,10 +4,10 @@
 
 **Cause.** ferry [finished the short write](python-short-write.md), and Python runs its handlers only when that has returned.
 
-**Fix.** Only the rank's own command and a process that has started MPI get whole writes. Their reader is the agent or a filter, which waits for no handler.
+**Fix.** Only the rank's own command and a process that has started MPI get whole writes, and not their forked children. Their reader is the agent or a filter, which waits for no handler.
 
 **Cost.** None.
 
-**Test.** `process/python-write-ignores-signal`.
+**Test.** `process/python-write-ignores-signal`, `process/forked-python-ignores-signal`.
 
 **Found by.** A tester of recent fixes.

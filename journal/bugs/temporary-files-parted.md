@@ -8,10 +8,12 @@
 
 Each half alone was tried first, and bound ranks that share nothing: the first those with common input (`process/gettempdir-bars-drain`), the second those that read a renewed token
 (`process/renewed-token-parted`, `process/renewed-token-joined`, `process/private-input-parted`). Testers of the fixes found both.
+What a move has brought does not count as new (`process/private-input-and-gettempdir`, `process/brought-input-and-gettempdir`).
 
 **Still open.** A file that the reader only tests for does not count (`process/temporary-only-tested-parted`). The first attempt went by lookups, and is the one that barred plain drains.
+Nor does one that the neighbour only writes, or that all may read (`process/temporary-filled-by-neighbour`, `process/readable-temporary-parted`).
 
-**Cost.** Such ranks need `--accept local-sharing` to be parted. The first opening of a local file takes two more system calls.
+**Cost.** Such ranks need `--accept local-sharing` to be parted. So do ranks that read a renewed token where one has had a temporary file (`process/renewed-token-and-gettempdir`, expected to fail). The first opening of a local file takes two more system calls.
 
 **Test.** `process/temporary-parted`, `process/temporary-directory-parted`, `process/temporary-in-subdirectory-parted`, `process/temporary-in-tmp-parted`.
 

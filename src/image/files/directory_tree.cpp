@@ -216,4 +216,13 @@ void DirectoryTree::keep(const std::string& path) {
   opened_.at(path)->created->kept = true;
 }
 
+bool is_made_by_arrival(const std::string& path) {
+  struct stat parent{};
+  if (stat(parent_of(path).c_str(), &parent) != 0) return false;
+  std::unique_lock lock(creation_mutex);
+  const auto created = created_directories.find({inode_of(parent), base_name(path)});
+  lock.unlock();  // this may be its last owner
+  return created != nullptr;
+}
+
 }  // namespace ferry::image

@@ -98,4 +98,7 @@ class DirectoryTree {
   std::map<std::string, DirectoryPtr> opened_;
 };
 
+// Whether a move that is under way has made the directory. It may not have its mode yet.
+bool is_made_by_arrival(const std::string& path);
+
 }  // namespace ferry::image

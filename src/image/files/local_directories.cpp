@@ -46,17 +46,15 @@ LocalUse read_lookups(int pid) {
   return use;
 }
 
-// The files that a rank which has exited has found on this host, and removed.
-std::vector<std::string> list_removed_by(const LocalNeighbour& exited) {
-  std::vector<std::string> paths;
+// The paths in one kind of note of a rank that has exited.
+std::set<std::string> read_notes_of_exited(const LocalNeighbour& exited, std::string_view suffix) {
+  std::set<std::string> paths;
   std::error_code error;
   std::filesystem::directory_iterator note(path_to(exited.held_notes->get()), error);
-  for (struct stat status{}; !error && note != decltype(note)(); note.increment(error)) {
-    if (note->path().extension() != removed_note_suffix) continue;
+  for (; !error && note != decltype(note)(); note.increment(error)) {
+    if (note->path().extension() != suffix) continue;
     const std::string target = read_link(note->path()).value_or("");
-    const std::string path = target.substr(std::min(target.find('/'), target.size()));
-    if (!path.empty() && !is_cache(path) && lstat(path.c_str(), &status) != 0)
-      paths.push_back(path);
+    if (const std::size_t at = target.find('/'); at != target.npos) paths.insert(target.substr(at));
   }
   return paths;
 }
@@ -309,9 +307,14 @@ LocalSurvey::LocalSurvey(const Process::State& process, const std::vector<HeldDi
     if (each.working) use_.add_working_directory(pid_, each.file.path);
   }
   if (process.accepted.has(Loss::exited_files)) return;
-  // The process may yet look for those, so the destination must lack them too.
-  for (const LocalNeighbour& neighbour : process.exited_neighbours)
-    std::ranges::move(list_removed_by(neighbour), std::inserter(use_.names, use_.names.end()));
+  for (const LocalNeighbour& neighbour : process.exited_neighbours) {
+    use_.changed_rights.merge(read_notes_of_exited(neighbour, rights_note_suffix));
+    // The process may yet look for those, so the destination must lack them too.
+    for (struct stat status{};
+         const std::string& path : read_notes_of_exited(neighbour, removed_note_suffix)) {
+      if (!is_cache(path) && lstat(path.c_str(), &status) != 0) use_.names.insert(path);
+    }
+  }
 }
 
 Result<> LocalSurvey::walk() {
@@ -345,6 +348,7 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
     add_earlier_fuse_locks(pid_, neighbour, use_, theirs, view);
     add_earlier_fuse_locks(pid_, neighbour, theirs, use_, view);
   }
+  use_.changed_rights.merge(theirs.changed_rights);
   if (by_device.empty()) return;
   for (auto& [device, sharing] : by_device) view.sharing.push_back(std::move(sharing));
   for (const std::string& path : theirs.written) add_exempt(path);
@@ -402,11 +406,6 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   for (const File& directory : list.crowded_directories) use_.changed.insert(directory.path);
   view.areas = areas_of(pid_, use_);
   view.changed.assign(use_.changed.begin(), use_.changed.end());
-  for (struct stat status{}; const std::string& path : use_.changed_rights) {
-    if (!use_.written.contains(path) && lstat(seen_by(pid_, path).c_str(), &status) == 0 &&
-        S_ISDIR(status.st_mode))
-      view.changed_rights.push_back(file_from(path, status));
-  }
   for (const std::string& path : use_.served) view.served.push_back(describe_served(pid_, path));
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) add_exempt(file.path);
@@ -416,6 +415,11 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   add_fuse_locks(pid_, process_.neighbours, view);
   if (!process_.accepted.has(Loss::exited_files)) {
     for (const LocalNeighbour& neighbour : process_.exited_neighbours) add_exited(neighbour, view);
+  }
+  for (struct stat status{}; const std::string& path : use_.changed_rights) {
+    if (!use_.written.contains(path) && lstat(seen_by(pid_, path).c_str(), &status) == 0 &&
+        S_ISDIR(status.st_mode))
+      view.changed_rights.push_back(file_from(path, status));
   }
   for (const LeftCopy& copy : list.left_copies) {
     if (copy.written) exempt_.insert(note_hash(stale_path(copy)));

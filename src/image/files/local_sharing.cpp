@@ -202,13 +202,15 @@ Result<> check_changed_rights(const FileList& list, const AcceptedLosses& accept
   for (struct stat here{}; const File& directory : list.local.changed_rights) {
     const Metadata& wanted = directory.metadata;
     if (lstat(directory.path.c_str(), &here) != 0 || is_seen_here(directory, list) ||
+        is_made_by_arrival(directory.path) ||
         ((here.st_mode & ALLPERMS) == wanted.mode && here.st_uid == wanted.owner &&
          here.st_gid == wanted.group))
       continue;
-    FERRY_TRY(accepted.check(Loss::attributes,
-                             "it has given {} another mode, owner or group than the destination's "
-                             "own directory has; change that one too",
-                             directory.path));
+    FERRY_TRY(accepted.check(
+        Loss::attributes,
+        "it or a neighbour has given {} another mode, owner or group than the destination's "
+        "own directory has; change that one too",
+        directory.path));
   }
   return {};
 }

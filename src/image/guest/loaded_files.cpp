@@ -13,6 +13,7 @@
 #include "image/guest/locate.h"
 #include "image/guest/lookups.h"
 #include "image/guest/next.h"
+#include "image/guest/run_paths.h"
 
 namespace ferry::image {
 namespace {
@@ -41,15 +42,24 @@ void note_if_local(const char* name) {
   has_started = true;
 }
 
+// One of its modules, or what such a module needs. The caller holds the loader's lock.
+bool is_loaded_by_c_library(const char* path) {
+  link_map* library = _r_debug.r_map;
+  while (library != nullptr && library->l_name != path) library = library->l_next;
+  if (library == nullptr) return false;
+  if (std::strstr(path, "/libgcc_s.so") != nullptr) return true;
+  for (; library != nullptr; library = first_to_need(*library)) {
+    if (std::strstr(library->l_name, "/gconv/") || std::strstr(library->l_name, "/libnss_"))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-// The C library loads these modules by itself, and leaves the program's dlerror as it is. The notes
-// would clear it.
+// The notes would clear the program's dlerror, which the C library's own loads leave as it is.
 void note_libraries_being_loaded(const char* path) {
-  for (const char* part : {"/gconv/", "/libnss_", "/libgcc_s.so"}) {
-    if (std::strstr(path, part) != nullptr) return;
-  }
-  if (has_started) note_new_libraries();
+  if (has_started && !is_loaded_by_c_library(path)) note_new_libraries();
 }
 
 }  // namespace ferry::image

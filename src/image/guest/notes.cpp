@@ -18,6 +18,7 @@
 #include "image/guest/locate.h"
 #include "image/guest/lookups.h"
 #include "image/guest/network_notes.h"
+#include "image/guest/state.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
 namespace ferry::image {
@@ -147,7 +148,8 @@ Duration arrival_time() {
 }
 
 bool is_anothers_new(const Path& path) {
-  return birth_of(path.c_str()) > arrival_time() && !is_noted_as_written(path);
+  return birth_of(path.c_str()) > std::max(arrival_time(), end_of_last_move()) &&
+         !is_noted_as_written(path);
 }
 
 void note_named_pipe(int descriptor, Path& path) {

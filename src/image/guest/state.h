@@ -14,6 +14,9 @@ GuestState* guest_state();
 // May change between any two instructions.
 std::uint64_t move_count();
 
+// When the last move had brought all its files. Zero before the first.
+Duration end_of_last_move();
+
 // The result is valid only if move_count() has not changed since the kernel returned `real`.
 FileId to_virtual(FileId real);
 FileTimes to_virtual(FileTimes times, FileId real, bool is_directory);
