@@ -219,10 +219,8 @@ void DirectoryTree::keep(const std::string& path) {
 bool is_made_by_arrival(const std::string& path) {
   struct stat parent{};
   if (stat(parent_of(path).c_str(), &parent) != 0) return false;
-  std::unique_lock lock(creation_mutex);
-  const auto created = created_directories.find({inode_of(parent), base_name(path)});
-  lock.unlock();  // this may be its last owner
-  return created != nullptr;
+  const std::lock_guard lock(creation_mutex);
+  return created_directories.find({inode_of(parent), base_name(path)}) != nullptr;
 }
 
 }  // namespace ferry::image
