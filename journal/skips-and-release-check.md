@@ -60,4 +60,4 @@ the rate of messages within a node to its target, which the old table did not. E
 as the text around it is still written by hand. A block whose step failed says so, and loses its old table.
 A rewritten block does not count as a change to the commit, or `--again` would be refused after a whole run.
 
-The README's comparison and the tables of runs on clusters are still written by hand.
+The README's figures and the tables of runs on clusters are still written by hand.
