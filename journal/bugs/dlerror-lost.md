@@ -4,12 +4,12 @@
 
 **Cause.** ferry [notes new libraries before their constructors](library-that-came-with-another.md), by calls that clear the error. It did so for the C library's own modules too.
 
-**Fix.** It does not for the modules of iconv and NSS, for the libraries that they need, or for `libgcc_s`. To pass over all of the system's libraries
+**Fix.** It does not for the modules of iconv and NSS, for the libraries that they need, or for `libgcc_s` and `libidn2`. To pass over all of the system's libraries
 was tried first, and brought back [the hang in a handler's exit](exit-in-handler-hangs.md).
 
 **Cost.** After such a load the destructor has work again, so that hang is possible until the next `dlopen`.
 
-**Test.** `process/dlerror-lost`, `process/dlerror-lost-by-getpwuid`.
+**Test.** `process/dlerror-lost`, `process/dlerror-lost-by-idn`, `process/dlerror-lost-by-getpwuid`.
 `process/exit-in-handler-after-iconv` is expected to fail.
 
 **Found by.** A tester of recent fixes.

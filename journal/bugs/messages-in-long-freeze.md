@@ -1,8 +1,8 @@
 # A long freeze takes more control messages than the bound (open)
 
-**Symptom.** Under `--method replay`, on a machine with far more busy threads than cores, twins did not catch up, and the freeze waited its 60 s. The move took 105 control messages for 3 channels, where the audit allows 56. The results were right.
+**Symptom.** Under `--method replay`, on a machine with far more busy threads than cores, twins did not catch up, and the freeze waited its 60 s. The move took 105 control messages for 3 channels, where the audit allows 56. The results were right. On such a machine a rank with a lock took 67 messages, where 66 are allowed.
 
-**Cause.** Not found. The count seems to grow with the wait.
+**Cause.** Not traced. By the code, questions are repeated while their answers are late, so the count grows with the wait.
 
 **Fix.** None was tried.
 

@@ -11,7 +11,7 @@ Each half alone was tried first, and bound ranks that share nothing: the first t
 What a move has brought does not count as new (`process/private-input-and-gettempdir`, `process/brought-input-and-gettempdir`).
 
 **Still open.** A file that the reader only tests for does not count (`process/temporary-only-tested-parted`). The first attempt went by lookups, and is the one that barred plain drains.
-Nor does one that the neighbour only writes, or that all may read (`process/temporary-filled-by-neighbour`, `process/readable-temporary-parted`).
+Nor does one that the neighbour only writes, or that all may read (`process/temporary-filled-by-neighbour`, `process/readable-temporary-parted`), or one that a move has brought (`process/temporary-handed-over-across-move`).
 
 **Cost.** Such ranks need `--accept local-sharing` to be parted. So do ranks that read a renewed token where one has had a temporary file (`process/renewed-token-and-gettempdir`, expected to fail). The first opening of a local file takes two more system calls.
 

@@ -11,7 +11,7 @@ another pid namespace has claimed. Beyond 16 trees it claims their file systems.
 arrival knows it, the two are joined. The attempt ends there: such a rank's directories are in its notes, which its agent reads only for a move, so it has nothing to claim them by.
 A claim also misses another network namespace, and a tree above or below the claimed one.
 
-**Cost.** Both may be refused, and must then be drained one after the other. An arrival with local directories reads `/proc/net/unix` twice, once in the freeze.
+**Cost.** Both may be refused, and must then be drained one after the other. Beyond 16 trees that holds even if they share nothing (`control/two-containers-own-trees`, expected to fail). An arrival with local directories reads `/proc/net/unix` twice, once in the freeze.
 Another user can make a move fail by a false claim; `--accept local-sharing` overrides that.
 
 **Test.** `control/two-containers-joined`, `control/two-containers-many-trees`. `control/container-joins-resident` is expected to fail.

@@ -60,7 +60,14 @@ class Moves {
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
   void answer_when_in_tree(Caller caller);
   void answer_when_root_knows(Caller caller);
-  void answer_when_root_knows(Caller caller, Instant limit);
+  struct CordonWait {
+    CordonWait(Caller asker, net::Loop& loop) : caller(std::move(asker)), limit(loop) {}
+    Caller caller;
+    net::Timer limit;
+    bool is_answered = false;
+  };
+  void ask_root_for_cordon(const std::weak_ptr<CordonWait>& weak);
+  void end_cordon_wait(CordonWait& wait);
   void decide_arrivals();
   void advance();
   std::uint32_t stalls_ready() const;
@@ -79,6 +86,7 @@ class Moves {
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
   net::FileWorker file_worker_;
+  std::vector<std::shared_ptr<CordonWait>> cordon_waits_;
   net::Timer advance_;
 };
 

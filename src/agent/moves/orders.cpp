@@ -88,20 +88,30 @@ void Moves::reopen(const std::string& cause) {
   move_context_.tree.report_now();
 }
 
+// Answers only when the root has the new cordon, so that the user's next command sees it. A node
+// that has no root gets no view at all.
 void Moves::answer_when_root_knows(Caller caller) {
-  answer_when_root_knows(std::move(caller), Clock::now() + timeouts::cordon_at_root);
+  std::erase_if(cordon_waits_, [](const auto& earlier) { return earlier->is_answered; });
+  const auto wait = std::make_shared<CordonWait>(std::move(caller), move_context_.context.loop);
+  cordon_waits_.push_back(wait);
+  wait->limit.after(timeouts::cordon_at_root, [this, &each = *wait] { end_cordon_wait(each); });
+  ask_root_for_cordon(wait);
 }
 
-// Answers only when the root has the new cordon, so that the user's next command sees it.
-void Moves::answer_when_root_knows(Caller caller, Instant limit) {
+void Moves::ask_root_for_cordon(const std::weak_ptr<CordonWait>& weak) {
   move_context_.tree.request_cluster_view([=, this](const std::vector<protocol::NodeView>& nodes) {
+    const auto wait = weak.lock();
+    if (!wait || wait->is_answered) return;
     const NodeId self = move_context_.context.self;
     const bool knows = self < nodes.size() &&
                        nodes[self].report.incarnation == move_context_.context.incarnation &&
                        nodes[self].report.cordon == move_context_.cordon;
-    if (knows || Clock::now() > limit) return answer(caller, move::Completion{});
-    answer_when_root_knows(caller, limit);
+    knows ? end_cordon_wait(*wait) : ask_root_for_cordon(weak);
   });
+}
+
+void Moves::end_cordon_wait(CordonWait& wait) {
+  if (!std::exchange(wait.is_answered, true)) answer(wait.caller, move::Completion{});
 }
 
 std::shared_ptr<Client> Moves::find_client(move::OrderId id) const {

@@ -49,6 +49,10 @@ std::vector<std::string> memory_variables(const std::string& allocation) {
     return {fmt::format("FERRY_SLURM_MEM_PER_NODE={}", mebibytes_in(sizes.front()))};
   const auto sizes = values_in(job, "MinMemoryCPU");
   if (sizes.empty()) return {};
+  // One limit for all nodes is exact, whatever the site counts as a CPU.
+  if (const auto limits = values_in(job, "Mem");
+      !limits.empty() && std::ranges::count(limits, limits.front()) == std::ssize(limits))
+    return {fmt::format("FERRY_SLURM_MEM_PER_NODE={}", limits.front())};
   return {fmt::format("FERRY_SLURM_MEM_PER_CPU={}",
                       mebibytes_per_cpu(job, mebibytes_in(sizes.front())))};
 }

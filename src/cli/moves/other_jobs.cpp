@@ -54,12 +54,22 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
 }
 
 // The files of a job that has lost power may stay for as long as one of its nodes is off.
-bool has_agent_that_answers(const Contact& job, Instant limit) {
+// All are asked at once, so that a silent one does not use up the others' time.
+std::vector<const Contact*> those_that_answer(const std::vector<const Contact*>& jobs,
+                                              Instant limit) {
   net::Loop loop;
-  const auto reach = [&](auto done) {
-    return reach_agent(loop, job, job.all_nodes(), done, limit);
-  };
-  return await<Reached>(loop, reach).has_value();
+  std::vector<const Contact*> answering;
+  std::vector<net::Pending> calls;
+  std::size_t waiting = jobs.size();
+  for (const Contact* job : jobs) {
+    const auto hear = [&, job](const Result<Reached>& reached) {
+      if (reached) answering.push_back(job);
+      if (--waiting == 0) loop.stop();
+    };
+    calls.push_back(reach_agent(loop, *job, job->all_nodes(), hear, limit));
+  }
+  if (waiting > 0) loop.run();
+  return answering;
 }
 
 // No report says on which node such a rank has left its files.
@@ -136,14 +146,21 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
           fmt::format("job {} has an agent there: {}", shared.job->name, reason.error().message);
     if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
   }
+  const auto started_at = [&](const Contact& job, NodeId node) {
+    return job.credentials.job != own.credentials.job && !needs.contains(node) &&
+           was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch);
+  };
+  std::vector<const Contact*> started_here;
   for (const Contact& job : jobs) {
-    if (job.credentials.job == own.credentials.job) continue;
+    if (std::ranges::any_of(nodes, [&](NodeId node) { return started_at(job, node); }))
+      started_here.push_back(&job);
+  }
+  limit = std::max(limit, Clock::now() + timeouts::abort_after_timeout / 2);
+  for (const Contact* job : those_that_answer(started_here, limit)) {
     for (const NodeId node : nodes) {
-      if (!needs.contains(node) &&
-          was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch) &&
-          has_agent_that_answers(job, limit))
+      if (started_at(*job, node))
         needs[node] =
-            fmt::format("job {} was started there, and a shutdown would stop it", job.name);
+            fmt::format("job {} was started there, and a shutdown would stop it", job->name);
     }
   }
   return needs;

@@ -308,7 +308,7 @@ LocalSurvey::LocalSurvey(const Process::State& process, const std::vector<HeldDi
   }
   if (process.accepted.has(Loss::exited_files)) return;
   for (const LocalNeighbour& neighbour : process.exited_neighbours) {
-    use_.changed_rights.merge(read_notes_of_exited(neighbour, rights_note_suffix));
+    neighbours_rights_.merge(read_notes_of_exited(neighbour, rights_note_suffix));
     // The process may yet look for those, so the destination must lack them too.
     for (struct stat status{};
          const std::string& path : read_notes_of_exited(neighbour, removed_note_suffix)) {
@@ -348,7 +348,7 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
     add_earlier_fuse_locks(pid_, neighbour, use_, theirs, view);
     add_earlier_fuse_locks(pid_, neighbour, theirs, use_, view);
   }
-  use_.changed_rights.merge(theirs.changed_rights);
+  neighbours_rights_.merge(theirs.changed_rights);
   if (by_device.empty()) return;
   for (auto& [device, sharing] : by_device) view.sharing.push_back(std::move(sharing));
   for (const std::string& path : theirs.written) add_exempt(path);
@@ -415,6 +415,12 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   add_fuse_locks(pid_, process_.neighbours, view);
   if (!process_.accepted.has(Loss::exited_files)) {
     for (const LocalNeighbour& neighbour : process_.exited_neighbours) add_exited(neighbour, view);
+  }
+  for (const std::string& path : neighbours_rights_) {
+    const std::uint64_t device = nearest_directory(pid_, path).device;
+    if (std::ranges::any_of(view.areas,
+                            [&](const LocalArea& area) { return area.directory.device == device; }))
+      use_.changed_rights.insert(path);
   }
   for (struct stat status{}; const std::string& path : use_.changed_rights) {
     if (!use_.written.contains(path) && lstat(seen_by(pid_, path).c_str(), &status) == 0 &&

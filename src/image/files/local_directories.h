@@ -71,6 +71,7 @@ class LocalSurvey {
   const Process::State& process_;
   int pid_;
   LocalUse use_;
+  std::set<std::string> neighbours_rights_;  // count only on the disks that the process uses
   LocalListing walked_;
   std::set<std::uint64_t> exempt_;
 };

@@ -49,8 +49,9 @@ bool is_loaded_by_c_library(const char* path) {
   if (library == nullptr) return false;
   if (std::strstr(path, "/libgcc_s.so") != nullptr) return true;
   for (; library != nullptr; library = first_to_need(*library)) {
-    if (std::strstr(library->l_name, "/gconv/") || std::strstr(library->l_name, "/libnss_"))
-      return true;
+    for (const char* part : {"/gconv/", "/libnss_", "/libidn2.so"}) {
+      if (std::strstr(library->l_name, part) != nullptr) return true;
+    }
   }
   return false;
 }

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "image/files/server_lock_notes.h"
+#include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/note_text.h"
 #include "image/guest/state.h"
@@ -68,12 +69,12 @@ ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind, bool exclusive)
 void ServerLockWatch::finish(bool has_locked) const {
   if (device_ == 0) return;
   const KeptErrno kept;
-  if (has_locked && is_listed(descriptor_, kind_)) {
+  if (has_locked && !is_listed(descriptor_, kind_)) {
+    write_note(note_of(device_, inode_, server_lock_suffix), Path().append("lock"));
+  } else if (has_locked && !in_mpi_file_open) {  // where Open MPI only tries whether locks work
     note_fuse_lock(descriptor_, key_,
                    exclusive_ ? fuse_lock_note_suffix : shared_fuse_lock_note_suffix);
     slot_of(key_) = key_;
-  } else if (has_locked) {
-    write_note(note_of(device_, inode_, server_lock_suffix), Path().append("lock"));
   }
   syscall(SYS_unlink, note_of(device_, inode_, pending_lock_suffix).c_str());
 }

@@ -13,6 +13,29 @@ namespace {
 using Word = std::uintptr_t;
 using Call = int(Word, Word, Word, Word, Word, Word);
 
+// Open MPI's own waits for any request leave a count on the stack, which another thread may lower
+// after the call has returned. The next wait then ends with nothing complete.
+bool must_poll_for_any() {
+  static const bool* const has_threads = find_next<bool>("ompi_mpi_thread_multiple");
+  return has_threads != nullptr && *has_threads;
+}
+
+int poll_for_any(Word count, Word requests, Word index, Word status, Word /*none*/) {
+  static auto* const test = find_next<int(Word, Word, Word, int*, Word)>("PMPI_Testany");
+  for (int is_over = 0;;) {
+    const int result = test(count, requests, index, &is_over, status);
+    if (result != 0 || is_over != 0) return result;
+  }
+}
+
+int poll_for_some(Word count, Word requests, Word completed, Word indices, Word statuses) {
+  static auto* const test = find_next<int(Word, Word, Word, Word, Word)>("PMPI_Testsome");
+  while (true) {
+    const int result = test(count, requests, completed, indices, statuses);
+    if (result != 0 || *reinterpret_cast<const int*>(completed) != 0) return result;
+  }
+}
+
 }  // namespace
 
 #define FERRY_WRAP_NAME(name, note_entry, note_return)                    \
@@ -30,8 +53,22 @@ using Call = int(Word, Word, Word, Word, Word, Word);
 
 FERRY_WRAP(MPI_Wait, [] {}, note_wait_returned)
 FERRY_WRAP(MPI_Waitall, [] {}, note_wait_returned)
-FERRY_WRAP(MPI_Waitany, [] {}, note_wait_returned)
-FERRY_WRAP(MPI_Waitsome, [] {}, note_wait_returned)
+
+// A profiling tool's wrapper is called as it is, and comes back here under the PMPI name.
+#define FERRY_WRAP_WAIT_FOR_ANY(name, profiling_name, poll)                                    \
+  FERRY_EXPORT int name(Word a, Word b, Word c, Word d, Word e, Word f) {                      \
+    static Call* const original = find_next<Call>(#name);                                      \
+    static const bool is_librarys = original == find_next<Call>(profiling_name);               \
+    const int result =                                                                         \
+        is_librarys && must_poll_for_any() ? poll(a, b, c, d, e) : original(a, b, c, d, e, f); \
+    note_wait_returned();                                                                      \
+    return result;                                                                             \
+  }
+
+FERRY_WRAP_WAIT_FOR_ANY(MPI_Waitany, "PMPI_Waitany", poll_for_any)
+FERRY_WRAP_WAIT_FOR_ANY(PMPI_Waitany, "PMPI_Waitany", poll_for_any)
+FERRY_WRAP_WAIT_FOR_ANY(MPI_Waitsome, "PMPI_Waitsome", poll_for_some)
+FERRY_WRAP_WAIT_FOR_ANY(PMPI_Waitsome, "PMPI_Waitsome", poll_for_some)
 
 FERRY_WRAP(MPI_Test, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Testall, note_test_entered, note_test_returned)

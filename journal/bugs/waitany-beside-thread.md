@@ -1,0 +1,13 @@
+# MPI_Waitany named a request that had not completed
+
+**Symptom.** Under Open MPI, with two threads in MPI on a crowded machine, `MPI_Waitany` gave the last call's index and an empty status. The job ended with 0 and a wrong digest. It needs no move, and Open MPI 5's own `mpirun` showed it too.
+
+**Cause.** Not traced. It fits a thread that completes a request and is preempted before it lowers the waiter's count, which is on the waiter's stack. The next wait has its count at that address.
+
+**Fix.** Under Open MPI with `MPI_THREAD_MULTIPLE`, `MPI_Waitany` and `MPI_Waitsome` repeat the library's test calls, which keep no such count.
+
+**Cost.** Several threads that wait so all poll, where one did. That was not measured.
+
+**Test.** `mpi/waitany-beside-thread`. It is a race, and failed 3 of 3 runs without the fix.
+
+**Found by.** The audit.
