@@ -4,10 +4,10 @@
 
 **Cause.** Not traced. It fits a thread that completes a request and is preempted before it lowers the waiter's count, which is on the waiter's stack. The next wait has its count at that address.
 
-**Fix.** Under Open MPI with `MPI_THREAD_MULTIPLE`, `MPI_Waitany` and `MPI_Waitsome` repeat the library's test calls, which keep no such count.
+**Fix.** Under Open MPI with `MPI_THREAD_MULTIPLE`, `MPI_Waitany` and `MPI_Waitsome` repeat the library's test calls, which keep no such count. Open MPI 4's `MPI_Testany` drops the error of a persistent request, as a tester of this fix found, so ferry's plug-in passes that on.
 
-**Cost.** Several threads that wait so all poll, where one did. That was not measured.
+**Cost.** Several threads that wait so all poll, where one did. That was not measured. Under Open MPI 4, `MPI_Testany` now reports such an error too.
 
-**Test.** `mpi/waitany-beside-thread`. It is a race, and failed 3 of 3 runs without the fix.
+**Test.** `mpi/waitany-beside-thread`. It is a race, and failed 3 of 3 runs without the fix. `mpi/waitany-hides-truncation`.
 
 **Found by.** The audit.

@@ -4,6 +4,7 @@
 
 #include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/pmi/placement.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
@@ -16,7 +17,8 @@ using Call = int(Word, Word, Word, Word, Word, Word);
 // Open MPI's own waits for any request leave a count on the stack, which another thread may lower
 // after the call has returned. The next wait then ends with nothing complete.
 bool must_poll_for_any() {
-  static const bool* const has_threads = find_next<bool>("ompi_mpi_thread_multiple");
+  static const bool* const has_threads =
+      pmi::job_is_native() ? nullptr : find_next<bool>("ompi_mpi_thread_multiple");
   return has_threads != nullptr && *has_threads;
 }
 

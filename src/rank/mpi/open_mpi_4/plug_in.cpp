@@ -1,5 +1,6 @@
 // The entry point: adds ferry's components to those that Open MPI was built with.
 #include <array>
+#include <utility>
 
 #include "protocol/mpi_variables.h"
 #include "rank/export.h"
@@ -21,6 +22,17 @@ bool layouts_agree() {
          FERRY_SAME_SIZE(ompi_datatype_t) && FERRY_SAME_SIZE(opal_convertor_t);
 }
 
+ompi_request_test_any_fn_t own_test_any = nullptr;
+
+// Open MPI 4's own drops the error of a persistent request. MPI_Waitany may be built on this.
+int test_any(std::size_t count, ompi_request_t** requests, int* index, int* completed,
+             ompi_status_public_t* status) {
+  const int result = own_test_any(count, requests, index, completed, status);
+  if (result != OMPI_SUCCESS || *completed == 0 || *index == MPI_UNDEFINED) return result;
+  const ompi_request_t* const request = requests[*index];
+  return request->req_persistent ? request->req_status.MPI_ERROR : result;
+}
+
 }  // namespace
 
 mca_base_component_t component_header(std::string_view framework, int framework_version) {
@@ -38,6 +50,8 @@ mca_base_component_t component_header(std::string_view framework, int framework_
 FERRY_EXPORT bool ferry_plug_in(Messenger& endpoint) {
   if (!layouts_agree()) return false;
   messenger = &endpoint;
+  if (own_test_any == nullptr)
+    own_test_any = std::exchange(ompi_request_functions.req_test_any, test_any);
   static std::array<const mca_base_component_t*, 2> point_to_point{point_to_point_component()};
   static std::array<const mca_base_component_t*, 2> one_sided{one_sided_component()};
   ompi_pml_base_framework.framework_static_components = point_to_point.data();
