@@ -6,9 +6,15 @@
 #include <unistd.h>
 static MPI_Request shared;
 static _Atomic double completed_at;
-static int query(void* state, MPI_Status* status) { return MPI_SUCCESS; }
-static int release(void* state) { return MPI_SUCCESS; }
-static int cancel(void* state, int complete) { return MPI_SUCCESS; }
+static int query(void* state, MPI_Status* status) {
+  return MPI_SUCCESS;
+}
+static int release(void* state) {
+  return MPI_SUCCESS;
+}
+static int cancel(void* state, int complete) {
+  return MPI_SUCCESS;
+}
 static void* listen_on(void* unused) {
   MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE);
   return NULL;
