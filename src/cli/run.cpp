@@ -43,6 +43,7 @@ struct Options : LaunchLine {
   std::optional<double> health_seconds;
   std::string event_log;
   std::vector<std::string> accept;
+  bool independent_ranks = false;
   std::string interfaces;
 };
 
@@ -101,6 +102,11 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
   // journal/new-refusals.md.
   syntax.option("--accept", "LOSS,...", options.accept,
                 "Let every move of the job cause this loss; a refusal gives the name");
+  // Lets a drain spread a node's ranks, and one rank move alone. Off, since ranks that share a file
+  // on their node would then see different copies. Turn it on if they share nothing there. See
+  // journal/groups.md.
+  syntax.flag("--independent-ranks", options.independent_ranks,
+              "The ranks share nothing on a node, so any may move without the others");
   // Keeps the events beyond the job's end and the 2,000 that agents remember; no gain in speed.
   // Off, since it needs a file. Give one for a long job. See journal/history.md.
   syntax.option("--event-log", "FILE", options.event_log,
@@ -219,6 +225,7 @@ Result<Plan> plan_job(const Options& options) {
     return fail("with --native, MPI chooses its own transports; drop it, or --link");
   }
   plan.spec.link = options.link;
+  plan.spec.independent_ranks = options.independent_ranks;
   plan.spec.accepted = FERRY_TRY(AcceptedLosses::parse(options.accept)).names;
   return plan;
 }

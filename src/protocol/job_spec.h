@@ -103,6 +103,7 @@ struct JobSpec {
   std::vector<std::uint32_t> rank_programs;  // for each rank, which of those it runs
   AgentOptions agents;
   bool native = false;
+  bool independent_ranks = false;   // see group.h
   bool slurm_polls_memory = false;  // and kills a job whose resident sizes add up to over --mem
   std::string link = "auto";        // between nodes: auto, tcp or rdma
   LineLabel label = LineLabel::none;
