@@ -1,3 +1,10 @@
+# Parses once what nearly every source of the target includes, and any further headers given.
+function(ferry_precompile target)
+  target_precompile_headers(${target} PRIVATE <algorithm> <array> <atomic> <chrono> <deque>
+    <filesystem> <functional> <map> <memory> <mutex> <optional> <ranges> <set> <span> <string>
+    <thread> <variant> <vector> <fmt/format.h> <tl/expected.hpp> ${ARGN})
+endfunction()
+
 # A directory is a library: ferry_library(NAME [USES targets...] [EXCEPT regex]) builds every .cpp at
 # or below the current directory into ferry_NAME.
 function(ferry_library name)
@@ -12,4 +19,5 @@ function(ferry_library name)
   target_link_libraries(ferry_${name} PUBLIC ${ARG_USES})
   target_compile_options(ferry_${name} PUBLIC ${FERRY_SANITIZE_FLAGS})
   target_link_options(ferry_${name} PUBLIC ${FERRY_SANITIZE_FLAGS})
+  ferry_precompile(ferry_${name})
 endfunction()
