@@ -29,7 +29,7 @@ consteval std::size_t count_fields() {
 template <class T, class Visit>
 void with_fields(T& object, Visit visit) {
   constexpr std::size_t count = detail::count_fields<std::remove_const_t<T>>();
-  static_assert(count <= 20, "group some of the fields in a struct of their own");
+  static_assert(count <= 26, "group some of the fields in a struct of their own");
 #define FERRY_FIELDS(expected, ...)  \
   if constexpr (count == expected) { \
     auto& [__VA_ARGS__] = object;    \
@@ -55,6 +55,12 @@ void with_fields(T& object, Visit visit) {
   FERRY_FIELDS(18, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r)
   FERRY_FIELDS(19, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s)
   FERRY_FIELDS(20, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t)
+  FERRY_FIELDS(21, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u)
+  FERRY_FIELDS(22, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v)
+  FERRY_FIELDS(23, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w)
+  FERRY_FIELDS(24, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x)
+  FERRY_FIELDS(25, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y)
+  FERRY_FIELDS(26, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x, y, z)
 #undef FERRY_FIELDS
 }
 
