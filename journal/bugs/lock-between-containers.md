@@ -4,9 +4,11 @@
 
 **Cause.** [The fix](lock-on-other-copy.md) told kernels apart by their boot ids, and a container can have its own.
 
-**Fix.** It goes by the instant at which the kernel started.
+**Fix.** It reads the boot id from the `/proc` that the rank's keeper has mounted, which no container covers.
 
-**Cost.** If the clock is set during such a move, the move is tried again.
+**A first fix** went by the instant at which the kernel started: the time of day minus the monotonic clock. Each step of the time of day changes that,
+and a virtual machine's is stepped often. A move was then refused with "another process has locked", in three unit tests and six system tests of one run.
+No other identity in ferry is made of a clock. `image_with_stepped_clock` runs the tests of locks under a clock that is stepped at each reading.
 
 **Test.** `process/lock-between-containers`.
 

@@ -12,5 +12,13 @@ foreach(layer base protocol link net image rank agent cli)
   endif()
 endforeach()
 
+if(NOT FERRY_SANITIZE)
+  add_library(stepped_clock MODULE image/stepped_clock.c)
+  set_target_properties(stepped_clock PROPERTIES C_VISIBILITY_PRESET default)
+  add_test(NAME image_with_stepped_clock COMMAND image_test --gtest_filter=Locks.*)
+  set_tests_properties(image_with_stepped_clock PROPERTIES
+    ENVIRONMENT LD_PRELOAD=$<TARGET_FILE:stepped_clock>)
+endif()
+
 # So that installed_file() finds ferry's parts from a test program too.
 file(CREATE_LINK ../lib ${CMAKE_BINARY_DIR}/tests/lib SYMBOLIC)

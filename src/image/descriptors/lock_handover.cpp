@@ -85,7 +85,7 @@ Result<bool> try_lock(Tracee& restore_target, int number, const Lock& lock) {
 // Not if each host has a file system of its own there.
 bool may_be_held_by_source(int pid, int number, const Lock& lock) {
   if (lock.scope == 0) return true;
-  const std::uint64_t here = lock_scope(proc_path(pid, fmt::format("fd/{}", number)));
+  const std::uint64_t here = lock_scope(pid, number);
   return here == 0 || here == lock.scope;
 }
 

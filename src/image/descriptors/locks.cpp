@@ -14,7 +14,6 @@
 #include "image/files/notes.h"
 #include "image/files/server_lock_notes.h"
 #include "image/proc.h"
-#include "image/threads/clocks.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -137,10 +136,14 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
 }
 
 // The locks on FUSE that ferry can see are the kernel's own. See files/fuse_locks.h.
-std::uint64_t lock_scope(const std::string& path) {
+std::uint64_t lock_scope(int pid, int descriptor) {
+  const std::string path = proc_path(pid, fmt::format("fd/{}", descriptor));
   struct stat status{};
   if ((is_networked(path) && !is_on_fuse(path)) || stat(path.c_str(), &status) != 0) return 0;
-  return digest_of(encode(kernel_start_time()), status.st_dev) | 1;
+  // A container may cover the boot id with its own. The /proc that a keeper mounts has the
+  // kernel's.
+  const auto kernel = read_proc(pid, "root/proc/sys/kernel/random/boot_id");
+  return kernel ? digest_of(encode(*kernel), status.st_dev) | 1 : 0;
 }
 
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
@@ -160,7 +163,7 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
                                    seen.name != lock_gate_path};
     if (words.at(8) != "EOF")
       lock.length = static_cast<std::int64_t>(leading_number(words[8])) - lock.start + 1;
-    if (lock.needs_fence()) lock.scope = lock_scope(seen.link);
+    if (lock.needs_fence()) lock.scope = lock_scope(seen.pid, seen.number);
     locks.push_back(lock);
   }
   return locks;

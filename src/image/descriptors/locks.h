@@ -12,7 +12,7 @@ namespace ferry::image {
 
 // Tells a file system that keeps its locks within this host from all others. Zero for a file
 // server.
-std::uint64_t lock_scope(const std::string& path);
+std::uint64_t lock_scope(int pid, int descriptor);
 
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen);
 

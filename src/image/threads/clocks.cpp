@@ -24,15 +24,6 @@ ClockOffsets host_clock_offsets() {
   return {offset_in(text, "monotonic"), offset_in(text, "boottime")};
 }
 
-Duration kernel_start_time() {
-  while (true) {
-    const Duration tick = read_clock(CLOCK_MONOTONIC_COARSE);
-    const Duration real = read_clock(CLOCK_REALTIME_COARSE);
-    if (read_clock(CLOCK_MONOTONIC_COARSE) == tick)
-      return real - tick + host_clock_offsets().monotonic;
-  }
-}
-
 ClockReadings read_clocks(const ClockOffsets& offsets) {
   const ClockOffsets own = host_clock_offsets();
   return {read_clock(CLOCK_MONOTONIC) - own.monotonic + offsets.monotonic,

@@ -21,10 +21,6 @@ ClockReadings read_clocks(const ClockOffsets& offsets);
 // The offsets of the host's own time namespace, with which a process starts.
 ClockOffsets host_clock_offsets();
 
-// When the kernel started, to the nanosecond. Unlike the boot id, it is the same in all containers
-// of a machine. Setting the clock changes it.
-Duration kernel_start_time();
-
 // The offsets with which a process here would continue from `readings`.
 ClockOffsets offsets_to_continue(const ClockReadings& readings);
 
