@@ -4,6 +4,7 @@ PREFIX ?= $(HOME)/.local
 FUZZ_SECONDS ?= 600
 PYTHON ?= /usr/bin/python3
 MAKEFLAGS += --no-print-directory
+began := $(shell date +%s)
 
 configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
@@ -67,11 +68,16 @@ everything:
 	@$(call configure,ON,ON)
 	@cmake --build $(BUILD)
 
-# The system tests mostly wait, so a large machine does the rest beside them. What only computes is niced.
 test: everything
-	@$(MAKE) -j $$(($$(nproc) < 16 ? 1 : 2)) --output-sync=target \
-		system unit verify lint sanitize audit-short lab-short differential-short
-	@$(MAKE) reproducers
+	@scripts/run-stages $(BUILD)
+	@echo "make test took $$(($$(date +%s) - $(began))) s"
+
+# The system tests and the reproducers, in one queue. They mostly wait, but in bursts each needs several CPUs.
+WORKERS ?= $$(($$(nproc) < 16 ? $$(nproc) / 3 + 1 : $$(nproc)))
+.PHONY: jobs
+jobs: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests \
+		tests/system tests/reproducers -n $(WORKERS)
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
@@ -79,10 +85,7 @@ unit: everything
 simulate = $(BUILD)/tests/simulator/simulate
 
 verify: everything
-	spec/check spec/commit.pml
-	spec/check spec/group.pml
-	spec/check spec/flush.pml
-	spec/check spec/replay.pml
+	ls spec/*.pml | xargs -n 1 -P $$(nproc) spec/check
 	$(simulate) seeds 0 12000
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50

@@ -13,19 +13,14 @@ from harness.paths import SCRATCH_MOUNT
 from harness.standing import StandingAgents
 
 
+def pytest_configure(config):
+    config.pluginmanager.import_plugin("harness.longest_first")
+
+
 def pytest_addoption(parser):
     parser.addoption("--whole-matrix", action="store_true", help="every case of the fault matrix")
     parser.addoption("--soak-jobs", type=int, default=1, help="jobs in the soak, a seed each")
     parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")
-
-
-def pytest_collection_modifyitems(items):
-    """Spreads each file's tests over the run. A worker takes many in a row, and would be left with all the long ones."""
-    files = collections.defaultdict(list)
-    for item in items:
-        files[item.path].append(item)
-    places = {item: index / len(tests) for tests in files.values() for index, item in enumerate(tests)}
-    items.sort(key=places.get)
 
 
 def pytest_terminal_summary(terminalreporter):
