@@ -1,0 +1,54 @@
+// Builds a store from what a Departure sends. Calls block, and only one thread may make them at a
+// time. Until commit(), destroying this removes all that it has made.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "base/stream.h"
+#include "image/files/file_id.h"
+#include "image/local/store.h"
+
+namespace ferry::image::local {
+
+// For the table of virtual inode numbers.
+struct CopiedFile {
+  FileId source;    // the real numbers at the source
+  FileId copy;
+  FileTimes times;  // the real ones at the source
+};
+
+class Arrival {
+ public:
+  // `free_memory` limits the files that go to a tmpfs, if it is set. This asks no disk.
+  explicit Arrival(Scope scope, std::function<std::uint64_t()> free_memory = {});
+  ~Arrival();
+
+  // One pass. It checks the room first, and syncs last. An error reaches the source too.
+  Result<> receive(Stream& stream);
+  bool is_complete() const;  // the pass was the source's capture()
+
+  // After any pass, once for each rank: shows the copy at the old paths in the mount namespace of
+  // that process. Later passes change the copy in place.
+  Result<> mount_for(int pid);
+
+  // These ask no disk.
+  std::vector<std::string> roots() const;  // empty if the hosts share every disk
+  std::uint64_t memory_bytes() const;      // what the copy takes on a tmpfs
+  std::vector<CopiedFile> copied_files() const;
+  const std::set<std::string>& warnings() const;
+
+  // When the commit has been granted, and before the host accepts it: checks that the copy is
+  // whole, and marks it on the disk as one that may be the only one. A failure can still abort.
+  Result<> activate();
+
+  // After activate(), once a rank may have run. Asks no disk. Null if nothing has travelled.
+  std::shared_ptr<Store> commit();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ferry::image::local

@@ -1,0 +1,53 @@
+// Sends the user's local files to an Arrival. One serves all ranks that share a store, or that have
+// none, and move together. Calls block, and only one thread may make them at a time.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/stream.h"
+#include "image/local/disks.h"
+#include "image/local/store.h"
+
+namespace ferry::image::local {
+
+struct Estimate {
+  std::uint64_t bytes = 0;
+  std::uint64_t memory_bytes = 0;  // the part of `bytes` that is on a tmpfs
+  std::uint64_t files = 0;
+  std::uint64_t changed_files = 0;  // since the job began, or since the store came
+  std::string changed_example;
+  std::vector<std::string> roots;  // that hold any file, the largest first
+  Duration walk{};                 // how long it took to look at them all
+};
+
+class Departure {
+ public:
+  // `store` is null for ranks that see this host's real paths. This asks no disk.
+  Departure(Scope scope, std::shared_ptr<const Store> store);
+  ~Departure();
+
+  // `pids` are the ranks' keepers, or any processes from which all of theirs descend.
+
+  // For a dry run or a notice: what would travel to a host with those disks. It reads no contents,
+  // and nothing at all if that host shares every disk. An error is what would refuse the move.
+  Result<Estimate> inspect(const Disks& destination, std::span<const int> pids = {}) const;
+
+  // While the ranks run; each call meets one Arrival::receive(). It may be repeated, or left out.
+  // When it returns, all that it has sent is on the destination's disk.
+  Result<> send_ahead(Stream& stream, std::span<const int> pids);
+
+  // When all the ranks are frozen: what has changed since. It meets the last Arrival::receive().
+  Result<> capture(Stream& stream, std::span<const int> pids);
+
+  // After either. These ask no disk, and any thread may call them between passes.
+  std::vector<std::string> roots() const;       // that travel; empty if the hosts share every disk
+  bool carries(const std::string& path) const;  // whether the name that the ranks see is in the copy
+  std::uint64_t sent_bytes() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace ferry::image::local

@@ -1,0 +1,32 @@
+// Which of a host's disks another host sees too. This asks no disk, so a hung one does no harm.
+#pragma once
+
+#include "image/files/mounts.h"
+
+namespace ferry::image::local {
+
+// What one host tells another. An empty one stands for a host that shares nothing.
+struct Disks {
+  std::string boot_id;
+  std::uint64_t lock_offset = 0;  // see describe_disks()
+  Mounts mounts;                  // those that no other covers
+};
+
+// A container may be shown a boot id of its own. So this process also keeps a lock on one byte of
+// "/", which only a host on the same kernel can see.
+Result<Disks> describe_disks();
+
+// A place in a file system, whatever path leads there.
+struct Place {
+  std::string device;
+  std::string path;
+
+  bool operator==(const Place&) const = default;
+};
+const Mount* mount_at(std::string_view path, const Mounts& mounts);  // null if there is none
+Place place_of(std::string_view path, const Mounts& mounts);
+
+// The mount points, of either host, at which the two hosts see different directories.
+std::vector<std::string> unshared_points(const Disks& here, const Disks& other);
+
+}  // namespace ferry::image::local

@@ -1,0 +1,28 @@
+// Whose local files move, and what the job has said about them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/declared_directories.h"
+#include "base/loss.h"
+#include "base/time.h"
+
+namespace ferry::image::local {
+
+// Each end of a move fills in its own. All paths are absolute, or empty if there is none.
+struct Scope {
+  std::uint64_t job = 0;
+  std::string job_name;
+  std::uint32_t group = 0;  // the lowest of the ranks that move together
+  std::string node;         // this host's name in the job
+  Duration started{};       // the Unix time at which the job began
+  std::string working_directory;
+  std::string temporary_directory;  // the job's TMPDIR
+  std::string home_directory;
+  std::vector<std::string> own_paths;  // ferry's files and directories on this host, which stay
+  DeclaredDirectories declared;        // the destination takes the source's
+  AcceptedLosses accepted;             // likewise
+};
+
+}  // namespace ferry::image::local
