@@ -23,5 +23,15 @@ constexpr Duration blocked_look_interval = 20ms;
 constexpr Duration abandoned_work_poll_interval = 50ms;
 // Between looks at the threads of such work. Each look reads a few files in /proc.
 constexpr Duration hang_look_interval = 250ms;
+// How long one write() may last. It sets the file's times first, so until then they prove nothing.
+constexpr Duration longest_write_call = 5min;
+// The longest tick of the times on a file system that keeps no fractions of a second.
+constexpr Duration coarsest_file_time = 2s;
+// Between a store's looks at its own state, for damage that no event has announced, and between
+// the renewals of its canary's age.
+constexpr Duration store_check_interval = 1s;
+constexpr Duration canary_renewal_interval = 1h;
+// A store that has had no lock for this long is not still being made.
+constexpr Duration store_creation = 10min;
 
 }  // namespace ferry::timeouts

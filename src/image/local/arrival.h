@@ -7,17 +7,10 @@
 #include <set>
 
 #include "base/stream.h"
-#include "image/files/file_id.h"
+#include "image/local/copied_file.h"
 #include "image/local/store.h"
 
 namespace ferry::image::local {
-
-// For the table of virtual inode numbers.
-struct CopiedFile {
-  FileId source;    // the real numbers at the source
-  FileId copy;
-  FileTimes times;  // the real ones at the source
-};
 
 class Arrival {
  public:
@@ -25,9 +18,12 @@ class Arrival {
   explicit Arrival(Scope scope, std::function<std::uint64_t()> free_memory = {});
   ~Arrival();
 
-  // One pass. It checks the room first, and syncs last. An error reaches the source too.
+  // One pass. It checks the room first. After an error at either end, cancel the stream.
   Result<> receive(Stream& stream);
   bool is_complete() const;  // the pass was the source's capture()
+
+  // After the last pass, and before the host says that it is ready. Earlier passes sync themselves.
+  Result<> sync();
 
   // After any pass, once for each rank: shows the copy at the old paths in the mount namespace of
   // that process. Later passes change the copy in place.
@@ -36,6 +32,7 @@ class Arrival {
   // These ask no disk.
   std::vector<std::string> roots() const;  // empty if the hosts share every disk
   std::uint64_t memory_bytes() const;      // what the copy takes on a tmpfs
+  // Every name, with each directory's entries together and in the order of the source's listing.
   std::vector<CopiedFile> copied_files() const;
   const std::set<std::string>& warnings() const;
 

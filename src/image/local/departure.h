@@ -31,7 +31,7 @@ class Departure {
 
   // For a dry run or a notice: what would travel to a host with those disks. It reads no contents,
   // and nothing at all if that host shares every disk. An error is what would refuse the move.
-  Result<Estimate> inspect(const Disks& destination, std::span<const int> pids = {}) const;
+  Result<Estimate> inspect(const Disks& destination) const;
 
   // While the ranks run; each call meets one Arrival::receive(). It may be repeated, or left out.
   // When it returns, all that it has sent is on the destination's disk.

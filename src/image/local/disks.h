@@ -23,7 +23,7 @@ struct Place {
 
   bool operator==(const Place&) const = default;
 };
-const Mount* mount_at(std::string_view path, const Mounts& mounts);  // null if there is none
+const Mount* nearest_mount(std::string_view path, const Mounts& mounts);  // null if there is none
 Place place_of(std::string_view path, const Mounts& mounts);
 
 // The mount points, of either host, at which the two hosts see different directories.

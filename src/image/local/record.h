@@ -1,12 +1,15 @@
 // What a store keeps on its disk beside the copy. A store has one directory in each root:
 //
 //     ROOT/.ferry-store-ID/tree      the copy, which the ranks see at ROOT
-//                          record    a Record; without it, the store is nobody's only copy
+//                          record    a Record, once the store may be the only copy
+//                          lock      locked while an agent uses the store
 //                          origin    each file's state as it left its first node
-//                          arrived   each file's state as it arrived here
+//                          baseline  the state of its first copy, which may have another owner
+//                          arrived   the state of its copy here, when that was made
 //                          canary    as old as the oldest file, so a cleaner takes it too
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -20,6 +23,12 @@ namespace ferry::image::local {
 
 constexpr std::uint32_t store_format_version = 1;
 
+// What an active store has beside its tree.
+inline constexpr std::array store_files{"canary", "record", "origin", "baseline", "arrived", "lock"};
+
+// The record's name before the store is active, and again while it is being removed.
+constexpr const char* unfinished_mark = "unfinished";
+
 struct FileState {
   std::uint32_t mode = 0;  // with the type
   std::uint32_t owner = 0;
@@ -28,6 +37,7 @@ struct FileState {
   std::uint64_t size = 0;  // zero for a directory
   Duration modified{};
   Duration changed{};
+  Duration born{};  // zero if the file system does not tell
   std::uint64_t contents_digest = 0;    // of a regular file's bytes, or a symbolic link's target
   std::uint64_t attributes_digest = 0;  // of ACLs, extended attributes and flags
 
@@ -45,6 +55,14 @@ struct Placeholder {
   auto operator<=>(const Placeholder&) const = default;
 };
 
+// A second path to a directory in a root, through a bind mount. It must show the same copy.
+struct Alias {
+  std::string path;
+  std::string original;
+};
+
+std::string original_of(const std::string& path, const std::vector<Alias>& aliases);
+
 struct Record {
   std::uint64_t job = 0;
   std::string job_name;
@@ -53,9 +71,12 @@ struct Record {
   std::string home_node;         // where the root's files were under their real names
   Duration left_home{};          // Unix time; equal in all stores that descend from one departure
   std::uint32_t generation = 0;  // 1 after that departure, and one more with each move
+  Duration started{};            // when the job began, by the clock of that node
   Duration activated{};          // by the clock of this host's files
   std::vector<std::string> shared_directories;  // other users', which the copy has for their names
   std::vector<Placeholder> placeholders;
+  std::vector<Alias> aliases;
+  std::vector<std::string> bound_directories;  // other users' on this host, which the ranks see
   std::vector<std::string> made_directories;  // real ones that lead to the root, deepest first
 };
 
@@ -64,14 +85,28 @@ struct StoredRoot {
   std::string directory;  // ROOT/.ferry-store-ID
   Record record;
 
-  std::string tree() const { return directory + "/tree"; }
+  std::string file(const char* name) const { return directory + '/' + name; }
+  std::string tree() const { return file("tree"); }
+  std::string host_path(const std::string& path) const;  // of a path in the root
 };
+
+// The innermost that has the path, or null. Each root must come before those below it.
+const StoredRoot* root_of(const std::string& path, const std::vector<StoredRoot>& roots);
+
+// Erases `path` and all below it.
+template <class Map>
+void erase_tree(Map& paths, const std::string& path) {
+  paths.erase(path);
+  paths.erase(paths.lower_bound(path + '/'), paths.lower_bound(path + char{'/' + 1}));
+}
 
 // An error if the record is missing (ENOENT), damaged, or of another version.
 Result<StoredRoot> read_stored_root(const std::string& directory);
-Result<> write_record(const StoredRoot& root);  // all or nothing, and synced
 
-// "origin" and "arrived" are lists of these, to which each pass appends.
+// In place of the unfinished mark, all at once and synced. `directory` is the store's, open.
+Result<> write_record(const StoredRoot& root, int directory);
+
+// "origin", "baseline" and "arrived" are lists of these, to which each pass appends.
 struct StateChange {
   std::string path;
   std::optional<FileState> state;  // none: the path and all below it are gone

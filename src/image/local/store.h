@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "image/local/record.h"
 #include "image/local/scope.h"
@@ -51,6 +52,7 @@ class Store {
   std::vector<StoredRoot> roots_;
   std::vector<Fd> locks_;
   std::vector<std::string> work_paths_;
+  std::mutex mutex_;  // for `real_paths_`
   std::unique_ptr<RealPaths> real_paths_;
 };
 

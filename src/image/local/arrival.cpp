@@ -1,0 +1,183 @@
+#include "image/local/arrival.h"
+
+#include <sys/statvfs.h>
+
+#include <list>
+
+#include "base/check.h"
+#include "image/local/new_root.h"
+#include "image/local/paths.h"
+#include "image/local/tree_sender.h"
+#include "image/local/view.h"
+#include "image/wire.h"
+
+namespace ferry::image::local {
+namespace {
+
+// What a pass adds to one file system.
+struct Need {
+  int descriptor = -1;
+  std::string root;
+  std::uint64_t bytes = 0;
+  std::uint64_t files = 0;
+};
+
+// A file system that has no limit gives its size as zero.
+Result<> check_room(const Need& need) {
+  struct statvfs disk{};
+  if (fstatvfs(need.descriptor, &disk) != 0) return fail_errno("cannot measure {}", need.root);
+  const std::uint64_t free_bytes = disk.f_bavail * disk.f_frsize;
+  constexpr std::string_view fix = "make room, or leave some out with --same-everywhere";
+  if (disk.f_blocks > 0 && free_bytes < need.bytes) {
+    return fail("its files need {} bytes, and {} at the destination has room for {}; {}",
+                need.bytes, need.root, free_bytes, fix);
+  }
+  if (disk.f_files == 0 || disk.f_favail >= need.files) return {};
+  return fail("its files need {} inodes, and {} at the destination has room for {}; {}", need.files,
+              need.root, disk.f_favail, fix);
+}
+
+}  // namespace
+
+struct Arrival::State {
+  Scope scope;
+  std::function<std::uint64_t()> free_memory;
+  std::optional<Plan> plan;  // of the last pass
+  std::list<NewRoot> roots;  // one for each of the plan's
+  std::optional<std::vector<Bind>> binds;
+  std::set<std::string> warnings;
+  std::uint64_t memory_bytes = 0;
+
+  // An inner root goes first, so that the directories which were made for both can go.
+  ~State() {
+    while (!roots.empty()) roots.pop_back();
+  }
+
+  Result<> check_room_for(const Plan& next) {
+    std::map<std::uint64_t, Need> needs;
+    std::uint64_t in_memory = 0;
+    for (std::size_t index = 0; const NewRoot& root : roots) {
+      const RootPlan& now = next.roots[index];
+      const RootPlan before = plan ? plan->roots[index] : RootPlan();
+      const int top = root.receiver().top();
+      const std::uint64_t device = status_at(top, "").value_or(Status()).id.device;
+      Need& need = needs.try_emplace(device, Need{top, now.path}).first->second;
+      need.bytes += now.bytes - std::min(now.bytes, before.bytes);
+      need.files += now.files - std::min(now.files, before.files);
+      if (is_in_memory(top)) in_memory += now.bytes;
+      ++index;
+    }
+    for (const auto& [device, need] : needs) FERRY_TRY(check_room(need));
+    const std::uint64_t more = in_memory - std::min(in_memory, memory_bytes);
+    memory_bytes = in_memory;
+    if (more == 0 || !free_memory || more <= free_memory()) return {};
+    return fail("its files on a tmpfs need {} bytes of memory, and the destination has {} free",
+                more, free_memory());
+  }
+
+  Result<> prepare_binds() {
+    std::set<std::string> inner_roots;
+    for (const RootPlan& root : plan->roots) inner_roots.insert(root.path);
+    for (const Alias& alias : plan->aliases) inner_roots.insert(alias.path);
+    const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
+    std::set<std::string> left_out = staying_paths(scope, mounts);
+    left_out.insert(plan->left_out.begin(), plan->left_out.end());
+    left_out.insert(inner_roots.begin(), inner_roots.end());
+    for (const Mount& mount : mounts) left_out.insert(mount.point);
+    std::map<std::string, std::vector<Bind>> views;
+    for (NewRoot& root : roots) {
+      StoredRoot& stored = root.stored();
+      views[stored.record.root] = FERRY_TRY(prepare_view(stored, left_out, inner_roots));
+    }
+    for (const Alias& alias : plan->aliases) {
+      const auto root = std::find_if(roots.rbegin(), roots.rend(), [&](NewRoot& each) {
+        return is_within(alias.original, each.stored().record.root);
+      });
+      if (root == roots.rend()) return fail("the source has sent no root for {}", alias.path);
+      StoredRoot& stored = root->stored();
+      stored.record.aliases.push_back(alias);
+      views[alias.path] = {
+          {joined(stored.tree(), relative_to(alias.original, stored.record.root)), alias.path}};
+    }
+    binds.emplace();
+    for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
+    return {};
+  }
+};
+
+Arrival::Arrival(Scope scope, std::function<std::uint64_t()> free_memory)
+    : state_(std::make_unique<State>()) {
+  state_->scope = std::move(scope);
+  state_->free_memory = std::move(free_memory);
+}
+
+Arrival::~Arrival() = default;
+
+Result<> Arrival::receive(Stream& stream) {
+  State& state = *state_;
+  if (!state.plan) {
+    const Disks here = FERRY_TRY(describe_disks());
+    FERRY_TRY(send_message(stream, here));
+  }
+  auto plan = FERRY_TRY(receive_message<Plan>(stream));
+  for (const RootPlan& root : state.plan ? std::vector<RootPlan>() : plan.roots)
+    FERRY_TRY(state.roots.emplace_back(state.scope, root).create());
+  if (plan.roots.size() != state.roots.size()) return fail("the source has changed its roots");
+  FERRY_TRY(state.check_room_for(plan));
+  for (std::size_t index = 0; NewRoot& root : state.roots)
+    FERRY_TRY(root.receive(stream, plan.roots[index++], {plan.accepted, state.warnings}));
+  state.plan = std::move(plan);
+  if (state.roots.empty()) return {};
+  if (!state.binds) FERRY_TRY(state.prepare_binds());
+  if (is_complete()) return {};
+  FERRY_TRY(sync());
+  return send_message(stream, true);
+}
+
+bool Arrival::is_complete() const {
+  return state_->plan && state_->plan->is_last;
+}
+
+Result<> Arrival::sync() {
+  for (NewRoot& root : state_->roots) FERRY_TRY(root.sync());
+  return {};
+}
+
+Result<> Arrival::mount_for(int pid) {
+  return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
+}
+
+std::vector<std::string> Arrival::roots() const {
+  std::vector<std::string> paths;
+  for (NewRoot& root : state_->roots) paths.push_back(root.stored().record.root);
+  return paths;
+}
+
+std::uint64_t Arrival::memory_bytes() const {
+  return state_->memory_bytes;
+}
+
+std::vector<CopiedFile> Arrival::copied_files() const {
+  std::vector<CopiedFile> files;
+  for (const NewRoot& root : state_->roots) root.receiver().add_copied_files(files);
+  return files;
+}
+
+const std::set<std::string>& Arrival::warnings() const {
+  return state_->warnings;
+}
+
+Result<> Arrival::activate() {
+  FERRY_CHECK(is_complete());
+  for (NewRoot& root : state_->roots) FERRY_TRY(root.activate());
+  return {};
+}
+
+std::shared_ptr<Store> Arrival::commit() {
+  if (state_->roots.empty()) return nullptr;
+  std::vector<HeldRoot> held;
+  for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
+  return std::make_shared<Store>(std::move(held), state_->plan->work_paths);
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,287 @@
+#include "image/local/departure.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "image/local/canary.h"
+#include "image/local/paths.h"
+#include "image/local/plan.h"
+#include "image/local/tree_sender.h"
+#include "image/proc.h"
+#include "image/wire.h"
+
+namespace ferry::image::local {
+namespace {
+
+// One root at the source.
+struct Source {
+  std::string path;
+  const StoredRoot* stored = nullptr;
+  Fd top;
+  WalkRules rules;
+  std::optional<TreeSender> sender;
+};
+
+struct Sources {
+  Roots roots;
+  std::vector<Source> all;  // each comes before those below it
+  std::set<std::string> left_out;
+};
+
+// The directories that the processes work in, and with `has_files` all that they have open.
+std::set<std::string> paths_in_use(std::span<const int> ancestors, bool has_files) {
+  std::set<std::string> paths;
+  for (const int ancestor : ancestors) {
+    for (const int pid : with_descendants(ancestor)) {
+      paths.insert(read_link(proc_path(pid, "cwd")).value_or(""));
+      if (!has_files) continue;
+      for (const int number : list_proc(pid, "fd").value_or(std::vector<int>()))
+        paths.insert(read_link(proc_path(pid, fmt::format("fd/{}", number))).value_or(""));
+    }
+  }
+  std::erase_if(paths, [](const std::string& path) { return !path.starts_with('/'); });
+  return paths;
+}
+
+void enter(const std::string& path, WalkRules& rules) {
+  for (std::string step = path; step != "."; step = directory_of(step)) rules.entered.insert(step);
+}
+
+WalkRules rules_for_real(const std::string& root, const Sources& sources, const Mounts& mounts) {
+  WalkRules rules{.root = root, .searches_others = geteuid() != 0};
+  for (const std::string& path : sources.left_out) {
+    if (path != root && is_within(path, root)) rules.excluded.insert(relative_to(path, root));
+  }
+  for (const Mount& mount : mounts) {
+    if (mount.point != root && is_within(mount.point, root))
+      enter(directory_of(relative_to(mount.point, root)), rules);
+  }
+  for (const std::string& path : sources.roots.work_directories) {
+    if (!is_within(path, root)) continue;
+    rules.work_directories.insert(relative_to(path, root));
+    enter(relative_to(path, root), rules);
+  }
+  return rules;
+}
+
+Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination) {
+  static const std::vector<StoredRoot> none;
+  const std::vector<StoredRoot>& stored = store != nullptr ? store->roots() : none;
+  const Disks here = FERRY_TRY(describe_disks());
+  Sources sources{FERRY_TRY(find_roots(scope, here, destination, stored))};
+  for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
+  for (const StoredRoot& root : stored) {
+    sources.all.push_back({root.record.root, &root});
+    for (const Alias& alias : root.record.aliases) sources.roots.aliases.push_back(alias);
+  }
+  if (sources.all.empty()) return sources;
+  std::ranges::sort(sources.all, {}, &Source::path);
+  sources.left_out = sources.roots.staying;
+  for (const Mount& mount : here.mounts) sources.left_out.insert(mount.point);
+  for (const Source& source : sources.all) sources.left_out.insert(source.path);
+  for (Source& source : sources.all) {
+    const WorkingAt working(source.path);
+    const bool is_stored = source.stored != nullptr;
+    if (is_stored) FERRY_TRY(check_intact(*source.stored));
+    source.top =
+        FERRY_TRY(open_file(is_stored ? source.stored->tree() : source.path, O_PATH | O_DIRECTORY));
+    source.rules =
+        is_stored ? rules_for(*source.stored) : rules_for_real(source.path, sources, here.mounts);
+    source.rules.accepted = scope.accepted;
+  }
+  return sources;
+}
+
+// Other users' directories are searched only once.
+Result<Tree> walk_source(Source& source) {
+  Tree tree = FERRY_TRY(walk(source.top.get(), source.rules));
+  if (std::exchange(source.rules.searches_others, false)) {
+    for (const Directory& directory : tree) {
+      if (directory.is_shared) enter(directory.path, source.rules);
+    }
+  }
+  return tree;
+}
+
+// Calls `visit` once for each file, whatever the number of its names.
+void for_each_file(const Tree& tree, const auto& visit) {
+  std::set<FileId> linked;
+  for (const Directory& directory : tree) {
+    for (const Entry& entry : directory.entries) {
+      const Status& status = entry.status;
+      if (status.links == 1 || S_ISDIR(status.mode) || linked.insert(status.id).second)
+        visit(directory, entry);
+    }
+  }
+}
+
+// A file system that compresses, or keeps small files in their inodes, counts too few blocks.
+std::uint64_t room_for(const Status& status) {
+  constexpr std::uint64_t page_bytes = 4 * kibibyte;
+  if (!S_ISREG(status.mode)) return 0;
+  return std::max(status.allocated_bytes, std::min(status.size, page_bytes));
+}
+
+Result<> send_file_of_store(Stream& stream, const std::string& path) {
+  const std::string text = FERRY_TRY(read_file(path));
+  for (ByteView rest = as_bytes(text);;) {
+    const ByteView piece = rest.first(std::min(rest.size(), block_bytes_max));
+    FERRY_TRY(send_block(stream, piece));
+    if (piece.empty()) return {};
+    rest = rest.subspan(piece.size());
+  }
+}
+
+}  // namespace
+
+struct Departure::State {
+  Scope scope;
+  std::shared_ptr<const Store> store;
+  Duration began = unix_time();
+  std::optional<Sources> sources;  // from the first pass on
+
+  // When the ranks began to see this host's disks.
+  Duration arrived() const {
+    return store ? store->roots().front().record.activated : scope.started;
+  }
+
+  RootPlan plan_for(const Source& source, const Tree& tree) const {
+    RootPlan plan{source.path, scope.node, began, 1, scope.started};
+    if (source.stored != nullptr) {
+      const Record& record = source.stored->record;
+      plan = {source.path, record.home_node, record.left_home, record.generation + 1, record.started};
+    }
+    for (const Directory& directory : tree) {
+      if (directory.is_shared) plan.shared_directories.push_back(directory.path);
+    }
+    for_each_file(tree, [&](const Directory&, const Entry& entry) {
+      plan.bytes += room_for(entry.status);
+      ++plan.files;
+    });
+    plan.oldest = oldest_times_in(tree);
+    return plan;
+  }
+
+  Plan plan_for(const std::vector<Tree>& trees, std::span<const int> pids, bool is_last) const {
+    Plan plan{.is_last = is_last, .aliases = sources->roots.aliases, .accepted = scope.accepted};
+    if (trees.empty()) return plan;
+    for (std::size_t index = 0; index < trees.size(); ++index)
+      plan.roots.push_back(plan_for(sources->all[index], trees[index]));
+    plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
+    std::set<std::string> work = paths_in_use(pids, is_last);
+    work.insert(sources->roots.work_directories.begin(), sources->roots.work_directories.end());
+    plan.work_paths.assign(work.begin(), work.end());
+    return plan;
+  }
+
+  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers) const {
+    if (!source.sender) {
+      source.sender.emplace(source.top.get(),
+                            TreeSender::Options{source.path, arrived(), scope.accepted});
+      for (const char* name : {"/origin", "/baseline"}) {
+        if (source.stored != nullptr)
+          FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
+      }
+    }
+    FERRY_TRY(source.sender->send(stream, std::move(tree), writers));
+    return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
+  }
+
+  Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
+    if (!sources) {
+      const auto destination = FERRY_TRY(receive_message<Disks>(stream));
+      sources = FERRY_TRY(open_sources(scope, store.get(), destination));
+    }
+    FERRY_TRY(check_unchanged(sources->roots.writable_outside, arrived(), scope.accepted));
+    const Writers writers = is_last || sources->all.empty() ? Writers() : Writers(pids);
+    std::vector<Tree> trees;
+    for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source)));
+    FERRY_TRY(send_message(stream, plan_for(trees, pids, is_last)));
+    for (std::size_t index = 0; index < trees.size(); ++index)
+      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
+    if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
+    return {};
+  }
+
+  // Gives the root's bytes.
+  Result<std::uint64_t> add_to(Estimate& estimate, Source& source) const {
+    const Tree tree = FERRY_TRY(walk_source(source));
+    std::uint64_t bytes = 0;
+    Result<> readable;
+    for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
+      const auto path = [&] { return joined(source.path, joined(directory.path, entry.name)); };
+      const Status& status = entry.status;
+      bytes += std::min(room_for(status), status.size);
+      ++estimate.files;
+      if (status.times.changed >= arrived() && !S_ISDIR(status.mode) &&
+          estimate.changed_files++ == 0)
+        estimate.changed_example = path();
+      if (readable && S_ISREG(status.mode) && (status.mode & S_IRUSR) == 0 && geteuid() != 0) {
+        errno = EACCES;
+        readable = refuse_unreadable(path(), scope.accepted);
+      }
+    });
+    FERRY_TRY(std::move(readable));
+    estimate.bytes += bytes;
+    if (is_in_memory(source.top.get())) estimate.memory_bytes += bytes;
+    return bytes;
+  }
+};
+
+Departure::Departure(Scope scope, std::shared_ptr<const Store> store)
+    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {}
+
+Departure::~Departure() = default;
+
+Result<Estimate> Departure::inspect(const Disks& destination) const {
+  const Scope& scope = state_->scope;
+  Sources sources = FERRY_TRY(open_sources(scope, state_->store.get(), destination));
+  FERRY_TRY(check_unchanged(sources.roots.writable_outside, state_->arrived(), scope.accepted));
+  const Instant start = Clock::now();
+  Estimate estimate;
+  std::multimap<std::uint64_t, std::string, std::greater<>> by_size;
+  for (Source& source : sources.all) {
+    const std::uint64_t files_before = estimate.files;
+    const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source));
+    if (estimate.files > files_before) by_size.emplace(bytes, source.path);
+  }
+  for (const auto& [bytes, path] : by_size) estimate.roots.push_back(path);
+  estimate.walk = Clock::now() - start;
+  return estimate;
+}
+
+Result<> Departure::send_ahead(Stream& stream, std::span<const int> pids) {
+  return state_->send_pass(stream, pids, false);
+}
+
+Result<> Departure::capture(Stream& stream, std::span<const int> pids) {
+  return state_->send_pass(stream, pids, true);
+}
+
+std::vector<std::string> Departure::roots() const {
+  std::vector<std::string> paths;
+  if (!state_->sources) return paths;
+  for (const Source& source : state_->sources->all) paths.push_back(source.path);
+  return paths;
+}
+
+bool Departure::carries(const std::string& seen_path) const {
+  if (!state_->sources) return false;
+  const std::string path = original_of(seen_path, state_->sources->roots.aliases);
+  const std::vector<Source>& all = state_->sources->all;
+  const auto source = std::find_if(all.rbegin(), all.rend(),
+                                   [&](const Source& each) { return is_within(path, each.path); });
+  return source != all.rend() && source->sender &&
+         source->sender->has_sent(relative_to(path, source->path));
+}
+
+std::uint64_t Departure::sent_bytes() const {
+  std::uint64_t bytes = 0;
+  if (!state_->sources) return bytes;
+  for (const Source& source : state_->sources->all)
+    bytes += source.sender ? source.sender->sent_bytes() : 0;
+  return bytes;
+}
+
+}  // namespace ferry::image::local

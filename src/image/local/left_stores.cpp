@@ -1,0 +1,115 @@
+#include "image/local/left_stores.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "base/log.h"
+#include "base/timeouts/file_systems.h"
+#include "image/files/file.h"
+#include "image/files/sync.h"
+#include "image/local/paths.h"
+#include "image/local/roots.h"
+#include "image/local/status.h"
+#include "image/local/store.h"
+
+namespace ferry::image::local {
+namespace {
+
+std::vector<Name> names_in(const std::string& path) {
+  const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory) keep_access_time(directory.get());
+  return list_names(directory.get()).value_or(std::vector<Name>());
+}
+
+// A store without its lock is either just being made, or has been damaged.
+bool is_left(const std::string& directory) {
+  const std::optional<Status> status = status_at(AT_FDCWD, directory);
+  if (!status || !S_ISDIR(status->mode) || status->owner != geteuid()) return false;
+  const Fd lock(open((directory + "/lock").c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock) return flock(lock.get(), LOCK_SH | LOCK_NB) == 0;
+  return errno == ENOENT && status->times.changed < unix_time() - timeouts::store_creation;
+}
+
+std::vector<std::string> left_stores_in(const std::string& root) {
+  const WorkingAt working(root);
+  std::vector<std::string> found;
+  for (const Name& name : names_in(root)) {
+    const std::string directory = joined(root, name.text);
+    if (name.text.starts_with(store_prefix) && is_left(directory)) found.push_back(directory);
+  }
+  return found;
+}
+
+// A store that has lost its record to a cleaner has lost this mark too, and so is kept.
+bool is_unfinished(const std::string& directory) {
+  const auto has = [&](const char* name) { return status_at(AT_FDCWD, joined(directory, name)); };
+  return !has("record") && (has(unfinished_mark) || !has("tree"));
+}
+
+}  // namespace
+
+void remove_unfinished_stores(const std::string& root) {
+  for (const std::string& directory : left_stores_in(root)) {
+    if (!is_unfinished(directory)) continue;
+    log_info("removing {}, which an unfinished move has left", directory);
+    if (const Result<> removed = remove_stored_root({directory}); !removed)
+      log_warning("{}", removed.error().message);
+  }
+}
+
+void remove_links_to(const std::string& store_directory) {
+  const std::string root = directory_of(store_directory);
+  for (const Name& name : names_in(root)) {
+    const std::string path = joined(root, name.text);
+    if (is_within(link_target_at(AT_FDCWD, path), last_name_of(store_directory)))
+      unlink(path.c_str());
+  }
+}
+
+Result<std::vector<Result<StoredRoot>>> find_left_stores(const Scope& scope) {
+  Scope lenient = scope;
+  lenient.accepted.names.emplace_back(name_of(Loss::local_files));
+  const Disks here = FERRY_TRY(describe_disks());
+  const Roots roots = FERRY_TRY(find_roots(lenient, here, Disks()));
+  std::set<std::string> places(roots.paths.begin(), roots.paths.end());
+  places.insert(roots.work_directories.begin(), roots.work_directories.end());
+  std::vector<Result<StoredRoot>> stores;
+  for (const std::string& root : places) {
+    remove_unfinished_stores(root);
+    for (const std::string& directory : left_stores_in(root))
+      stores.push_back(read_stored_root(directory));
+  }
+  return stores;
+}
+
+Result<> check_intact(const StoredRoot& root) {
+  std::vector<const char*> names(store_files.begin(), store_files.end());
+  names.push_back("tree");
+  for (const char* name : names) {
+    if (status_at(AT_FDCWD, root.file(name))) continue;
+    return fail(
+        "the job's copy of {} is damaged, so its files may be incomplete: {}: {}; keep cleaners "
+        "and epilogs out of {}/{}*",
+        root.record.root, root.file(name), std::strerror(errno), root.record.root, store_prefix);
+  }
+  return {};
+}
+
+// The mark must be on the disk before the first file goes.
+Result<> remove_stored_root(const StoredRoot& root) {
+  const WorkingAt working(root.directory);
+  remove_links_to(root.directory);
+  chmod(root.directory.c_str(), S_IRWXU);
+  if (rename(root.file("record").c_str(), root.file(unfinished_mark).c_str()) == 0)
+    FERRY_TRY(sync_file(root.directory, root.directory));
+  const Fd above(open(directory_of(root.directory).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const std::string name = last_name_of(root.directory);
+  if (above) FERRY_TRY(remove_tree(above.get(), name + "/tree"));
+  if (above) FERRY_TRY(remove_tree(above.get(), name));
+  for (const std::string& path : root.record.made_directories) rmdir(path.c_str());
+  return {};
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,129 @@
+#include "image/local/new_root.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "image/local/left_stores.h"
+#include "image/local/paths.h"
+#include "image/wire.h"
+
+namespace ferry::image::local {
+namespace {
+
+Result<Fd> make_file(const std::string& path) {
+  Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  if (fchmod(file.get(), S_IRUSR | S_IWUSR) != 0) return fail_errno("cannot make {}", path);
+  return file;
+}
+
+Result<> receive_file(Stream& stream, int file) {
+  for (Bytes buffer;;) {
+    const ByteView piece = FERRY_TRY(receive_block(stream, buffer));
+    if (piece.empty()) return {};
+    FERRY_TRY(write_all(file, piece));
+  }
+}
+
+}  // namespace
+
+NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) {
+  const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
+  held_.stored = {joined(plan.path, name),
+                  {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
+                   plan.left_home, plan.generation, plan.started}};
+}
+
+NewRoot::~NewRoot() {
+  if (!must_remove_) return;
+  const WorkingAt working(stored().record.root);
+  if (const Result<> removed = remove_stored_root(stored()); !removed)
+    log_warning("{}", removed.error().message);
+}
+
+Result<> NewRoot::make_missing(const std::string& path) {
+  if (access(path.c_str(), F_OK) == 0 || errno != ENOENT) return {};
+  FERRY_TRY(make_missing(directory_of(path)));
+  std::vector<std::string>& made = stored().record.made_directories;
+  if (mkdir(path.c_str(), S_IRWXU) == 0) made.insert(made.begin(), path);
+  return {};
+}
+
+// systemd-tmpfiles enters no directory that is locked. The user's own cleaners cannot list this
+// one, and a shell's * does not match its name.
+Result<> NewRoot::create() {
+  const std::string& root = stored().record.root;
+  const std::string& directory = stored().directory;
+  const WorkingAt working(root);
+  must_remove_ = true;
+  FERRY_TRY(make_missing(root));
+  remove_unfinished_stores(root);
+  if (mkdir(directory.c_str(), S_IRWXU) != 0 || chmod(directory.c_str(), S_IRWXU) != 0) {
+    const int number = errno == ENOENT ? EACCES : errno;
+    return tl::unexpected(Error{
+        fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
+                    "let the user write in that directory, or give --same-everywhere {0}",
+                    root, std::strerror(number)),
+        number});
+  }
+  held_.locks.push_back(FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)));
+  directory_ = held_.locks.back().get();
+  FERRY_TRY(make_files());
+  receiver_ = FERRY_TRY(TreeReceiver::create(directory, root));
+  if (flock(directory_, LOCK_EX) == 0 && fchmod(directory_, S_IWUSR | S_IXUSR) == 0) return {};
+  return fail_errno("cannot lock {}", directory);
+}
+
+// The file "lock" gets its name when it is locked, so that no one takes the store for a left one.
+Result<> NewRoot::make_files() {
+  held_.locks.push_back(FERRY_TRY(make_file(stored().file("lock.new"))));
+  if (flock(held_.locks.back().get(), LOCK_EX) != 0 ||
+      renameat(directory_, "lock.new", directory_, "lock") != 0)
+    return fail_errno("cannot lock {}", stored().directory);
+  FERRY_TRY(make_file(stored().file(unfinished_mark)));
+  FERRY_TRY(make_file(stored().file("canary")));
+  origin_ = FERRY_TRY(make_file(stored().file("origin")));
+  arrived_ = FERRY_TRY(make_file(stored().file("arrived")));
+  if (stored().record.generation > 1) {
+    baseline_ = FERRY_TRY(make_file(stored().file("baseline")));
+  } else if (linkat(directory_, "arrived", directory_, "baseline", 0) != 0) {
+    return fail_errno("cannot make {}", stored().file("baseline"));
+  }
+  return {};
+}
+
+Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPolicy& policy) {
+  const WorkingAt working(plan.path);
+  const bool is_first_store = stored().record.generation == 1;
+  if (!std::exchange(has_received_, true) && !is_first_store) {
+    FERRY_TRY(receive_file(stream, origin_.get()));
+    FERRY_TRY(receive_file(stream, baseline_.get()));
+  }
+  stored().record.shared_directories = plan.shared_directories;
+  const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
+  if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
+  FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  return age_canary(stored().directory, plan.oldest);
+}
+
+Result<> NewRoot::sync() {
+  return receiver_->sync({stored().file("origin"), stored().file("arrived")});
+}
+
+Result<> NewRoot::activate() {
+  const WorkingAt working(stored().record.root);
+  FERRY_TRY(sync());
+  stored().record.activated = file_time_now();
+  FERRY_TRY(write_record(stored(), directory_));
+  return check_intact(stored());
+}
+
+HeldRoot NewRoot::hand_over() {
+  must_remove_ = false;
+  return std::move(held_);
+}
+
+}  // namespace ferry::image::local

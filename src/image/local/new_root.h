@@ -1,0 +1,42 @@
+// One root of a store while it is being built. Destroying it removes what it has made, unless it
+// has been handed over.
+#pragma once
+
+#include "image/local/plan.h"
+#include "image/local/store.h"
+#include "image/local/tree_receiver.h"
+
+namespace ferry::image::local {
+
+class NewRoot {
+ public:
+  NewRoot(const Scope& scope, const RootPlan& plan);
+  NewRoot(const NewRoot&) = delete;
+  ~NewRoot();
+
+  // Makes the root too, if this host lacks it, and removes what earlier arrivals have left there.
+  Result<> create();
+
+  Result<> receive(Stream& stream, const RootPlan& plan, const MetadataPolicy& policy);
+  Result<> sync();
+  Result<> activate();
+  HeldRoot hand_over();
+
+  StoredRoot& stored() { return held_.stored; }
+  const TreeReceiver& receiver() const { return *receiver_; }
+
+ private:
+  Result<> make_missing(const std::string& path);
+  Result<> make_files();
+
+  HeldRoot held_;
+  bool must_remove_ = false;
+  bool has_received_ = false;
+  int directory_ = -1;  // among the locks
+  Fd origin_;
+  Fd baseline_;
+  Fd arrived_;
+  std::optional<TreeReceiver> receiver_;
+};
+
+}  // namespace ferry::image::local

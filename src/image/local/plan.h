@@ -1,0 +1,34 @@
+// What a Departure tells its Arrival at the start of each pass.
+//
+// Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
+// "origin" and "baseline" if it is the first pass from a store, and then the steps. The Arrival
+// answers a pass that has roots and is not the last, when it has synced it.
+#pragma once
+
+#include "image/local/canary.h"
+#include "image/local/roots.h"
+
+namespace ferry::image::local {
+
+struct RootPlan {
+  std::string path;
+  std::string home_node;
+  Duration left_home{};
+  std::uint32_t generation = 0;  // of the new store
+  Duration started{};
+  std::vector<std::string> shared_directories;
+  std::uint64_t bytes = 0;  // that the whole copy takes
+  std::uint64_t files = 0;
+  OldestTimes oldest;
+};
+
+struct Plan {
+  bool is_last = false;
+  std::vector<RootPlan> roots;  // the same in every pass
+  std::vector<Alias> aliases;
+  std::vector<std::string> left_out;    // for which the ranks get the destination's own
+  std::vector<std::string> work_paths;  // the directories that the ranks work in, and open files
+  AcceptedLosses accepted;
+};
+
+}  // namespace ferry::image::local

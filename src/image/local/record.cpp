@@ -1,0 +1,105 @@
+#include "image/local/record.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/codec.h"
+#include "image/local/paths.h"
+#include "image/wire.h"
+
+namespace ferry::image::local {
+namespace {
+
+// On the disk, each piece of data follows one of these.
+struct Header {
+  std::uint32_t version = 0;
+  std::uint32_t size = 0;
+  std::uint64_t digest = 0;
+};
+
+Result<> write_piece(int file, ByteView bytes) {
+  const Header header{store_format_version, static_cast<std::uint32_t>(bytes.size()),
+                      digest_of(bytes)};
+  FERRY_TRY(write_all(file, encode(header)));
+  return write_all(file, bytes);
+}
+
+template <class T>
+Result<T> take_piece(ByteView& rest, const std::string& path) {
+  if (rest.size() < sizeof(Header)) return fail("{} is damaged: it is too short", path);
+  const auto header = FERRY_TRY(decode<Header>(rest.first(sizeof(Header))));
+  if (header.version != store_format_version) {
+    return fail("{} has the format {}, and this ferry reads only {}; use the ferry that made it",
+                path, header.version, store_format_version);
+  }
+  rest = rest.subspan(sizeof(Header));
+  const ByteView bytes = rest.first(std::min<std::size_t>(header.size, rest.size()));
+  rest = rest.subspan(bytes.size());
+  if (digest_of(bytes) != header.digest) return fail("{} is damaged: its digest is wrong", path);
+  return decode<T>(bytes);
+}
+
+}  // namespace
+
+std::string original_of(const std::string& path, const std::vector<Alias>& aliases) {
+  for (const Alias& alias : aliases) {
+    if (is_within(path, alias.path)) return joined(alias.original, relative_to(path, alias.path));
+  }
+  return path;
+}
+
+std::string StoredRoot::host_path(const std::string& path) const {
+  return joined(tree(), relative_to(path, record.root));
+}
+
+const StoredRoot* root_of(const std::string& path, const std::vector<StoredRoot>& roots) {
+  const StoredRoot* innermost = nullptr;
+  for (const StoredRoot& root : roots) {
+    if (is_within(path, root.record.root)) innermost = &root;
+  }
+  return innermost;
+}
+
+Result<StoredRoot> read_stored_root(const std::string& directory) {
+  const std::string path = directory + "/record";
+  const std::string text = FERRY_TRY(read_file(path));
+  ByteView rest = as_bytes(text);
+  return StoredRoot{directory, FERRY_TRY(take_piece<Record>(rest, path))};
+}
+
+Result<> write_record(const StoredRoot& root, int directory) {
+  const std::string draft = root.file(unfinished_mark);
+  const Fd file = FERRY_TRY(open_file(draft, O_WRONLY));
+  FERRY_TRY(write_piece(file.get(), encode(root.record)));
+  if (fsync(file.get()) != 0 ||
+      renameat(directory, unfinished_mark, directory, "record") != 0 || fsync(directory) != 0)
+    return fail_errno("cannot write out {}/record", root.directory);
+  return {};
+}
+
+Result<> append_states(int file, const std::vector<StateChange>& changes) {
+  constexpr std::ptrdiff_t piece_count_max = 65536;
+  for (auto first = changes.begin(); first != changes.end();) {
+    const auto end = first + std::min(piece_count_max, changes.end() - first);
+    FERRY_TRY(write_piece(file, encode(std::vector(first, end))));
+    first = end;
+  }
+  return {};
+}
+
+Result<FileStates> read_states(const std::string& path) {
+  const std::string text = FERRY_TRY(read_file(path));
+  FileStates states;
+  for (ByteView rest = as_bytes(text); !rest.empty();) {
+    for (const auto& [name, state] : FERRY_TRY(take_piece<std::vector<StateChange>>(rest, path))) {
+      if (state) {
+        states[name] = *state;
+      } else {
+        erase_tree(states, name);
+      }
+    }
+  }
+  return states;
+}
+
+}  // namespace ferry::image::local

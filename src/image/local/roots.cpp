@@ -1,0 +1,270 @@
+#include "image/local/roots.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/hang_watch.h"
+#include "image/local/paths.h"
+#include "image/local/walk.h"
+
+namespace ferry::image::local {
+namespace {
+
+constexpr std::array standard_roots{"/tmp", "/var/tmp", "/dev/shm"};
+
+// The running system's state, and the sockets and tokens of login sessions.
+constexpr std::array unsearched_directories{"/proc", "/sys", "/run"};
+
+constexpr std::array system_directories{"/bin",   "/boot", "/dev", "/etc",  "/lib",  "/lib32",
+                                        "/lib64", "/nix",  "/opt", "/proc", "/run",  "/sbin",
+                                        "/snap",  "/sys",  "/usr", "/var"};
+
+// Below the home directory.
+constexpr std::array credentials{".ssh",          ".gnupg",       ".aws",
+                                 ".azure",        ".config/gcloud", ".config/gh",
+                                 ".config/rclone", ".oci",        ".kube",
+                                 ".docker",       ".netrc",       ".git-credentials",
+                                 ".pgpass",       ".my.cnf",      ".s3cfg",
+                                 ".boto",         ".pypirc",      ".npmrc",
+                                 ".vault-token",  ".globus",      ".Xauthority",
+                                 ".password-store", ".local/share/keyrings",
+                                 ".cache/huggingface/token", ".ferry"};
+
+bool is_the_systems(std::string_view path) {
+  return is_within_any(path, system_directories) && !is_within_any(path, standard_roots);
+}
+
+bool may(const std::string& path, int rights) {
+  return faccessat(AT_FDCWD, path.c_str(), rights, AT_EACCESS) == 0;
+}
+
+// A path that starts on a file server is left as it is, since that server may hang.
+std::string resolved(const std::string& path, const Mounts& mounts) {
+  std::error_code error;
+  const std::string plain = std::filesystem::path(path).lexically_normal();
+  std::string real = plain;
+  if (is_on_local_disk(plain, mounts)) real = std::filesystem::weakly_canonical(plain, error);
+  if (error) real = plain;
+  if (real.size() > 1 && real.ends_with('/')) real.pop_back();
+  return real;
+}
+
+class RootFinder {
+ public:
+  RootFinder(const Scope& scope, const Disks& here, const Disks& other)
+      : scope_(scope), mounts_(here.mounts), unshared_(unshared_points(here, other)) {
+    for (const Mount& mount : here.mounts) points_.insert(mount.point);
+    all_points_ = points_;
+    for (const Mount& mount : other.mounts) all_points_.insert(mount.point);
+  }
+
+  Result<Roots> find(const std::vector<StoredRoot>& stored) {
+    writable_ = FERRY_TRY(writable_mounts()).local;
+    if (stored.empty() && !may_differ()) return Roots();
+    resolve_paths();
+    for (const StoredRoot& root : stored) {
+      stored_.insert(root.record.root);
+      for (const Alias& alias : root.record.aliases) stored_.insert(alias.path);
+    }
+    FERRY_TRY(find_all(stored));
+    for (const std::string& path : found_) {
+      if (!is_part_of_another(path)) roots_.paths.push_back(path);
+    }
+    find_aliases();
+    return std::move(roots_);
+  }
+
+ private:
+  bool may_differ() const {
+    return std::ranges::any_of(unshared_, [&](const std::string& point) {
+      return !scope_.declared.local.empty() || is_own_disk(point);
+    });
+  }
+
+  void resolve_paths() {
+    roots_.staying = staying_paths(scope_, mounts_);
+    for (const std::string& path : scope_.declared.local) declared_.insert(resolved(path, mounts_));
+    roots_.work_directories = declared_;
+    for (const std::string& path : {scope_.working_directory, scope_.temporary_directory}) {
+      if (!path.empty()) roots_.work_directories.insert(resolved(path, mounts_));
+    }
+  }
+
+  Result<> find_all(const std::vector<StoredRoot>& stored) {
+    std::set<std::string> named = roots_.work_directories;
+    for (const char* path : standard_roots) named.insert(resolved(path, mounts_));
+    if (!scope_.home_directory.empty()) named.insert(resolved(scope_.home_directory, mounts_));
+    for (const std::string& path : named) FERRY_TRY(start_at(path, true));
+    for (const std::string& point : unshared_) {
+      if (!is_within_any(point, unsearched_directories)) FERRY_TRY(start_at(point, false));
+    }
+    for (const StoredRoot& root : is_root_user_ ? std::vector<StoredRoot>() : stored) {
+      bound_.insert(root.record.bound_directories.begin(), root.record.bound_directories.end());
+      for (const std::string& path : root.record.bound_directories)
+        FERRY_TRY(start_at(path, false));
+    }
+    return {};
+  }
+
+  bool is_own_disk(const std::string& path) const {
+    const Mount* const mount = nearest_mount(path, mounts_);
+    if (mount == nullptr) return false;
+    return writable_.contains(mount->point) ||
+           (is_within_any(path, declared_) && network_mounts({*mount}).empty());
+  }
+
+  bool is_unshared(std::string path) const {
+    while (path != "/" && !all_points_.contains(path)) path = directory_of(path);
+    return std::ranges::binary_search(unshared_, path);
+  }
+
+  // The nearest declaration counts.
+  bool stays(std::string path) const {
+    for (; path != "/" && !declared_.contains(path); path = directory_of(path)) {
+      if (roots_.staying.contains(path)) return true;
+    }
+    return path == "/" && roots_.staying.contains(path);
+  }
+
+  // Root may make names anywhere, so its roots are those that have been named, and the mounts.
+  Result<> start_at(const std::string& path, bool is_named) {
+    if (!is_own_disk(path) || !is_unshared(path) || stays(path) || is_part_of_another(path) ||
+        stored_.contains(path))
+      return {};
+    const WorkingAt working(path);
+    const std::optional<Status> status = status_at(AT_FDCWD, path);
+    if (!status || !S_ISDIR(status->mode)) return {};
+    const bool is_system_top = path == "/" || std::ranges::count(system_directories, path) > 0;
+    if (is_root_user_ && !is_system_top && (is_named || !is_the_systems(path))) {
+      found_.insert(path);
+      return {};
+    }
+    return is_named && is_system_top ? Result<>() : search(path, *status);
+  }
+
+  Result<> search(const std::string& path, const Status& status) {
+    FERRY_TRY(check_not_abandoned());
+    const bool is_system = is_the_systems(path);
+    if (is_root_user_ && (is_system || status.owner != 0)) return {};
+    if (!is_root_user_ && path != "/" && may(path, R_OK | X_OK) &&
+        (status.owner == geteuid() || may(path, W_OK))) {
+      found_.insert(path);
+      return {};
+    }
+    const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    const auto names = directory ? list_names(directory.get()) : std::nullopt;
+    if (!names) return is_system || has_vanished(errno) ? Result<>() : check_hides_nothing(path);
+    if (is_root_user_) roots_.writable_outside.push_back(path);
+    for (const Name& name : *names) {
+      if ((name.may_be_directory || !is_system) && !is_own_name(name.text))
+        FERRY_TRY(look_at(joined(path, name.text), is_system));
+    }
+    return {};
+  }
+
+  Result<> look_at(const std::string& path, bool is_system) {
+    if (all_points_.contains(path) || roots_.staying.contains(path) || found_.contains(path) ||
+        stored_.contains(path) || std::ranges::count(unsearched_directories, path) > 0)
+      return {};
+    const std::optional<Status> status = status_at(AT_FDCWD, path);
+    if (status && S_ISDIR(status->mode)) return search(path, *status);
+    if (status && S_ISREG(status->mode) && !is_system && may(path, W_OK))
+      roots_.writable_outside.push_back(path);
+    return {};
+  }
+
+  Result<> check_hides_nothing(const std::string& path) const {
+    if (errno != EACCES) return fail_errno("cannot list {}", path);
+    const auto is_below = [&](const std::string& other) { return is_within(other, path); };
+    if (!may(path, X_OK) || std::ranges::any_of(declared_, is_below)) return {};
+    return scope_.accepted.check(
+        Loss::local_files,
+        "the user may enter {0} but not list it, so ferry cannot find the files in it; name the "
+        "job's directory there with --local-dir, or give --same-everywhere {0}",
+        path);
+  }
+
+  // Whether the walk of a root above it gets there.
+  bool is_part_of_another(std::string path) const {
+    while (path != "/" && !points_.contains(path) && !roots_.staying.contains(path) &&
+           !bound_.contains(path)) {
+      path = directory_of(path);
+      if (found_.contains(path) || stored_.contains(path)) return true;
+    }
+    return false;
+  }
+
+  void find_aliases() {
+    const std::vector<std::string> all = std::exchange(roots_.paths, {});
+    for (const std::string& path : all) {
+      const Place place = place_of(path, mounts_);
+      std::optional<Alias> alias;
+      std::size_t shortest = place.path.size();
+      for (const std::string& other : all) {
+        const Place outer = place_of(other, mounts_);
+        if (outer.device != place.device || !is_within(place.path, outer.path) ||
+            outer.path.size() > shortest || (outer.path.size() == shortest && (alias || other >= path)))
+          continue;
+        const std::string original = joined(other, relative_to(place.path, outer.path));
+        if (place_of(original, mounts_) != place || stays(original)) continue;
+        alias = {path, original};
+        shortest = outer.path.size();
+      }
+      alias ? roots_.aliases.push_back(*alias) : roots_.paths.push_back(path);
+    }
+  }
+
+  const Scope& scope_;
+  const Mounts& mounts_;
+  std::vector<std::string> unshared_;  // sorted
+  bool is_root_user_ = geteuid() == 0;
+  std::set<std::string> points_;      // this host's
+  std::set<std::string> all_points_;  // both hosts'
+  std::set<std::string> writable_;
+  std::set<std::string> declared_;
+  std::set<std::string> stored_;
+  std::set<std::string> bound_;
+  std::set<std::string> found_;
+  Roots roots_;
+};
+
+}  // namespace
+
+Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
+                         const std::vector<StoredRoot>& stored) {
+  return RootFinder(scope, here, other).find(stored);
+}
+
+std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts) {
+  std::vector<std::string> paths = scope.own_paths;
+  paths.insert(paths.end(), scope.declared.same_everywhere.begin(),
+               scope.declared.same_everywhere.end());
+  paths.push_back(fmt::format("/tmp/krb5cc_{}", geteuid()));
+  paths.push_back(fmt::format("/tmp/x509up_u{}", geteuid()));
+  for (const char* name : credentials) {
+    if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
+  }
+  std::set<std::string> staying;
+  for (const std::string& path : paths) {
+    if (path.starts_with('/')) staying.insert(resolved(path, mounts));
+  }
+  return staying;
+}
+
+Result<> check_unchanged(const std::vector<std::string>& writable_outside, Duration since,
+                         const AcceptedLosses& accepted) {
+  for (const std::string& path : writable_outside) {
+    const std::optional<Status> status = status_at(AT_FDCWD, path);
+    if (!status || status->times.changed < since) continue;
+    return accepted.check(Loss::local_files,
+                          "{0} on its node's own disk has changed during the job, and is in no "
+                          "directory that travels; {1}give --same-everywhere {0} if the job does "
+                          "not use it",
+                          path, geteuid() == 0 ? "name its directory with --local-dir, or " : "");
+  }
+  return {};
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,34 @@
+// Finds the roots: the highest directories, on a host's own disks, in which the user may make names.
+#pragma once
+
+#include <set>
+
+#include "image/local/disks.h"
+#include "image/local/record.h"
+#include "image/local/scope.h"
+
+namespace ferry::image::local {
+
+struct Roots {
+  std::vector<std::string> paths;  // each comes before those below it
+  std::vector<Alias> aliases;
+  // What the user may change outside the roots and the system's directories. It does not travel.
+  std::vector<std::string> writable_outside;
+  std::set<std::string> staying;           // see staying_paths()
+  std::set<std::string> work_directories;  // the job's, without symbolic links
+};
+
+// On the disks that `other` does not see. `stored` are the roots that the ranks see in a store;
+// they are not among the result. An error names a directory that could hide a root.
+Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
+                         const std::vector<StoredRoot>& stored = {});
+
+// What each host has for itself, though it is the user's and may lie in a root: credentials,
+// ferry's own files, and what is the same everywhere.
+std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
+
+// Fails if one of them has changed since that Unix time.
+Result<> check_unchanged(const std::vector<std::string>& writable_outside, Duration since,
+                         const AcceptedLosses& accepted);
+
+}  // namespace ferry::image::local

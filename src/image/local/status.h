@@ -1,0 +1,61 @@
+// Looking at files and directories below a descriptor, without changing their times.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "image/files/file_id.h"
+#include "image/files/metadata.h"
+#include "image/local/record.h"
+
+namespace ferry::image::local {
+
+struct Status {
+  FileId id;
+  std::uint32_t mode = 0;  // with the type
+  std::uint32_t owner = 0;
+  std::uint32_t group = 0;
+  std::uint32_t links = 0;
+  std::uint64_t size = 0;
+  std::uint64_t allocated_bytes = 0;
+  Duration accessed{};
+  FileTimes times;
+
+  bool operator==(const Status&) const = default;
+  std::uint32_t type() const { return mode & S_IFMT; }
+};
+
+// Follows no symbolic link, and wakes no automounter. An empty path means `directory` itself.
+// After a failure, errno says why.
+std::optional<Status> status_at(int directory, const std::string& path);
+
+// Refuses a symbolic link at any step of the path, which another user might have put there.
+Fd open_below(int directory, const std::string& path, int flags, mode_t mode = 0);
+
+// Whether the error only means that a name has gone or been replaced since it was listed.
+bool has_vanished(int error_number);
+
+struct Name {
+  std::string text;
+  bool may_be_directory = false;
+};
+
+// In the kernel's order, without "." and "..". After a failure, errno says why.
+std::optional<std::vector<Name>> list_names(int directory);
+
+std::string link_target_at(int directory, const std::string& path);  // empty after a failure
+
+// Of a descriptor of any kind, O_PATH included.
+Result<Metadata> metadata_at(int descriptor);
+
+FileState state_of(const Status& status, const Metadata& metadata, std::uint64_t contents_digest);
+
+// Removes read-only directories too. A path that is missing is no error.
+Result<> remove_tree(int directory, const std::string& path);
+
+// By the clock that stamps files, which lags behind the precise one.
+Duration file_time_now();
+
+}  // namespace ferry::image::local

@@ -1,0 +1,402 @@
+#include "image/local/tree_sender.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "image/files/reserved_space.h"
+#include "image/local/parallel.h"
+#include "image/local/paths.h"
+#include "image/wire.h"
+
+namespace ferry::image::local {
+namespace {
+
+// Collects steps into batches.
+class StepWriter {
+ public:
+  explicit StepWriter(Stream& stream) : stream_(stream) {}
+
+  Result<> put(step::Step next) {
+    constexpr std::size_t usual_step_bytes = 256;
+    const auto* const write = std::get_if<step::Write>(&next);
+    bytes_ += usual_step_bytes + (write != nullptr ? write->bytes.size() : 0);
+    batch_.push_back(std::move(next));
+    return bytes_ < block_bytes ? Result<>() : flush();
+  }
+
+  Result<> end() {
+    if (!batch_.empty()) FERRY_TRY(flush());
+    return flush();
+  }
+
+ private:
+  Result<> flush() {
+    bytes_ = 0;
+    FERRY_TRY(check_not_abandoned());
+    return send_message(stream_, std::exchange(batch_, {}));
+  }
+
+  Stream& stream_;
+  step::Batch batch_;
+  std::size_t bytes_ = 0;
+};
+
+// To read a link's target may change its time of access.
+bool is_unchanged(Status before, const Status& now) {
+  if (S_ISLNK(now.mode)) before.accessed = now.accessed;
+  return before == now;
+}
+
+}  // namespace
+
+class TreeSender::Pass {
+ public:
+  Pass(TreeSender& sender, Stream& stream, Tree& tree, const Writers& writers)
+      : sender_(sender), out_(stream), tree_(tree), writers_(writers), plans_(tree.size()) {}
+
+  Result<> run() {
+    compare();
+    FERRY_TRY(digest_suspects());
+    FERRY_TRY(park());
+    for (std::size_t index = 0; index < tree_.size(); ++index) FERRY_TRY(send_entries(index));
+    for (std::size_t index = tree_.size(); index-- > 0;) FERRY_TRY(finish_directory(index));
+    return out_.end();
+  }
+
+ private:
+  struct Task {
+    Entry* entry = nullptr;
+    bool is_new_name = false;
+  };
+
+  // What a directory needs.
+  struct Plan {
+    const Directory* before = nullptr;
+    bool has_other_names = true;
+    std::vector<std::string> removed;
+    std::vector<Task> tasks;
+  };
+
+  // A file that this pass must look at.
+  struct Work {
+    std::string path;  // one of its names
+    Status status;
+    bool has_copy = false;
+    bool has_new_name = false;
+    std::optional<BlockDigests> blocks;  // as they are now, if the receiver has a copy
+    decltype(step::Link::to) copy;       // where the receiver has it
+    bool is_done = false;
+    std::optional<step::Finish> finish;  // if it has changed
+  };
+
+  static Key key_of(const Entry& entry) {
+    return {entry.status.id, digest_of(as_bytes(entry.target), entry.status.type())};
+  }
+
+  static bool is_same_name(const Entry& before, const Entry& now) {
+    return before.name == now.name && before.status.type() == now.status.type() &&
+           (S_ISDIR(now.status.mode) ||
+            (before.status.id == now.status.id && before.target == now.target));
+  }
+
+  std::string shown(const std::string& path) const { return joined(sender_.options_.root, path); }
+
+  void compare() {
+    std::vector<std::vector<bool>> is_new(tree_.size());
+    for (std::size_t index = 0; index < tree_.size(); ++index) {
+      const auto before = sender_.directories_.find(tree_[index].path);
+      if (before != sender_.directories_.end()) plans_[index].before = before->second;
+      is_new[index] = compare_names(tree_[index], plans_[index]);
+      for (std::size_t at = 0; at < is_new[index].size(); ++at)
+        find_work(tree_[index], tree_[index].entries[at], is_new[index][at]);
+    }
+    for (std::size_t index = 0; index < tree_.size(); ++index) {
+      for (std::size_t at = 0; at < is_new[index].size(); ++at) {
+        Entry& entry = tree_[index].entries[at];
+        if (is_new[index][at] || (!work_.empty() && work_.contains(key_of(entry))))
+          plans_[index].tasks.push_back({&entry, is_new[index][at]});
+      }
+    }
+  }
+
+  // Gives the entries that are new.
+  static std::vector<bool> compare_names(const Directory& directory, Plan& plan) {
+    const std::vector<Entry>& entries = directory.entries;
+    plan.has_other_names =
+        plan.before == nullptr || !std::ranges::equal(plan.before->entries, entries, is_same_name);
+    std::vector<bool> is_new(entries.size(), plan.has_other_names);
+    if (plan.before == nullptr || !plan.has_other_names) return is_new;
+    std::unordered_map<std::string_view, std::size_t> places(entries.size());
+    for (std::size_t at = 0; at < entries.size(); ++at) places[entries[at].name] = at;
+    for (const Entry& old : plan.before->entries) {
+      const auto place = places.find(old.name);
+      if (place != places.end() && is_same_name(old, entries[place->second])) {
+        is_new[place->second] = false;
+      } else {
+        plan.removed.push_back(old.name);
+      }
+    }
+    return is_new;
+  }
+
+  void find_work(const Directory& directory, const Entry& entry, bool is_new_name) {
+    if (S_ISDIR(entry.status.mode)) return;
+    const Key key = key_of(entry);
+    const auto sent = sender_.files_.find(key);
+    const bool has_copy = sent != sender_.files_.end();
+    if (has_copy) sent->second.pass = sender_.passes_;
+    const bool is_suspect = has_copy && !(sent->second.shows_changes &&
+                                          is_unchanged(sent->second.status, entry.status));
+    if (!is_new_name && !is_suspect) return;
+    Work& work = work_.try_emplace(key, Work{joined(directory.path, entry.name), entry.status})
+                     .first->second;
+    work.has_copy = has_copy;
+    work.has_new_name |= is_new_name;
+    if (has_copy && S_ISREG(entry.status.mode) && may_have_other_contents(sent->second, entry))
+      work.blocks.emplace();
+  }
+
+  static bool may_have_other_contents(const SentFile& sent, const Entry& entry) {
+    return !sent.shows_changes || sent.status.times != entry.status.times ||
+           sent.status.size != entry.status.size;
+  }
+
+  // In pieces, so that the threads share one large file too.
+  Result<> digest_suspects() {
+    constexpr off_t piece_bytes = 128 * block_bytes;
+    struct Piece {
+      Work* work = nullptr;
+      Extent range;
+      BlockDigests blocks;
+    };
+    std::vector<Piece> pieces;
+    for (auto& [key, work] : work_) {
+      const auto size = static_cast<off_t>(work.blocks ? work.status.size : 0);
+      const off_t step = std::max(piece_bytes, size / piece_bytes / 64 * piece_bytes);
+      for (off_t at = 0; at < size; at += std::min(step, size - at))
+        pieces.push_back({&work, {at, at + std::min(step, size - at)}});
+    }
+    const auto digest_piece = [&](std::size_t index) -> Result<> {
+      auto& [work, range, blocks] = pieces[index];
+      const WorkingAt working(shown(work->path));
+      const Fd file = FERRY_TRY(open_source(work->path, S_IFREG));
+      if (file) blocks = FERRY_TRY(digest_blocks(file.get(), range, shown(work->path)));
+      return {};
+    };
+    FERRY_TRY(for_each_in_parallel(pieces.size(), digest_piece));
+    for (Piece& piece : pieces) piece.work->blocks->merge(piece.blocks);
+    return {};
+  }
+
+  // Empty if the name no longer leads to a file of that type.
+  Result<Fd> open_source(const std::string& path, std::uint32_t type) const {
+    Fd file = open_below(sender_.top_, path, type == S_IFREG ? O_RDONLY | O_NONBLOCK : O_PATH);
+    if (!file && !has_vanished(errno))
+      FERRY_TRY(refuse_unreadable(shown(path), sender_.options_.accepted));
+    const std::optional<Status> status = file ? status_at(file.get(), "") : std::nullopt;
+    return status && status->type() == type ? std::move(file) : Fd();
+  }
+
+  Result<> park() {
+    const auto is_renamed = [](const auto& each) {
+      return each.second.has_copy && each.second.has_new_name;
+    };
+    if (std::ranges::none_of(work_, is_renamed)) return {};
+    std::uint64_t count = 0;
+    for (const Directory& directory : sender_.tree_) {
+      for (const Entry& entry : directory.entries) {
+        const auto work = work_.find(key_of(entry));
+        if (work == work_.end() || !is_renamed(*work) || work->second.copy.index() != 0) continue;
+        work->second.copy = ++count;
+        FERRY_TRY(out_.put(step::Park{joined(directory.path, entry.name), count}));
+      }
+    }
+    return {};
+  }
+
+  Result<> send_entries(std::size_t index) {
+    Directory& directory = tree_[index];
+    Plan& plan = plans_[index];
+    if (plan.before != nullptr && plan.has_other_names)
+      FERRY_TRY(out_.put(step::Unlock{directory.path}));
+    for (const std::string& name : plan.removed)
+      FERRY_TRY(out_.put(step::Remove{joined(directory.path, name)}));
+    for (const auto& [entry, is_new_name] : plan.tasks) {
+      const std::string path = joined(directory.path, entry->name);
+      if (S_ISDIR(entry->status.mode)) {
+        FERRY_TRY(out_.put(step::Make{path, S_IFDIR}));
+      } else if (!FERRY_TRY(send_name(path, *entry, is_new_name))) {
+        entry->name.clear();
+      }
+    }
+    std::erase_if(directory.entries, [](const Entry& entry) { return entry.name.empty(); });
+    return {};
+  }
+
+  // False if the receiver does not get the name, since its file has gone.
+  Result<bool> send_name(const std::string& path, const Entry& entry, bool is_new_name) {
+    const WorkingAt working(shown(path));
+    Work& work = work_.at(key_of(entry));
+    if (is_new_name && work.has_copy) FERRY_TRY(out_.put(step::Link{path, work.copy}));
+    if (!work.is_done) FERRY_TRY(send_file(path, entry, work));
+    if (work.finish) {
+      work.finish->path = path;
+      FERRY_TRY(out_.put(*work.finish));
+    }
+    return work.has_copy;
+  }
+
+  // The copy of a file that has gone since the walk stays as it is, until the next pass.
+  Result<> send_file(const std::string& path, const Entry& entry, Work& work) {
+    const Fd file = FERRY_TRY(open_source(path, entry.status.type()));
+    if (!file) return leave_as_it_is(entry, work);
+    SentFile& sent = sender_.files_[key_of(entry)];
+    const bool is_same = work.has_copy && !work.has_new_name && work.blocks == sent.blocks &&
+                         sent.status == work.status && sent.status.times.changed < sender_.walked_;
+    work.is_done = true;
+    sent.pass = sender_.passes_;
+    sent.shows_changes = writers_.shows_changes(work.status) &&
+                         !(sender_.is_in_memory_ && S_ISREG(work.status.mode));
+    if (is_same) return {};
+    sent.status = work.status;
+    const Metadata metadata = FERRY_TRY(metadata_as_walked(file, work.status));
+    if (S_ISREG(work.status.mode)) {
+      FERRY_TRY(out_.put(step::Open{path, !work.has_copy, work.status.size, metadata.flags}));
+      FERRY_TRY(send_contents(file.get(), shown(path), work, sent.blocks));
+    } else if (!work.has_copy) {
+      FERRY_TRY(out_.put(step::Make{path, work.status.type(), entry.target}));
+    }
+    if (!std::exchange(work.has_copy, true)) work.copy = path;
+    work.finish = {path, work.status, metadata, contents_digest(entry, sent), loss_of(work.status)};
+    return {};
+  }
+
+  static Result<Metadata> metadata_as_walked(const Fd& file, const Status& status) {
+    Metadata metadata = FERRY_TRY(metadata_at(file.get()));
+    metadata.mode = status.mode & ALLPERMS;
+    return metadata;
+  }
+
+  Result<> leave_as_it_is(const Entry& entry, Work& work) {
+    if (!work.has_copy) return {};
+    SentFile& sent = sender_.files_.at(key_of(entry));
+    sent.shows_changes = false;
+    const Status& status = sent.status;
+    if (work.has_new_name) {
+      work.finish = {"", status, Metadata{status.mode & ALLPERMS, status.owner, status.group},
+                     contents_digest(entry, sent), step::Finish::Loss::is_expected};
+    }
+    return {};
+  }
+
+  static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent) {
+    return entry.target.empty() ? digest_of_contents(sent.blocks)
+                                : digest_of(as_bytes(entry.target));
+  }
+
+  step::Finish::Loss loss_of(const Status& status) const {
+    const bool is_the_jobs =
+        status.owner == geteuid() && status.times.changed >= sender_.options_.job_started;
+    return is_the_jobs ? step::Finish::Loss::refuses : step::Finish::Loss::warns;
+  }
+
+  Result<> send_contents(int file, const std::string& name, const Work& work, BlockDigests& sent) {
+    const auto size = static_cast<off_t>(work.status.size);
+    if (!work.has_copy) FERRY_TRY(send_blocks(file, {0, size}, name, sent));
+    if (work.blocks) {
+      sent.erase(sent.lower_bound(size), sent.end());
+      for (const off_t offset : differing_blocks(sent, *work.blocks)) {
+        const Extent range{offset, offset + std::min(block_bytes, size - offset)};
+        if (sent.erase(offset) > 0) FERRY_TRY(out_.put(step::Clear{range}));
+        FERRY_TRY(send_blocks(file, range, name, sent));
+      }
+    }
+    for (const Extent extent : reserved_extents(file)) FERRY_TRY(out_.put(step::Reserve{extent}));
+    return {};
+  }
+
+  static std::set<off_t> differing_blocks(const BlockDigests& before, const BlockDigests& now) {
+    std::set<off_t> offsets;
+    for (const auto& [offset, digest] : before) {
+      if (!now.contains(offset) || now.at(offset) != digest) offsets.insert(offset);
+    }
+    for (const auto& [offset, digest] : now) {
+      if (!before.contains(offset)) offsets.insert(offset);
+    }
+    return offsets;
+  }
+
+  // The digests are of the very bytes that are sent, whatever a writer does meanwhile.
+  Result<> send_blocks(int file, Extent range, const std::string& name, BlockDigests& sent) {
+    return read_blocks(file, range, name, [&](const Block& block) -> Result<> {
+      sent[block.offset] = block.digest;
+      for (const Extent data : block.data) {
+        const ByteView bytes = block.bytes.subspan(data.start - block.offset, data.size());
+        sender_.sent_bytes_ += bytes.size();
+        FERRY_TRY(out_.put(step::Write{data.start, {bytes.begin(), bytes.end()}}));
+      }
+      return {};
+    });
+  }
+
+  Result<> finish_directory(std::size_t index) {
+    const Directory& directory = tree_[index];
+    const Plan& plan = plans_[index];
+    if (plan.has_other_names) {
+      step::Order order{directory.path};
+      for (const Entry& entry : directory.entries) order.names.push_back(entry.name);
+      FERRY_TRY(out_.put(std::move(order)));
+    } else if (plan.before->status == directory.status &&
+               directory.status.times.changed < sender_.walked_) {
+      return {};
+    }
+    const Status& status = directory.status;
+    step::Finish finish{directory.path, status,
+                        Metadata{status.mode & ALLPERMS, status.owner, status.group}};
+    if (const Fd opened = FERRY_TRY(open_source(directory.path, S_IFDIR)))
+      finish.metadata = FERRY_TRY(metadata_as_walked(opened, status));
+    const bool is_given = directory.is_shared || index == 0;
+    finish.loss = is_given && status.owner != geteuid() ? step::Finish::Loss::is_expected
+                                                         : loss_of(status);
+    return out_.put(std::move(finish));
+  }
+
+  TreeSender& sender_;
+  StepWriter out_;
+  Tree& tree_;
+  const Writers& writers_;
+  std::vector<Plan> plans_;  // one for each directory
+  std::unordered_map<Key, Work, KeyHash> work_;
+};
+
+TreeSender::TreeSender(int top, Options options)
+    : top_(top), options_(std::move(options)), is_in_memory_(is_in_memory(top)) {}
+
+Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers) {
+  ++passes_;
+  FERRY_TRY(Pass(*this, stream, tree, writers).run());
+  tree_ = std::move(tree);
+  directories_.clear();
+  for (const Directory& directory : tree_) directories_[directory.path] = &directory;
+  walked_ = writers.looked();
+  std::erase_if(files_, [&](const auto& each) { return each.second.pass != passes_; });
+  return {};
+}
+
+bool TreeSender::has_sent(const std::string& path) const {
+  const auto directory = directories_.find(directory_of(path));
+  return directories_.contains(path) ||
+         (directory != directories_.end() &&
+          std::ranges::count(directory->second->entries, last_name_of(path), &Entry::name) > 0);
+}
+
+bool is_in_memory(int descriptor) {
+  struct statfs disk{};
+  return fstatfs(descriptor, &disk) == 0 &&
+         (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC);
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,68 @@
+// Makes a TreeReceiver's directory equal to a walked tree. Each pass sends only what has changed
+// since the last: a renamed file is linked, and of a changed one only the changed blocks are sent.
+#pragma once
+
+#include <unordered_map>
+
+#include "base/stream.h"
+#include "image/local/blocks.h"
+#include "image/local/steps.h"
+#include "image/local/walk.h"
+#include "image/local/writers.h"
+
+namespace ferry::image::local {
+
+class TreeSender {
+ public:
+  struct Options {
+    std::string root;       // for messages
+    Duration job_started{};  // an older file may lose metadata with only a warning
+    AcceptedLosses accepted;
+  };
+
+  // `top` must outlast this.
+  TreeSender(int top, Options options);
+
+  // After an error, no further pass is possible.
+  Result<> send(Stream& stream, Tree tree, const Writers& writers);
+
+  bool has_sent(const std::string& path) const;
+  std::uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  class Pass;
+
+  // An inode number may be used again. A regular file's copy then serves all the same, since its
+  // blocks are compared.
+  struct Key {
+    FileId id;
+    std::uint64_t kind = 0;  // a digest of the type, and of a symbolic link's target
+
+    bool operator==(const Key&) const = default;
+  };
+  struct KeyHash {
+    std::size_t operator()(const Key& key) const { return hash_of(key.id); }
+  };
+
+  // Anything but a directory, as the receiver has it.
+  struct SentFile {
+    Status status;
+    bool shows_changes = false;  // see Writers
+    BlockDigests blocks;
+    std::uint64_t pass = 0;  // the last that found it
+  };
+
+  int top_;
+  Options options_;
+  bool is_in_memory_;
+  Tree tree_;  // as the receiver has it
+  std::unordered_map<std::string_view, const Directory*> directories_;  // of `tree_`
+  std::unordered_map<Key, SentFile, KeyHash> files_;
+  Duration walked_{};  // before the last walk; a time of change from then on may hide a second change
+  std::uint64_t passes_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+bool is_in_memory(int descriptor);
+
+}  // namespace ferry::image::local

@@ -1,0 +1,175 @@
+#include "image/local/view.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "image/local/paths.h"
+#include "image/local/walk.h"
+#include "image/proc.h"
+
+namespace ferry::image::local {
+namespace {
+
+class ViewMaker {
+ public:
+  ViewMaker(StoredRoot& root, Fd top) : record_(root.record), top_(std::move(top)) {
+    binds_.push_back({root.tree(), record_.root});
+  }
+
+  // The copy's own entry wins, and a path whose directory is not in the copy is left out.
+  Result<bool> show_own(const std::string& path) {
+    const std::string below = relative_to(path, record_.root);
+    const Fd directory = open_below(top_.get(), directory_of(below), O_PATH | O_DIRECTORY);
+    if (!directory || is_within_any(path, shown_) || status_at(top_.get(), below)) return false;
+    struct statx real{};
+    // A file server that is mounted there is not asked.
+    if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+              STATX_TYPE, &real) != 0)
+      return false;
+    FERRY_TRY(make_placeholder(below, real.stx_mode, path));
+    if (!S_ISLNK(real.stx_mode)) binds_.push_back({path, path});
+    if (S_ISDIR(real.stx_mode)) shown_.push_back(path);
+    return S_ISDIR(real.stx_mode);
+  }
+
+  Result<> show_way_to(const std::string& path) {
+    if (path == record_.root) return {};
+    FERRY_TRY(show_way_to(directory_of(path)));
+    FERRY_TRY(show_own(path));
+    return {};
+  }
+
+  Result<> show_other_users(const std::string& path, const std::set<std::string>& left_out) {
+    const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    for (const Name& name : list_names(directory.get()).value_or(std::vector<Name>())) {
+      const std::string entry = joined(path, name.text);
+      if (is_own_name(name.text) || left_out.contains(entry)) continue;
+      const std::optional<Status> status = status_at(directory.get(), name.text);
+      if (status && status->owner != geteuid() && FERRY_TRY(show_own(entry)))
+        record_.bound_directories.push_back(entry);
+    }
+    return {};
+  }
+
+  std::vector<Bind> take() { return std::move(binds_); }
+
+ private:
+  // Its directory keeps its mode and times.
+  Result<> make_placeholder(const std::string& below, mode_t type, const std::string& real) {
+    const int top = top_.get();
+    const char* const path = below.c_str();
+    const std::string directory = directory_of(below);
+    const Status before = status_at(top, directory).value_or(Status());
+    const bool is_locked = (before.mode & S_IWUSR) == 0;
+    if (is_locked) fchmodat(top, directory.c_str(), before.mode | S_IWUSR, 0);
+    const int made = S_ISDIR(type)   ? mkdirat(top, path, S_IRWXU)
+                     : S_ISLNK(type) ? symlinkat(link_target_at(AT_FDCWD, real).c_str(), top, path)
+                                     : mknodat(top, path, S_IFREG, 0);
+    const std::optional<Status> status = made == 0 ? status_at(top, below) : std::nullopt;
+    if (!status) return fail_errno("cannot make a place for {} in the copy", real);
+    record_.placeholders.push_back({status->id.inode, status->times.born});
+    if (is_locked) fchmodat(top, directory.c_str(), before.mode, 0);
+    const std::array times{to_timespec(before.accessed), to_timespec(before.times.modified)};
+    utimensat(top, directory.c_str(), times.data(), 0);
+    return {};
+  }
+
+  Record& record_;
+  Fd top_;
+  std::vector<Bind> binds_;
+  std::vector<std::string> shown_;  // directories
+};
+
+struct BindFailure {
+  std::size_t index = 0;
+  int error_number = 0;
+};
+
+// Runs in the child of a process with threads, so it allocates nothing. All sources are taken
+// first, since the first bind hides them. Another user's entry may have gone meanwhile.
+BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
+                       std::vector<int>& trees) {
+  if ((user >= 0 && setns(user, CLONE_NEWUSER) != 0) || setns(mounts, CLONE_NEWNS) != 0)
+    return {0, errno};
+  constexpr unsigned flags = OPEN_TREE_CLONE | AT_RECURSIVE | AT_NO_AUTOMOUNT | AT_SYMLINK_NOFOLLOW;
+  const auto is_harmless = [&](std::size_t index) {
+    return errno == ENOENT && binds[index].from == binds[index].to;
+  };
+  for (std::size_t index = 0; index < binds.size(); ++index) {
+    trees[index] = open_tree(AT_FDCWD, binds[index].from.c_str(), flags);
+    if (trees[index] < 0 && !is_harmless(index)) return {index, errno};
+  }
+  for (std::size_t index = 0; index < binds.size(); ++index) {
+    if (trees[index] >= 0 &&
+        move_mount(trees[index], "", AT_FDCWD, binds[index].to.c_str(),
+                   MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) != 0 &&
+        !is_harmless(index))
+      return {index, errno};
+  }
+  return {};
+}
+
+// Empty if the process is in the same one as this.
+Result<Fd> open_namespace(int pid, const char* name) {
+  const std::string path = proc_path(pid, name);
+  if (FERRY_TRY(read_link(path)) == FERRY_TRY(read_link(proc_path(getpid(), name)))) return Fd();
+  return open_file(path, O_RDONLY);
+}
+
+}  // namespace
+
+Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::set<std::string>& left_out,
+                                       const std::set<std::string>& inner_roots) {
+  const std::string& top = root.record.root;
+  const WorkingAt working(top);
+  ViewMaker maker(root, FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY)));
+  for (const std::string& path : root.record.shared_directories)
+    FERRY_TRY(maker.show_other_users(joined(top, path), left_out));
+  for (const std::string& path : left_out) {
+    if (path == top || !is_within(path, top)) continue;
+    if (inner_roots.contains(path)) FERRY_TRY(maker.show_way_to(path));
+    FERRY_TRY(maker.show_own(path));
+  }
+  return maker.take();
+}
+
+// Only a process with one thread can enter another's namespaces.
+Result<> bind_for(int pid, const std::vector<Bind>& binds) {
+  if (binds.empty()) return {};
+  const Fd user = FERRY_TRY(open_namespace(pid, "ns/user"));
+  const Fd mounts = FERRY_TRY(open_namespace(pid, "ns/mnt"));
+  if (!mounts) return fail("the process has no mount namespace in which to show its files");
+  Pipe report = FERRY_TRY(make_pipe());
+  std::vector<int> trees(binds.size());
+  std::array kept{user.get(), mounts.get(), report.write_end.get()};
+  std::ranges::sort(kept);
+  const pid_t child = _Fork();
+  if (child < 0) return fail_errno("cannot start a process to mount {}", binds.front().to);
+  if (child == 0) {
+    // If it hangs in a file system, it must not keep the host's sockets and locks.
+    unsigned first = 0;
+    for (const int number : kept) {
+      if (number > static_cast<int>(first)) close_range(first, number - 1, 0);
+      first = number + 1;
+    }
+    close_range(first, ~0U, 0);
+    const BindFailure failure = make_binds(user.get(), mounts.get(), binds, trees);
+    _exit(write(report.write_end.get(), &failure, sizeof failure) < 0 ? 1 : 0);
+  }
+  report.write_end.reset();
+  BindFailure failure{0, EINTR};
+  {
+    const WatchedThread watched(child);
+    std::ignore = read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
+  }
+  waitpid(child, nullptr, 0);
+  errno = failure.error_number;
+  if (errno == 0) return {};
+  return fail_errno("cannot mount {} at the destination", binds[failure.index].to);
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,25 @@
+// The mounts by which a group sees its copy at the old paths, with this host's own entries in it.
+#pragma once
+
+#include <set>
+
+#include "image/local/plan.h"
+
+namespace ferry::image::local {
+
+// `from` is what the host sees, and `to` what the ranks see after the binds before it.
+struct Bind {
+  std::string from;
+  std::string to;
+};
+
+// Makes placeholders in the copy, and notes them in its record. The ranks get this host's own for
+// the `left_out` paths, and for other users' entries in the shared directories. `inner_roots` are
+// the paths at which later binds will be made.
+Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::set<std::string>& left_out,
+                                       const std::set<std::string>& inner_roots);
+
+// In the mount namespace of that process.
+Result<> bind_for(int pid, const std::vector<Bind>& binds);
+
+}  // namespace ferry::image::local

@@ -1,0 +1,166 @@
+#include "image/local/walk.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "image/local/parallel.h"
+#include "image/local/paths.h"
+
+namespace ferry::image::local {
+namespace {
+
+bool can_travel(const Status& status) {
+  return S_ISREG(status.mode) || S_ISDIR(status.mode) || S_ISLNK(status.mode) ||
+         S_ISFIFO(status.mode);
+}
+
+bool may(int directory, const std::string& name, int rights) {
+  return faccessat(directory, name.c_str(), rights, AT_EACCESS) == 0;
+}
+
+class Walker {
+ public:
+  Walker(int top, const WalkRules& rules) : top_(top), rules_(rules) {
+    for (const std::string& path : rules.excluded) with_excluded_.insert(directory_of(path));
+  }
+
+  Result<Tree> run() const {
+    const std::optional<Status> status = status_at(top_, "");
+    if (!status) return fail_errno("cannot read {}", rules_.root);
+    Tree tree{{".", *status, is_shared(".", *status, true)}};
+    for (std::size_t first = 0; first < tree.size();) {
+      const std::size_t end = tree.size();
+      FERRY_TRY(for_each_in_parallel(end - first, [&](auto at) { return fill(tree[first + at]); }));
+      for (; first < end; ++first) add_subdirectories(first, tree);
+    }
+    if (rules_.searches_others) drop_strangers(tree);
+    return tree;
+  }
+
+ private:
+  bool is_shared(const std::string& path, const Status& status, bool is_in_shared) const {
+    if (rules_.is_store) return rules_.entered.contains(path);
+    if (!is_in_shared) return false;
+    if ((status.mode & S_ISVTX) != 0 && (status.mode & S_IWOTH) != 0) return true;
+    return status.owner != user_ && !rules_.work_directories.contains(path);
+  }
+
+  void add_subdirectories(std::size_t index, Tree& tree) const {
+    Tree found;
+    for (const Entry& entry : tree[index].entries) {
+      if (!S_ISDIR(entry.status.mode)) continue;
+      const std::string path = joined(tree[index].path, entry.name);
+      found.push_back({path, entry.status, is_shared(path, entry.status, tree[index].is_shared)});
+    }
+    std::ranges::move(found, std::back_inserter(tree));
+  }
+
+  Result<> fill(Directory& directory) const {
+    const std::string shown = joined(rules_.root, directory.path);
+    const WorkingAt working(shown);
+    const Fd opened = open_below(top_, directory.path, O_RDONLY | O_DIRECTORY);
+    const auto names = opened ? list_names(opened.get()) : std::nullopt;
+    if (!names && has_vanished(errno)) return {};
+    if (!names && errno == EACCES && directory.is_shared) return add_entered(directory);
+    if (!names) return refuse_unreadable(shown, rules_.accepted);
+    // The user can have made no file in another's directory that it may not write.
+    const bool only_directories =
+        directory.is_shared && !rules_.is_store && !may(opened.get(), ".", W_OK);
+    const bool has_excluded = with_excluded_.contains(directory.path);
+    directory.entries.reserve(names->size());
+    for (const Name& name : *names) {
+      if (is_own_name(name.text) || (only_directories && !name.may_be_directory) ||
+          (has_excluded && rules_.excluded.contains(joined(directory.path, name.text))))
+        continue;
+      FERRY_TRY(add(opened.get(), name.text, directory));
+    }
+    return {};
+  }
+
+  Result<> add_entered(Directory& directory) const {
+    const Fd opened = open_below(top_, directory.path, O_PATH | O_DIRECTORY);
+    for (const std::string& path : rules_.entered) {
+      if (path != "." && directory_of(path) == directory.path)
+        FERRY_TRY(add(opened.get(), last_name_of(path), directory));
+    }
+    return {};
+  }
+
+  Result<> add(int opened, const std::string& name, Directory& directory) const {
+    const std::optional<Status> status = status_at(opened, name);
+    if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
+    if (!status)
+      return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
+    if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
+    Entry entry{name, *status};
+    if (S_ISLNK(status->mode)) {
+      entry.target = link_target_at(opened, name);
+      if (entry.target.empty() || entry.target.starts_with(store_prefix)) return {};
+    }
+    directory.entries.push_back(std::move(entry));
+    return {};
+  }
+
+  bool is_taken(int opened, const std::string& name, const Status& status,
+                const Directory& directory) const {
+    if (rules_.is_store) return !rules_.placeholders.contains({status.id.inode, status.times.born});
+    if (status.owner == user_) return true;
+    const bool is_directory = S_ISDIR(status.mode);
+    if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
+    if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
+    return S_ISLNK(status.mode) || may(opened, name, is_directory ? R_OK | X_OK : R_OK);
+  }
+
+  // Other users' directories, unless the user has something in them or may make something there.
+  void drop_strangers(Tree& tree) const {
+    std::set<std::string> dropped;
+    for (auto directory = tree.rbegin(); directory != tree.rend(); ++directory) {
+      if (!directory->is_shared) continue;
+      std::erase_if(directory->entries, [&](const Entry& entry) {
+        return dropped.contains(joined(directory->path, entry.name));
+      });
+      if (directory->entries.empty() && directory->status.owner != user_ &&
+          directory->path != "." && !rules_.entered.contains(directory->path) &&
+          !may(top_, directory->path, W_OK))
+        dropped.insert(directory->path);
+    }
+    std::erase_if(tree, [&](const Directory& each) { return dropped.contains(each.path); });
+  }
+
+  int top_;
+  const WalkRules& rules_;
+  uid_t user_ = geteuid();
+  std::set<std::string> with_excluded_;
+};
+
+}  // namespace
+
+WalkRules rules_for(const StoredRoot& root) {
+  const Record& record = root.record;
+  return {.root = record.root,
+          .placeholders = {record.placeholders.begin(), record.placeholders.end()},
+          .entered = {record.shared_directories.begin(), record.shared_directories.end()},
+          .is_store = true};
+}
+
+Result<Tree> walk(int top, const WalkRules& rules) {
+  return Walker(top, rules).run();
+}
+
+bool is_own_name(std::string_view name) {
+  using namespace std::string_view_literals;
+  return std::ranges::any_of(
+      std::array{store_prefix, staging_prefix, "ferry-rank-"sv, "ferry-key-"sv},
+      [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+Result<> refuse_unreadable(const std::string& path, const AcceptedLosses& accepted) {
+  if (errno != EACCES) return fail_errno("cannot read {}", path);
+  return accepted.check(Loss::local_files,
+                        "{0} is on its node's own disk, and cannot travel because the user may not "
+                        "read it; change its mode, or leave it out with --same-everywhere {0}",
+                        path);
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,52 @@
+// Lists what travels of one root. It reads no contents, and others may change the tree meanwhile.
+#pragma once
+
+#include <set>
+
+#include "base/loss.h"
+#include "image/local/status.h"
+
+namespace ferry::image::local {
+
+struct Entry {
+  std::string name;
+  Status status;
+  std::string target;  // of a symbolic link
+};
+
+struct Directory {
+  std::string path;  // below the root
+  Status status;
+  // Several users may have names in it, as in /tmp, so only the user's own travel. In any other
+  // directory all that the user can read travels, such as input that root has staged.
+  bool is_shared = false;
+  std::vector<Entry> entries;  // in the order of the listing
+};
+
+// Each directory comes before those in it.
+using Tree = std::vector<Directory>;
+
+// All paths are below the root.
+struct WalkRules {
+  std::string root;  // for messages
+  std::set<std::string> excluded;
+  std::set<Placeholder> placeholders;
+  std::set<std::string> work_directories;  // the job's, which are shared only if they are sticky
+  std::set<std::string> entered;           // are walked, whoever owns them
+  // Whether to look for the user's files in other users' directories that are not `entered`.
+  bool searches_others = false;
+  bool is_store = false;  // all travels, and the directories in `entered` are the shared ones
+  AcceptedLosses accepted;
+};
+
+WalkRules rules_for(const StoredRoot& root);
+
+Result<Tree> walk(int top, const WalkRules& rules);
+
+// Whether the name is one of ferry's own, which never travel.
+bool is_own_name(std::string_view name);
+
+// The refusal for a file or directory that the user cannot read; errno says why.
+Result<> refuse_unreadable(const std::string& path, const AcceptedLosses& accepted);
+
+}  // namespace ferry::image::local

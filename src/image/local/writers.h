@@ -1,0 +1,30 @@
+// The files that running processes could change without changing their times.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "base/time.h"
+#include "image/local/status.h"
+
+namespace ferry::image::local {
+
+// Must be found before the walk whose times it judges. It goes by inode numbers alone, since /proc
+// shows no device for a descriptor, and the wrong one for a mapping on btrfs.
+class Writers {
+ public:
+  Writers() = default;  // for processes that are frozen, or gone
+  explicit Writers(std::span<const int> ancestors);
+
+  // Whether every change to the file after the walk will change its time of change.
+  bool shows_changes(const Status& status) const;
+
+  Duration looked() const { return looked_; }
+
+ private:
+  Duration looked_ = file_time_now();
+  std::set<std::uint64_t> mapped_;
+  std::set<std::uint64_t> open_;
+};
+
+}  // namespace ferry::image::local
