@@ -87,6 +87,7 @@ simulate = $(BUILD)/tests/simulator/simulate
 verify: everything
 	ls spec/*.pml | xargs -n 1 -P $$(nproc) spec/check
 	$(simulate) seeds 0 12000
+	$(simulate) transfers 0 50000
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129

@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view usage = R"(usage: simulate seeds FIRST COUNT [THREADS]
        simulate replay SEED
        simulate cuts FIRST COUNT
+       simulate transfers FIRST COUNT
        simulate regressions FIRST COUNT
        simulate scale RANKS NODES    (RANKS is a power of two, 128 or more)
 )";
@@ -31,6 +32,7 @@ int main(int argc, char** argv) {
   if (asks("seeds", 3)) return run_seeds(numbers[0], numbers[1], numbers[2]) ? 0 : 1;
   if (asks("replay", 1)) return replay(numbers[0]) ? 0 : 1;
   if (asks("cuts", 2)) return try_long_cuts(numbers[0], numbers[1]) ? 0 : 1;
+  if (asks("transfers", 2)) return try_transfers(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("regressions", 2)) return try_regressions(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("scale", 2)) return compare_scale(numbers[0], numbers[1]) ? 0 : 1;
   fmt::print(stderr, "{}", usage);

@@ -85,6 +85,29 @@ BUGS = [
      "d_stage[0] == published && d_stage[1] == published", "d_stage[0] == published"),
     ("a rank resumes when its companion has only withdrawn", "spec/group.pml",
      "s_stage[1 - i] == stayed", "s_stage[1 - i] == withdrawing"),
+    ("the destination takes a consent that names a group which it has dropped", "spec/transfer.pml",
+     ":: d_dropped == set -> d_stage", ":: true -> d_stage"),
+    ("the source drops a group after its consent", "spec/transfer.pml",
+     "on(S_MAY_DROP, source_drops(group))", "on(S_MAY_DROP || IN_DOUBT, source_drops(group))"),
+    ("the destination keeps a group that the consent leaves out", "spec/transfer.pml",
+     "d_dropped = d_dropped | set;\n  if\n  :: d_dropped == set", "if\n  :: (d_dropped | set) == set"),
+    ("ranks are read before all have stopped", "spec/transfer.pml",
+     " && !(runs_at_source & ~s_dropped), s_stage", ", s_stage"),
+    *((what, f"src/protocol/transfer/{name}.cpp", right, wrong) for what, name, right, wrong in [
+        ("a group drops out after the consent", "source", "has_consented_ = true;", ""),
+        ("a rank is read before its neighbour has stopped", "source",
+         "return;\n  awaited_.erase(rank);", "return;\n  step_ == Step::stopping_others ? awaited_.clear() : void(awaited_.erase(rank));"),
+        ("no rank waits for those with twins", "source", "with_twins_ = with_twins;", "(void)with_twins;"),
+        ("the seal does not wait for the fences", "source",
+         "awaits_poll_ = awaits_copy_ = true;", "awaits_copy_ = true;"),
+        ("the seal does not wait for the copy", "source", "awaits_poll_ = awaits_copy_ = true;", "awaits_poll_ = true;"),
+        ("a dropped rank is still waited for", "source", "roster_.ranks_of(drop.group)) awaited_.erase(rank);",
+         "roster_.ranks_of(drop.group)) (void)rank;"),
+        ("the destination is not told of a drop", "source", "&& step_ > Step::polling)", "&& false)"),
+        ("a consent that names a dropped group is taken", "destination", "&Drop::group) == 0)", "&Drop::group) < 0)"),
+        ("a group drops out after the consent has come", "destination", "has_consent_ = true;", ""),
+        ("the destination is ready before all are rebuilt", "destination", "sealed_ && awaited_.empty()", "sealed_"),
+    ]),
     ("a peer does not answer a marker", "spec/flush.pml",
      "me.marker_read = true; write_marker()", "me.marker_read = true"),
     ("a mover does not greet the peer that holds its sends", "spec/flush.pml",
@@ -148,6 +171,8 @@ def catch(build, bug):
             check = [ROOT / "spec/check", changed]
         else:
             job = ["regressions", "0", "50"] if bug in SCRIPTED_BUGS else ["seeds", "0", str(SEEDS), "1"]
+            if name.startswith("src/protocol/transfer"):
+                job = ["transfers", "0", str(SEEDS)]
             check = [build_simulator(build, ROOT / name, changed), *job]
         output = subprocess.run(check, capture_output=True, text=True, check=False).stdout
     complaints = (line for line in output.splitlines() if line.startswith(("violation", "pan:1:")))

@@ -31,6 +31,10 @@ class Retry {
     interval_ = first_;
     due_ = now + interval_;
   }
+  void start_at_once(Instant now) {
+    interval_ = first_ / 2;
+    due_ = now;
+  }
   void stop() { due_ = never; }
   Instant due() const { return due_; }
 
