@@ -127,6 +127,12 @@ differential-short: everything
 	FERRY_BUILD=$(BUILD) tests/differential/run --programs 50 --parallel 6 --shrink 0
 	FERRY_BUILD=$(BUILD) tests/differential/run --programs 6 --parallel 6 --shrink 0 --method replay
 
+# Each job has two programs. GENERATED_FILES takes options: GENERATED_FILES="--first-file-seed 5000"
+.PHONY: generated-files
+generated-files: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_generated_files.py --file-jobs 5000 \
+		-n $$(nproc) $(GENERATED_FILES)
+
 # STRESS_NG takes stressors and options: make stress-ng STRESS_NG="vm hdd --drains 100"
 stress-ng: everything
 	@scripts/install-packages stress

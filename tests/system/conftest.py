@@ -19,6 +19,8 @@ def pytest_configure(config):
 
 def pytest_addoption(parser):
     parser.addoption("--whole-matrix", action="store_true", help="every case of the fault matrix")
+    parser.addoption("--file-jobs", type=int, default=12, help="jobs of generated file operations, a seed each")
+    parser.addoption("--first-file-seed", type=int, default=0, help="the seed of the first of those")
     parser.addoption("--soak-jobs", type=int, default=1, help="jobs in the soak, a seed each")
     parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")
 

@@ -1,0 +1,8 @@
+add_executable(file_ops_ranks ranks.c operations.c tree.c)
+target_link_libraries(file_ops_ranks PRIVATE MPI::MPI_C)
+add_executable(file_ops_static alone.c operations.c)
+target_link_options(file_ops_static PRIVATE -static)
+foreach(name ranks static)
+  target_compile_definitions(file_ops_${name} PRIVATE _GNU_SOURCE)
+  set_target_properties(file_ops_${name} PROPERTIES OUTPUT_NAME ${name})
+endforeach()
