@@ -87,6 +87,7 @@ simulate = $(BUILD)/tests/simulator/simulate
 verify: everything
 	ls spec/*.pml | xargs -n 1 -P $$(nproc) spec/check
 	$(simulate) seeds 0 12000
+	$(simulate) transfers 0 50000
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129
@@ -125,6 +126,12 @@ differential: everything
 differential-short: everything
 	FERRY_BUILD=$(BUILD) tests/differential/run --programs 50 --parallel 6 --shrink 0
 	FERRY_BUILD=$(BUILD) tests/differential/run --programs 6 --parallel 6 --shrink 0 --method replay
+
+# Each job has two programs. GENERATED_FILES takes options: GENERATED_FILES="--first-file-seed 5000"
+.PHONY: generated-files
+generated-files: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_generated_files.py --file-jobs 5000 \
+		-n $$(nproc) $(GENERATED_FILES)
 
 # STRESS_NG takes stressors and options: make stress-ng STRESS_NG="vm hdd --drains 100"
 stress-ng: everything
