@@ -41,6 +41,8 @@ constexpr std::array table{
     Row{Loss::write_errors, "write-errors"},
     Row{Loss::exited_files, "exited-files"},
     Row{Loss::unsynced_mounts, "unsynced-mounts"},
+    Row{Loss::fuse, "fuse"},
+    Row{Loss::old_pages, "old-pages"},
 };
 
 std::string known_names() {

@@ -35,6 +35,8 @@ enum class Loss : std::uint8_t {
   write_errors,
   exited_files,
   unsynced_mounts,
+  fuse,
+  old_pages,
 };
 
 std::string_view name_of(Loss loss);

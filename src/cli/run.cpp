@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cli/console/standard_input.h"
 #include "cli/foreground.h"
+#include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
@@ -270,6 +271,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   }
   slurm::warn_of_needed_nodes(launch.spec().nodes);
   warn_of_launchers_host(launch.spec());
+  warn_of_fuse(launch.spec());
   launch.start_watch();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",

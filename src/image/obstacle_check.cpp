@@ -19,7 +19,8 @@ bool is_file_or_directory(const std::string& link, std::string_view name) {
 
 }  // namespace
 
-Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers) {
+Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers,
+ NextMount next_mount) {
   const Process::State& state = process.state();
   const TreeMembers members = FERRY_TRY(state.list_tree());
   std::erase_if(movable_descriptors_, [&](const auto& entry) {
@@ -29,10 +30,11 @@ Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted, Nf
     FERRY_TRY(
         look_at_running(member, [&] { return check_member(state, member.host_pid, accepted); }));
   FERRY_TRY(check_shape(members));
-  for (const std::string& path :
+  for (const SharedWrite& write :
        writers.unlocked_shared_files(process.keeper_pid(), state.identity->started))
-    FERRY_TRY(check_separation(path, accepted));
-  return {};
+    FERRY_TRY(check_separation(write, accepted));
+  if (accepted.has(Loss::fuse)) return {};
+  return check_fuse_uses(list_fuse_uses(process.keeper_pid()), next_mount, accepted);
 }
 
 Result<> ObstacleCheck::check_member(const Process::State& rank, int pid,

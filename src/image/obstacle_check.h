@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/loss.h"
+#include "image/files/fuse_mounts.h"
 #include "image/files/nfs_writers.h"
 #include "image/process.h"
 #include "image/properties/property.h"
@@ -17,7 +18,7 @@ class ObstacleCheck {
  public:
   // An error names an obstacle. It may block, and may run beside a Checkpointer.
   // `writers` has all ranks that may write its NFS files, or none if that is unknown.
-  Result<> run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers);
+  Result<> run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers, NextMount next_mount);
 
  private:
   Result<> check_member(const Process::State& rank, int pid, const AcceptedLosses& accepted);

@@ -12,6 +12,7 @@
 #include "base/loss.h"
 #include "base/stream.h"
 #include "image/files/file.h"
+#include "image/files/fuse_mounts.h"
 #include "image/files/nfs_writers.h"
 #include "image/neighbour_rank.h"
 #include "image/process.h"
@@ -87,7 +88,8 @@ Result<double> measure_link(Streams streams, std::uint64_t bytes_max);
 // Files that the process's host must ask the other hosts about before the process may leave.
 struct SharedFiles {
   std::map<std::string, std::uint64_t> locked;   // paths and inodes, of locks that need a fence
-  std::vector<std::string> unlocked_nfs_writes;  // that a neighbour writes too
+  std::vector<SharedWrite> unlocked_nfs_writes;  // that another process here writes too
+  std::vector<FuseUse> fuse_uses;
   bool has_forgotten_writes = false;             // see NfsWriters::may_have_forgotten()
   std::map<std::string, std::string> nameless;   // see nameless_network_files()
   std::set<std::uint32_t> local_sharers;  // the ranks that it shares files on the host's disk with
@@ -175,8 +177,9 @@ class Checkpointer {
   // returns, and does not stop the process again. No other move of it may begin until then.
   void abandon();
 
-  // True if the frozen process had locks that others can see, and has released them all.
-  bool unlock();
+  // True if the frozen process had locks that others can see, and has released them all. It keeps
+  // its exclusive ones as shared ones during `await_sharing`, which is for Restorer::share_locks().
+  bool unlock(const std::function<void()>& await_sharing = [] {});
 
  private:
   struct State;
@@ -210,6 +213,9 @@ class Restorer {
   // but before the host accepts it. A failure can then still abort the move, and a crash cannot
   // leave a copy under its name while the process continues at its source.
   Result<> publish();
+
+  // After the commit, and before release(): waits until it shares the locks that the source has.
+  Result<> share_locks(const LockNews& news);
 
   // After publish() and the commit: takes the remaining locks, and lets the threads go. It waits
   // for locks that the source's copy still holds, so the source must be told to drop that first.

@@ -40,21 +40,28 @@ void ObstacleWatch::schedule(Duration last_cpu_time) {
   timer_.after(period - unix_time() % period, [this] { check_ranks(); });
 }
 
+bool ObstacleWatch::has_one_host() const {
+  const protocol::JobSpec& spec = context_.spec;
+  const auto is_this_host = [&](NodeId node) { return spec.share_a_host(node, context_.self); };
+  return std::ranges::all_of(std::views::iota(NodeId{0}, spec.node_count()), is_this_host);
+}
+
 // Only a poll of the job can tell whether ranks on other nodes write an NFS file, and only a move
-// makes a poll. So shared NFS files are checked only if all ranks are here.
-std::vector<int> ObstacleWatch::pids_if_alone() const {
+// makes a poll. So shared NFS files are checked only if all ranks are here. A drain parts only
+// independent ranks.
+image::Neighbours ObstacleWatch::neighbours_if_alone() const {
   const protocol::JobSpec& spec = context_.spec;
   const std::vector<protocol::RankReport> reports = ranks_.reports();
-  const auto is_this_host = [&](NodeId node) { return spec.share_a_host(node, context_.self); };
   if (reports.size() < spec.rank_count() || AcceptedLosses{spec.accepted}.has(Loss::nfs_writers) ||
-      std::ranges::all_of(std::views::iota(NodeId{0}, spec.node_count()), is_this_host)) {
+      has_one_host()) {
     return {};
   }
-  std::vector<int> pids;
+  image::Neighbours neighbours{.includes_outsiders = true};
   for (const protocol::RankReport& report : reports) {
-    if (const auto process = ranks_.process(report.rank)) pids.push_back(process->keeper_pid());
+    const auto process = ranks_.process(report.rank);
+    if (process && spec.independent_ranks) neighbours.pids.push_back(process->keeper_pid());
   }
-  return pids;
+  return neighbours;
 }
 
 void ObstacleWatch::check_ranks() {
@@ -67,13 +74,14 @@ void ObstacleWatch::check_ranks() {
         {report.rank, report.epoch, std::move(process), findings_[report.rank].check});
   }
   worker_.run(
-      [round = std::make_shared<Round>(std::move(round)), pids = pids_if_alone(),
+      [round = std::make_shared<Round>(std::move(round)), neighbours = neighbours_if_alone(),
+ next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
-        image::NfsWriters writers({pids}, image::NfsAttributes::cached);
+        image::NfsWriters writers(neighbours, image::NfsAttributes::cached);
         for (Finding& finding : round->findings) {
           const Result<> checked =
-              finding.check.run(*std::exchange(finding.process, {}), accepted, writers);
+              finding.check.run(*std::exchange(finding.process, {}), accepted, writers, next_mount);
           if (!checked) finding.obstacle = checked.error();
         }
         round->cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - began;

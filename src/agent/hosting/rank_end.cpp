@@ -114,7 +114,7 @@ void Ranks::end_if_over(Rank rank) {
                             : warning_of_killed(describe(rank), hosted->process->process_names());
   if (report.exited && job_exit && WIFSIGNALED(wait_status))
     warning += "ferry: " + job_exit->reason + "\n";
-  count_departure(*hosted);
+  ++departures_;
   hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
@@ -122,12 +122,6 @@ void Ranks::end_if_over(Rank rank) {
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank, warning);
   handlers_.on_change(rank);
-}
-
-void Ranks::count_departure(const Hosted& hosted) {
-  ++departures_.count;
-  if (!departures_.static_program.empty()) return;
-  departures_.static_program = image::noted_static_program(hosted.process->keeper_pid());
 }
 
 // A keeper that hangs on the disk of its scratch directory must not keep the job from ending.

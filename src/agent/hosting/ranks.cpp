@@ -287,7 +287,7 @@ std::vector<int> Ranks::take_held_signals(Rank rank) {
 void Ranks::forget(Rank rank) {
   if (Hosted* hosted = alive(rank)) {
     hosted->process->set_leftovers(image::Leftovers::remove);
-    count_departure(*hosted);
+    ++departures_;
   }
   if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
 }

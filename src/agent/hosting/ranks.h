@@ -70,12 +70,8 @@ class Ranks {
   bool is_cleaning_up() const;
   std::optional<Rank> rank_with_hung_cleanup() const;
 
-  // Of the ranks that have left this node, or have exited here.
-  struct Departures {
-    std::uint64_t count = 0;
-    std::string static_program;  // one that any of them has started
-  };
-  const Departures& departures() const { return departures_; }
+  // How many ranks have left this node, or have exited here.
+  std::uint64_t departures() const { return departures_; }
 
   // For a leaving rank. Signals for a held rank are queued and not sent, until take_held_signals().
   void hold_signals(Rank rank);
@@ -105,7 +101,6 @@ class Ranks {
   bool must_wait(Rank rank, Hosted& hosted) const;
   void end_if_over(Rank rank);
   void await_cleanup(Rank rank, int keeper_pid);
-  void count_departure(const Hosted& hosted);
   void terminate_all();
   void kill_all();
   static void kill(Hosted& hosted);
@@ -118,7 +113,7 @@ class Ranks {
   std::map<Rank, std::unique_ptr<Hosted>> hosted_;
   std::map<Rank, std::shared_ptr<const Fd>> notes_of_exited_;
   std::map<Rank, std::unique_ptr<Cleanup>> cleanups_;
-  Departures departures_;
+  std::uint64_t departures_ = 0;
   std::deque<Rank> unstarted_;
   CpuTopology topology_;
   net::Timer next_start_;

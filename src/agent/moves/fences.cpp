@@ -49,6 +49,7 @@ void Fences::receive(NodeId from, const fence::Message& message) {
                  [&](const fence::Question& question) { answer(from, question); },
                  [&](const fence::Lift& lift) { fenced_.lift(lift.id); },
                  [&](const fence::Unlocked& unlocked) { on_unlocked(unlocked.move); },
+                 [&](const fence::Shared& shared) { on_shared(shared); },
                  [&](const auto& for_source) { polls_.receive(from, for_source); },
              },
              message);

@@ -30,6 +30,7 @@ class Fences final : fence::FencedRanks::Host {
   void adopt(Rank rank, std::span<const fence::Fence> fences);
 
   std::function<void(protocol::move::MoveId)> on_unlocked;
+  std::function<void(const fence::Shared&)> on_shared;
 
  private:
   using Blocking = fence::FencedRanks::Blocking;

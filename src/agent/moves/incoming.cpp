@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/timeouts/image.h"
 #include "base/timeouts/moves.h"
 #include "image/borrow.h"
 
@@ -189,6 +190,7 @@ void Incoming::act(Destination::Publish) {
 void Incoming::act(Destination::Run) {
   log_info("{}: committed", log_subject_);
   worker_.set_time_limit(Duration::max());  // the rank has no other place any more
+  if (worker_state_->restorer->needs_source_locks()) share_locks();
   worker_.run(
       [worker_state = worker_state_]() -> Result<> {
         worker_state->process = FERRY_TRY(worker_state->restorer->release(worker_state->lock_news));
@@ -197,6 +199,23 @@ void Incoming::act(Destination::Run) {
         return {};
       },
       [this](const Result<>& released) { released ? adopt() : fail_release(released.error()); });
+}
+
+// The word is repeated until the source answers, since a source that misses it keeps its locks.
+void Incoming::share_locks() {
+  worker_.run(
+      [worker_state = worker_state_] {
+        return worker_state->restorer->share_locks(worker_state->lock_news);
+      },
+      [this](const Result<>&) { announce_shared_locks(); });
+}
+
+void Incoming::announce_shared_locks() {
+  if (worker_state_->lock_news.source_unlocked || adopted_) return;
+  ++control_messages_;
+  move_context_.context.mesh.send(machine().plan().source, net::Topic::fence,
+                                  fence::Message(fence::Shared{machine().plan().id, rank()}));
+  timer_.after(timeouts::shared_lock_handover, [this] { announce_shared_locks(); });
 }
 
 void Incoming::fail_release(const Error& error) {

@@ -65,6 +65,8 @@ class Incoming final : public Driver<move::Destination, Pauses::skip> {
   void take_state_stream(StreamPlace place, std::unique_ptr<Stream>& stream);
   void hear_heartbeat(const Result<protocol::MovePhase>& beat);
   void unpack(const Result<>& received);
+  void share_locks();
+  void announce_shared_locks();
   void fail_release(const Error& error);
   void adopt();
   void confirm();

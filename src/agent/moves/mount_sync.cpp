@@ -6,11 +6,13 @@ namespace ferry::agent {
 
 bool MountSync::sync() {
   if (is_syncing_) return false;
-  const Ranks::Departures& departures = move_context_.ranks.departures();
-  if (departures.count == departures_) return true;
-  departures_ = departures.count;
+  const std::uint64_t departures = move_context_.ranks.departures();
+  if (std::exchange(departures_, departures) == departures) return true;
   is_syncing_ = true;
-  worker_.run([program = departures.static_program] { return image::sync_mounts(program); },
+  // A stand-in node cannot lose power by itself.
+  const bool stands_in = move_context_.context.spec.agents.launcher == protocol::Launcher::stand_in;
+  const auto local_disks = stands_in ? image::LocalDisks::skip : image::LocalDisks::sync;
+  worker_.run([local_disks] { return image::sync_mounts(local_disks); },
               [this](Result<> outcome) {
                 outcome_ = std::move(outcome);
                 is_syncing_ = false;

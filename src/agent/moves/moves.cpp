@@ -20,6 +20,11 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
     if (const auto known = incoming_.find(id); known != incoming_.end())
       known->second.on_unlocked();
   };
+  move_context_.fences.on_shared = [this](const fence::Shared& shared) {
+    if (const auto known = move_context_.leaving.find(shared.rank);
+        known != move_context_.leaving.end())
+      known->second->on_locks_shared(shared.move);
+  };
   context.mesh.subscribe<move::SignalMessage>(
       net::Topic::late_signals, [this](NodeId from, const auto& message) {
         std::visit([&](const auto& kind) { receive(from, kind); }, message);

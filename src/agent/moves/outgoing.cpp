@@ -37,7 +37,7 @@ Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses 
       move_context_(move_context),
       log_(
           fmt::format("rank {} to {}", rank(), move_context.name_of(machine().plan().destination))),
-      file_check_(move_context, machine().plan(), std::move(node_list), accepted),
+      file_check_(move_context, machine().plan(), std::move(node_list), accepted, *group),
       group_(std::move(group)),
       order_ranks_(std::move(order_ranks)),
       path_timer_(move_context.context.loop),
@@ -52,6 +52,7 @@ Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses 
 Outgoing::~Outgoing() {
   move_context_.leaving.erase(rank());
   close_streams();
+  worker_state_->may_release_locks.release();
   worker_.run([worker_state = std::move(worker_state_)] {});
 }
 
@@ -99,6 +100,7 @@ void Outgoing::on_rest() {
   report_to_group();
   log_.update(machine().phase(), outcome(), machine().done());
   if (machine().done() && machine().outcome().arrived()) file_check_.lift_fence();
+  if (machine().done()) worker_state_->may_release_locks.release();
   if (machine().done() && doubts_other_paths())
     move_context_.link_broker.paths().keep_state_on_listed_address();
   if (heartbeat_ && machine().outcome().reason.empty()) heartbeat_->announce(machine().phase());
@@ -248,8 +250,11 @@ void Outgoing::act(Source::KillSourceCopy) {
   // The destination waits for these locks for as long as it hears from this move.
   if (!worker_state_->shared_files.locked.empty()) worker_.set_time_limit(Duration::max());
   worker_.run(
-      [worker_state = worker_state_]() -> Result<bool> {
-        return worker_state->checkpointer->unlock();
+      // A destination that cannot reach this node gives its locks up after one node timeout.
+      [worker_state = worker_state_,
+       patience = move_context_.timing.node_timeout / 2]() -> Result<bool> {
+        return worker_state->checkpointer->unlock(
+            [&] { std::ignore = worker_state->may_release_locks.try_acquire_for(patience); });
       },
       [this](const Result<bool>& unlocked) {
         worker_.set_time_limit(timeouts::file_system_hang);
@@ -284,6 +289,10 @@ void Outgoing::act(Source::KillSourceCopy) {
       move_context_.on_change();
     });
   });
+}
+
+void Outgoing::on_locks_shared(move::MoveId id) {
+  if (id == machine().plan().id) worker_state_->may_release_locks.release();
 }
 
 // It is repeated, because a destination that waits for a reader of the file would otherwise blame

@@ -1,6 +1,8 @@
 // A rank that is leaving this node: carries out what its move::Source decides.
 #pragma once
 
+#include <semaphore>
+
 #include "agent/driver.h"
 #include "agent/moves/agent_rank_state.h"
 #include "agent/moves/late_signals.h"
@@ -43,6 +45,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   std::set<Rank> local_sharers() const;  // with this rank; empty if it has none
 
   void on_receipt(const move::SignalReceipt& receipt);
+  void on_locks_shared(move::MoveId id);
 
   // Whether the move is over, the source's copy is gone if it was given up, and its late signals
   // are forwarded.
@@ -74,6 +77,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
     std::shared_ptr<image::Checkpointer> checkpointer;
     image::Manifest manifest;
     image::SharedFiles shared_files;
+    std::counting_semaphore<> may_release_locks{0};
     image::PrecopyProgress precopy_progress;
     image::FileAnswer file_answer;
     image::ReplayProgress replay_progress;

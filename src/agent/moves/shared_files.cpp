@@ -12,17 +12,23 @@ SharedFileCheck::~SharedFileCheck() {
   if (poll_) move_context_.fences.abandon_poll(*poll_);
 }
 
+bool SharedFileCheck::stays_on_host() const {
+  return move_context_.context.spec.share_a_host(plan_.from.node, plan_.destination);
+}
+
+bool SharedFileCheck::comes_along(Rank other) const {
+  return other == plan_.rank || (group_.is_inseparable(plan_.rank) && group_.is_inseparable(other));
+}
+
 image::Neighbours SharedFileCheck::neighbours() const {
-  const bool same_client =
-      move_context_.context.spec.share_a_host(plan_.from.node, plan_.destination);
-  if (same_client || accepted_.has(Loss::nfs_writers)) return {};
+  if (stays_on_host() || accepted_.has(Loss::nfs_writers)) return {};
   std::vector<int> pids;
   const std::vector<protocol::RankReport> reports = move_context_.ranks.reports();
   for (const protocol::RankReport& report : reports) {
     const auto process = move_context_.ranks.process(report.rank);
-    if (process && report.rank != plan_.rank) pids.push_back(process->keeper_pid());
+    if (process && !comes_along(report.rank)) pids.push_back(process->keeper_pid());
   }
-  return {std::move(pids), reports.size() < move_context_.context.spec.rank_count()};
+  return {std::move(pids), reports.size() < move_context_.context.spec.rank_count(), true};
 }
 
 void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinations, OnEnd on_end) {
@@ -30,11 +36,15 @@ void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinati
   files_ = std::move(files);
   node_list_.destinations.merge(destinations);
   if (accepted_.has(Loss::nameless_files)) files_.nameless.clear();
+  const auto next_mount = stays_on_host() ? image::NextMount::same : image::NextMount::another;
+  if (const Result<> safe = check_fuse_uses(files_.fuse_uses, next_mount, accepted_); !safe)
+    return on_end(safe);
   if (const Result<> known = check_forgotten_writes(); !known) return on_end(known);
   if (files_.locked.empty() && files_.unlocked_nfs_writes.empty() && files_.nameless.empty())
     return on_end({});
   poll_ = move_context_.issue_voter_id();
-  fence::Question question{{*poll_, plan_.rank, plan_.from}, files_.unlocked_nfs_writes};
+  fence::Question question{{*poll_, plan_.rank, plan_.from}};
+  for (const auto& write : files_.unlocked_nfs_writes) question.paths.push_back(write.path);
   for (const auto& [path, inode] : files_.locked) {
     question.fence.inodes.push_back(inode);
     question.paths.push_back(path);
@@ -48,13 +58,13 @@ void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinati
 
 // A drain that takes all the node's ranks to one destination parts none of them.
 Result<> SharedFileCheck::check_forgotten_writes() const {
-  const auto comes_along = [this](const protocol::RankReport& report) {
+  const auto goes_there = [this](const protocol::RankReport& report) {
     const auto move = move_context_.leaving.find(report.rank);
     return report.exited || (move != move_context_.leaving.end() &&
                              move->second->report().destination == plan_.destination);
   };
   if (!files_.has_forgotten_writes ||
-      std::ranges::all_of(move_context_.ranks.reports(), comes_along))
+      std::ranges::all_of(move_context_.ranks.reports(), goes_there))
     return {};
   return accepted_.check(Loss::nfs_writers,
                          "it or another rank on its node has updated more files on a file server "
@@ -85,10 +95,10 @@ std::vector<std::string> SharedFileCheck::written_by_other_ranks() const {
 // If another node writes the file too, the program cannot be relying on one host's cache.
 Result<> SharedFileCheck::evaluate(const fence::Polls::Complete& poll) {
   writers_ = poll.writers;
-  for (const std::string& path : files_.unlocked_nfs_writes) {
-    const auto nodes = writers_.find(path);
+  for (const image::SharedWrite& write : files_.unlocked_nfs_writes) {
+    const auto nodes = writers_.find(write.path);
     if (nodes != writers_.end() && nodes->second != std::set{plan_.from.node}) continue;
-    return image::check_separation(path, accepted_);
+    return image::check_separation(write, accepted_);
   }
   return check_nameless_files();
 }
@@ -97,7 +107,7 @@ Result<> SharedFileCheck::evaluate(const fence::Polls::Failed& poll) {
   if (files_.locked.empty()) {
     return fail_transient("cannot tell whether rank {} writes {}, because its node does not answer",
                           poll.rank,
-                          files_.nameless.empty() ? files_.unlocked_nfs_writes.front()
+                          files_.nameless.empty() ? files_.unlocked_nfs_writes.front().path
                                                   : files_.nameless.begin()->second);
   }
   const std::string held = fmt::format("it holds a lock on {}{}", files_.locked.begin()->first,

@@ -64,6 +64,8 @@ constexpr Duration file_time_lag_max = 20ms;
 // A directory on a file server that has changed this lately may change again between the looks of
 // two hosts. It allows for a server's clock that is somewhat behind.
 constexpr Duration busy_directory_age_max = 10s;
+// How far a file server's clock may be behind a node's.
+constexpr Duration server_clock_lag_max = 10s;
 // The wait after which the next write is sure to change a file's time: one tick of the kernel's
 // clock, or of a file system that keeps only seconds, as Lustre does.
 constexpr Duration file_time_tick = 10ms;
@@ -104,7 +106,7 @@ constexpr Duration lock_stop_pause_max = 100ms;
 // on catching the lock between two reads.
 constexpr Duration lock_reader_patience = 1s;
 // How long the destination waits for the source to release its shared locks. The source may be
-// dead, and those would block only an upgrade.
+// dead, and those would block only an upgrade, which is then tried without its word.
 constexpr Duration shared_lock_handover = 1s;
 // The interval between the destination's tries to take a lock. Short at first, as the file is
 // unlocked meanwhile.

@@ -20,6 +20,7 @@ namespace ferry::image {
 namespace {
 
 using Contents = LockHandover::Contents;
+using Remaining = LockHandover::Remaining;
 
 // A larger range that is locked to the end of the file is checked by the file's size and time
 // instead.
@@ -72,14 +73,28 @@ Result<Contents> read_contents(int pid, int number, const Lock& lock,
   return Contents{end, FERRY_TRY(digest_range(file.get(), lock.start, size))};
 }
 
+bool is_busy(const Result<>& taken) {
+  return !taken && (taken.error().error_number == EAGAIN || taken.error().error_number == EACCES);
+}
+
 // Returns false if another process holds the lock.
 Result<bool> try_lock(Tracee& restore_target, int number, const Lock& lock) {
-  Calls calls(restore_target);
-  add_lock_call(calls, number, lock, lock.exclusive ? F_WRLCK : F_RDLCK);
-  const auto taken = calls.run();
-  if (taken) return true;
-  if (taken.error().error_number == EAGAIN || taken.error().error_number == EACCES) return false;
+  const Result<> taken = set_lock(restore_target, number, lock, lock.exclusive ? F_WRLCK : F_RDLCK);
+  if (taken || is_busy(taken)) return taken.has_value();
   return fail("at the destination: {}", taken.error().message);
+}
+
+// flock gives up the shared lock when an upgrade fails.
+bool risks_shared_lock(const Remaining& wanted) {
+  return wanted.is_shared && wanted.lock.kind == Lock::Kind::flock;
+}
+
+// Returns false if another process holds the lock.
+Result<bool> try_upgrade(Tracee& restore_target, const Remaining& wanted) {
+  if (FERRY_TRY(try_lock(restore_target, wanted.number, wanted.lock))) return true;
+  if (risks_shared_lock(wanted))
+    std::ignore = set_lock(restore_target, wanted.number, wanted.lock, F_RDLCK);
+  return false;
 }
 
 // Not if each host has a file system of its own there.
@@ -116,15 +131,32 @@ Result<> try_lock_in_a_burst(Tracee& restore_target, int number, const Lock& loc
   return {};
 }
 
+// Returns whether the lock is now held as a shared one.
+bool await_shared_lock(Tracee& restore_target, const Remaining& wanted, const LockNews& news) {
+  for (const Instant began = Clock::now(); !news.is_called_off; pause_briefly(began)) {
+    const bool should_be_free = news.source_unlocked;
+    const Result<> taken = set_lock(restore_target, wanted.number, wanted.lock, F_RDLCK);
+    if (should_be_free || !is_busy(taken)) return taken.has_value();
+  }
+  return false;
+}
+
+// A dead source sends no word, so the wait is short.
+void await_release_by_source(const LockNews& news, Instant began) {
+  while (!news.source_unlocked && Clock::now() - began < timeouts::shared_lock_handover)
+    pause_briefly(began);
+}
+
 // Returns whether it had to wait for a reader, and calls `on_long_wait` before each burst. The host
 // limits the wait for a silent source.
-Result<bool> await_lock(Tracee& restore_target, int number, const Lock& lock, const LockNews& news,
+Result<bool> await_lock(Tracee& restore_target, const Remaining& wanted, const LockNews& news,
                         const std::function<Result<>()>& on_long_wait) {
+  const auto& [number, lock, before, is_shared] = wanted;
   const Instant began = Clock::now();
   bool has_met_reader = false;
   while (!news.is_called_off) {
     const bool should_be_free = news.source_unlocked;
-    if (FERRY_TRY(try_lock(restore_target, number, lock))) return has_met_reader;
+    if (FERRY_TRY(try_upgrade(restore_target, wanted))) return has_met_reader;
     if (should_be_free && is_held_for_writing(restore_target.pid(), number, lock)) {
       return fail("a process outside the job took the lock on {} while it passed between hosts",
                   lock.path);
@@ -163,16 +195,22 @@ Result<> LockHandover::take_available(Tracee& restore_target,
   return {};
 }
 
+void LockHandover::share_remaining(Tracee& restore_target, const LockNews& news) {
+  for (Remaining& each : remaining_) each.is_shared = await_shared_lock(restore_target, each, news);
+  // The free locks are the most urgent.
+  std::ranges::stable_sort(remaining_, {}, &Remaining::is_shared);
+}
+
 // A reader that keeps one file for long may be waiting for another, so the locks that are already
-// taken are then given up, and taken again afterwards.
+// taken are then opened to readers, and taken again afterwards.
 Result<std::string> LockHandover::await_all(Tracee& restore_target, const LockNews& news) const {
+  const Instant began = Clock::now();
   std::deque<Remaining> wanted(remaining_.begin(), remaining_.end());
   std::vector<Remaining> taken;
   const auto give_up_taken = [&]() -> Result<> {
     for (const Remaining& each : std::exchange(taken, {})) {
-      Calls calls(restore_target);
-      add_lock_call(calls, each.number, each.lock, F_UNLCK);
-      FERRY_TRY(calls.run());
+      FERRY_TRY(
+          set_lock(restore_target, each.number, each.lock, each.is_shared ? F_RDLCK : F_UNLCK));
       wanted.push_back(each);
     }
     return {};
@@ -180,7 +218,8 @@ Result<std::string> LockHandover::await_all(Tracee& restore_target, const LockNe
   std::string warning;
   for (; !wanted.empty(); wanted.pop_front()) {
     const Remaining& next = wanted.front();
-    if (FERRY_TRY(await_lock(restore_target, next.number, next.lock, news, give_up_taken)))
+    if (risks_shared_lock(next)) await_release_by_source(news, began);
+    if (FERRY_TRY(await_lock(restore_target, next, news, give_up_taken)))
       warning = fmt::format("it waited for a process outside the job, which took a read lock on {}",
                             next.lock.path);
     taken.push_back(next);
@@ -193,7 +232,7 @@ Result<std::string> LockHandover::take_remaining(Tracee& restore_target,
                                                  const LockNews& news) const {
   const Instant began = Clock::now();
   std::string warning = FERRY_TRY(await_all(restore_target, news));
-  for (const auto& [number, lock, before] : remaining_) {
+  for (const auto& [number, lock, before, is_shared] : remaining_) {
     if (std::ranges::count(news.written_by_other_ranks, lock.path) > 0) continue;
     const Result<Contents> after = read_contents(restore_target.pid(), number, lock, before);
     if (after && (after->digest != before.digest || after->file_bytes < before.file_bytes))
@@ -207,10 +246,7 @@ Result<std::string> LockHandover::take_remaining(Tracee& restore_target,
                             lock.path);
     }
   }
-  while (shares_with_source_ && !news.source_unlocked &&
-         Clock::now() - began < timeouts::shared_lock_handover) {
-    pause_briefly(began);
-  }
+  if (shares_with_source_) await_release_by_source(news, began);
   return warning;
 }
 

@@ -1,10 +1,13 @@
 // Takes a process's file locks at the destination.
 //
 // Shared locks, and locks on files that the source does not see, are taken before the commit. An
-// exclusive lock on a file that both hosts see can be taken only when the source has released it,
-// and no kernel can transfer a lock. The host keeps the other ranks out of the gap in between with
-// a lock fence. For any other process the gap is kept short. One that takes the lock for reading
-// in the gap is waited for, and one that takes it for writing is detected.
+// exclusive lock on a file that both hosts see passes through a shared one, because no kernel can
+// transfer a lock: the source downgrades it, the destination shares it, the source releases it, and
+// the destination upgrades it. So no other process can take it for writing. A descriptor that only
+// writes cannot hold a POSIX read lock, and its lock is free for a moment instead.
+//
+// The host keeps the other ranks out of this gap with a lock fence. Another process that takes the
+// lock for reading in the gap is waited for, and one that holds it for writing is detected.
 #pragma once
 
 #include <set>
@@ -23,7 +26,11 @@ class LockHandover {
 
   bool needs_source() const { return !remaining_.empty() || shares_with_source_; }
 
-  // After the commit. Returns a warning, or an empty text.
+  // After the commit: shares the locks that the source still holds, as soon as it has downgraded
+  // them. take_remaining() reports what has failed.
+  void share_remaining(Tracee& restore_target, const LockNews& news);
+
+  // After that. Returns a warning, or an empty text.
   Result<std::string> take_remaining(Tracee& restore_target, const LockNews& news) const;
 
   // What a locked range held before the gap.
@@ -32,13 +39,14 @@ class LockHandover {
     std::uint64_t digest = 0;
   };
 
- private:
   struct Remaining {
     int number = 0;
     Lock lock;
     Contents before;
+    bool is_shared = false;
   };
 
+ private:
   Result<std::string> await_all(Tracee& restore_target, const LockNews& news) const;
 
   std::vector<Remaining> remaining_;

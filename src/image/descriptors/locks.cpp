@@ -12,7 +12,6 @@
 #include "image/files/lock_gate_file.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
-#include "image/files/server_lock_notes.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
 #include "image/wire.h"
@@ -136,7 +135,7 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   return {};
 }
 
-// The locks on FUSE that ferry can see are the kernel's own. See files/fuse_locks.h.
+// The locks on FUSE that ferry can see are the kernel's own, which stay within the host.
 std::uint64_t lock_scope(const std::string& path) {
   struct stat status{};
   if ((is_networked(path) && !is_on_fuse(path)) || stat(path.c_str(), &status) != 0) return 0;
@@ -155,7 +154,8 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
               .start = static_cast<std::int64_t>(leading_number(words.at(7))),
               .path = seen.name,
               .inode = seen.status.st_ino,
-              .visible_to_others = seen.name.starts_with('/') && !is_unlinked(seen.name) &&
+              .visible_to_others = seen.name.starts_with('/') &&
+                                   (!is_unlinked(seen.name) || is_hidden_by_nfs(seen.name)) &&
                                    !seen.name.starts_with(scratch_mount) &&
                                    seen.name != lock_gate_path};
     if (words.at(8) != "EOF")
@@ -164,26 +164,6 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
     locks.push_back(lock);
   }
   return locks;
-}
-
-Result<> check_no_server_locks(int pid, const std::vector<File>& files,
-                               const AcceptedLosses& accepted) {
-  for (const File& each : files) {
-    const auto has_note = [&](std::string_view suffix) {
-      const std::string note = fmt::format(server_lock_note_format, notes_directory, each.device,
-                                           each.stamp.inode, suffix);
-      return read_link(seen_by(pid, note)).has_value();
-    };
-    if (!each.held || !each.networked || accepted.has(Loss::attributes)) continue;
-    if (has_note(server_lock_suffix)) {
-      return accepted.check(Loss::attributes,
-                            "it has locked {} at a FUSE server, where ferry can neither see a lock "
-                            "nor take it along; close and unmap that file",
-                            each.path);
-    }
-    if (has_note(pending_lock_suffix)) return fail_transient("it is locking {} on FUSE", each.path);
-  }
-  return {};
 }
 
 // A write lock on a part of a file is how MPI-IO guards a read-modify-write, and a busy rank can be
@@ -224,6 +204,26 @@ void add_lock_call(Calls& calls, int number, const Lock& lock, short type) {
   const struct flock range{type, SEEK_SET, lock.start, lock.length};
   calls.add(purpose, SYS_fcntl, number, lock.kind == Lock::Kind::of_process ? F_SETLK : F_OFD_SETLK,
             calls.place(range));
+}
+
+Result<> set_lock(Tracee& tracee, int number, const Lock& lock, short type) {
+  Calls calls(tracee);
+  add_lock_call(calls, number, lock, type);
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+Result<bool> downgrade_visible_locks(Tracee& frozen, const std::vector<Descriptor>& descriptors) {
+  bool any = false;
+  for (const Descriptor& descriptor : descriptors) {
+    for (const Lock& lock : descriptor.locks) {
+      if (!lock.needs_fence()) continue;
+      const bool is_shared = set_lock(frozen, descriptor.number, lock, F_RDLCK).has_value();
+      if (!is_shared) FERRY_TRY(set_lock(frozen, descriptor.number, lock, F_UNLCK));
+      any |= is_shared;
+    }
+  }
+  return any;
 }
 
 Result<bool> release_visible_locks(Tracee& frozen, const std::vector<Descriptor>& descriptors) {

@@ -1,6 +1,6 @@
 // Captures file locks at the source. lock_handover.h has the destination's part. An exclusive lock
-// cannot change hosts without a gap. So a process is moved outside its critical sections where
-// possible, and never while another process waits for its lock.
+// is only a shared one while it changes hosts. So a process is moved outside its critical sections
+// where possible, and never while another process waits for its lock.
 #pragma once
 
 #include <functional>
@@ -15,10 +15,6 @@ namespace ferry::image {
 std::uint64_t lock_scope(const std::string& path);
 
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen);
-
-// See files/server_lock_notes.h. A mapping can keep such a lock too.
-Result<> check_no_server_locks(int pid, const std::vector<File>& files,
-                               const AcceptedLosses& accepted);
 
 using ReadLockList = std::function<Result<std::string>()>;
 Result<std::string> read_proc_locks();
@@ -52,6 +48,11 @@ class LockWatch {
 
 // `type` is F_RDLCK, F_WRLCK or F_UNLCK. The call does not wait.
 void add_lock_call(Calls& calls, int number, const Lock& lock, short type);
+Result<> set_lock(Tracee& tracee, int number, const Lock& lock, short type);
+
+// Turns the exclusive locks into shared ones, and releases those whose descriptors cannot hold a
+// shared lock. Returns whether any has become shared.
+Result<bool> downgrade_visible_locks(Tracee& frozen, const std::vector<Descriptor>& descriptors);
 
 // Releases the locks, and is complete when it returns. Killing the process would be slow, and an
 // NFS client reports that to its server only later. Returns false if there was nothing to release.

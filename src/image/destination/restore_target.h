@@ -51,6 +51,7 @@ class RestoreTarget {
 
   // After the commit.
   bool needs_source_locks() const { return locks_.needs_source(); }
+  void share_remaining_locks(const LockNews& news) { locks_.share_remaining(tracee_, news); }
   Result<std::string> take_remaining_locks(const LockNews& news) {
     return locks_.take_remaining(tracee_, news);
   }

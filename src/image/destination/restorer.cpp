@@ -12,6 +12,7 @@
 #include "image/files/conditional_notes.h"
 #include "image/files/input_digests.h"
 #include "image/files/local_sharing.h"
+#include "image/files/old_pages.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
 #include "image/proc.h"
@@ -254,6 +255,8 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   TreeImage image = FERRY_TRY(state.await_image(streams, near));
   revalidate_paths(image.files);
   FERRY_TRY(state.files->receive(stream, image.files));
+  FERRY_TRY(check_no_old_pages(state.process->kept->pid(), image.files.files,
+                               state.process->identity->started, state.process->accepted));
   FERRY_TRY(receive_unrecorded_files(stream, state.process->accepted, state.free_memory, image));
   FERRY_TRY(renew_conditional_notes(pid(), image.files, *state.files));
   state.space.promises.clear();
@@ -281,6 +284,13 @@ bool Restorer::is_whole() const {
 bool Restorer::needs_source_locks() const {
   return std::ranges::any_of(state_->image->processes, [this](const Image& each) {
     return state_->tree.process(each).needs_source_locks();
+  });
+}
+
+Result<> Restorer::share_locks(const LockNews& news) {
+  return state_->for_each(*state_->image, [&](RestoreTarget& restore_target, const Image&) {
+    restore_target.share_remaining_locks(news);
+    return Result<>();
   });
 }
 

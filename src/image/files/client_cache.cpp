@@ -1,6 +1,7 @@
 #include "image/files/client_cache.h"
 
 #include "base/timeouts/image.h"
+#include "image/files/names.h"
 #include "image/files/revalidate.h"
 #include "image/proc.h"
 
@@ -36,6 +37,11 @@ bool has_client_cache(std::string_view type) {
   return type == "nfs" || type == "nfs4" || type == "fuse" || type.starts_with("fuse.");
 }
 
+bool is_held_at_server(const File& file) {
+  return file.networked && file.held && !file.executed &&
+         (file.kind == FileKind::named || is_hidden_by_nfs(file.path));
+}
+
 Result<Duration> client_cache_lifetime(int pid) {
   const std::string mounts = FERRY_TRY(read_proc(pid, "mounts"));
   Duration lifetime{};
@@ -55,9 +61,8 @@ void revalidate_paths(const FileList& list) {
   if (client_cache_lifetime(getpid()) == Duration()) return;
   Revalidator revalidator;
   for (const File& file : list.files) {
-    if (file.kind != FileKind::named) continue;
-    revalidator.revalidate(file.path);
-    if (file.networked && file.held && !file.executed) drop_pages(file.path);
+    if (file.kind == FileKind::named || is_held_at_server(file)) revalidator.revalidate(file.path);
+    if (is_held_at_server(file)) drop_pages(file.path);
   }
   for (const OwnDirectory& directory : list.own_directories)
     revalidator.revalidate(directory.file.path);

@@ -12,6 +12,9 @@ namespace ferry::image {
 // `type` is that of a file system, as in /proc/mounts.
 bool has_client_cache(std::string_view type);
 
+// Whether the process has this data file of a file server open or mapped.
+bool is_held_at_server(const File& file);
+
 // How long the mounts of a process may answer from their cache. Zero if none does.
 Result<Duration> client_cache_lifetime(int pid);
 

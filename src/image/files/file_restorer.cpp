@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "image/files/contents.h"
+#include "image/files/hidden_files.h"
 #include "image/files/nameless.h"
 #include "image/files/notes.h"
 #include "image/files/originals.h"
@@ -217,6 +218,8 @@ Result<struct stat> FileRestorer::fill_staged(Stream& stream, const Place& place
 
 // Creates the file through the process's own mounts, because linkat() works only within one mount.
 Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
+  if (auto hidden = FERRY_TRY(adopt_hidden_file(file, *tree_, policy_.accepted)))
+    return Place{file, FileDecision::same_file, std::move(*hidden)};
   Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::missing};
   if (file.kind == FileKind::unlinked)
     place.directory = FERRY_TRY(choose_nameless_directory(

@@ -8,7 +8,6 @@
 #include "base/random.h"
 #include "base/timeouts/image.h"
 #include "image/files/closed.h"
-#include "image/files/fuse_locks.h"
 #include "image/files/leftover_keys.h"
 #include "image/files/local_listing.h"
 #include "image/files/originals.h"
@@ -35,9 +34,7 @@ LocalUse read_lookups(int pid) {
       {changed_note_suffix, &use.changed},
       {rights_note_suffix, &use.changed_rights},
       {tidied_note_suffix, &use.tidied},
-      {borrowed_note_suffix, &use.borrowed},
-      {shared_fuse_lock_note_suffix, &use.shared_fuse_locks},
-      {fuse_lock_note_suffix, &use.fuse_locks}};
+      {borrowed_note_suffix, &use.borrowed}};
   for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
     const auto kind = kinds.find(note.extension().native());
     const std::string path = kind != kinds.end() ? read_link(note).value_or("") : "";
@@ -146,34 +143,6 @@ void add_sharing(int pid, const NeighbourRank& neighbour, const std::set<std::st
     if (!parents.insert(parent_of(path)).second) continue;
     const File directory = nearest_directory(pid, path);
     by_device.try_emplace(directory.device, neighbour, path, directory);
-  }
-}
-
-// Any neighbour may yet ask for a lock that another holds. Ranks that began on two hosts cannot
-// rely on such locks.
-void add_fuse_locks(int pid, const std::vector<LocalNeighbour>& neighbours, LocalView& view) {
-  if (neighbours.empty()) return;
-  const auto ours = list_fuse_locks(pid);
-  for (const LocalNeighbour& neighbour : neighbours) {
-    if (!neighbour.began_together) continue;
-    auto locks = list_fuse_locks(neighbour.pid);
-    locks.insert(ours.begin(), ours.end());
-    for (const auto& [device, path] : locks)
-      view.sharing.push_back({neighbour, path, {.device = device}, true});
-  }
-}
-
-// A lock that is free now will be taken again. It matters if one of the two takes it exclusively.
-void add_earlier_fuse_locks(int pid, const NeighbourRank& neighbour, const LocalUse& writer,
-                            const LocalUse& other, LocalView& view) {
-  if (writer.fuse_locks.empty()) return;
-  std::set<std::uint64_t> devices;
-  for (const auto* paths : {&other.fuse_locks, &other.shared_fuse_locks}) {
-    for (const std::string& path : *paths) devices.insert(nearest_directory(pid, path).device);
-  }
-  for (const std::string& path : writer.fuse_locks) {
-    if (const std::uint64_t device = nearest_directory(pid, path).device; devices.erase(device) > 0)
-      view.sharing.push_back({neighbour, path, {.device = device}, true});
   }
 }
 
@@ -345,8 +314,6 @@ void LocalSurvey::add_neighbour(const LocalNeighbour& neighbour, LocalView& view
     for (const std::string& path : changed) add_sharing(pid_, neighbour, {path}, by_device);
   }
   if (neighbour.began_together) {
-    add_earlier_fuse_locks(pid_, neighbour, use_, theirs, view);
-    add_earlier_fuse_locks(pid_, neighbour, theirs, use_, view);
   }
   neighbours_rights_.merge(theirs.changed_rights);
   if (by_device.empty()) return;
@@ -412,7 +379,6 @@ Result<LocalView> LocalSurvey::finish(const FileList& list) && {
   }
   for (const HeldDirectory& held : list.held_directories) add_exempt(held.file.path);
   for (const LocalNeighbour& neighbour : process_.neighbours) add_neighbour(neighbour, view);
-  add_fuse_locks(pid_, process_.neighbours, view);
   if (!process_.accepted.has(Loss::exited_files)) {
     for (const LocalNeighbour& neighbour : process_.exited_neighbours) add_exited(neighbour, view);
   }

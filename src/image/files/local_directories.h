@@ -23,8 +23,6 @@ struct LocalUse {
   std::set<std::string> changed_rights;
   std::set<std::string> tidied;
   std::set<std::string> borrowed;
-  std::set<std::string> shared_fuse_locks;
-  std::set<std::string> fuse_locks;
 
   // Nothing tells when a program will first write to its working directory, so that counts as
   // changed from the start.

@@ -11,7 +11,6 @@
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
-#include "image/files/fuse_locks.h"
 #include "image/files/local_listing.h"
 #include "image/files/notes.h"
 #include "image/files/tree_claims.h"
@@ -218,7 +217,7 @@ Result<> check_changed_rights(const FileList& list, const AcceptedLosses& accept
 }  // namespace
 
 Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& accepted) {
-  for (const auto& [neighbour, path, directory, is_lock] : list.local.left_by_exited) {
+  for (const auto& [neighbour, path, directory] : list.local.left_by_exited) {
     if (is_seen_here(directory, list)) continue;
     FERRY_TRY(
         accepted.check(Loss::exited_files,
@@ -227,20 +226,13 @@ Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& acc
                        path, neighbour.rank));
   }
   bool needs_neighbours = false;
-  for (const auto& [neighbour, path, directory, is_lock] : list.local.sharing) {
-    if (accepted.has(Loss::local_sharing) ||
-        (is_lock ? list.boot_id == boot_id() && has_mounted(directory.device)
-                 : is_seen_here(directory, list)))
+  for (const auto& [neighbour, path, directory] : list.local.sharing) {
+    if (accepted.has(Loss::local_sharing) || is_seen_here(directory, list))
       continue;
     needs_neighbours = true;
     if (neighbour.plan == NeighbourRank::Plan::accompanies) continue;
     const std::string text =
-        is_lock ? fmt::format(
-                      "it or rank {} has locked {}, and that FUSE mount keeps its locks within "
-                      "their node; "
-                      "move all of the node's ranks to one node with one command",
-                      neighbour.rank, path)
-                : fmt::format(
+        fmt::format(
                       "it and rank {} share {}, on their node's own disk; move all of the "
                       "node's ranks to one node with one command, or use a shared file "
                       "system",

@@ -55,8 +55,6 @@ struct LocalSharing {
   NeighbourRank neighbour;
   std::string path;  // that one of them has written, or works in
   File directory;    // the sharing goes on at a destination that sees this
-  // One of them has locked the path on FUSE. Only a destination with the same mount sees that.
-  bool is_lock = false;
 };
 
 struct LocalView {

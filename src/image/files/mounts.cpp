@@ -67,8 +67,8 @@ Mounts parse_mounts(std::string_view mountinfo) {
     const auto words = words_of(line);
     const auto dash = std::ranges::find(words, "-");
     if (dash - words.begin() < 6 || words.end() - dash < 2) continue;
-    mounts.push_back(
-        {unescape(words[4]), std::string(dash[1]), std::string(words[2]), std::string(words[3])});
+    mounts.push_back({unescape(words[4]), std::string(dash[1]), std::string(words[2]),
+                      std::string(words[3]), words[5].starts_with("rw")});
   }
   return mounts;
 }
@@ -91,14 +91,24 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
   return {};
 }
 
-std::string_view type_at(const std::string& path, const Mounts& mounts) {
+const Mount* mount_at(const std::string& path, const Mounts& mounts) {
   const Mount* nearest = nullptr;
   for (const Mount& mount : mounts) {
     if (is_within(path, mount.point) &&
         (nearest == nullptr || mount.point.size() >= nearest->point.size()))
       nearest = &mount;
   }
-  return nearest != nullptr ? nearest->type : std::string_view();
+  return nearest;
+}
+
+std::string_view type_at(const std::string& path, const Mounts& mounts) {
+  const Mount* const mount = mount_at(path, mounts);
+  return mount != nullptr ? mount->type : std::string_view();
+}
+
+bool is_fuse(const Mount& mount) {
+  const std::string_view kind = std::string_view(mount.type).substr(0, mount.type.find('.'));
+  return kind == "fuse" || kind == "fuseblk" || kind == "virtiofs";
 }
 
 bool is_on_local_disk(const std::string& path, const Mounts& mounts) {
@@ -114,16 +124,14 @@ Mounts network_mounts(Mounts mounts) {
 // To open an automounter's point would mount it.
 Result<WritableMounts> writable_mounts() {
   WritableMounts writable;
-  const std::string mountinfo = FERRY_TRY(read_proc(getpid(), "mountinfo"));
-  for (const std::string_view line : lines_of(mountinfo)) {
-    for (const Mount& mount : parse_mounts(line)) {
-      const auto holds_it = [&](const char* top) { return is_within(mount.point, top); };
-      if (!words_of(line)[5].starts_with("rw") || mount.type == "autofs" ||
-          std::ranges::any_of(std::array{"/proc", "/sys"}, holds_it))
-        continue;
-      const bool is_local = std::ranges::count(local_types, mount.type) > 0;
-      (is_local ? writable.local : writable.others).insert(mount.point);
-    }
+  const Mounts mounts = FERRY_TRY(read_mounts(getpid()));
+  for (const Mount& mount : mounts) {
+    const auto holds_it = [&](const char* top) { return is_within(mount.point, top); };
+    if (!mount.is_writable || mount.type == "autofs" ||
+        std::ranges::any_of(std::array{"/proc", "/sys"}, holds_it))
+      continue;
+    auto& others = is_fuse(mount) ? writable.fuse : writable.others;
+    (std::ranges::count(local_types, mount.type) > 0 ? writable.local : others).insert(mount.point);
   }
   return writable;
 }

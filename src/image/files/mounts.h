@@ -13,6 +13,7 @@ struct Mount {
   std::string type;
   std::string device;
   std::string root;  // the part of the file system that is mounted
+  bool is_writable = true;
   auto operator<=>(const Mount&) const = default;
 };
 using Mounts = std::vector<Mount>;
@@ -26,8 +27,11 @@ Result<Mounts> read_mounts(int pid);
 Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const AcceptedLosses& accepted);
 
 // These go by the type of the mount, and so ask no file server.
+const Mount* mount_at(const std::string& path, const Mounts& mounts);  // may be null
 std::string_view type_at(const std::string& path, const Mounts& mounts);
 bool is_on_local_disk(const std::string& path, const Mounts& mounts);
+
+bool is_fuse(const Mount& mount);
 
 // The mounts that other machines can mount as well.
 Mounts network_mounts(Mounts mounts);
@@ -35,6 +39,7 @@ Mounts network_mounts(Mounts mounts);
 // The mount points of this host below which a program can store files. Asks no file system.
 struct WritableMounts {
   std::set<std::string> local;
+  std::set<std::string> fuse;
   std::set<std::string> others;
 };
 Result<WritableMounts> writable_mounts();

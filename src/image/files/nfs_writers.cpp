@@ -100,12 +100,20 @@ class NfsWrites {
 
 // Moves the files that both write without locks from `ours` to `paths`.
 void take_conflicts(std::map<Inode, NfsWrite>& ours, const std::map<Inode, NfsWrite>& theirs,
-                    std::vector<std::string>& paths) {
+                    std::vector<SharedWrite>& paths) {
   for (const auto& [inode, write] : theirs) {
     const auto shared = ours.find(inode);
     if (shared == ours.end() || (write.locked && shared->second.locked)) continue;
-    paths.push_back(ours.extract(shared).mapped().path);
+    paths.push_back({ours.extract(shared).mapped().path});
   }
+}
+
+// Asks no server.
+std::optional<Inode> cached_inode_at(const std::string& link) {
+  struct statx status{};
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
+    return std::nullopt;
+  return Inode{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
 // By the time of their last use.
@@ -159,10 +167,23 @@ const std::multimap<std::string, int>& NfsWriters::pids_by_path() {
   return found;
 }
 
+const std::vector<NfsWriters::OutsiderWrite>& NfsWriters::outsider_writes() {
+  if (outsider_writes_) return *outsider_writes_;
+  auto& found = outsider_writes_.emplace();
+  if (!neighbours_.includes_outsiders) return found;
+  const std::vector<int> hosted = with_descendants(getpid());
+  for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
+    if (std::ranges::count(hosted, pid) > 0) continue;
+    for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
+  }
+  return found;
+}
+
 // A closed file is looked up only if another process writes the same path.
-std::vector<std::string> NfsWriters::unlocked_shared_files(int pid, Duration started) {
+std::vector<SharedWrite> NfsWriters::unlocked_shared_files(int pid, Duration started) {
   const auto is_other = [pid](int neighbour) { return neighbour != pid; };
-  if (std::ranges::none_of(neighbours_.pids, is_other)) return {};
+  const bool has_neighbours = std::ranges::any_of(neighbours_.pids, is_other);
+  if (!has_neighbours && !neighbours_.includes_outsiders) return {};
   const auto writers_of = [this](const std::string& path) {
     const auto [first, last] = pids_by_path().equal_range(path);
     return std::ranges::subrange(first, last) | std::views::values;
@@ -170,12 +191,20 @@ std::vector<std::string> NfsWriters::unlocked_shared_files(int pid, Duration sta
   NfsWrites ours(pid, attributes_);
   for (const std::string& path :
        neighbours_.job_has_other_nodes ? recent_network_paths(pid) : noted_network_paths(pid)) {
-    if (!is_cache(path) && std::ranges::any_of(writers_of(path), is_other)) ours.add_noted(path);
+    if (!is_cache(path) && (std::ranges::any_of(writers_of(path), is_other) ||
+                            std::ranges::count(outsider_writes(), path, &OutsiderWrite::path) > 0))
+      ours.add_noted(path);
   }
   std::erase_if(ours.files, [&](const auto& entry) {
     return !entry.second.write_only && entry.second.modified < started;
   });
-  std::vector<std::string> paths;
+  std::vector<SharedWrite> paths;
+  if (ours.files.empty()) return paths;
+  for (const auto& [outsider, path, link] : outsider_writes()) {
+    const std::optional<Inode> inode = cached_inode_at(link);
+    if (inode && ours.files.contains(*inode))
+      paths.push_back({ours.files.extract(*inode).mapped().path, outsider});
+  }
   for (const int neighbour : neighbours_.pids) {
     if (ours.files.empty()) break;
     if (!is_other(neighbour)) continue;
@@ -198,12 +227,19 @@ bool NfsWriters::may_have_forgotten(int pid) const {
   });
 }
 
-Result<> check_separation(const std::string& path, const AcceptedLosses& accepted) {
+Result<> check_separation(const SharedWrite& write, const AcceptedLosses& accepted) {
+  if (write.outsider != 0) {
+    return accepted.check(Loss::nfs_writers,
+                          "it writes {}, which process {} on its node has open for writing too, "
+                          "and from two clients of its file server they would overwrite each "
+                          "other's records",
+                          write.path, write.outsider);
+  }
   return accepted.check(Loss::nfs_writers,
                         "it and another rank on its node write {} without locks, or under locks "
                         "that its mount may keep within their node, and from two clients of its "
                         "file server they would overwrite each other's records",
-                        path);
+                        write.path);
 }
 
 }  // namespace ferry::image

@@ -21,10 +21,16 @@ enum class NfsAttributes : bool { cached, current };
 // The network files that the process or its children have written. Some may be gone.
 std::set<std::string> noted_network_paths(int pid);
 
-// The ranks from which a move would separate a process.
+// The processes from which a move would separate a process.
 struct Neighbours {
-  std::vector<int> pids;  // of their keepers; may include the process's own
+  std::vector<int> pids;  // of the ranks' keepers; may include the process's own
   bool job_has_other_nodes = false;
+  bool includes_outsiders = false;  // all processes that this host's agent has not started
+};
+
+struct SharedWrite {
+  std::string path;
+  int outsider = 0;  // the other writer's pid, unless that is a rank
 };
 
 // Finds the shared files. It lists the neighbours' written paths only once, when they are first
@@ -37,22 +43,30 @@ class NfsWriters {
   // The files that the process and a neighbour both have open for writing or have written, neither
   // through MPI-IO nor with locks on both sides. Fortran opens its input for writing too, so an
   // open file that can be read counts only if it has changed since `started`, a Unix time. `pid`
-  // stands for its descendants too.
-  std::vector<std::string> unlocked_shared_files(int pid, Duration started);
+  // stands for its descendants too. Of an outsider, only its open files are known.
+  std::vector<SharedWrite> unlocked_shared_files(int pid, Duration started);
 
   // Whether the process and a neighbour have both updated files, and the notes of either have
   // overflowed.
   bool may_have_forgotten(int pid) const;
 
  private:
+  struct OutsiderWrite {
+    int pid = 0;
+    std::string path;
+    std::string link;  // in /proc
+  };
+
   const std::multimap<std::string, int>& pids_by_path();
+  const std::vector<OutsiderWrite>& outsider_writes();
 
   Neighbours neighbours_;
   NfsAttributes attributes_;
   std::optional<std::multimap<std::string, int>> pids_by_path_;
+  std::optional<std::vector<OutsiderWrite>> outsider_writes_;
 };
 
 // Call this for such a file if no other node writes it.
-Result<> check_separation(const std::string& path, const AcceptedLosses& accepted);
+Result<> check_separation(const SharedWrite& write, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

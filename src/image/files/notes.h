@@ -95,9 +95,6 @@ constexpr std::string_view temporary_note_suffix = ".temporary";
 constexpr std::string_view tidied_note_suffix = ".tidied";
 // A directory in which it has read what may be another process's temporary file.
 constexpr std::string_view borrowed_note_suffix = ".borrowed";
-// The first file of a FUSE mount on which it has held an exclusive lock that stays within the node.
-constexpr std::string_view fuse_lock_note_suffix = ".fuse-lock";
-constexpr std::string_view shared_fuse_lock_note_suffix = ".shared-fuse-lock";  // likewise
 
 inline bool is_at_or_below(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) &&

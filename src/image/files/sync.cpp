@@ -3,13 +3,14 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <future>
 
 #include "base/catching.h"
-#include "base/log.h"
+#include "base/spawn.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/image.h"
 #include "image/files/directory_tree.h"
@@ -228,23 +229,31 @@ Result<> sync_file_systems(const std::set<std::string>& paths) {
   });
 }
 
-Result<> sync_mount_points(const std::set<std::string>& points, IfSilent if_silent) {
+Result<std::set<std::string>> sync_mount_points(const std::set<std::string>& points) {
   return catching([&] {
     std::vector<MountJob> jobs;
     std::ranges::transform(points, std::back_inserter(jobs), start_sync_of_mount);
     const Instant answers_due = Clock::now() + timeouts::unused_mount_answer;
-    Result<> outcome;
+    Result<std::set<std::string>> silent;
     for (auto& [point, answer, running] : jobs) {
-      if (if_silent == IfSilent::pass_over &&
-          answer.wait_until(answers_due) != std::future_status::ready) {
-        log_warning("{} does not answer, and is not synced; no rank is known to have used it",
-                    point);
-      } else if (Result<> synced = running.wait_while_it_progresses(); outcome) {
-        outcome = std::move(synced);
+      if (answer.wait_until(answers_due) != std::future_status::ready) {
+        if (silent) silent->insert(point);
+      } else if (const Result<> synced = running.wait_while_it_progresses(); silent && !synced) {
+        silent = tl::unexpected(synced.error());
       }
     }
-    return outcome;
+    return silent;
   });
+}
+
+// No signal ends that wait, so it is a child's, and this process can exit without it.
+Result<> sync_host() {
+  const auto run_sync = []() -> Result<> {
+    const pid_t child = FERRY_TRY(spawn({.arguments = {"sync"}}));
+    TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+    return {};
+  };
+  return catching([&] { return RunningSync("/", run_sync).wait_while_it_progresses(); });
 }
 
 }  // namespace ferry::image

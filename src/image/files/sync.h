@@ -38,7 +38,11 @@ Result<> sync_files(const std::set<std::string>& paths);
 Result<> sync_file_systems(const std::set<std::string>& paths);
 
 // Likewise for these mounts of any kind, all at once, so that one which hangs holds up no other.
-enum class IfSilent : bool { pass_over, fail };  // about one that does not let itself be opened
-Result<> sync_mount_points(const std::set<std::string>& points, IfSilent if_silent);
+// Returns those that do not let themselves be opened, and so are not synced.
+Result<std::set<std::string>> sync_mount_points(const std::set<std::string>& points);
+
+// All file systems of the host. Unlike the others, this waits for a server only if the host has
+// data to write to it.
+Result<> sync_host();
 
 }  // namespace ferry::image

@@ -2,12 +2,29 @@
 
 #include <filesystem>
 
+#include "base/log.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
 #include "image/files/sync.h"
 #include "image/proc.h"
 
 namespace ferry::image {
+namespace {
+
+Result<> sync_servers(const WritableMounts& mounts) {
+  std::set<std::string> points = mounts.others;
+  points.insert(mounts.fuse.begin(), mounts.fuse.end());
+  std::set<std::string> silent = FERRY_TRY(sync_mount_points(points));
+  for (const std::string& point : silent) log_warning("{} does not answer", point);
+  // The kernel gives a FUSE program all of a file's data when that is closed or unmapped.
+  std::erase_if(silent, [&](const std::string& point) { return mounts.fuse.contains(point); });
+  const Result<> synced = silent.empty() ? Result<>() : sync_host();
+  if (synced || synced.error().error_number != ETIME) return synced;
+  return fail("the node has data that it cannot write out, and {} does not answer",
+              *silent.begin());
+}
+
+}  // namespace
 
 Result<std::set<std::string>> written_file_systems(int pid, const FileList& list) {
   std::map<std::uint64_t, std::string> by_device;
@@ -37,18 +54,13 @@ Result<std::set<std::string>> noted_file_systems(const std::string& notes) {
   return paths;
 }
 
-std::string noted_static_program(int keeper_pid) {
-  return read_link(seen_by(keeper_pid, notes_directory) + "/" + static_program_note).value_or("");
-}
-
-Result<> sync_mounts(const std::string& static_program) {
-  WritableMounts mounts = FERRY_TRY(writable_mounts());
-  if (static_program.empty()) return sync_mount_points(mounts.others, IfSilent::pass_over);
-  mounts.others.merge(mounts.local);
-  const Result<> synced = sync_mount_points(mounts.others, IfSilent::fail);
-  if (synced) return {};
-  return fail("a rank has run the static program {}, which may have written anywhere: {}",
-              static_program, synced.error().message);
+Result<> sync_mounts(LocalDisks local_disks) {
+  const WritableMounts mounts = FERRY_TRY(writable_mounts());
+  Result<> outcome = sync_servers(mounts);
+  if (local_disks == LocalDisks::skip) return outcome;
+  if (const auto synced = sync_mount_points(mounts.local); !synced)
+    log_warning("{}", synced.error().message);
+  return outcome;
 }
 
 }  // namespace ferry::image

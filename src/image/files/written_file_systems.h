@@ -13,13 +13,10 @@ Result<std::set<std::string>> written_file_systems(int pid, const FileList& list
 // Only those that have a note in that directory, by their plain paths.
 Result<std::set<std::string>> noted_file_systems(const std::string& notes);
 
-// A static program that the keeper's rank has started, or an empty text. This
-// one does not block.
-std::string noted_static_program(int keeper_pid);
-
-// Raw system calls and static programs leave no notes. So this syncs every file server that the
-// host has mounted for writing and that answers. With a `static_program` each must answer, and the
-// host's own disks are synced too.
-Result<> sync_mounts(const std::string& static_program);
+// Raw system calls and static programs leave no notes. So this syncs all that the host has mounted
+// for writing. A file server that does not answer is an error only if data is waiting for it. A
+// disk that fails is none, because a rank's local files have left with it.
+enum class LocalDisks : bool { skip, sync };
+Result<> sync_mounts(LocalDisks local_disks);
 
 }  // namespace ferry::image

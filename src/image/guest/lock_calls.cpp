@@ -16,7 +16,6 @@
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
-#include "image/guest/server_locks.h"
 
 namespace ferry::image {
 namespace {
@@ -77,14 +76,9 @@ int through_gate(int descriptor, bool interruptible, Call call) {
 }
 
 template <class Call>
-int take_lock(int descriptor, LockKind kind, bool exclusive, bool interruptible, Call call) {
+int take_lock(int descriptor, bool exclusive, bool interruptible, Call call) {
   if (exclusive) note_exclusive_lock(descriptor);
-  return through_gate(descriptor, interruptible, [&] {
-    const ServerLockWatch watch(descriptor, kind, exclusive);
-    const int result = call();
-    watch.finish(result == 0);
-    return result;
-  });
+  return through_gate(descriptor, interruptible, call);
 }
 
 int control(decltype(&fcntl) next, int descriptor, int command, void* argument) {
@@ -95,7 +89,7 @@ int control(decltype(&fcntl) next, int descriptor, int command, void* argument) 
   const auto* range = static_cast<const struct flock*>(argument);
   if (tests) return through_gate(descriptor, false, call);
   const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
-  return locks ? take_lock(descriptor, LockKind::range, range->l_type == F_WRLCK, waits, call)
+  return locks ? take_lock(descriptor, range->l_type == F_WRLCK, waits, call)
                : call();
 }
 
@@ -103,7 +97,7 @@ int lock_section(decltype(&lockf) next, int descriptor, int command, off_t lengt
   const auto call = [&] { return next(descriptor, command, length); };
   if (command == F_TEST) return through_gate(descriptor, false, call);
   return command == F_ULOCK ? call()
-                            : take_lock(descriptor, LockKind::range, true, command == F_LOCK, call);
+                            : take_lock(descriptor, true, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -138,7 +132,7 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return take_lock(descriptor, LockKind::flock, (operation & LOCK_EX) != 0,
+  return take_lock(descriptor, (operation & LOCK_EX) != 0,
                    (operation & LOCK_NB) == 0, call);
 }
 }

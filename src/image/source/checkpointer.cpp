@@ -405,6 +405,7 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   NfsWriters writers(std::move(neighbours), NfsAttributes::current);
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
+  if (!process.accepted.has(Loss::fuse)) files.fuse_uses = list_fuse_uses(process.kept->keeper_pid());
   files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
   files.nameless =
       state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;
@@ -456,9 +457,13 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   return send_message(stream, given_up);
 }
 
-bool Checkpointer::unlock() {
+bool Checkpointer::unlock(const std::function<void()>& await_sharing) {
   State& state = *state_;
   FERRY_CHECK(state.image);
+  const auto downgrade = [&]() -> Result<bool> {
+    return state.freezer.tree().downgrade_visible_locks(*state.image);
+  };
+  if (state.freezer.trace(downgrade).value_or(false)) await_sharing();
   const auto release = [&]() -> Result<bool> {
     return state.freezer.tree().release_visible_locks(*state.image);
   };

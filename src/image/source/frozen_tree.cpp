@@ -157,6 +157,15 @@ std::vector<LateSignals> FrozenTree::late_signals(const TreeImage& image) {
   return all;
 }
 
+bool FrozenTree::downgrade_visible_locks(const TreeImage& image) {
+  bool any = false;
+  for (const Image& each : image.processes) {
+    any |= image::downgrade_visible_locks(process(each).tracee(), each.resources.descriptors)
+               .value_or(false);
+  }
+  return any;
+}
+
 bool FrozenTree::release_visible_locks(const TreeImage& image) {
   bool any = false;
   bool all = true;

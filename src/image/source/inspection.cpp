@@ -166,7 +166,6 @@ class TreeInspector {
         review_left_directories(pid_, rank_.left_directories, list.own_directories);
     table.add_travelled(rank_.left_copies);
     list.files = FERRY_TRY(table.describe());
-    FERRY_TRY(check_no_server_locks(pid_, list.files, rank_.accepted));
     FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.accepted));
     const bool is_sample = !frozen_ && !list.crowded_directories.empty();
     list.originals = FERRY_TRY(

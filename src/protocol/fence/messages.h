@@ -1,5 +1,5 @@
 // A lock fence keeps the other ranks of the job from making lock calls on some files, while a
-// moving rank's exclusive locks on them belong to neither of its copies.
+// moving rank's exclusive locks on them are shared or free.
 //
 // The source polls the nodes while its frozen copy still holds the locks, and finishes the copy
 // only when every rank is behind the fence. A fence belongs to the rank that it holds back, and
@@ -52,7 +52,13 @@ struct IsLifted {
   PollId id;
 };
 
-using Message = std::variant<Question, Lift, Unlocked, Answer, IsLifted>;
+// From the destination, once it shares the locks that the source's copy has downgraded.
+struct Shared {
+  move::MoveId move;
+  Rank rank = 0;
+};
+
+using Message = std::variant<Question, Lift, Unlocked, Answer, IsLifted, Shared>;
 
 struct Send {
   NodeId to = 0;

@@ -152,7 +152,7 @@ class Job final : FencedRanks::Host {
                      const Answer answer = node.fenced.raise(question.fence, hosted_by(to), now_);
                      packets_.push_back({to, {packet.from, answer}});
                    },
-                   [&](const Lift& lift) { node.fenced.lift(lift.id); }, [](const Unlocked&) {},
+                   [&](const Lift& lift) { node.fenced.lift(lift.id); }, [](const Unlocked&) {}, [](const Shared&) {},
                    [&](const auto& message) { node.polls.receive(packet.from, message); }},
         packet.send.message);
   }

@@ -1,0 +1,82 @@
+#include "image/files/fuse_mounts.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "image/files/closed.h"
+#include "image/files/notes.h"
+#include "image/proc.h"
+#include "image/trace/smaps.h"
+
+namespace ferry::image {
+namespace {
+
+// In a container, lxcfs serves some of the kernel's own files.
+bool is_writable_fuse(const Mount& mount) {
+  return is_fuse(mount) && mount.is_writable && !is_at_or_below(mount.point, "/proc") &&
+         !is_at_or_below(mount.point, "/sys");
+}
+
+std::optional<Mount> fuse_mount_at(const std::string& path, const Mounts& mounts) {
+  const Mount* const mount = path.starts_with('/') ? mount_at(path, mounts) : nullptr;
+  return mount != nullptr && is_writable_fuse(*mount) ? std::optional(*mount) : std::nullopt;
+}
+
+// Calls `add` with each path that the process has in use, and whether it holds that file.
+void visit_present_uses(int pid, const auto& add) {
+  add(read_link(proc_path(pid, "cwd")).value_or(""), false);
+  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>()))
+    add(read_link(proc_path(pid, fmt::format("fd/{}", number))).value_or(""), true);
+  const std::string maps = read_proc(pid, "maps").value_or("");
+  std::map<std::string_view, bool> is_executed;
+  for (const SmapsEntry& entry : parse_smaps(maps))
+    is_executed[entry.name] |= entry.permissions[2] == 'x';
+  for (const auto& [path, executed] : is_executed) add(std::string(path), !executed);
+}
+
+void visit_noted_uses(int pid, const auto& add) {
+  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
+    const bool has_written = note.native().ends_with(first_write_note_suffix);
+    if (has_written || note.native().ends_with(served_note_suffix))
+      add(read_link(note).value_or(""), has_written);
+  }
+}
+
+}  // namespace
+
+std::vector<FuseUse> list_fuse_uses(int pid) {
+  const Mounts mounts = read_mounts(pid).value_or(Mounts());
+  if (std::ranges::none_of(mounts, is_writable_fuse)) return {};
+  std::map<Mount, bool> used;
+  const auto add = [&](const std::string& path, bool holds_or_writes) {
+    if (const auto mount = fuse_mount_at(path, mounts)) used[*mount] |= holds_or_writes;
+  };
+  // The keeper comes first, and does not move.
+  for (const int each : with_descendants(pid) | std::views::drop(1)) visit_present_uses(each, add);
+  visit_noted_uses(pid, add);
+  std::vector<FuseUse> uses;
+  uses.reserve(used.size());
+  for (const auto& [mount, holds_or_writes] : used) uses.push_back({mount, holds_or_writes});
+  return uses;
+}
+
+Result<> check_fuse_uses(const std::vector<FuseUse>& uses, NextMount next,
+                         const AcceptedLosses& accepted) {
+  for (const auto& [mount, holds_or_writes] : uses) {
+    if (next == NextMount::same && !holds_or_writes) continue;
+    FERRY_TRY(accepted.check(Loss::fuse,
+                             "it uses the FUSE mount {} ({}), whose program's caches and locks "
+                             "ferry can neither see nor take along",
+                             mount.point, mount.type));
+  }
+  return {};
+}
+
+std::optional<Mount> fuse_mount_at(const std::string& path) {
+  return fuse_mount_at(path, read_mounts(getpid()).value_or(Mounts()));
+}
+
+}  // namespace ferry::image

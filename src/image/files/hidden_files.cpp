@@ -1,0 +1,43 @@
+#include "image/files/hidden_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/random.h"
+#include "image/files/names.h"
+
+namespace ferry::image {
+namespace {
+
+// Removing the new name while it is open makes the client hide it.
+Result<DirectoryEntry> hide_again(const Directory& directory, const DirectoryEntry& hidden) {
+  const std::string name = fmt::format(".ferry-{:016x}", random_number());
+  if (linkat(AT_FDCWD, path_to(hidden.descriptor.get()).c_str(), directory.get(), name.c_str(),
+             AT_SYMLINK_FOLLOW) != 0)
+    return fail_errno("cannot make a link in {}", directory.path);
+  Result<DirectoryEntry> entry = open_entry(directory, name);
+  if (unlinkat(directory.get(), name.c_str(), 0) != 0)
+    return fail_errno("cannot remove {}/{}", directory.path, name);
+  return entry;
+}
+
+}  // namespace
+
+Result<std::optional<DirectoryEntry>> adopt_hidden_file(const File& file, DirectoryTree& tree,
+                                                        const AcceptedLosses& accepted) {
+  if (file.kind != FileKind::unlinked || !file.networked || !is_hidden_by_nfs(file.path))
+    return std::nullopt;
+  const Result<DirectoryPtr> directory = tree.open(parent_of(file.path));
+  if (!directory || !is_networked((*directory)->get())) return std::nullopt;
+  const Result<DirectoryEntry> hidden = open_entry(**directory, base_name(file.path));
+  if (!hidden || hidden->status.st_ino != file.stamp.inode) return std::nullopt;
+  Result<DirectoryEntry> own = hide_again(**directory, *hidden);
+  if (own) return std::move(*own);
+  FERRY_TRY(accepted.check(Loss::nameless_files,
+                           "it has the removed file {} open, which another machine may use too, "
+                           "and the destination could only copy it, because it {}",
+                           file.path, own.error().message));
+  return std::nullopt;
+}
+
+}  // namespace ferry::image
