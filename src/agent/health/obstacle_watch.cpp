@@ -47,19 +47,21 @@ bool ObstacleWatch::has_one_host() const {
 }
 
 // Only a poll of the job can tell whether ranks on other nodes write an NFS file, and only a move
-// makes a poll. So shared NFS files are checked only if all ranks are here. A drain parts only
-// independent ranks.
+// makes a poll. So shared NFS files are checked only if all ranks are here. Ranks that stay
+// together are no obstacle to each other.
 image::Neighbours ObstacleWatch::neighbours_if_alone() const {
   const protocol::JobSpec& spec = context_.spec;
   const std::vector<protocol::RankReport> reports = ranks_.reports();
-  if (reports.size() < spec.rank_count() || AcceptedLosses{spec.accepted}.has(Loss::nfs_writers) ||
+  const AcceptedLosses accepted{spec.accepted};
+  if (reports.size() < spec.rank_count() || accepted.has(Loss::nfs_writers) ||
       has_one_host()) {
     return {};
   }
+  const bool may_part = spec.independent_ranks || accepted.has(Loss::local_sharing);
   image::Neighbours neighbours{.includes_outsiders = true};
   for (const protocol::RankReport& report : reports) {
     const auto process = ranks_.process(report.rank);
-    if (process && spec.independent_ranks) neighbours.pids.push_back(process->keeper_pid());
+    if (process && may_part) neighbours.pids.push_back(process->keeper_pid());
   }
   return neighbours;
 }
