@@ -43,6 +43,7 @@ struct Process::State {
   std::vector<LeftCopy> left_copies;
   std::vector<LeftDirectory> left_directories;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
+  std::set<Inode> nameless_mappings;  // as of the last inspection; see check_nameless_mappings()
   WriteErrors write_errors;
   LockGate lock_gate;
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end

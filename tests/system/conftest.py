@@ -71,6 +71,7 @@ def served(ferry, cluster):
     if not os.access("/dev/fuse", os.W_OK):
         pytest.skip("the kernel offers no /dev/fuse")
     hosts = cluster(2)
+    hosts.run_options += ["--accept", "fuse"]
     server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
     for name in hosts.names:
         hosts.network.hosts[name].shell(f"bindfs {server} {directory} >/dev/null")

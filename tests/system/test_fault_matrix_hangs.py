@@ -47,6 +47,7 @@ class Server:
         self._clients = {}
 
     def mount(self, nodes):
+        nodes.run_options += ["--accept", "fuse"]
         for name in nodes.names:
             before = set(nodes.network.processes(name))
             nodes.network.hosts[name].shell(

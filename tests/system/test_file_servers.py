@@ -16,6 +16,7 @@ SEEK_TO_END = "file = os.open('data', os.O_RDWR); os.lseek(file, 0, 2); "
 
 
 def start(ferry, hosts, directory, *layout):
+    hosts.run_options = ["--accept", "fuse"]
     orders = ferry.make_directory(ferry.root / "orders")
     return ScriptedRanks(orders, lambda *words: hosts.start(*layout, *words, cwd=directory))
 

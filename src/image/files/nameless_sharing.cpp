@@ -49,13 +49,6 @@ void add_inodes_in_use(int pid, std::set<Inode>& inodes) {
   }
 }
 
-// A process that removes a name removes its note too.
-bool was_removed_by_another(int pid, const std::string& path) {
-  const std::string note = fmt::format("{}/{:x}", notes_directory, note_hash(path));
-  struct stat status{};
-  return read_link(seen_by(pid, note)) == path && lstat(seen_by(pid, path).c_str(), &status) != 0;
-}
-
 // The kernel tells that only to root.
 std::optional<nlink_t> count_links(int pid, const File& file) {
   std::error_code error;
@@ -68,42 +61,40 @@ std::optional<nlink_t> count_links(int pid, const File& file) {
   return std::nullopt;
 }
 
-// For a local file. Other users than root can only look beside the old name. While the file is
-// mapped, no other can get its inode number.
-bool is_known_to_have_a_name(int pid, const File& file) {
-  const std::string directory = seen_by(pid, parent_of(file.path));
-  struct stat status{};
-  if (stat(directory.c_str(), &status) != 0 || status.st_dev != file.device ||
-      is_networked(directory))
-    return false;
-  if (const std::optional<nlink_t> links = count_links(pid, file)) return *links > 0;
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(directory.c_str()), closedir);
-  while (const dirent* const entry = listing ? readdir(listing.get()) : nullptr) {
-    if (entry->d_ino == file.stamp.inode && entry->d_type == DT_REG) return true;
+// Lists the directories of one mount, other than the system's, but opens no other mount. While a
+// file is mapped, no other can get its inode number.
+bool has_entry(int pid, const Mount& mount, const Mounts& mounts, std::uint64_t inode) {
+  for (std::vector<std::string> unread{mount.point}; !unread.empty();) {
+    const std::string directory = std::move(unread.back());
+    unread.pop_back();
+    const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(seen_by(pid, directory).c_str()),
+                                                      closedir);
+    while (const dirent* const entry = listing ? readdir(listing.get()) : nullptr) {
+      const std::string_view name = entry->d_name;
+      if (entry->d_ino == inode) return true;
+      if ((entry->d_type != DT_DIR && entry->d_type != DT_UNKNOWN) || name == "." || name == "..")
+        continue;
+      std::string path = std::filesystem::path(directory) / name;
+      if (!is_system_path(path, false) && std::ranges::count(mounts, path, &Mount::point) == 0)
+        unread.push_back(std::move(path));
+    }
   }
   return false;
 }
 
-// Of a file that the rank has written and removed, only the mark on its directory is left, so that
-// mark excuses any file that shows no other name. Nobody writes an upgraded file of the system or a
-// replaced cache, and a memfd has never had a name.
-bool is_input_removed_by_another(int pid, const std::string& path, const File& file) {
-  const auto has_note = [&](const std::string& of, std::string_view suffix) {
-    const std::string note = fmt::format("{}/{:x}{}", notes_directory, note_hash(of), suffix);
-    return read_link(seen_by(pid, note)).has_value();
+// Other users than root can only search the file system. A file server is too large for that. No
+// mount has the device of a memfd or of anonymous memory.
+bool may_have_a_name(int pid, const File& file) {
+  const Mounts mounts = read_mounts(pid).value_or(Mounts());
+  const auto has_it = [&](const Mount& mount) {
+    return parse_device(mount.device, 10) == file.device && mount_at(mount.point, mounts) == &mount;
   };
-  if (is_system_path(path, false) || is_cache(path) || has_note(path, removed_note_suffix) ||
-      has_note(path, changed_note_suffix))
-    return false;
-  // Its directory may have gone too. The mark of a removed one passes to its parent.
-  struct stat status{};
-  for (std::string above = parent_of(path);
-       !has_note(above, changed_note_suffix) && !has_note(above, tidied_note_suffix);
-       above = parent_of(above)) {
-    if (stat(seen_by(pid, above).c_str(), &status) == 0) return status.st_dev == file.device;
-    if (above.size() <= 1) return false;
-  }
-  return is_known_to_have_a_name(pid, file);
+  if (std::ranges::none_of(mounts, has_it)) return false;
+  if (const std::optional<nlink_t> links = count_links(pid, file)) return *links > 0;
+  return std::ranges::any_of(mounts, [&](const Mount& mount) {
+    return has_it(mount) && (!is_on_local_disk(mount.point, mounts) ||
+                             has_entry(pid, mount, mounts, file.stamp.inode));
+  });
 }
 
 }  // namespace
@@ -128,18 +119,22 @@ std::set<std::string> network_inodes_in_use(int pid) {
   return names;
 }
 
-Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
+// Nobody writes an upgraded file of the system, or a replaced cache.
+Result<> check_nameless_mappings(int pid, const std::vector<File>& files, std::set<Inode>& nameless,
                                  const AcceptedLosses& accepted) {
+  if (accepted.has(Loss::nameless_files)) return {};
   for (const File& file : files) {
     if (file.kind != FileKind::shared_memory || !file.path.ends_with(deleted_mark)) continue;
     const std::string name = file.path.substr(0, file.path.size() - deleted_mark.size());
-    const bool is_removed = file.written ? was_removed_by_another(pid, name)
-                                         : is_input_removed_by_another(pid, name, file);
-    if (!is_removed || count_links(pid, file) == nlink_t{0}) continue;
-    FERRY_TRY(accepted.check(Loss::nameless_files,
-                             "it {} a mapping of {}, which somebody else has removed and "
-                             "may have given another name",
-                             file.written ? "writes to" : "reads", name));
+    const Inode inode{file.device, file.stamp.inode};
+    if (is_system_path(name, false) || is_cache(name) || nameless.contains(inode)) continue;
+    if (may_have_a_name(pid, file)) {
+      return accepted.check(Loss::nameless_files,
+                            "it {} a mapping of {}, which has been removed and may have another "
+                            "name",
+                            file.written ? "writes to" : "reads", name);
+    }
+    nameless.insert(inode);
   }
   return {};
 }

@@ -18,9 +18,10 @@ std::map<std::string, std::string> nameless_network_files(const std::vector<File
 // No file server is asked.
 std::set<std::string> network_inodes_in_use(int pid);
 
-// An error if it has a shared mapping of a file that may live on under another name, since somebody
-// else has removed the first.
-Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
+// An error if it has a shared mapping of a removed file that may live on under another name. That
+// can take a search. A file without a name gets none again, so `nameless` collects those files, and
+// spares the freeze the search.
+Result<> check_nameless_mappings(int pid, const std::vector<File>& files, std::set<Inode>& nameless,
                                  const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

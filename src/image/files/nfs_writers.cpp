@@ -108,6 +108,17 @@ void take_conflicts(std::map<Inode, NfsWrite>& ours, const std::map<Inode, NfsWr
   }
 }
 
+// This process and its ranks'. It may have inherited other children, in its own pid namespace.
+std::set<int> hosted_processes() {
+  const auto namespace_of = [](int pid) { return read_link(proc_path(pid, "ns/pid")).value_or(""); };
+  const std::string own = namespace_of(getpid());
+  std::set<int> hosted{getpid()};
+  for (const int pid : with_descendants(getpid())) {
+    if (namespace_of(pid) != own) hosted.insert(pid);
+  }
+  return hosted;
+}
+
 // Asks no server.
 std::optional<Inode> cached_inode_at(const std::string& link) {
   struct statx status{};
@@ -171,9 +182,9 @@ const std::vector<NfsWriters::OutsiderWrite>& NfsWriters::outsider_writes() {
   if (outsider_writes_) return *outsider_writes_;
   auto& found = outsider_writes_.emplace();
   if (!neighbours_.includes_outsiders) return found;
-  const std::vector<int> hosted = with_descendants(getpid());
+  const std::set<int> hosted = hosted_processes();
   for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
-    if (std::ranges::count(hosted, pid) > 0) continue;
+    if (hosted.contains(pid)) continue;
     for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
   }
   return found;

@@ -25,7 +25,7 @@ std::set<std::string> noted_network_paths(int pid);
 struct Neighbours {
   std::vector<int> pids;  // of the ranks' keepers; may include the process's own
   bool job_has_other_nodes = false;
-  bool includes_outsiders = false;  // all processes that this host's agent has not started
+  bool includes_outsiders = false;  // the host's processes that are no part of a rank
 };
 
 struct SharedWrite {

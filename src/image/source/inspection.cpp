@@ -166,7 +166,8 @@ class TreeInspector {
         review_left_directories(pid_, rank_.left_directories, list.own_directories);
     table.add_travelled(rank_.left_copies);
     list.files = FERRY_TRY(table.describe());
-    FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.accepted));
+    if (!frozen_) rank_.nameless_mappings.clear();
+    FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.nameless_mappings, rank_.accepted));
     const bool is_sample = !frozen_ && !list.crowded_directories.empty();
     list.originals = FERRY_TRY(
         list_originals(pid_, list.files, is_sample ? NotesExtent::sample : NotesExtent::all));

@@ -16,7 +16,6 @@ EXCUSES = re.compile(
 SHARING = "--accept local-sharing"
 JOINS = re.compile(rf"it would share {DISK}/\S+ with a rank of the destination")
 PARTS = re.compile(rf"it and rank (\d+) share {DISK}/\S+, on their node's own disk")
-FUSE_LOCK = re.compile(r"it or rank (\d+) has locked /media/\S+, and that FUSE mount keeps its locks within their node")
 FOLLOWS = re.compile(r"it (?:moves together|shares files on its node's own disk) with rank (\d+), which stays")
 
 
@@ -47,9 +46,6 @@ class Refusals(Checks):
 
     def may_refuse(self, order, move, alone):
         """To keep ranks and their local files together, for a memory limit, or for what the actors do."""
-        if lock := FUSE_LOCK.search(move["reason"]):
-            self.totals["moves refused for a lock on FUSE"] += 1
-            return self.locks_on_fuse and self.would_part(order, move, int(lock[1]), alone)
         if SHARING in move["reason"]:
             joins = JOINS.search(move["reason"]) and (not alone or self.would_meet(order, move))
             return self.works_locally and (joins or PARTS.search(move["reason"]))
@@ -111,39 +107,6 @@ class Refusals(Checks):
     def works_locally(self):
         """A working directory on a node's own disk ties ranks even before they write there."""
         return self.plan["own_directories"] or self.plan["tmpdir"] == "local"
-
-    @property
-    def locks_on_fuse(self):
-        """Hosts with kernels of their own have the job's directories through FUSE."""
-        features = self.plan["load"]["with"].split(",")
-        return self.plan["own_kernels"] and (
-            "locks" in features or "files" in features and not self.plan["own_directories"]
-        )
-
-    def would_part(self, order, move, neighbour, alone):
-        """The two began on one node, and a rank that began there does not go along. In an undisturbed drain all do."""
-        companions = self.companions(order, move)
-        if neighbour not in companions - {move["rank"]}:
-            return False
-        if order["words"][0] == "move" and str(neighbour) not in named_nodes(order):
-            return True
-        return not alone and any(self.went_otherwise(order, rank, move["to"]) for rank in companions)
-
-    def companions(self, order, move):
-        """The ranks that began on the same node as the moving one, and were at its source during the order."""
-        return {
-            rank
-            for rank, stays in enumerate(self.stays)
-            if stays and stays[0][0] == self.stays[move["rank"]][0][0]
-            if move["from"] in self.places(rank, order["time"]) | self.places(rank, order["end"])
-            or any(node == move["from"] and order["time"] < first < order["end"] for node, first, _ in stays)
-        }
-
-    @staticmethod
-    def went_otherwise(order, rank, destination):
-        """The order never tried that rank, or tried another node, or had more to say of it than the lock."""
-        own = [move for move in attempts(order) if move["rank"] == rank]
-        return not own or any(move["to"] != destination or not FUSE_LOCK.search(move["reason"]) for move in own)
 
     def would_meet(self, order, move):
         """A rank that was at the destination, or on its way there from another node."""

@@ -23,6 +23,7 @@ class Cluster:
         self.names = [f"host{index}" for index in range(node_count)]
         self.network = Network([*self.names, *logins], **network_options)
         self.agents, self.disks = {}, {}
+        self.run_options = []  # for each job
         self._agent_env = agent_env
         self._key = ferry.root / "key"
         self._key.write_text(secrets.token_hex(32))
@@ -51,8 +52,8 @@ class Cluster:
         """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
         options["env"] = {"TMPDIR": "", **(env or {})}
         return self.ferry.start("--launcher", "none", "--key", self._key, "--hostfile",
-                                self._hostfile, *arguments, inside=self.network.inside(on),
-                                **options)
+                                self._hostfile, *self.run_options, *arguments,
+                                inside=self.network.inside(on), **options)
 
     def command(self, *arguments, on="head", **options):
         return self.ferry.command(*arguments, inside=self.network.inside(on), **options)

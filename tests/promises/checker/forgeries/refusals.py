@@ -2,7 +2,7 @@
 
 from .. import Checker
 from ..base import attempts, named_nodes
-from ..refusals import FUSE_LOCK, JOINS, SHARING
+from ..refusals import JOINS, SHARING
 from .common import breaks
 
 
@@ -103,42 +103,9 @@ def refused_for_a_shared_directory(record):
         move["reason"] = JOINS.sub("it would share /media/work with a rank of the destination", move["reason"])
 
 
-def _plead_lock(move, neighbour):
-    move["reason"] = (
-        f"it or rank {neighbour} has locked /media/work/table, and that FUSE mount keeps its locks within their node; "
-        f"give {SHARING}"
-    )
-
-
-def _refuse_drain_for_a_lock(record):
-    checker = Checker(record)
-    order = next(order for order in _free_drains(checker) if checker.locks_on_fuse and order["status"] == 0)
+@breaks(13)
+def drain_refused_for_fuse_although_it_is_accepted(record):
+    order = next(order for order in _free_drains(Checker(record)) if order["status"] == 0)
     _refuse(record, order, to=order["answer"]["moves"][0]["to"])
     for move in order["answer"]["moves"]:
-        _plead_lock(move, min(checker.companions(order, move) - {move["rank"]}, default=0))
-    return order
-
-
-@breaks(13)
-def drain_refused_for_a_lock_on_fuse(record):
-    _refuse_drain_for_a_lock(record)
-
-
-@breaks(13)
-def disturbed_drain_refused_for_a_lock_on_fuse(record):
-    order = _refuse_drain_for_a_lock(record)
-    record.events.append({**order, "words": ["undrain", "elsewhere"], "status": 2, "owned": False, "answer": None})
-
-
-@breaks(13)
-def lock_of_a_rank_that_began_elsewhere(record):
-    checker = Checker(record)
-    move = next(
-        move
-        for order in checker.orders
-        if order["status"] and checker.started < order["time"] and order["end"] < checker.end
-        for move in (order["answer"] or {}).get("moves", [])
-        if FUSE_LOCK.search(move["reason"])
-    )
-    first_nodes = [stays[0][0] for stays in checker.stays]
-    _plead_lock(move, next(rank for rank, node in enumerate(first_nodes) if node != first_nodes[move["rank"]]))
+        move["reason"] = "it uses the FUSE mount /media/work (fuse); to move it all the same, give --accept fuse"

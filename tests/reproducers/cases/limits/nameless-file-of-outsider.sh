@@ -1,5 +1,5 @@
-# MUST NOT HARM: a rank has a deleted file of a file server open, which a process on another machine writes after the drain.
-# Rule: the job ends with 0 and the undisturbed output. The drain may succeed or exit 1.
+# MUST MOVE: a rank has a deleted file open, of a server that hides no name. A process on another machine writes it after the drain.
+# Rule: the rank goes on with a copy. That is a limit: nothing shows the outsider, and no name leads to the file.
 need bindfs
 [[ -c /dev/fuse ]] || skip "needs /dev/fuse"
 build
@@ -12,4 +12,5 @@ start -n 2 ./program open 5>&-
 drain 1
 echo new >&5
 finish
-must_not_harm "it read new"
+control && must_be_right "it read new"
+must_move "it read old"

@@ -11,6 +11,7 @@ set_up_node() {
   cat served/record >/dev/null
 }
 start_own_nodes
+ACCEPT_FUSE=()
 start -n 1 bash -c 'echo new >served/record; ./program; cat served/record'
 drain 0 --to 127.0.0.12
 finish

@@ -18,6 +18,7 @@ open("ready", "w").close()
 while not os.path.exists("stop"): time.sleep(.02)
 os.system("flock -n server/lock echo free || echo held")
 END
+ACCEPT_FUSE=()
 start -n 1 /usr/bin/python3 job.py
 drain 0
 finish

@@ -16,6 +16,7 @@ try: fcntl.flock(f, fcntl.LOCK_EX | fcntl.LOCK_NB); print("done")
 except BlockingIOError: print("busy")
 w.Barrier()
 G
+ACCEPT_FUSE=()
 start -n 2 /usr/bin/python3 p.py
 drain 1
 finish

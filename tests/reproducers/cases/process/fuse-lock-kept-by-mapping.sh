@@ -19,6 +19,7 @@ int main(void) {
   system("flock -n server/lock echo free || echo held");
   MPI_Finalize();
 }'
+ACCEPT_FUSE=()
 start -n 1 ./program
 drain 0
 finish

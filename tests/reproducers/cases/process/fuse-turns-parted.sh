@@ -23,6 +23,7 @@ while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02)
 phase()
 if w.rank == 0: print(int(open("served/count").read()))
 G
+ACCEPT_FUSE=()
 start -n 2 /usr/bin/python3 p.py
 drain 1
 finish

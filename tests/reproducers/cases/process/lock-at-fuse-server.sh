@@ -6,6 +6,7 @@ mkdir server served
 touch server/lock
 set_up_node() { bindfs --multithreaded --enable-lock-forwarding server served; }
 start_own_nodes
+ACCEPT_FUSE=()
 start -n 1 bash -c 'exec 3<served/lock; flock 3; ./program; flock -n server/lock echo free || echo held'
 drain 0
 finish

@@ -7,6 +7,7 @@ touch server/lock
 set_up_node() { bindfs server served; }
 start_own_nodes
 NODES=(--launcher none --key "$SCRATCH/key" --host 127.0.0.10:2,127.0.0.11:2,127.0.0.12:2 --spares 2)
+ACCEPT_FUSE=()
 start -n 2 bash -c 'if ((OMPI_COMM_WORLD_RANK == 0)); then
     exec 3<served/lock; flock 3; ./program; until [ -e asked ]; do sleep 0.05; done
   else

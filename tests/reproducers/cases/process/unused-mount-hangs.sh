@@ -7,6 +7,7 @@ bindfs -f $SCRATCH/m/disk $SCRATCH/m/server & SERVER=$!
 await 30 mountpoint -q $SCRATCH/m/server
 bindfs $SCRATCH/m/server $SCRATCH/m/unused
 kill -STOP $SERVER
+ACCEPT_FUSE=()
 start -n 2 ./program
 if [[ -n ${ONLY_MOVE:-} ]]; then "$FERRY" move 1 --to local2 >>"$DRAINS" 2>&1; else drain 1; fi
 touch stop
