@@ -19,6 +19,7 @@ struct DrainOptions : MoveArguments {
   bool no_wait = false;
   bool here = false;
   bool stay_on = false;
+  std::optional<double> deadline_seconds;
 };
 
 // A node that is out of touch may have been given a rank since it last reported.
@@ -135,6 +136,11 @@ Result<int> run(const DrainOptions& options) {
     return give_up(exit_bad_usage, usage.error());
   auto move_options = options.move_options(options.here ? "ferry drain --here" : "ferry drain");
   if (!move_options) return give_up(exit_bad_usage, move_options.error());
+  if (options.deadline_seconds) {
+    const auto deadline = checked_seconds("--deadline", *options.deadline_seconds);
+    if (!deadline) return give_up(exit_bad_usage, deadline.error());
+    move_options->deadline = *deadline;
+  }
   if (options.here) {
     explain_interrupts("each job's drain", "NAME");
     drain_this_host({*move_options, !options.no_wait}, options.limit(), summary);
@@ -165,6 +171,10 @@ Action declare_drain(Syntax& syntax) {
   syntax.flag("--here", options->here,
               "Drain this host in every job that runs on it; for root, in those of all users");
   syntax.option("--to", "NODE,...", options->to, "Move the ranks to these nodes and no others");
+  // Empties the node in time, at the price of a longer stall. Off, since only the caller knows when
+  // the power goes. Give it for a reclaim notice. See journal/deadlines.md.
+  syntax.option("--deadline", "SECONDS", options->deadline_seconds,
+                "The nodes lose power then: use a method that is done in time, and keep trying");
   options->declare_move_options(syntax);
   // Frees the caller; the drain is no faster. Off, since status 0 then does not mean that the node
   // is empty. Turn it on in a caller with a time limit, such as Slurm's health check. See

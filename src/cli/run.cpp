@@ -41,6 +41,7 @@ struct Options : LaunchLine {
   bool no_spread = false;
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
+  std::optional<double> notice_seconds;
   std::string event_log;
   std::vector<std::string> accept;
   bool independent_ranks = false;
@@ -97,6 +98,8 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
                 "Run this shell command on each node, and drain one where it fails");
   syntax.option("--health-period", "SECONDS", options.health_seconds,
                 "The pause between two runs of the health command (default 5)");
+  syntax.option("--notice", "SECONDS", options.notice_seconds,
+                "The time that a node has after SIGTERM or a failed health command (default 30)");
   // Lets refused moves go on, also those that nobody ordered; no gain in speed. Off, since the loss
   // can change the result. Name one if the program is known not to depend on it. See
   // journal/new-refusals.md.
@@ -128,6 +131,8 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const Options& options)
     auto_drain_config.health_period =
         FERRY_TRY(checked_seconds("--health-period", *options.health_seconds));
   }
+  if (options.notice_seconds)
+    auto_drain_config.notice = FERRY_TRY(checked_seconds("--notice", *options.notice_seconds));
   return auto_drain_config;
 }
 

@@ -59,6 +59,7 @@ struct AutoDrainConfig {
   bool auto_drain = false;
   std::string health_command;
   Duration health_period = timeouts::default_health_interval;
+  Duration notice = timeouts::default_notice;  // after SIGTERM or a failed health command
 };
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };

@@ -37,7 +37,10 @@ DrainOnSigterm::DrainOnSigterm(Context& context, Ranks& ranks, Tree& tree, Moves
 // If the ranks cannot leave, they keep running here. The sender of the signal can follow it with a
 // harder one.
 void DrainOnSigterm::drain() {
-  moves_.drain_unasked({.cause = "SIGTERM to its agent"}, [this](const std::string& failure) {
+  const move::MoveOptions options{
+      .cause = "SIGTERM to its agent",
+      .deadline = signalled_at_ + spec_.auto_drain_config.notice - Clock::now()};
+  moves_.drain_unasked(options, [this](const std::string& failure) {
     if (failure.empty()) return on_free_();
     log_warning("drain: retry in {:g} s, as the agent got SIGTERM", to_seconds(retry_delay_));
     next_drain_.after(retry_delay_, [this] { drain(); });

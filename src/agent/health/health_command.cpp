@@ -59,7 +59,8 @@ void HealthCommand::drain(std::string_view reason) {
   if (moves_.is_drained() || Clock::now() < next_drain_) return;
   next_drain_ = never;
   moves_.drain_unasked(
-      {.cause = fmt::format("health command: {}", reason)},
+      {.cause = fmt::format("health command: {}", reason),
+       .deadline = context_.spec.auto_drain_config.notice},
       [this](const std::string&) { next_drain_ = Clock::now() + timeouts::health_drain_retry; });
 }
 

@@ -16,6 +16,9 @@ constexpr int suspension_polls_per_node_timeout = 6;
 constexpr Duration default_unattended = 24h;
 // The interval between runs of the health command, each of which starts a process on every node.
 constexpr Duration default_health_interval = 5s;
+// The time that a node has after SIGTERM or a failed health command. It is the shortest notice of
+// the large clouds, and what Slurm and Kubernetes leave between SIGTERM and SIGKILL.
+constexpr Duration default_notice = 30s;
 
 // ---- A launch, and the end of a job.
 

@@ -43,6 +43,7 @@ void DrainTask::amend(const move::MoveOptions& options, Instant now) {
   for (const std::string& loss : options.accepted) {
     if (std::ranges::count(options_.accepted, loss) == 0) options_.accepted.push_back(loss);
   }
+  if (options.deadline) power_off_ = std::min(power_off_, now + *options.deadline);
   if (!options.timeout) return;
   options_.timeout = options.timeout;
   due_ = now + *options.timeout;

@@ -128,6 +128,8 @@ class DrainTask {
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return cancelled() ? next_tick_ : std::min(next_tick_, due_); }
+  // While this holds, the task does not give up, and takes a crowded destination over none.
+  bool is_before_deadline(Instant now) const { return power_off_ != never && now < power_off_; }
   bool is_drain() const { return !ranks_ && !options_.dry_run; }
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
@@ -196,8 +198,9 @@ class DrainTask {
   const std::optional<std::vector<Rank>> ranks_;
   move::MoveOptions options_;  // dry_run and cause never change; `accepted` includes the spec's
   const Instant began_;
-  Instant due_ = never;  // when options_.timeout ends; never if there is no timeout
-  Instant next_tick_;    // at most timeouts::drain_tick ahead
+  Instant due_ = never;        // when options_.timeout ends; never if there is no timeout
+  Instant power_off_ = never;  // the earliest deadline of all orders; the task outlasts it
+  Instant next_tick_;          // at most timeouts::drain_tick ahead
   // Has every rank that the task has tried to place. Entries are never removed.
   std::map<Rank, Attempts> attempts_;
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in
