@@ -20,6 +20,7 @@
 #include "cli/reach.h"
 #include "cli/seconds.h"
 #include "cli/slurm/needed_nodes.h"
+#include "cli/status/parting.h"
 #include "cli/subcommands.h"
 #include "net/interfaces.h"
 
@@ -305,6 +306,7 @@ int run(Options& options) {
   const Logging logging(*log_options, "launcher");
   const protocol::JobSpec& spec = plan->spec;
   for (const std::string& note : notes) say("{}", note);
+  warn_of_need_to_part(spec);
   log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
            spec.rank_count(), spec.node_count());
   net::Task then;

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/loss.h"
+
 namespace ferry::protocol {
 
 GroupId group_of(const JobSpec& spec, Rank rank) {
@@ -17,6 +19,16 @@ std::vector<Group> groups_of(const JobSpec& spec, std::span<const Rank> ranks) {
   groups.reserve(members.size());
   for (auto& [id, own] : members) groups.push_back({id, std::move(own)});
   return groups;
+}
+
+bool may_part_groups(const JobSpec& spec, const std::vector<std::string>& accepted) {
+  return spec.independent_ranks || AcceptedLosses{accepted}.has(Loss::local_sharing);
+}
+
+std::uint32_t largest_group(const JobSpec& spec, std::span<const Rank> ranks) {
+  std::size_t most = 0;
+  for (const Group& group : groups_of(spec, ranks)) most = std::max(most, group.ranks.size());
+  return may_part_groups(spec, spec.accepted) ? std::min<std::size_t>(most, 1) : most;
 }
 
 }  // namespace ferry::protocol

@@ -27,4 +27,11 @@ GroupId group_of(const JobSpec& spec, Rank rank);
 // Sorts the ranks into their groups, in the order of the ids.
 std::vector<Group> groups_of(const JobSpec& spec, std::span<const Rank> ranks);
 
+// Whether ranks that began on one node may go to different disks, by a move that accepts these
+// losses.
+bool may_part_groups(const JobSpec& spec, const std::vector<std::string>& accepted);
+
+// The most of these ranks that every move must keep together.
+std::uint32_t largest_group(const JobSpec& spec, std::span<const Rank> ranks);
+
 }  // namespace ferry::protocol

@@ -131,6 +131,13 @@ struct JobSpec {
     return ranks;
   }
 
+  std::size_t most_ranks_at_launch() const {
+    std::vector<std::size_t> counts(node_count());
+    std::size_t most = 0;
+    for (const NodeId node : first_nodes) most = std::max(most, ++counts[node]);
+    return most;
+  }
+
   // Whether two nodes are on one machine, as stand-in nodes are.
   bool share_a_host(NodeId one, NodeId other) const {
     return nodes[one].address.host == nodes[other].address.host;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_identity.h"
 #include "protocol/ids.h"
 #include "protocol/move_phase.h"
 
@@ -52,6 +53,7 @@ struct MoveReport {
   NodeId destination = 0;
   MovePhase phase = MovePhase::prepare;
   bool in_doubt = false;  // the source has consented, and cannot learn how the vote has ended
+  std::uint64_t memory_bytes = 0;  // from the source, once it has inspected the rank
   bool operator==(const MoveReport&) const = default;
 };
 
@@ -85,6 +87,9 @@ struct NodeReport {
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
   std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
+  DiskIdentity disks;
+  std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
+  std::uint64_t placements_taken = 0;  // see placement::Ticket
   bool operator==(const NodeReport&) const = default;
 };
 

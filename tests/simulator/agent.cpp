@@ -147,6 +147,13 @@ void Agent::request_cluster_view(std::function<void(const std::vector<NodeView>&
   };
 }
 
+void Agent::request_placement(const placement::Request& request,
+                              std::function<void(const placement::Placement&)> done) {
+  questions_[tree.ask(request, stage.now())] = [done](const auto& content) {
+    done(std::get<placement::Placement>(content));
+  };
+}
+
 void Agent::ask_for_stall(std::uint32_t stall, std::function<void(StallReadiness)> done) {
   tree.report_now(stage.now());
   questions_[tree.ask(tree::StallQuery{self, stall}, stage.now())] = [done](const auto& content) {

@@ -28,6 +28,8 @@ class Agent {
 
   void locate(Rank rank, std::function<void(const protocol::tree::RankView&)> done);
   void ask_for_stall(std::uint32_t stall, std::function<void(protocol::StallReadiness)> done);
+  void request_placement(const protocol::placement::Request& request,
+                         std::function<void(const protocol::placement::Placement&)> done);
   void request_cluster_view(std::function<void(const std::vector<protocol::NodeView>&)> done);
   void stop_job(std::string reason);
   bool has_ended() const { return ended_; }

@@ -11,7 +11,8 @@ void Moves::drain(const move::MoveOptions& options, Task done) {
   stage_.trace("node {} is to be drained", agent_.self);
   cordon_ = Cordon::draining;
   witness_.retire(stage_.now());
-  for (auto& [id, move] : incoming_) move.machine.abort_move({"it is being drained"}, stage_.now());
+  for (auto& [id, move] : incoming_)
+    move.machine.abort_move({"it is being drained", move::RetryPolicy::undrain}, stage_.now());
   agent_.tree.report_now(stage_.now());
   on_drained_ = std::move(done);
   order(std::nullopt, options);
@@ -76,9 +77,9 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
     acted |= !std::holds_alternative<drain::AdvanceHandover>(action);
     std::visit(
         Overloaded{
-            [&](drain::RequestClusterView) { request_cluster_view(task); },
+            [&](drain::RequestPlacement& question) { request_placement(task, question.request); },
             [&](drain::AskForStall question) { ask_for_stall(task, question.stall); },
-            [&](drain::StartMove& start) { start_for(task, std::move(start.plan)); },
+            [&](drain::StartMove& start) { start_for(task, std::move(start)); },
             [&](drain::SteerMove order) { steer(order); },
             [&](drain::MeasureLink order) {
               work(*find_outgoing(order.rank),
@@ -88,7 +89,7 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
             [&](drain::EndReplay& order) { find_outgoing(order.rank)->replay_is_over = true; },
             [&](drain::AbortMove& abort) {
               find_outgoing(abort.rank)
-                  ->machine.abort(abort.reason, move::RetryPolicy::none, stage_.now());
+                  ->machine.abort(abort.reason, abort.retry_policy, stage_.now());
             },
             [&](drain::AdvanceHandover) { acted |= hand_over(task); },
             [&](drain::Log& log) { stage_.trace("node {}: {}", agent_.self, log.line); },
@@ -101,15 +102,17 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
   return acted;
 }
 
-void Moves::request_cluster_view(const std::shared_ptr<DrainTask>& task) {
-  agent_.request_cluster_view(
-      [this, asker = std::weak_ptr(task)](const std::vector<NodeView>& nodes) {
-        const auto alive = asker.lock();
-        if (!alive) return;
-        drain::NodeState node = sample();
-        if (stage_.dice.percent(50)) node.with_local_files = {0};  // all then go to one node
-        alive->on_cluster_view({.nodes = nodes}, node, stage_.now());
-        serve(alive);
+void Moves::request_placement(const std::shared_ptr<DrainTask>& task, placement::Request request) {
+  const std::uint64_t serial = ++placements_asked_;
+  request.ticket = {agent_.incarnation, serial};
+  agent_.request_placement(
+      request, [this, serial, asker = std::weak_ptr(task)](const placement::Placement& answer) {
+        if (const auto alive = asker.lock()) {
+          alive->on_placement(answer, 0, sample(), stage_.now());
+          serve(alive);
+        }
+        placements_taken_ = std::max(placements_taken_, serial);
+        if (!answer.placed.empty() && cordon_ != Cordon::open) agent_.tree.report_now(stage_.now());
       });
 }
 
@@ -121,10 +124,13 @@ void Moves::ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t 
   });
 }
 
-void Moves::start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan) {
+void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartMove start) {
+  Source::Plan& plan = start.plan;
   require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
   std::erase(plan.witnesses, launcher_node);  // there is none here
-  launch(std::move(plan)).task = task;
+  Outgoing& move = launch(std::move(plan));
+  move.task = task;
+  move.is_inseparable = start.is_inseparable;
 }
 
 void Moves::start_twin(Outgoing& move) {

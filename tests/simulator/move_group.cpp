@@ -1,4 +1,5 @@
 // The moves that commit together, at both ends.
+#include "protocol/group.h"
 #include "protocol/move/group_commit.h"
 #include "simulator/agent.h"
 
@@ -6,7 +7,7 @@ namespace ferry::simulator {
 
 using namespace protocol;
 
-// Of the moves that a task has just started. Half of the groups are inseparable.
+// Of the moves that a task has just started.
 void Moves::form_groups() {
   std::map<NodeId, std::vector<Outgoing*>> by_destination;
   for (auto& [id, move] : outgoing_) {
@@ -14,16 +15,34 @@ void Moves::form_groups() {
   }
   for (const auto& [destination, members] : by_destination) {
     const auto group = std::make_shared<MoveGroup>();
-    const auto fate = std::make_shared<Cluster::GroupFate>();
-    const bool is_inseparable = members.size() > 1 && stage_.dice.percent(50);
+    std::map<GroupId, std::shared_ptr<Cluster::GroupFate>> fates;
     for (Outgoing* member : members) {
       const Source::Plan& plan = member->machine.plan();
       member->group = group;
       group->add(plan.rank, plan.id);
-      if (!is_inseparable) continue;
-      group->make_inseparable(plan.rank, {members.front()->machine.plan().rank});
+      if (member->is_inseparable) group->make_inseparable(plan.rank);
+      if (!must_stay_together(destination)) continue;
+      require_whole_group(plan.rank, members);
+      auto& fate = fates[group_of(cluster_.scenario.spec, plan.rank)];
+      if (!fate) fate = std::make_shared<Cluster::GroupFate>();
       cluster_.open_moves.at(plan.id).group_fate = fate;
     }
+  }
+}
+
+bool Moves::must_stay_together(NodeId destination) const {
+  return cluster_.scenario.disks_of(agent_.self) != cluster_.scenario.disks_of(destination);
+}
+
+void Moves::require_whole_group(Rank rank, const std::vector<Outgoing*>& members) const {
+  const JobSpec& spec = cluster_.scenario.spec;
+  for (const auto& [other, resident] : agent_.residents) {
+    const auto takes_it = [wanted = other](const Outgoing* move) {
+      return move->machine.plan().rank == wanted;
+    };
+    require(resident.report.exited || group_of(spec, other) != group_of(spec, rank) ||
+                std::ranges::any_of(members, takes_it),
+            "rank {} leaves for other disks without rank {} of its group", rank, other);
   }
 }
 
@@ -35,7 +54,7 @@ void Moves::follow_group(Outgoing& move) {
   if (const std::string reason = group.reason_to_stay(rank); !reason.empty())
     return move.machine.on_companion_stayed(reason, stage_.now());
   if (const std::string reason = group.reason_to_abort(rank); !reason.empty())
-    return move.machine.abort(reason, move::RetryPolicy::wait, stage_.now());
+    return move.machine.abort(reason, move::RetryPolicy::with_others, stage_.now());
   if (!move.awaits_group || !group.is_alive(rank)) return;
   const std::set<Rank> companions = group.companions_of(rank);
   if (!group.have_reached(companions, MoveGroup::Step::ready)) return;

@@ -213,6 +213,8 @@ void Moves::describe(NodeReport& report) const {
     report.drain_under_way |= task->is_drain();
     report.stalls_ready = std::min(report.stalls_ready, task->stalls_ready());
   }
+  report.disks = cluster_.scenario.disks_of(agent_.self);
+  report.placements_taken = placements_taken_;
   report.free_slots = cluster_.scenario.spec.rank_count();
   report.free_memory_bytes = mebibyte;
   for (const auto& [id, move] : outgoing_) {

@@ -65,6 +65,7 @@ class Moves {
     std::shared_ptr<DrainTask> task;   // null if it came from start()
     std::shared_ptr<MoveGroup> group;  // likewise
     bool awaits_group = false;
+    bool is_inseparable = false;
   };
   using HarmedRank = std::pair<Rank, std::weak_ptr<DrainTask>>;
   struct Incoming {
@@ -92,8 +93,9 @@ class Moves {
   protocol::drain::Duties sample_duties() const;
   bool serve(const std::shared_ptr<DrainTask>& task);
   void ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t stall);
-  void request_cluster_view(const std::shared_ptr<DrainTask>& task);
-  void start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan);
+  void request_placement(const std::shared_ptr<DrainTask>& task,
+                         protocol::placement::Request request);
+  void start_for(const std::shared_ptr<DrainTask>& task, protocol::drain::StartMove start);
   void start_twin(Outgoing& move);
   void steer(protocol::drain::SteerMove order);
   bool hand_over(const std::shared_ptr<DrainTask>& task);
@@ -103,6 +105,8 @@ class Moves {
 
   // move_group.cpp
   void form_groups();
+  bool must_stay_together(NodeId destination) const;
+  void require_whole_group(Rank rank, const std::vector<Outgoing*>& members) const;
   void follow_group(Outgoing& move);
   void decide_arrivals();
 
@@ -134,6 +138,8 @@ class Moves {
   protocol::move::Timing timing_;
   protocol::move::Witness witness_;
   std::uint64_t voter_ids_issued_ = 0;
+  std::uint64_t placements_asked_ = 0;
+  std::uint64_t placements_taken_ = 0;
   Instant probe_cooldown_until_;
   Instant hung_until_;  // a file system of this node
   std::map<MoveId, Outgoing> outgoing_;

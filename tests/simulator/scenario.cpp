@@ -86,6 +86,8 @@ Scenario draw_scenario(Dice& dice) {
   for (Rank rank = 0; rank < scenario.spec.rank_count(); ++rank) {
     scenario.messages.push_back(draw_messages(dice, scenario, rank));
   }
+  scenario.nodes_per_host = dice.one_of({1, 1, 2, 8, 8});
+  scenario.spec.independent_ranks = dice.percent(20);
   return scenario;
 }
 

@@ -1,6 +1,7 @@
 // What a run sets out to do. The rest is left to the dice as it goes.
 #pragma once
 
+#include "base/disk_identity.h"
 #include "protocol/channel/host.h"
 #include "protocol/job_spec.h"
 #include "simulator/network.h"
@@ -30,6 +31,9 @@ struct Scenario {
   bool hosts_may_die = false;
   Duration heal_at{};
   bool must_not_stop = false;  // however long the faults last
+
+  std::uint32_t nodes_per_host = 1;  // neighbours by number, which share every disk
+  DiskIdentity disks_of(NodeId node) const { return {.kernel = 1 + node / nodes_per_host}; }
 
   // Faults may then outlast the node timeout, which is allowed to stop the job.
   bool in_cooldown() const { return !must_not_stop && spec.node_timeout < 2 * heal_at + 10s; }

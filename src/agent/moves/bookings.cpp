@@ -8,9 +8,9 @@
 namespace ferry::agent {
 
 // The claim comes first, so of two jobs that book at once at least one sees the other.
-std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::MemoryNeeds& needs) {
-  claim(needs.present_bytes(), needs.growth_bytes());
-  auto refusal = try_to_book(rank, needs);
+std::optional<move::DestinationAborted> Bookings::book(const move::Prepare& request) {
+  claim(request.memory.present_bytes(), request.memory.growth_bytes());
+  auto refusal = try_to_book(request);
   claim();
   return refusal;
 }
@@ -37,8 +37,9 @@ bool Bookings::add(Booking& booking, std::uint64_t bytes,
   return fits;
 }
 
-std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
-                                                              const move::MemoryNeeds& needs) {
+std::optional<move::DestinationAborted> Bookings::try_to_book(const move::Prepare& request) {
+  const Rank rank = request.rank;
+  const move::MemoryNeeds& needs = request.memory;
   using enum move::RetryPolicy;
   const protocol::NodeSpec& node = move_context_.context.spec.nodes[move_context_.context.self];
   const auto refuse = [&](const std::string& why, move::RetryPolicy policy) {
@@ -51,8 +52,8 @@ std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
   if (move_context_.ranks.find(rank) || bookings_.contains(rank)) {
     return refuse("is still busy with an earlier move of the rank", try_later);
   }
-  if (free_slots() == 0) {
-    return refuse(fmt::format("has no room: no slot of its {} is free", node.slots), make_room);
+  if (free_slots() == 0 && !request.oversubscribes) {
+    return refuse(fmt::format("has no room: no slot of its {} is free", node.slots), free_slot);
   }
   const std::uint64_t memory_bytes = needs.present_bytes();
   if (const std::uint64_t free = room_for({}); free < memory_bytes) {

@@ -11,7 +11,7 @@ class Bookings {
   explicit Bookings(MoveContext& move_context) : move_context_(move_context) {}
 
   // Returns the refusal, if there is one.
-  std::optional<move::DestinationAborted> book(Rank rank, const move::MemoryNeeds& needs);
+  std::optional<move::DestinationAborted> book(const move::Prepare& request);
   // Adds the memory that the rank's files will take. Only this host knows which of them would be on
   // tmpfs, and it knows that only after book().
   Result<> add_files(Rank rank, std::uint64_t memory_bytes);
@@ -42,7 +42,7 @@ class Bookings {
     std::uint64_t surplus_bytes = 0;  // for their shared memory and their files in memory
   };
 
-  std::optional<move::DestinationAborted> try_to_book(Rank rank, const move::MemoryNeeds& needs);
+  std::optional<move::DestinationAborted> try_to_book(const move::Prepare& request);
   void claim(std::uint64_t more_bytes = 0, std::uint64_t more_growth_bytes = 0);
   // Claims the bytes while it asks, as book() does.
   bool add(Booking& booking, std::uint64_t bytes, const std::function<bool()>& is_room_left);

@@ -3,7 +3,6 @@
 #include "agent/moves/memory.h"
 #include "agent/moves/rank_profile.h"
 #include "base/log.h"
-#include "image/files/closed.h"
 
 namespace ferry::agent {
 
@@ -33,11 +32,13 @@ void DrainDriver::cancel(const std::string& reason) {
 }
 
 void DrainDriver::on_cluster_view(const move::ClusterView& cluster_view) {
-  drain::NodeState node = sample();
-  for (const auto& [rank, report] : node.running) {
-    if (image::has_written_locally(report.pid)) node.with_local_files.insert(rank);
-  }
-  machine_.on_cluster_view(cluster_view, node, Clock::now());
+  machine_.on_cluster_view(cluster_view, sample(), Clock::now());
+  run();
+  move_context_.on_change();
+}
+
+void DrainDriver::on_placement(const protocol::placement::Placement& answer) {
+  machine_.on_placement(answer, move_context_.messages_to_root(), sample(), Clock::now());
   run();
   move_context_.on_change();
 }
@@ -47,7 +48,6 @@ bool DrainDriver::advance() {
   moves_.remove_if([this](const Outgoing& move) {
     if (!move.finished()) return false;
     move_context_.memory.end_replay(move.outcome().rank);
-    machine_.on_local_sharing(move.local_sharers());
     if (move.outcome().ending == protocol::move::Ending::planned)
       machine_.on_planned(move.rank(), move.local_use());
     machine_.on_move_ended(move.outcome(), move.found_child(),
@@ -98,10 +98,17 @@ void DrainDriver::perform(Action& action) {
   std::visit([this](auto& kind) { act(kind); }, action);
 }
 
-void DrainDriver::act(drain::RequestClusterView) {
-  move_context_.request_cluster_view(
-      [alive = std::weak_ptr(alive_)](const move::ClusterView& cluster_view) {
-        if (const auto self = alive.lock()) (*self)->on_cluster_view(cluster_view);
+// The root may be drained too, and its successor knows the moves only from the reports.
+void DrainDriver::act(drain::RequestPlacement& question) {
+  const std::uint64_t serial = ++move_context_.placements_asked;
+  question.request.ticket = {move_context_.context.incarnation, serial};
+  move_context_.tree.request_placement(
+      question.request, [&context = move_context_, alive = std::weak_ptr(alive_),
+                         serial](const protocol::placement::Placement& answer) {
+        if (const auto self = alive.lock()) (*self)->on_placement(answer);
+        context.placements_taken = std::max(context.placements_taken, serial);
+        if (!answer.placed.empty() && context.cordon != protocol::Cordon::open)
+          context.tree.report_now();
       });
 }
 
@@ -121,6 +128,7 @@ void DrainDriver::act(drain::StartMove& start) {
   auto& group = new_groups_[start.plan.destination];
   if (!group) group = std::make_shared<drain::MoveGroup>();
   group->add(start.plan.rank, start.plan.id);
+  if (start.is_inseparable) group->make_inseparable(start.plan.rank);
   moves_.emplace_back(move_context_, std::move(start.plan), AcceptedLosses{start.accepted},
                       std::move(start.node_list), group, std::move(start.remaining));
 }
@@ -134,7 +142,7 @@ void DrainDriver::act(drain::SteerMove steer) {
 }
 
 void DrainDriver::act(const drain::AbortMove& abort) {
-  move_of(abort.rank).abort(abort.reason, move::RetryPolicy::none);
+  move_of(abort.rank).abort(abort.reason, abort.retry_policy);
 }
 
 void DrainDriver::act(drain::RenewForkGate gate) {
@@ -163,6 +171,9 @@ void DrainDriver::act(const drain::Log& log) {
 }
 
 void DrainDriver::act(const drain::Complete& complete) {
+  // The root keeps room for the moves that it has last heard of.
+  if (!std::ranges::all_of(complete.completion.outcomes, &move::Outcome::arrived))
+    move_context_.tree.report_now();
   for (const auto& client : clients_) client->tell(complete.completion);
   if (is_drain() && !complete.summary.empty()) {
     const bool unheard = std::ranges::all_of(clients_, &Client::is_gone);

@@ -36,8 +36,9 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   Outgoing& move_of(Rank rank) const { return *move_context_.leaving.at(rank); }
   void tick_machine(Instant now) override;
   void perform(Action& action) override;
+  void on_placement(const protocol::placement::Placement& answer);
   void on_rest() override { new_groups_.clear(); }
-  void act(drain::RequestClusterView);
+  void act(drain::RequestPlacement& question);
   void act(drain::AskForStall question);
   void act(drain::StartMove& start);
   void act(drain::SteerMove steer);

@@ -73,7 +73,7 @@ void Incoming::act(const move::Send& send) {
 
 void Incoming::act(Destination::Book) {
   log_info("{}: asks for a slot and {} MiB", log_subject_, request_.memory.bytes / mebibyte);
-  const auto refusal = bookings_.book(rank(), request_.memory);
+  const auto refusal = bookings_.book(request_);
   booked_ = !refusal;
   if (booked_) move_context_.link_broker.hold(rank());
   feed([refusal](Destination& destination, Instant now) {

@@ -42,6 +42,8 @@ struct MoveContext {
   protocol::Cordon cordon = protocol::Cordon::open;
   bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
+  std::uint64_t placements_asked = 0;
+  std::uint64_t placements_taken = 0;  // the highest of those whose answer has been acted on
   Instant probe_cooldown_until;
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 

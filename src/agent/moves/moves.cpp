@@ -1,6 +1,8 @@
 // Routes the events of a move to this node's role in that move. orders.cpp serves the commands.
 #include "agent/moves/moves.h"
 
+#include "image/disk_identity.h"
+#include "protocol/group.h"
 #include "protocol/move/group_commit.h"
 
 namespace ferry::agent {
@@ -181,11 +183,18 @@ void Moves::describe(protocol::NodeReport& report) const {
   report.cordon = move_context_.cordon;
   report.drain_under_way = std::ranges::any_of(tasks_, &DrainDriver::is_drain);
   report.stalls_ready = stalls_ready();
+  report.disks = image::own_disk_identity();
+  report.placements_taken = move_context_.placements_taken;
+  std::vector<Rank> running;
+  for (const protocol::RankReport& rank : report.ranks) {
+    if (!rank.exited) running.push_back(rank.rank);
+  }
+  report.largest_group = protocol::largest_group(move_context_.context.spec, running);
   report.free_slots = bookings_.free_slots();
   report.free_memory_bytes = bookings_.free_memory_bytes();
   for (const auto& [rank, outgoing] : move_context_.leaving) {
-    if (move_context_.hosts(rank) && !outgoing->finished())
-      report.moves.push_back(outgoing->report());
+    if (!move_context_.hosts(rank) || outgoing->finished()) continue;
+    report.moves.emplace_back(outgoing->report()).memory_bytes = outgoing->progress().memory_bytes;
   }
   // A failed move stays listed until its source answers. If the source has died, the root can then
   // name the move.

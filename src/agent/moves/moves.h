@@ -35,7 +35,7 @@ class Moves {
   void on_rank_change(Rank rank);
   void on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream);
 
-  // Fills in the cordon, the free slots and memory, and the moves under way.
+  // Fills in the cordon, the room and the moves under way. The report must have its ranks.
   void describe(protocol::NodeReport& report) const;
 
  private:

@@ -52,7 +52,13 @@ void Moves::cordon() {
   if (move_context_.cordon != Cordon::open) return;
   move_context_.cordon = Cordon::draining;
   witness_.retire();
-  for (auto& [id, incoming] : incoming_) incoming.abort_move("it is being drained itself");
+  const move::DestinationAborted why{
+      move_context_.name_of(move_context_.context.self) + ": it is being drained itself",
+      move::RetryPolicy::undrain};
+  for (auto& [id, incoming] : incoming_) {
+    incoming.feed(
+        [why](move::Destination& destination, Instant now) { destination.abort_move(why, now); });
+  }
   move_context_.tree.report_now();
 }
 

@@ -144,7 +144,6 @@ void Outgoing::act(Source::Inspect) {
 void Outgoing::report_inspection() {
   if (!machine().preparing()) return;
   memory_bytes_ = worker_state_->manifest.memory_bytes;
-  local_sharers_ = worker_state_->shared_files.local_sharers;
   log_info("{}: inspected; it needs {} MiB", log_.subject(), memory_bytes_ / mebibyte);
   Result<move::MemoryNeeds> needs = reserve_memory();
   if (!needs) return abort(needs.error().message, RetryPolicy::wait_for_turn);

@@ -40,7 +40,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   // Tells the group how far this move is, and takes the next step if the group allows it now. Must
   // follow every MoveContext::on_change.
   void follow_group();
-  std::set<Rank> local_sharers() const;  // with this rank; empty if it has none
 
   void on_receipt(const move::SignalReceipt& receipt);
 
@@ -146,7 +145,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   SharedFileCheck file_check_;
   std::shared_ptr<protocol::drain::MoveGroup> group_;
   std::vector<Rank> order_ranks_;
-  std::set<Rank> local_sharers_;           // as of the inspection or the freeze
   std::optional<GroupStep> awaited_step_;  // this move does nothing until its companions reach it
   std::set<Rank> companions_;              // fixed once the rank is packed
   bool files_cleared_ = false;

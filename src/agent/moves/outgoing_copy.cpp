@@ -79,7 +79,6 @@ void Outgoing::capture() {
       },
       [this](const Result<>& frozen) {
         if (!frozen) return refuse(frozen.error());
-        local_sharers_ = worker_state_->shared_files.local_sharers;
         check_frozen_files();
         feed([](Source& source, Instant now) { source.on_frozen(now); });
       });

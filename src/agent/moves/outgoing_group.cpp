@@ -23,22 +23,9 @@ std::vector<image::LocalNeighbour> Outgoing::neighbours() const {
   return found;
 }
 
-// A destination that sees their directories does not need them together. One that has refused may
-// not have said so.
-std::set<Rank> Outgoing::local_sharers() const {
-  if (!machine().needs_neighbours() && !worker_state_->file_answer.needs_neighbours &&
-      machine().outcome().reason.find(name_of(Loss::local_sharing)) == std::string::npos)
-    return {};
-  std::set<Rank> ranks = local_sharers_;
-  if (!ranks.empty()) ranks.insert(rank());
-  return ranks;
-}
-
 void Outgoing::report_to_group() {
   const image::FileAnswer& answer = worker_state_->file_answer;
   if (!answer.creates_names) group_->set_brings_no_files(rank());
-  if (machine().needs_neighbours() || answer.needs_neighbours)
-    group_->make_inseparable(rank(), local_sharers_);
   group_->set_has_twin(rank(), twin_progress().stage == move::TwinProgress::Stage::running);
   if (flush_sent_) group_->advance(rank(), GroupStep::flushing);
   group_->observe(machine());
@@ -60,7 +47,7 @@ void Outgoing::follow_group() {
     return feed([reason](Source& source, Instant now) { source.on_companion_stayed(reason, now); });
   if (!group_->is_alive(rank()) || machine().phase() > protocol::MovePhase::commit) return;
   if (std::string reason = group_->reason_to_abort(rank()); !reason.empty())
-    return abort(std::move(reason), move::RetryPolicy::wait);
+    return abort(std::move(reason), move::RetryPolicy::with_others);
   if (awaited_step_ == GroupStep::flushing && group_->may_stop(rank())) {
     awaited_step_.reset();
     stop();

@@ -28,7 +28,7 @@ image::Neighbours SharedFileCheck::neighbours() const {
 void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinations, OnEnd on_end) {
   lift_fence();  // the fence of the inspection's poll, which has no inodes
   files_ = std::move(files);
-  node_list_.destinations.merge(destinations);
+  std::ranges::move(destinations, std::back_inserter(node_list_.destinations));
   if (accepted_.has(Loss::nameless_files)) files_.nameless.clear();
   if (const Result<> known = check_forgotten_writes(); !known) return on_end(known);
   if (files_.locked.empty() && files_.unlocked_nfs_writes.empty() && files_.nameless.empty())

@@ -88,6 +88,13 @@ void Tree::ask_for_stall(std::uint32_t stall, std::function<void(protocol::Stall
   });
 }
 
+void Tree::request_placement(const protocol::placement::Request& request,
+                             std::function<void(const protocol::placement::Placement&)> done) {
+  ask(request, [done](const tree::Answer::Content& content) {
+    if (const auto* answer = std::get_if<protocol::placement::Placement>(&content)) done(*answer);
+  });
+}
+
 void Tree::locate(Rank rank, std::function<void(RankPosition)> done) {
   ask(tree::Locate{rank}, [done](const tree::Answer::Content& content) {
     if (const auto* view = std::get_if<tree::RankView>(&content)) done(*view);

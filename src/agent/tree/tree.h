@@ -54,6 +54,8 @@ class Tree {
 
   // Whether the drains of all other nodes are ready for this stall.
   void ask_for_stall(std::uint32_t stall, std::function<void(protocol::StallReadiness)> done);
+  void request_placement(const protocol::placement::Request& request,
+                         std::function<void(const protocol::placement::Placement&)> done);
 
   // What the root knows of one rank. The answer may never come; ask again.
   using RankPosition = protocol::tree::RankView;

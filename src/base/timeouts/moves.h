@@ -112,6 +112,12 @@ constexpr Duration next_mpi_call = 8s;
 // upper one leaves most of a reclaim notice of 30 s.
 constexpr Duration common_stall_min = 500ms;
 constexpr Duration common_stall_max = 8s;
+// How long the root keeps room for moves that their source has not reported. A source that lives
+// reports them at once.
+constexpr Duration placement_promise = 5s;
+// How long a destination that was full or closed is not chosen again. By then the root has its
+// report.
+constexpr Duration lost_race = 1s;
 // The interval between a drain's reports of progress, which also tell its command that the agent is
 // alive.
 constexpr Duration drain_tick = 200ms;

@@ -41,6 +41,8 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
       return exited_rank_advice;
     case undrain:
       return fmt::format("try another node, or run `ferry undrain {}`", destination);
+    case free_slot:
+      return fmt::format("try another node, make room on {}, or give --oversubscribe", destination);
     case make_room:
       return fmt::format("try another node, or make room on {}", destination);
     case mend_at_source:
@@ -52,6 +54,8 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
       return "if that ends by itself, give a --timeout that allows for it";
     case remove_obstacle:
       return "it cannot move while that is so";
+    case with_others:
+      return "it moves when the others can";
     case look_again:
     case try_elsewhere:
       break;

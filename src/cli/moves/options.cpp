@@ -40,6 +40,11 @@ void MoveArguments::declare_move_options(Syntax& syntax) {
   // Shows refusals ahead of need; no gain in speed. Off, since it moves nothing. Turn it on before
   // planned maintenance. See journal/obstacles.md.
   syntax.flag("--dry-run", dry_run, "Make every check and say what would move where");
+  // Empties a node although the others have too few free slots. Off, since ranks that share a core
+  // slow the whole job. Turn it on if that is better than staying. A deadline turns it on. See
+  // journal/storms.md.
+  syntax.flag("--oversubscribe", oversubscribe,
+              "Let nodes take more ranks than they have slots, if no other has room");
   // Lets a refused move go on; no gain in speed. Off, since the loss can change the result. Name
   // one if the program is known not to depend on it. See journal/new-refusals.md.
   syntax.option("--accept", "LOSS,...", accept,
@@ -52,6 +57,7 @@ Result<move::MoveOptions> MoveArguments::move_options(std::string cause) const {
     cause += ": " + reason.substr(0, protocol::history::EventHistory::text_bytes_max);
   move::MoveOptions move_options{
       .dry_run = dry_run, .cause = std::move(cause), .pins = !to.empty()};
+  move_options.oversubscribe = oversubscribe;
   move_options.accepted = FERRY_TRY(AcceptedLosses::parse(accept)).names;
   move_options.method = FERRY_TRY(parse_method(method));
   if (bandwidth) move_options.bytes_per_second = FERRY_TRY(parse_bandwidth(*bandwidth));

@@ -14,6 +14,7 @@ struct MoveArguments {
   std::optional<double> timeout_seconds;
   std::optional<std::string> bandwidth;
   bool dry_run = false;
+  bool oversubscribe = false;
   std::string reason;
   std::vector<std::string> accept;
   std::string method = "auto";

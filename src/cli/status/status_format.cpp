@@ -6,7 +6,9 @@
 #include "base/hostlist.h"
 #include "base/json.h"
 #include "base/text.h"
+#include "cli/status/parting.h"
 #include "cli/status/suspension.h"
+#include "protocol/placement/place.h"
 
 namespace ferry::cli {
 namespace {
@@ -236,8 +238,15 @@ std::string rdma_lines(const Overview& overview) {
   return text;
 }
 
+std::string parting_line(const agent::Contact& job, const Overview& overview) {
+  const std::string text = describe_need_to_part(job.nodes, overview.nodes);
+  return text.empty() ? "" : text + "\n";
+}
+
 Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
   Json list = Json::array();
+  const std::vector<NodeId> need_parting =
+      protocol::placement::find_nodes_that_need_parting(overview.nodes);
   for (const Node& node : describe_nodes(job, overview)) {
     const protocol::NodeView& view = overview.nodes[list.size()];
     list.push_back({{"name", node.name},
@@ -246,6 +255,7 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
                     {"ranks", node.ranks},
                     {"must_stay_on", job.nodes[list.size()].why_it_must_stay_on()},
                     {"drain_stopped", has_stopped_draining(view)},
+                    {"fits_only_if_parted", std::ranges::count(need_parting, list.size()) > 0},
                     {"message_interfaces", view.report.networks.messages},
                     {"state_interfaces", view.report.networks.state},
                     {"in_touch", view.in_touch},
@@ -290,7 +300,7 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
          network_lines(job, overview) + rdma_lines(overview) + move_lines(job, overview) +
-         obstacle_lines(overview) + suspect_lines(job, overview) +
+         obstacle_lines(overview) + parting_line(job, overview) + suspect_lines(job, overview) +
          must_stay_on_lines(job, overview) + stopped_drain_line(job, overview);
 }
 

@@ -1,184 +1,39 @@
-// Which ranks of a DrainTask go where, and what follows a failed attempt.
+// What follows a failed attempt of a DrainTask, for its rank and for those that depend on it.
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/timeouts/moves.h"
 #include "protocol/drain/task.h"
+#include "protocol/move/group_commit.h"
 
 namespace ferry::protocol::drain {
 
 using move::Ending;
 using move::RetryPolicy;
 
+// None of these limits holds before a deadline.
 constexpr std::uint32_t attempts_max = 24;
-constexpr std::uint32_t aborts_max = 4;  // each abort has stalled the job
+constexpr std::uint32_t stalls_max = 4;
 
 // Every obstacle gets a few retries, because it may pass soon: a name lookup, for example, opens a
 // socket for a moment. An order with a timeout retries a transient obstacle until that timeout.
 constexpr std::uint32_t backoffs_max = 4;
 
-// A cluster view can be one heartbeat old, so it may lack a node that has just started.
-constexpr std::uint32_t views_without_room_max = 10;
-
 namespace {
 
-std::vector<NodeView> assume(const move::Assumptions& assumed, std::vector<NodeView> nodes) {
-  for (const NodeId node : assumed.draining) {
-    if (node < nodes.size()) nodes[node].report.cordon = Cordon::draining;
-  }
-  for (const auto& [node, memory_bytes, local_use] : assumed.moves) {
-    if (node >= nodes.size()) continue;
-    NodeReport& report = nodes[node].report;
-    report.free_slots -= std::min(report.free_slots, 1U);
-    report.free_memory_bytes -= std::min(report.free_memory_bytes, memory_bytes);
-    report.moves.push_back({.destination = node});
-  }
-  return nodes;
+// Another node may have room, and each is tried at most once for the same lack.
+bool lacked_room(RetryPolicy policy) {
+  return policy == RetryPolicy::undrain || policy == RetryPolicy::free_slot ||
+         policy == RetryPolicy::make_room;
+}
+
+// A twin's snapshot stalls it too.
+bool has_stalled_the_job(const move::Outcome& outcome) {
+  return outcome.ending == Ending::aborted &&
+         (outcome.last_phase != MovePhase::precopy || outcome.method == move::Method::replay);
 }
 
 }  // namespace
-
-void DrainTask::on_cluster_view(const move::ClusterView& cluster_view, const NodeState& node,
-                                Instant now) {
-  if (cancelled()) return;
-  awaits_cluster_view_ = false;
-  uncharged_messages_ += cluster_view.messages;
-  if (cluster_view.nodes.size() != spec_.node_count()) return;
-  std::vector<move::RankToPlace> ranks;
-  for (const Rank rank : startable(node, now))
-    ranks.push_back({rank, node.memory_bytes(rank), attempts_[rank].excluded});
-  std::vector<NodeView> nodes = assume(options_.assumed, cluster_view.nodes);
-  avoid_suspected(ranks, nodes);
-  start_together(ranks, nodes, node);
-  const auto chosen = move::place(ranks, self_, nodes, options_.only);
-  for (move::RankToPlace& rank : ranks) rank.memory_bytes = 0;
-  const auto slots = move::place(ranks, self_, nodes, options_.only);
-
-  for (std::size_t index = 0; index < ranks.size(); ++index) {
-    const Rank rank = ranks[index].rank;
-    if (!chosen[index] && !node.sees_every_rank) {
-      // This node may be cut off by a partition. Wait: the partition heals, or else the job stops.
-      attempts_[rank].next_at = now + timeouts::drain_tick;
-      continue;
-    }
-    const auto to = chosen[index] ? chosen[index] : fallback_destination(rank, cluster_view.nodes);
-    to ? start_move(rank, *to, nodes, node) : lack_room(rank, slots[index].has_value(), node, now);
-  }
-}
-
-// After a failure with a twin, nobody knows whether the twin or the destination has caused it. So
-// the ranks return there only to follow others of this order, or if no other node can take them
-// all.
-void DrainTask::avoid_suspected(std::vector<move::RankToPlace>& ranks,
-                                std::span<const NodeView> nodes) const {
-  const bool has_arrival =
-      std::ranges::count(outcomes_, Ending::committed, &move::Outcome::ending) > 0;
-  if (common_destination_ && (has_arrival || !moving_.empty())) return;
-  std::vector<move::RankToPlace> elsewhere = ranks;
-  for (move::RankToPlace& each : elsewhere) {
-    const std::set<NodeId>& suspected = attempts_.at(each.rank).suspected;
-    each.excluded.insert(suspected.begin(), suspected.end());
-  }
-  if (move::place_together(elsewhere, self_, nodes, options_.only, {})) ranks = elsewhere;
-}
-
-// Ranks may read each other's files on the node's own disk without ferry knowing it. So all go to
-// one node if any has such files, or failing that, those that are known to share some. Takes the
-// started ones out of `ranks`, and their room out of `nodes`.
-void DrainTask::start_together(std::vector<move::RankToPlace>& ranks, std::vector<NodeView>& nodes,
-                               const NodeState& node) {
-  if (node.with_local_files.empty() && sharers_.empty() && !common_destination_) return;
-  std::vector<move::RankToPlace> group = ranks;
-  const auto place = [&] {
-    return move::place_together(group, self_, nodes, options_.only, common_destination_);
-  };
-  std::optional<NodeId> to = place();
-  if (!to) {
-    std::erase_if(group, [&](const auto& each) { return !sharers_.contains(each.rank); });
-    to = place();
-  }
-  if (!to || group.empty()) return;
-  common_destination_ = to;
-  for (const move::RankToPlace& each : group) {
-    start_move(each.rank, *to, nodes, node);
-    nodes[*to].report.free_slots -= 1;
-    nodes[*to].report.free_memory_bytes -= each.memory_bytes;
-    std::erase_if(ranks, [&](const auto& other) { return other.rank == each.rank; });
-  }
-}
-
-// The destination to try when placement finds none. A node that the user named is asked even if the
-// cluster view shows no room there, so that the node gives its own reason. If the user named none,
-// a node is used that is still booked for this rank because it missed the end of an earlier
-// attempt. A new booking replaces that old booking.
-std::optional<NodeId> DrainTask::fallback_destination(Rank rank,
-                                                      std::span<const NodeView> nodes) const {
-  const std::set<NodeId>& excluded = attempts_.at(rank).excluded;
-  for (const NodeId node : options_.only) {
-    // Such a node knows nothing of the moves that a dry run assumes, and would agree.
-    if (std::ranges::count(options_.assumed.moves, node, &move::PlannedMove::destination) > 0)
-      continue;
-    if (!excluded.contains(node)) return node;
-  }
-  if (!options_.only.empty()) return std::nullopt;
-  for (const NodeView& view : nodes) {
-    const NodeId node = view.report.node;
-    const bool booked = std::ranges::any_of(view.report.moves, [&](const MoveReport& move) {
-      return move.rank == rank && move.destination == node;
-    });
-    if (booked && view.in_touch && !excluded.contains(node)) return node;
-  }
-  return std::nullopt;
-}
-
-void DrainTask::start_move(Rank rank, NodeId destination, std::span<const NodeView> nodes,
-                           const NodeState& node) {
-  FERRY_CHECK(std::ranges::count(moving_, rank) == 0);
-  std::vector<NodeId> witnesses = move::choose_witnesses(rank, self_, destination, nodes);
-  // A node that has just failed as a destination may be dead, though the cluster view still lists
-  // it.
-  std::ranges::partition(witnesses,
-                         [&](NodeId each) { return !attempts_[rank].excluded.contains(each); });
-  // Only an MPI process is sure not to execute another program during its pre-copy.
-  const bool precopies = options_.method != move::Method::stop_and_copy &&
-                         has_mpi_process(node.running.at(rank).stage);
-  std::vector<Bytes> assumed_arrivals;
-  for (const move::PlannedMove& planned : options_.assumed.moves) {
-    if (planned.destination == destination) assumed_arrivals.push_back(planned.local_use);
-  }
-  moving_.push_back(rank);
-  log(LogLevel::info, "rank {}: placed on {}", rank, spec_.nodes[destination].name);
-  actions_.emplace_back(StartMove{{{},
-                                   rank,
-                                   {self_, node.running.at(rank).epoch},
-                                   destination,
-                                   std::move(witnesses),
-                                   options_.dry_run,
-                                   {},
-                                   precopies,
-                                   std::move(assumed_arrivals)},
-                                  options_.accepted,
-                                  fence::node_list_of(nodes),
-                                  remaining(node)});
-}
-
-void DrainTask::lack_room(Rank rank, bool has_slot, const NodeState& node, Instant now) {
-  Attempts& attempts = attempts_[rank];
-  attempts.next_at = now + timeouts::drain_tick;
-  if (attempts.views_without_room == 0) log(LogLevel::info, "rank {}: waiting for room", rank);
-  if (++attempts.views_without_room < views_without_room_max) return;
-  if (attempts.count > 0) {
-    attempts.closed_at = now;
-    return log(LogLevel::warning, "rank {}: giving up, as no other destination has room", rank);
-  }
-  // A destination that equals the source means that there was none.
-  move::Outcome refusal{rank, self_, self_, node.running.at(rank).epoch};
-  refusal.reason =
-      has_slot ? fmt::format("too little memory: no node with a free slot has the {} MiB it needs",
-                             node.memory_bytes(rank) / mebibyte)
-               : "no room: no other node has a free slot; undrain one, or start with more --spares";
-  end_attempt(std::move(refusal), now);
-}
 
 void DrainTask::on_move_ended(move::Outcome outcome, bool found_child, Instant heard_at,
                               Instant now) {
@@ -209,7 +64,8 @@ void DrainTask::end_attempt(move::Outcome outcome, Instant now) {
   }
   uncharged_messages_ += outcome.control_messages;
   attempts.postponed.reset();
-  if (again && postpones(outcome.retry_policy) && outcome.ending == Ending::refused) {
+  const bool has_cost_nothing = outcome.ending == Ending::refused || attempts.is_called_off;
+  if (again && postpones(outcome.retry_policy) && has_cost_nothing) {
     attempts.postponed = std::move(outcome);
   } else {
     publish(std::move(outcome));
@@ -218,31 +74,145 @@ void DrainTask::end_attempt(move::Outcome outcome, Instant now) {
 
 bool DrainTask::plan_retry(const move::Outcome& outcome, Instant now) {
   Attempts& attempts = attempts_[outcome.rank];
-  const bool waits = outcome.retry_policy == RetryPolicy::wait && due_ != never;
-  attempts.count += waits ? 0 : 1;
-  attempts.aborts += outcome.ending == Ending::aborted ? 1 : 0;
+  const RetryPolicy policy = outcome.retry_policy;
   attempts.last_reason = outcome.reason;
-  if (outcome.method == move::Method::replay) {
-    attempts.twin_did_harm = true;
-    if (postpones(outcome.retry_policy)) attempts.suspected.insert(outcome.destination);
+  attempts.last_policy = policy;
+  if (policy == RetryPolicy::with_others) return !cancelled();
+  const bool may_pass = policy == RetryPolicy::wait || policy == RetryPolicy::wait_for_turn;
+  attempts.holds_freeze = !may_pass && !outcome.reason.empty();
+  attempts.bars_order |= is_drain() && policy == RetryPolicy::remove_obstacle;
+  const bool waits = policy == RetryPolicy::wait && (due_ != never || is_before_deadline(now));
+  if (!lacked_room(policy)) {
+    attempts.count += waits ? 0 : 1;
+    attempts.stalls += has_stalled_the_job(outcome) ? 1 : 0;
   }
-  if (excludes_destination(outcome.retry_policy)) attempts.excluded.insert(outcome.destination);
+  note_destination(outcome, now);
+  if (!plan_delay(attempts, policy, waits, now) || ends_attempts(policy) || cancelled())
+    return false;
+  const auto is_excluded = [&](NodeId node) { return attempts.excluded.contains(node); };
+  const bool nowhere_else =
+      !options_.only.empty() && std::ranges::all_of(options_.only, is_excluded);
+  return is_before_deadline(now) ||
+         (!nowhere_else && attempts.count < attempts_max && attempts.stalls < stalls_max);
+}
+
+// The root soon learns that a node is full or closed, and also when it no longer is. A node that
+// the user has named is asked regardless, so it is asked only once.
+void DrainTask::note_destination(const move::Outcome& outcome, Instant now) {
+  Attempts& attempts = attempts_.at(outcome.rank);
+  const RetryPolicy policy = outcome.retry_policy;
+  if (outcome.method == move::Method::replay && !lacked_room(policy)) {
+    attempts.twin_did_harm = true;
+    if (postpones(policy)) attempts.suspected.insert(outcome.destination);
+  }
+  if ((policy == RetryPolicy::undrain || policy == RetryPolicy::free_slot) &&
+      options_.only.empty()) {
+    attempts.lost_races[outcome.destination] = now + timeouts::lost_race;
+  } else if (excludes_destination(policy)) {
+    attempts.excluded.insert(outcome.destination);
+  }
+}
+
+// Returns false if the rank has waited often enough.
+bool DrainTask::plan_delay(Attempts& attempts, RetryPolicy policy, bool waits, Instant now) {
   // What passes may be the move of another rank, which can outlast all backoffs.
-  const bool has_waited =
-      outcome.retry_policy == RetryPolicy::wait && attempts.backoffs == backoffs_max;
-  attempts.awaits_turn =
-      (outcome.retry_policy == RetryPolicy::wait_for_turn || has_waited) && !moving_.empty();
-  if (outcome.retry_policy == RetryPolicy::look_again) {
+  const bool has_waited = policy == RetryPolicy::wait && attempts.backoffs == backoffs_max;
+  attempts.awaits_turn = (policy == RetryPolicy::wait_for_turn || has_waited) &&
+                         std::ranges::any_of(moving_, [&](Rank other) {
+                           return !attempts.is_inseparable || !attempts_.at(other).is_inseparable;
+                         });
+  if (policy == RetryPolicy::look_again) {
     attempts.next_at = now + timeouts::drain_backoff_min;
   } else if (waits || attempts.awaits_turn) {
     attempts.next_at = now + timeouts::transient_retry_interval;
-  } else if (postpones(outcome.retry_policy)) {
-    if (attempts.backoffs == backoffs_max) return false;
-    attempts.next_at = now + timeouts::drain_backoff_min * (1 << attempts.backoffs++);
+  } else if (postpones(policy)) {
+    if (attempts.backoffs == backoffs_max && !is_before_deadline(now)) return false;
+    attempts.backoffs = std::min(attempts.backoffs + 1, backoffs_max);
+    attempts.next_at = now + timeouts::drain_backoff_min * (1 << (attempts.backoffs - 1));
   }
-  const bool nowhere_else = !options_.only.empty() && !fallback_destination(outcome.rank, {});
-  return !ends_attempts(outcome.retry_policy) && !nowhere_else && !cancelled() &&
-         attempts.count < attempts_max && attempts.aborts < aborts_max;
+  return true;
+}
+
+// Only the first of a group to fail is charged, and that may be another rank each time.
+void DrainTask::share_limits(std::span<const placement::PlacedRank> placed) {
+  std::map<NodeId, std::vector<Attempts*>> by_home;
+  for (const placement::PlacedRank& each : placed) {
+    if (each.is_inseparable)
+      by_home[spec_.first_nodes.at(each.rank)].push_back(&attempts_.at(each.rank));
+  }
+  for (const auto& [home, group] : by_home) {
+    for (const auto counter : {&Attempts::count, &Attempts::stalls, &Attempts::backoffs}) {
+      const std::uint32_t most = std::ranges::max(group, {}, counter)->*counter;
+      for (Attempts* attempts : group) attempts->*counter = most;
+    }
+    const bool twin_did_harm = std::ranges::any_of(group, &Attempts::twin_did_harm);
+    for (Attempts* attempts : group) attempts->twin_did_harm = twin_did_harm;
+  }
+}
+
+// Whether `rank` must not move unless `other` does.
+bool DrainTask::depends_on(Rank rank, Rank other) const {
+  const auto own = attempts_.find(rank);
+  const auto others = attempts_.find(other);
+  const bool is_tried = others != attempts_.end();
+  if (is_tried && (others->second.bars_order || (is_drain() && others->second.closed_at)))
+    return !others->second.closed_at || !others->second.last_reason.empty();
+  if (spec_.first_nodes.at(rank) != spec_.first_nodes.at(other)) return false;
+  return (own != attempts_.end() && own->second.is_inseparable) ||
+         (is_tried && others->second.is_inseparable);
+}
+
+// Giving up on a rank that is about to exit is no failure.
+bool DrainTask::may_be_exiting(Rank rank, const NodeState& node, Instant now) const {
+  const Attempts& attempts = attempts_.at(rank);
+  if (!attempts.closed_at) return false;
+  const Duration since = now - *attempts.closed_at;
+  return (since < timeouts::drain_tick && node.running.at(rank).stage >= RankStage::finalized) ||
+         (since < timeouts::rank_exiting &&
+          (attempts.last_policy == RetryPolicy::rank_exited || node.memory_bytes(rank) == 0));
+}
+
+// A drain that cannot empty its node moves nothing, and frees the room that it has booked.
+void DrainTask::hold_back_dependents(const NodeState& node, Instant now) {
+  for (const Rank rank : wanted(node)) {
+    const auto found = attempts_.find(rank);
+    if (found == attempts_.end() || std::ranges::count(moving_, rank) > 0) continue;
+    const Attempts& attempts = found->second;
+    if (attempts.closed_at ? attempts.last_reason.empty() || may_be_exiting(rank, node, now)
+                           : !attempts.bars_order)
+      continue;
+    const std::string reason = move::describe_staying(rank, attempts.last_reason);
+    for (const Rank other : remaining(node)) {
+      if (other == rank || !depends_on(other, rank)) continue;
+      if (std::ranges::count(moving_, other) > 0) {
+        call_off(other, reason, node);
+      } else if (attempts.closed_at) {
+        give_up_with(other, reason, node, now);
+      }
+    }
+  }
+}
+
+// A move that is still being inspected may have an obstacle of its own to report. One that has
+// stalled the job is better finished.
+void DrainTask::call_off(Rank rank, const std::string& reason, const NodeState& node) {
+  const NodeState::Move& move = node.leaving.at(rank);
+  Attempts& attempts = attempts_.at(rank);
+  if (move.flushed || !(move.precopying || move.awaits_freeze()) || attempts.is_called_off) return;
+  attempts.is_called_off = attempts.holds_freeze = true;
+  actions_.emplace_back(AbortMove{rank, reason, RetryPolicy::with_others});
+}
+
+void DrainTask::give_up_with(Rank rank, const std::string& reason, const NodeState& node,
+                             Instant now) {
+  Attempts& attempts = attempts_[rank];
+  attempts.closed_at = now;
+  log(LogLevel::warning, "rank {}: giving up, as {}", rank, reason);
+  if (!attempts.last_reason.empty()) return;
+  attempts.last_reason = reason;
+  attempts.last_policy = RetryPolicy::with_others;
+  publish({rank, self_, self_, node.running.at(rank).epoch, Ending::refused, reason,
+           RetryPolicy::with_others});
 }
 
 void DrainTask::publish(move::Outcome outcome) {

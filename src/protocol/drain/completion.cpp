@@ -3,7 +3,6 @@
 
 #include "base/check.h"
 #include "base/hostlist.h"
-#include "base/timeouts/moves.h"
 #include "protocol/drain/task.h"
 
 namespace ferry::protocol::drain {
@@ -32,7 +31,7 @@ void DrainTask::on_handover_failed(std::string failure, const NodeState& node) {
 
 // What the task still waits for, apart from the handover. It has no move under way.
 std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
-  if (awaits_cluster_view_) return "the root of the job to answer";
+  if (request_) return "the root of the job to answer";
   for (const Rank rank : remaining(node)) {
     if (node.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
     if (attempts_.contains(rank) && attempts_.at(rank).postponed)
@@ -42,13 +41,8 @@ std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
     return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
   }
   if (!is_drain()) return "";
-  // The task has given up on these ranks. That is no failure if a rank is about to exit, so wait
-  // for a moment.
   for (const Rank rank : wanted(node)) {
-    const Duration since = now - *attempts_.at(rank).closed_at;
-    if ((since < timeouts::drain_tick && node.running.at(rank).stage >= RankStage::finalized) ||
-        (since < timeouts::rank_exiting && node.memory_bytes(rank) == 0))
-      return fmt::format("rank {} to exit", rank);
+    if (may_be_exiting(rank, node, now)) return fmt::format("rank {} to exit", rank);
   }
   return "";
 }
@@ -87,6 +81,7 @@ void DrainTask::complete(const NodeState& node) {
     if (!left && !node.running.contains(rank)) completion.elsewhere.push_back(rank);
   }
   for (const move::Outcome& outcome : outcomes_) {
+    if (!completion.failure.empty()) break;  // the real drain would move nothing
     if (outcome.ending != Ending::planned || !node.running.contains(outcome.rank)) continue;
     completion.planned.push_back(
         {outcome.destination, node.memory_bytes(outcome.rank), local_uses_[outcome.rank]});
@@ -99,7 +94,8 @@ void DrainTask::complete(const NodeState& node) {
 std::string DrainTask::summarize(const std::string& failure, const NodeState& node) const {
   if (failure.empty() || cancelled()) return failure;
   for (const auto& [rank, attempts] : attempts_) {
-    if (!attempts.last_reason.empty() && node.running.contains(rank))
+    const bool is_cause = attempts.last_policy != move::RetryPolicy::with_others;
+    if (is_cause && !attempts.last_reason.empty() && node.running.contains(rank))
       return fmt::format("{}; rank {} did not move: {}", failure, rank, attempts.last_reason);
   }
   return failure;

@@ -18,21 +18,13 @@ void MoveGroup::fail(Rank rank, const std::string& reason) {
   advance(rank, Step::failed);
 }
 
-void MoveGroup::make_inseparable(Rank rank, const std::set<Rank>& others) {
-  for (const Rank other : others) {
-    if (members_.contains(other)) inseparable_.insert({rank, other});
-  }
-}
-
 bool MoveGroup::is_alive(Rank rank) const {
   return members_.contains(rank) && members_.at(rank).step != Step::failed;
 }
 
 std::string MoveGroup::reason_to_abort(Rank rank) const {
   for (const auto& [other, reason] : failures_) {
-    if (is_inseparable(rank) && is_inseparable(other))
-      return fmt::format("it shares files on its node's own disk with rank {}, which stays: {}",
-                         other, reason);
+    if (is_inseparable(rank) && is_inseparable(other)) return move::describe_staying(other, reason);
   }
   return "";
 }

@@ -1,8 +1,8 @@
 // The moves that one order starts at one time towards one destination.
 //
 // A rank may look for its neighbour's files as soon as it runs again. So if any of these moves
-// brings files, none goes to the vote until all are ready. Ranks that are known to share files are
-// inseparable: all stop before any is read, and if one move fails, they all do.
+// brings files, none goes to the vote until all are ready. The ranks of a group that goes to other
+// disks are inseparable: all stop before any is read, and if one move fails, they all do.
 //
 // Moves that have waited for each other enter the vote as companions: they commit together or not
 // at all.
@@ -38,7 +38,7 @@ class MoveGroup {
   void fail(Rank rank, const std::string& reason);
   void set_brings_no_files(Rank rank) { members_.at(rank).may_bring_files = false; }
   void set_has_twin(Rank rank, bool has_twin) { members_.at(rank).has_twin = has_twin; }
-  void make_inseparable(Rank rank, const std::set<Rank>& others);
+  void make_inseparable(Rank rank) { inseparable_.insert(rank); }
 
   bool is_alive(Rank rank) const;  // a member whose move has not failed
   bool is_inseparable(Rank rank) const { return inseparable_.contains(rank); }
@@ -82,7 +82,7 @@ class MoveGroup {
 
   std::map<Rank, Member> members_;                      // complete before the first move begins
   std::vector<std::pair<Rank, std::string>> failures_;  // of all that have failed, oldest first
-  std::set<Rank> inseparable_;                          // members; only grows
+  std::set<Rank> inseparable_;                          // members; complete when they are
 };
 
 }  // namespace ferry::protocol::drain

@@ -38,6 +38,7 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
 void DrainTask::amend(const move::MoveOptions& options, Instant now) {
   if (!options.only.empty()) options_.only = options.only;
   options_.pins |= options.pins;
+  options_.oversubscribe |= options.oversubscribe;
   if (options.bytes_per_second > 0) options_.bytes_per_second = options.bytes_per_second;
   if (options.method != move::Method::automatic) options_.method = options.method;
   for (const std::string& loss : options.accepted) {
@@ -52,7 +53,7 @@ void DrainTask::amend(const move::MoveOptions& options, Instant now) {
 void DrainTask::cancel(const std::string& reason) {
   if (cancelled()) return;
   cancel_reason_ = reason;
-  awaits_cluster_view_ = false;
+  request_.reset();
   common_stalls_.go_on_alone();
   log(LogLevel::warning, "{}", reason);
   for (const Rank rank : moving_) actions_.emplace_back(AbortMove{rank, reason});
@@ -60,12 +61,13 @@ void DrainTask::cancel(const std::string& reason) {
 
 void DrainTask::advance(const NodeState& node, Instant now) {
   FERRY_CHECK(!done_);
-  if (!cancelled() && !awaits_cluster_view_ && !startable(node, now).empty()) {
-    awaits_cluster_view_ = true;
-    actions_.emplace_back(RequestClusterView{});
+  if (!cancelled()) hold_back_dependents(node, now);
+  if (!cancelled() && !request_ && !startable(node, now).empty()) {
+    request_ = make_request(node, now);
+    actions_.emplace_back(RequestPlacement{*request_});
   }
-  if (!cancelled() && !awaits_cluster_view_) freeze_together(node, now);
-  if (moving_.empty() && !awaits_cluster_view_) common_stalls_.go_on_alone();
+  if (!cancelled() && !request_) freeze_together(node, now);
+  if (moving_.empty() && !request_) common_stalls_.go_on_alone();
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
 
@@ -101,18 +103,28 @@ bool DrainTask::awaits_mpi_init(const RankReport& rank, Instant now) const {
 }
 
 std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
-  std::vector<Rank> ranks = remaining(node);
   const auto must_wait = [&](Rank rank) {
-    return node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now) ||
-           (attempts_.contains(rank) && (now < attempts_.at(rank).next_at ||
-                                         (attempts_.at(rank).awaits_turn && !moving_.empty())));
+    if (node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now)) return true;
+    if (!attempts_.contains(rank)) return false;
+    const Attempts& attempts = attempts_.at(rank);
+    return attempts.closed_at || now < attempts.next_at ||
+           (attempts.awaits_turn && !moving_.empty());
   };
-  const bool sharers_wait = std::ranges::any_of(
-      ranks, [&](Rank rank) { return sharers_.contains(rank) && must_wait(rank); });
+  std::vector<Rank> ranks;
+  std::vector<Rank> waiting;
+  for (const Rank rank : wanted(node)) (must_wait(rank) ? waiting : ranks).push_back(rank);
   std::erase_if(ranks, [&](Rank rank) {
-    return must_wait(rank) || (sharers_wait && sharers_.contains(rank));
+    return std::ranges::any_of(waiting, [&](Rank other) { return depends_on(rank, other); });
   });
   return ranks;
+}
+
+// No rank of a drain leaves while it is open whether another can. An obstacle that passes by itself
+// holds nothing, since it may be waiting for those very moves.
+bool DrainTask::holds_freeze(const NodeState& node) const {
+  return is_drain() && std::ranges::any_of(attempts_, [&](const auto& entry) {
+           return entry.second.holds_freeze && node.running.contains(entry.first);
+         });
 }
 
 // If an attempt found a child process, the rank must not start another child before it is frozen.
@@ -134,7 +146,7 @@ void DrainTask::supervise_precopies(const NodeState& node, Instant now) {
   }
   const auto precopying = [&](Rank rank) { return node.leaving.at(rank).precopying; };
   if (states.empty() || std::ranges::none_of(moving_, precopying)) {
-    if (!planner_ || planner_->is_done()) return;
+    if ((!planner_ || planner_->is_done()) && !holds_freeze(node) && !request_) return;
     for (const Rank rank : moving_) actions_.emplace_back(SteerMove{rank, keep_waiting});
     return;
   }
@@ -198,7 +210,8 @@ void DrainTask::freeze_together(const NodeState& node, Instant now) {
   const auto any_move = [&](auto is) {
     return std::ranges::any_of(moving_, [&](Rank rank) { return is(node.leaving.at(rank)); });
   };
-  const bool is_preparing = any_move([](const NodeState::Move& move) { return move.preparing; });
+  const bool is_preparing =
+      holds_freeze(node) || any_move([](const NodeState::Move& move) { return move.preparing; });
   if (!options_.dry_run && !plan_freeze(node, is_preparing, now)) return;
   if (is_preparing || any_move([](const NodeState::Move& move) { return move.replaying; })) return;
   for (const Rank rank : moving_) {

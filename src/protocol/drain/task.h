@@ -5,7 +5,8 @@
 // Its driver calls take_actions() after every event and performs them in order. It calls tick() at
 // deadline(), and advance() after every other event and whenever the NodeState may have changed.
 //
-// task.cpp has the moves under way, attempts.cpp placement and retries, completion.cpp the end.
+// task.cpp has the moves under way, placing.cpp their start, attempts.cpp the retries, and
+// completion.cpp the end.
 #pragma once
 
 #include <functional>
@@ -19,9 +20,9 @@
 #include "protocol/fence/polls.h"
 #include "protocol/job_spec.h"
 #include "protocol/move/orders.h"
-#include "protocol/move/placement.h"
 #include "protocol/move/precopy_time.h"
 #include "protocol/move/source.h"
+#include "protocol/placement/request.h"
 
 namespace ferry::protocol::drain {
 
@@ -40,12 +41,10 @@ struct NodeState {
     bool awaits_freeze() const { return can_freeze || replaying; }
   };
 
-  std::map<Rank, RankReport> running;               // the ranks here that have not exited
-  std::map<Rank, Move> leaving;                     // the moves of every task of this node
-  bool sees_every_rank = true;                      // false on either side of a partition
-  std::function<std::uint64_t(Rank)> memory_bytes;  // of a running rank; 0 once it is exiting
-  std::set<Rank>
-      with_local_files;  // have written on the node's own disks; only on_cluster_view() reads it
+  std::map<Rank, RankReport> running;                // the ranks here that have not exited
+  std::map<Rank, Move> leaving;                      // the moves of every task of this node
+  bool sees_every_rank = true;                       // false on either side of a partition
+  std::function<std::uint64_t(Rank)> memory_bytes;   // of a running rank; 0 once it is exiting
   std::function<move::RankProfile(Rank)> profile;    // of a move that awaits its freeze
   std::function<std::uint64_t()> free_memory_bytes;  // with every rank at its peak
   std::uint32_t cpus = 1;
@@ -54,12 +53,15 @@ struct NodeState {
 };
 
 // Each action names the event that answers it, if one does.
-struct RequestClusterView {};  // on_cluster_view()
-struct StartMove {             // on_move_ended(); until then the rank is in NodeState::leaving
-  move::Source::Plan plan;     // the driver adds the id and probe_cooldown_until
+struct RequestPlacement {      // on_placement()
+  placement::Request request;  // the driver adds the ticket
+};
+struct StartMove {          // on_move_ended(); until then the rank is in NodeState::leaving
+  move::Source::Plan plan;  // the driver adds the id and probe_cooldown_until
   std::vector<std::string> accepted;
   fence::NodeList node_list;
   std::vector<Rank> remaining;  // all that the order has yet to move
+  bool is_inseparable = false;  // from the others that start now towards that node and have this
 };
 struct SteerMove {
   enum class Kind : std::uint8_t { keep_waiting, cut_precopy_short, freeze };
@@ -69,6 +71,7 @@ struct SteerMove {
 struct AbortMove {
   Rank rank = 0;
   std::string reason;
+  move::RetryPolicy retry_policy = move::RetryPolicy::none;
 };
 struct RenewForkGate {
   Rank rank = 0;
@@ -92,7 +95,7 @@ struct Complete {  // once, last
   move::Completion completion;
   std::string summary;  // the failure, with one rank's reason for those who get no outcomes
 };
-using Action = std::variant<RequestClusterView, StartMove, SteerMove, AbortMove, RenewForkGate,
+using Action = std::variant<RequestPlacement, StartMove, SteerMove, AbortMove, RenewForkGate,
                             RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
                             MeasureLink, StartTwin, EndReplay, AskForStall>;
 
@@ -108,15 +111,13 @@ class DrainTask {
   void cancel(const std::string& reason);
   void advance(const NodeState& node, Instant now);
   void tick(const NodeState& node, Instant now);
-  // Also accepts a view that was not requested.
+  // `messages` is the number that it took to ask the root.
+  void on_placement(const placement::Placement& answer, std::uint32_t messages,
+                    const NodeState& node, Instant now);
+  // Takes the place of the first request, for an order whose command has already asked the root.
   void on_cluster_view(const move::ClusterView& cluster_view, const NodeState& node, Instant now);
   // `heard_at` is when this node last heard from any other.
   void on_move_ended(move::Outcome outcome, bool found_child, Instant heard_at, Instant now);
-  // Before on_move_ended(). These ranks share files on the node's own disk, so they are retried
-  // together.
-  void on_local_sharing(const std::set<Rank>& ranks) {
-    sharers_.insert(ranks.begin(), ranks.end());
-  }
   // In a dry run, before the move's end.
   void on_planned(Rank rank, Bytes local_use) { local_uses_[rank] = std::move(local_use); }
   void on_stall_answer(std::uint32_t stall, StallReadiness readiness) {
@@ -138,15 +139,18 @@ class DrainTask {
   std::uint64_t bytes_per_second() const { return options_.bytes_per_second; }
 
  private:
-  // What has been tried for one rank. The counters only grow, and each has a limit in attempts.cpp.
+  // What has been tried for one rank. Each counter has a limit.
   struct Attempts {
-    std::set<NodeId> excluded;   // nodes that failed as its destination; never chosen again
-    std::uint32_t count = 0;     // ended attempts; waits within an order's timeout do not count
-    std::uint32_t aborts = 0;    // attempts that have stalled the job
+    std::set<NodeId> excluded;  // nodes that failed as its destination; never chosen again
+    std::map<NodeId, Instant> lost_races;  // nodes that were full or closed; not chosen until then
+    std::uint32_t count = 0;     // failed attempts, but for those that waited or lacked room
+    std::uint32_t stalls = 0;    // those of them that have stalled the job
     std::uint32_t backoffs = 0;  // each backoff is twice as long as the one before
-    std::uint32_t views_without_room = 0;  // cluster views that showed no destination for it
-    Instant next_at;                       // no attempt starts earlier
-    std::string last_reason;               // empty unless the last attempt failed
+    std::uint32_t answers_without_room = 0;  // from the root, since the last attempt
+    NodeId destination = 0;                  // of the last attempt
+    move::RetryPolicy last_policy = move::RetryPolicy::none;
+    Instant next_at;          // no attempt starts earlier
+    std::string last_reason;  // empty unless the last attempt failed
     // The last attempt, if it was a refusal that is to be retried. It is not in outcomes_, and
     // gets there only if the task ends first.
     std::optional<move::Outcome> postponed;
@@ -156,6 +160,13 @@ class DrainTask {
     std::set<NodeId> suspected;        // or else because of these, its destinations; chosen last
     std::set<NodeId> doubted;          // have refused its files once; a second refusal is final
     std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows
+    bool is_inseparable = false;       // its group starts only when all of it can
+    // These three end with the start of its next attempt.
+    bool holds_freeze = false;   // a drain's other moves wait for that attempt
+    bool bars_order = false;     // the order cannot succeed now, so its other moves are called off
+    bool is_called_off = false;  // for that reason
+
+    void forget_destinations() { excluded.clear(), answers_without_room = 0; }
   };
 
   // task.cpp
@@ -172,18 +183,32 @@ class DrainTask {
   void log(LogLevel level, fmt::format_string<Args...> format, Args&&... args) {
     actions_.emplace_back(Log{level, fmt::format(format, std::forward<Args>(args)...)});
   }
+  bool holds_freeze(const NodeState& node) const;
+
+  // placing.cpp
+  std::vector<Rank> group_here(Rank rank, const NodeState& node) const;
+  placement::Request make_request(const NodeState& node, Instant now);
+  std::vector<NodeId> find_followed_nodes() const;
+  bool is_outdated(const placement::Request& request, const NodeState& node, Instant now) const;
+  void start_move(const placement::PlacedRank& placed, const placement::Placement& answer,
+                  const NodeState& node);
+  void lack_room(Rank rank, placement::Lack lack, const placement::Request& request,
+                 const NodeState& node, Instant now);
+  bool leaves_some_behind(Rank rank, const placement::Request& request) const;
+  std::vector<Rank> left_out_of_order(Rank rank, const NodeState& node) const;  // of its group
+  std::string describe_lack(Rank rank, placement::Lack lack, const NodeState& node) const;
 
   // attempts.cpp
-  void avoid_suspected(std::vector<move::RankToPlace>& ranks,
-                       std::span<const NodeView> nodes) const;
-  void start_together(std::vector<move::RankToPlace>& ranks, std::vector<NodeView>& nodes,
-                      const NodeState& node);
-  void start_move(Rank rank, NodeId destination, std::span<const NodeView> nodes,
-                  const NodeState& node);
-  std::optional<NodeId> fallback_destination(Rank rank, std::span<const NodeView> nodes) const;
-  void lack_room(Rank rank, bool has_slot, const NodeState& node, Instant now);
   void end_attempt(move::Outcome outcome, Instant now);
   bool plan_retry(const move::Outcome& outcome, Instant now);
+  void note_destination(const move::Outcome& outcome, Instant now);
+  bool plan_delay(Attempts& attempts, move::RetryPolicy policy, bool waits, Instant now);
+  void share_limits(std::span<const placement::PlacedRank> placed);
+  bool depends_on(Rank rank, Rank other) const;
+  bool may_be_exiting(Rank rank, const NodeState& node, Instant now) const;
+  void hold_back_dependents(const NodeState& node, Instant now);
+  void call_off(Rank rank, const std::string& reason, const NodeState& node);
+  void give_up_with(Rank rank, const std::string& reason, const NodeState& node, Instant now);
   void publish(move::Outcome outcome);
 
   // completion.cpp
@@ -206,21 +231,20 @@ class DrainTask {
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in
   // NodeState::leaving, and has no closed_at.
   std::vector<Rank> moving_;
-  // The ranks from on_local_sharing(); only grows. None starts while another of them must wait.
-  std::set<Rank> sharers_;
-  std::optional<NodeId> common_destination_;  // the last one that start_together() chose
-  CommonStalls common_stalls_;                // only a drain's first attempts wait for other nodes
+  std::set<NodeId> avoided_;          // chosen only if no other node has room; only grows
+  std::vector<NodeId> alternatives_;  // of the last placement
+  CommonStalls common_stalls_;        // only a drain's first attempts wait for other nodes
   // Of the next common freeze, from the end of the pre-copies until no move awaits that freeze. A
   // move that starts meanwhile joins the freeze, and gets no twin.
   std::optional<Planner> planner_;
   std::map<Rank, Bytes> local_uses_;     // from on_planned()
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows
-  // Of cluster views and retries; the next outcome counts them.
+  // Of placements and retries; the next outcome counts them.
   std::uint32_t uncharged_messages_ = 0;
-  // A RequestClusterView is unanswered. Meanwhile no second request is sent, and no move freezes,
-  // because the answer may start more moves. False once the task is cancelled.
-  bool awaits_cluster_view_ = false;
+  // The root has not answered this. Meanwhile no second request is sent, and no move freezes,
+  // because the answer may start more moves. Empty once the task is cancelled.
+  std::optional<placement::Request> request_;
   // What the last advance() waited for, or empty if it waited for moves. A cancelled task keeps the
   // value for its report.
   std::string obstacle_;

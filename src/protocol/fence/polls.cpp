@@ -6,14 +6,16 @@ namespace ferry::protocol::fence {
 
 NodeList node_list_of(std::span<const NodeView> nodes) {
   NodeList node_list;
+  std::set<NodeId> destinations;
   for (const auto& [report, in_touch] : nodes) {
     for (const RankReport& rank : report.ranks) {
       if (rank.exited) node_list.exited.push_back(rank.rank);
     }
     const bool has_ranks = std::ranges::count(report.ranks, false, &RankReport::exited) > 0;
     if (has_ranks) node_list.hosts.push_back(report.node);
-    for (const MoveReport& move : report.moves) node_list.destinations.insert(move.destination);
+    for (const MoveReport& move : report.moves) destinations.insert(move.destination);
   }
+  node_list.destinations.assign(destinations.begin(), destinations.end());
   return node_list;
 }
 
@@ -23,7 +25,7 @@ void Polls::start(Question question, const NodeList& node_list, Instant now) {
   for (Rank rank = 0; rank < rank_count_; ++rank) poll.missing.insert(rank);
   for (const Rank rank : node_list.exited) poll.missing.erase(rank);
   poll.missing.erase(poll.question.fence.rank);
-  poll.destinations = node_list.destinations;
+  poll.destinations = {node_list.destinations.begin(), node_list.destinations.end()};
   poll.retry.start(now);
   complete_if_all_answered(poll);
   if (!poll.is_asking()) return;

@@ -19,8 +19,8 @@ namespace ferry::protocol::fence {
 // Which nodes to ask, according to a cluster view. An outdated list only makes the poll slower.
 struct NodeList {
   std::vector<NodeId> hosts;
-  std::vector<Rank> exited;       // not asked for, as their nodes may be gone
-  std::set<NodeId> destinations;  // of moves under way, where a missing rank probably is
+  std::vector<Rank> exited;          // not asked for, as their nodes may be gone
+  std::vector<NodeId> destinations;  // of moves under way, where a missing rank probably is
 };
 NodeList node_list_of(std::span<const NodeView> nodes);
 

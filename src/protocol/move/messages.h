@@ -45,6 +45,7 @@ struct Prepare {
   Epoch epoch = 0;  // the rank's epoch after the move
   MemoryNeeds memory;
   Bytes requirements;
+  bool oversubscribes = false;  // the rank needs no free slot
 };
 
 struct Consent {

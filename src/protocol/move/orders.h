@@ -33,6 +33,7 @@ struct MoveOptions {
   bool pins = false;  // the user has chosen the destination, so the ranks do not spread out from it
   Method method = Method::automatic;
   Assumptions assumed;
+  bool oversubscribe = false;  // destinations may take more ranks than they have slots
   // The node loses power this long after the order. Unlike `timeout`, it never ends a drain.
   std::optional<Duration> deadline;
 };

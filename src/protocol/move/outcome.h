@@ -29,13 +29,15 @@ enum class RetryPolicy : std::uint8_t {
   rank_exited,
   try_elsewhere,
   undrain,          // or try elsewhere
-  make_room,        // likewise
+  free_slot,        // likewise
+  make_room,        // in its memory; likewise
   mend_at_source,   // likewise, since another destination may need less from the source
   try_later,        // the destination or the network is not ready
   wait_for_turn,    // other moves have the memory that it needs at the source
   look_again,       // the rank's files were listed while it ran, so the list may have misled
   wait,             // the rank is in the middle of something that usually ends
   remove_obstacle,  // the rank holds something that cannot move, perhaps permanently
+  with_others,      // the move was given up only because that of another rank failed
 };
 
 constexpr bool ends_attempts(RetryPolicy policy) {

@@ -25,7 +25,8 @@ Source::Source(Plan plan, Timing timing, Instant now)
 
 void Source::on_inspected(MemoryNeeds memory, Bytes requirements, Instant now) {
   if (step_ != Step::inspecting) return;
-  request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory, std::move(requirements)};
+  request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory, std::move(requirements),
+                     plan_.oversubscribes};
   silence_ = {now};
   enter(Step::booking, now);
   ask();

@@ -26,6 +26,7 @@ class Source {
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
     std::vector<Bytes> assumed_arrivals;  // the local_use of a dry run's earlier moves there
+    bool oversubscribes = false;
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered

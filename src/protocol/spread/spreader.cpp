@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/timeouts/rejoin.h"
+#include "protocol/group.h"
+#include "protocol/placement/rooms.h"
 
 namespace ferry::protocol::spread {
 namespace {
@@ -28,11 +30,8 @@ bool has_drain(const NodeView& view) {
 
 }  // namespace
 
-Spreader::Spreader(const JobSpec& spec, NodeId self) : spec_(spec), self_(self) {
-  std::vector<std::size_t> counts(spec.node_count());
-  for (const NodeId node : spec.first_nodes)
-    most_at_launch_ = std::max(most_at_launch_, ++counts[node]);
-}
+Spreader::Spreader(const JobSpec& spec, NodeId self)
+    : spec_(spec), self_(self), most_at_launch_(spec.most_ranks_at_launch()) {}
 
 std::size_t Spreader::share_of(NodeId node) const {
   return std::min<std::size_t>(most_at_launch_, spec_.nodes[node].slots);
@@ -60,7 +59,10 @@ std::vector<std::vector<Rank>> Spreader::movable_groups(const NodeState& node) c
   }
   std::vector<std::vector<Rank>> groups;
   groups.reserve(by_first_node.size());
-  for (auto& [first_node, group] : by_first_node) groups.push_back(std::move(group));
+  for (const auto& [first_node, group] : by_first_node) groups.push_back(group);
+  for (const auto& [first_node, group] : by_first_node) {
+    if (spec_.independent_ranks && group.size() > 1) groups.push_back({group.back()});
+  }
   return groups;
 }
 
@@ -69,7 +71,7 @@ void Spreader::on_cluster_view(std::span<const NodeView> nodes, const NodeState&
   FERRY_CHECK(awaits_view_ && !moving_);
   awaits_view_ = false;
   for (std::vector<Rank>& group : movable_groups(node)) {
-    if (const NodeView* best = choose(nodes, group, now))
+    if (const NodeView* best = choose(nodes, group, node.running.size(), now))
       return propose(*best, std::move(group), std::ranges::none_of(nodes, has_drain), now);
   }
   candidate_.reset();
@@ -78,33 +80,43 @@ void Spreader::on_cluster_view(std::span<const NodeView> nodes, const NodeState&
   next_view_ = now + view_interval_;
 }
 
-bool Spreader::has_room(const NodeView& view, std::size_t count, Instant now) const {
+bool Spreader::has_room(const NodeView& view, std::size_t count, std::size_t running,
+                        Instant now) const {
   const NodeReport& report = view.report;
   if (!view.in_touch || report.node == self_ || report.node >= spec_.node_count()) return false;
   const auto failure = failures_.find(report.node);
   if (failure != failures_.end() && failure->second.incarnation == report.incarnation &&
       now < failure->second.until)
     return false;
+  const std::size_t afterwards = residents_of(report).size() + count;
   return report.cordon == Cordon::open && report.suspicion.empty() && report.free_slots >= count &&
-         residents_of(report).size() + count <= share_of(report.node);
+         (afterwards <= share_of(report.node) || afterwards < running);
 }
 
-// Prefers the node with the rest of the group, and then one that is in use, which leaves spares
-// empty. Ties go to the group's first node or the next after it, so that groups choose differently.
+// Prefers the node that would be least crowded, then that with the rest of the group, and then one
+// that is in use, which leaves spares empty. Ties go to the group's first node or the next after
+// it, so that groups choose differently.
 const NodeView* Spreader::choose(std::span<const NodeView> nodes, std::span<const Rank> group,
-                                 Instant now) const {
+                                 std::size_t running, Instant now) const {
   const NodeId first_node = spec_.first_nodes[group.front()];
   const auto is_of_group = [&](Rank rank) {
     return rank < spec_.rank_count() && spec_.first_nodes[rank] == first_node;
   };
   const auto cost = [&](const NodeReport& report) {
     const std::vector<Rank> residents = residents_of(report);
-    return std::tuple(std::ranges::none_of(residents, is_of_group), residents.empty(),
+    return std::tuple(std::max(residents.size() + group.size(), most_at_launch_),
+                      std::ranges::none_of(residents, is_of_group), residents.empty(),
                       (report.node + spec_.node_count() - first_node) % spec_.node_count());
   };
+  const bool needs_same_disks = !may_part_groups(spec_, spec_.accepted) &&
+                                placement::is_scattered(spec_, group, self_, nodes,
+                                                        placement::find_whereabouts(spec_, nodes));
   const NodeView* best = nullptr;
   for (const NodeView& view : nodes) {
-    if (has_room(view, group.size(), now) && (!best || cost(view.report) < cost(best->report)))
+    if (needs_same_disks && !share_every_disk(view.report.disks, nodes[self_].report.disks))
+      continue;
+    if (has_room(view, group.size(), running, now) &&
+        (!best || cost(view.report) < cost(best->report)))
       best = &view;
   }
   return best;

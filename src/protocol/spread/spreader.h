@@ -2,10 +2,10 @@
 //
 // A node is crowded if it runs more ranks than its share: the most that any node started with, or
 // its slots if those are fewer. Each crowded node decides for its own ranks. A move goes only to a
-// node that stays within its share, so ranks do not go to and fro.
+// node that then has fewer ranks than the crowded one had, so ranks do not go to and fro.
 //
-// Ranks that started on one node and are still together move together, because they may share
-// files on the node's own disk without ferry knowing it.
+// Ranks move by whole groups. Those that began on one node move together if they can, even if they
+// are independent.
 #pragma once
 
 #include <map>
@@ -62,14 +62,14 @@ class Spreader {
 
   std::size_t share_of(NodeId node) const;
   std::vector<std::vector<Rank>> movable_groups(const NodeState& node) const;
-  bool has_room(const NodeView& view, std::size_t count, Instant now) const;
+  bool has_room(const NodeView& view, std::size_t count, std::size_t running, Instant now) const;
   const NodeView* choose(std::span<const NodeView> nodes, std::span<const Rank> group,
-                         Instant now) const;
+                         std::size_t running, Instant now) const;
   void propose(const NodeView& view, std::vector<Rank> group, bool is_calm, Instant now);
 
   const JobSpec& spec_;
   const NodeId self_;
-  std::size_t most_at_launch_ = 0;
+  const std::size_t most_at_launch_;
   std::uint64_t openings_ = 0;  // as last seen
   Instant next_view_;
   Duration view_interval_{};  // grows while no node has room; 0 after an opening

@@ -5,6 +5,7 @@
 
 #include "protocol/health/job_extremes.h"
 #include "protocol/history/event_history.h"
+#include "protocol/placement/request.h"
 #include "protocol/report.h"
 #include "protocol/tree/signal_log.h"
 
@@ -167,14 +168,14 @@ using Route = std::vector<NodeId>;
 constexpr std::size_t route_hops_max = 256;
 
 struct Question {
-  using Subject = std::variant<ClusterViewQuery, Locate, Confirm, StallQuery>;
+  using Subject = std::variant<ClusterViewQuery, Locate, Confirm, StallQuery, placement::Request>;
   Route route;
   std::uint64_t id = 0;
   Subject subject;
 };
 
 struct Answer {
-  using Content = std::variant<Overview, RankView, Confirmed, StallReadiness>;
+  using Content = std::variant<Overview, RankView, Confirmed, StallReadiness, placement::Placement>;
   Route route;
   std::uint64_t id = 0;
   Content content;

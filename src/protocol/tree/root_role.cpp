@@ -190,14 +190,21 @@ std::vector<Answer> RootRole::take_answers() {
 }
 
 // Delays an answer for a moment while the table is known to be changing.
-std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) const {
+std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
   using Content = std::optional<Answer::Content>;
   const RankTable& rank_table = job_monitor_->rank_table();
-  const auto cluster_view = [&](const ClusterViewQuery& asked) -> Content {
+  const auto must_wait = [&](bool with_roll_call) {
     const bool is_calm = rank_table.complete() && !job_monitor_->expects_anyone() &&
-                         (!asked.with_roll_call || children_.roll_call_answered());
-    if (!is_calm && state_.now - held.since < state_.timing.answer) return std::nullopt;
+                         (!with_roll_call || children_.roll_call_answered());
+    return !is_calm && state_.now - held.since < state_.timing.answer;
+  };
+  const auto cluster_view = [&](const ClusterViewQuery& asked) -> Content {
+    if (must_wait(asked.with_roll_call)) return std::nullopt;
     return state_.overview(rank_table);
+  };
+  const auto place = [&](const placement::Request& asked) -> Content {
+    if (must_wait(false)) return std::nullopt;
+    return placer_.answer(state_.spec, asked, rank_table.overview(state_.table).nodes, state_.now);
   };
   const auto locate = [&](const Locate& asked) -> Content {
     if (asked.rank >= state_.spec.rank_count() || !rank_table.entries()[asked.rank].host)
@@ -218,7 +225,7 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) const {
     if (!is_final && state_.now - held.since < state_.timing.answer) return std::nullopt;
     return readiness;
   };
-  return std::visit(Overloaded{cluster_view, locate, confirm, stall}, held.question.subject);
+  return std::visit(Overloaded{cluster_view, locate, confirm, stall, place}, held.question.subject);
 }
 
 }  // namespace ferry::protocol::tree

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/placement/placer.h"
 #include "protocol/tree/children.h"
 #include "protocol/tree/job_monitor.h"
 
@@ -41,7 +42,7 @@ class RootRole {
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
-  std::optional<Answer::Content> try_to_answer(const Held& held) const;
+  std::optional<Answer::Content> try_to_answer(const Held& held);
 
   MemberState& state_;
   Children& children_;
@@ -49,6 +50,7 @@ class RootRole {
   std::optional<Instant> death_suspected_at_;  // only during a term
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
   std::deque<Held> held_;                      // only during a term; each for timing.answer at most
+  placement::Placer placer_;
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
 };
 

@@ -46,7 +46,8 @@ TEST_F(Group, AFailureEndsTheWaitAndAbortsNobodyElse) {
 }
 
 TEST_F(Group, InseparableRanksStopTogetherAndFailTogether) {
-  group.make_inseparable(0, {2});
+  group.make_inseparable(0);
+  group.make_inseparable(2);
   group.advance(0, stopped);
   EXPECT_FALSE(group.may_capture(0));
   EXPECT_TRUE(group.may_capture(1));

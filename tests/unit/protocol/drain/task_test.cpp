@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/timeouts/moves.h"
+#include "protocol/placement/place.h"
 
 namespace ferry::protocol::drain {
 namespace {
@@ -15,16 +16,18 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-// Node 0 of four, with ranks 0 and 1. It answers requests for the cluster view at once, and keeps
-// the other actions.
+// Node 0 of four, with ranks 0 and 1. All share their disks. It answers requests for a placement at
+// once, and keeps the other actions.
 class Drain : public testing::Test {
  protected:
   Drain() {
     spec.nodes.resize(4);
+    spec.first_nodes = {0, 0};
     spec.nodes[0].name = "n0";
     for (NodeId id = 0; id < 4; ++id)
       cluster_view.nodes.push_back(
-          {{.node = id, .free_slots = 2, .free_memory_bytes = 8 * mebibyte}, true});
+          {{.node = id, .free_slots = 2, .free_memory_bytes = 8 * mebibyte, .disks = {.kernel = 1}},
+           true});
     for (const Rank rank : {0, 1}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
     node.memory_bytes = [this](Rank) { return memory_bytes; };
     node.profile = [](Rank) { return move::RankProfile(); };
@@ -40,6 +43,12 @@ class Drain : public testing::Test {
     start(options);
   }
 
+  void give_each_node_its_own_disks() {
+    for (NodeView& view : cluster_view.nodes) view.report.disks.kernel = 1 + view.report.node;
+  }
+
+  void answer() { task->on_placement(place(spec, request, cluster_view.nodes), 0, node, now); }
+
   void advance() {
     task->advance(node, now);
     perform();
@@ -52,12 +61,14 @@ class Drain : public testing::Test {
         destinations[move->plan.rank] = move->plan.destination;
       }
       actions.push_back(action);
-      if (const auto* asked = std::get_if<AskForStall>(&action); asked && other_drains) {
-        task->on_stall_answer(asked->stall, *other_drains);
+      if (const auto* query = std::get_if<AskForStall>(&action); query && other_drains) {
+        task->on_stall_answer(query->stall, *other_drains);
         advance();
       }
-      if (!std::holds_alternative<RequestClusterView>(action) || !root_answers) continue;
-      task->on_cluster_view(cluster_view, node, now);
+      const auto* asked = std::get_if<RequestPlacement>(&action);
+      if (asked != nullptr) request = asked->request;
+      if (asked == nullptr || !root_answers) continue;
+      answer();
       perform();
       advance();
     }
@@ -78,8 +89,9 @@ class Drain : public testing::Test {
     node.leaving.erase(rank);
     if (ending == Ending::committed) node.running.erase(rank);
     task->on_move_ended(
-        {rank, 0, destinations.at(rank), 0, ending, failed ? "why" : "", retry_policy}, child,
-        now - silence, now);
+        {rank, 0, destinations.at(rank), 0, ending, failed ? "why" : "", retry_policy,
+         ending == Ending::aborted ? failing_phase : MovePhase::prepare},
+        child, now - silence, now);
     advance();
   }
 
@@ -109,6 +121,8 @@ class Drain : public testing::Test {
   JobSpec spec;
   NodeState node;
   move::ClusterView cluster_view;
+  placement::Request request;  // the last
+  MovePhase failing_phase = MovePhase::copy;
   bool root_answers = true;
   std::optional<StallReadiness> other_drains = StallReadiness::no_other_drain;
   std::uint64_t memory_bytes = 2 * mebibyte;
@@ -331,7 +345,7 @@ TEST_F(Drain, IgnoresASurveyThatComesAfterItsCancellation) {
   root_answers = false;
   start();
   task->cancel("cancelled");
-  task->on_cluster_view(cluster_view, node, now);
+  answer();
   advance();
   EXPECT_THAT(take<StartMove>(), IsEmpty());
   EXPECT_THAT(completion().failure, HasSubstr("waiting for the root of the job to answer"));
@@ -373,7 +387,7 @@ TEST_F(Drain, WaitsForMpiInitAndForAnotherOrdersMove) {
   start();
   pass(200ms);
   EXPECT_EQ(take<ReportProgress>().back().waiting_for, "MPI_Init in rank 0");
-  EXPECT_THAT(take<RequestClusterView>(), IsEmpty());
+  EXPECT_THAT(take<RequestPlacement>(), IsEmpty());
 }
 
 TEST_F(Drain, ARankThatWasExitingIsNoFailure) {
@@ -406,7 +420,7 @@ TEST_F(Drain, AnAmendmentAddsLossesAndKeepsWhatItLeavesOpen) {
   root_answers = false;
   start_with_one_rank({.only = {3}, .bytes_per_second = 5, .accepted = {"b"}});
   task->amend({.timeout = 50ms, .accepted = {"b", "c"}}, now);
-  task->on_cluster_view(cluster_view, node, now);
+  answer();
   perform();
   EXPECT_THAT(take<StartMove>().at(0).accepted, ElementsAre("a", "b", "c"));
   EXPECT_EQ(destinations[0], 3U);
@@ -414,21 +428,21 @@ TEST_F(Drain, AnAmendmentAddsLossesAndKeepsWhatItLeavesOpen) {
   EXPECT_EQ(task->deadline(), now + 50ms);
 }
 
-TEST_F(Drain, RanksWithLocalFilesStayTogetherWhereNoNodeIsEmpty) {
+TEST_F(Drain, AGroupStaysTogetherWhereNoNodeIsEmpty) {
   for (NodeId id = 1; id < 4; ++id) cluster_view.nodes[id].report.ranks = {{id + 1}};
   start();
   EXPECT_NE(destinations.at(0), destinations.at(1));
+  EXPECT_THAT(take<StartMove>(), testing::Each(Field(&StartMove::is_inseparable, false)));
   node.leaving.clear();
-  node.with_local_files = {1};
+  give_each_node_its_own_disks();
   start();
   EXPECT_EQ(destinations.at(0), destinations.at(1));
+  EXPECT_THAT(take<StartMove>(), testing::Each(Field(&StartMove::is_inseparable, true)));
 }
 
-TEST_F(Drain, ALateRankFollowsTheLocalFilesOfItsNeighbour) {
-  node.with_local_files = {0};
+TEST_F(Drain, ALateRankFollowsItsNeighbour) {
   start();
   end_move(0, Ending::committed);
-  node.with_local_files.clear();
   cluster_view.nodes[destinations.at(0)].report.ranks = {{0}};
   end_move(1, Ending::refused, RetryPolicy::wait);
   destinations.erase(1);
@@ -451,19 +465,155 @@ TEST_F(Drain, ARankThatMustWaitIsTriedAgainAfterItsNeighboursLongMove) {
   EXPECT_THAT(take<StartMove>(), IsEmpty());
 }
 
-TEST_F(Drain, RanksThatShareFilesAreRetriedTogether) {
+TEST_F(Drain, AGroupIsRetriedTogether) {
+  give_each_node_its_own_disks();
   start();
   take<StartMove>();
-  task->on_local_sharing({0, 1});
   end_move(0, Ending::aborted, RetryPolicy::try_elsewhere);
   pass(1s);
   EXPECT_THAT(take<StartMove>(), IsEmpty());
   const NodeId failed = destinations.at(0);
-  end_move(1, Ending::aborted, RetryPolicy::wait);
+  end_move(1, Ending::aborted, RetryPolicy::with_others);
   pass(1s);
   EXPECT_THAT(take<StartMove>(), SizeIs(2));
   EXPECT_NE(destinations.at(0), failed);
   EXPECT_EQ(destinations.at(0), destinations.at(1));
+}
+
+TEST_F(Drain, AGroupStallsTheJobFourTimesAtMostWhicheverRankFails) {
+  give_each_node_its_own_disks();
+  start({.timeout = 1h});
+  Rank attempts = 0;
+  for (; !task->done(); pass(1s), ++attempts) {
+    end_move(attempts % 2, Ending::aborted, RetryPolicy::wait);
+    end_move(1 - attempts % 2, Ending::aborted, RetryPolicy::with_others);
+  }
+  EXPECT_EQ(attempts, 4);
+  EXPECT_THAT(take<Complete>().at(0).summary, HasSubstr("rank 1 did not move"));
+}
+
+TEST_F(Drain, AGroupWaitsForItsLastRankToStartMpi) {
+  give_each_node_its_own_disks();
+  node.running[1].stage = RankStage::started;
+  start();
+  pass(10s);
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  node.running[1].stage = RankStage::initialized;
+  advance();
+  EXPECT_THAT(take<StartMove>(), SizeIs(2));
+}
+
+TEST_F(Drain, RefusesAtOnceToMovePartOfAGroupUnlessThatIsDeclared) {
+  give_each_node_its_own_disks();
+  start({.only = {1}}, {{0}});
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("--accept local-sharing"));
+  start({.only = {1}, .accepted = {"local-sharing"}}, {{0}});
+  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  node.leaving.clear();
+  spec.independent_ranks = true;
+  start({.only = {1}}, {{0}});
+  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+}
+
+TEST_F(Drain, ARefusalToPartOneGroupKeepsTheOrdersOtherGroupsToo) {
+  give_each_node_its_own_disks();
+  spec.first_nodes.push_back(1);
+  node.running[2] = {2, 1, 0, RankStage::initialized};
+  start({.only = {3}}, {{0, 2}});
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_EQ(completion().failure, "ranks 0,2 still run on n0");
+}
+
+TEST_F(Drain, MovesNothingIfOnlyPartingWouldFit) {
+  give_each_node_its_own_disks();
+  for (NodeView& view : cluster_view.nodes) view.report.free_slots = 1;
+  for (const bool dry_run : {false, true}) {
+    start({.dry_run = dry_run});
+    pass(3s);
+    EXPECT_THAT(take<StartMove>(), IsEmpty());
+    EXPECT_THAT(take<Complete>().at(0).summary, HasSubstr("room for all of ranks 0-1"));
+  }
+}
+
+TEST_F(Drain, MovesNothingIfOnlySomeRanksFit) {
+  for (NodeView& view : cluster_view.nodes) view.report.free_slots = view.report.node == 1 ? 1 : 0;
+  start();
+  pass(3s);
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take<Complete>().at(0).summary, HasSubstr("no room"));
+}
+
+TEST_F(Drain, CallsItsOtherMovesOffBesideALastingObstacle) {
+  start();
+  while (!task->done()) {
+    node.leaving.at(1) = {.can_freeze = true};
+    end_move(0, Ending::refused, RetryPolicy::remove_obstacle);
+    ASSERT_THAT(take<AbortMove>(), ElementsAre(Field(&AbortMove::rank, 1)));
+    end_move(1, Ending::refused, RetryPolicy::with_others);
+    pass(1s);
+  }
+  EXPECT_THAT(take<SteerMove>(), testing::Not(testing::Contains(steers(SteerMove::Kind::freeze))));
+  EXPECT_EQ(take<Complete>().at(0).summary, "ranks 0-1 still run on n0; rank 0 did not move: why");
+}
+
+TEST_F(Drain, FreezesNoRankWhileAnotherWaitsForItsNextDestination) {
+  start();
+  node.leaving[0] = {.can_freeze = true};
+  end_move(1, Ending::refused, RetryPolicy::try_later);
+  EXPECT_THAT(take<SteerMove>(), IsEmpty());
+  pass(200ms);
+  node.leaving.at(1) = {.can_freeze = true};
+  take<SteerMove>();
+  advance();
+  EXPECT_THAT(take<SteerMove>(), SizeIs(2));
+}
+
+TEST_F(Drain, NeverGivesUpForALostRaceOrADrainedDestination) {
+  for (const RetryPolicy policy : {RetryPolicy::free_slot, RetryPolicy::undrain}) {
+    node.leaving.clear();
+    start_with_one_rank();
+    EXPECT_GT(fail_always(Ending::aborted, policy), 100);
+    EXPECT_FALSE(task->done());
+  }
+}
+
+TEST_F(Drain, DoesNotCountAnAbortInThePrecopyAsAStall) {
+  failing_phase = MovePhase::precopy;
+  start_with_one_rank({.timeout = 1h});
+  EXPECT_GT(fail_always(Ending::aborted, RetryPolicy::wait), 100);
+}
+
+TEST_F(Drain, TriesUntilItsDeadline) {
+  start_with_one_rank({.deadline = 50s});
+  const Instant began = now;
+  fail_always(Ending::aborted, RetryPolicy::try_elsewhere);
+  EXPECT_TRUE(task->done());
+  EXPECT_GE(now, began + 50s);
+}
+
+TEST_F(Drain, OversubscribesOnRequestOrBeforeADeadlineAsFarAsMemoryAllows) {
+  for (NodeView& view : cluster_view.nodes) view.report.free_slots = 0;
+  for (const auto& options : {move::MoveOptions{.oversubscribe = true}, {.deadline = 30s}}) {
+    node.leaving.clear();
+    memory_bytes = 9 * mebibyte;
+    start_with_one_rank(options);
+    EXPECT_THAT(take<StartMove>(), IsEmpty());
+    memory_bytes = mebibyte;
+    pass(200ms);
+    EXPECT_TRUE(take<StartMove>().at(0).plan.oversubscribes);
+  }
+}
+
+TEST_F(Drain, AsksAgainIfARankHasArrivedMeanwhile) {
+  give_each_node_its_own_disks();
+  root_answers = false;
+  start_with_one_rank();
+  node.running[1] = {1, 2, 0, RankStage::initialized};
+  answer();
+  advance();
+  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(request.groups.at(0).ranks, SizeIs(2));
 }
 
 }  // namespace

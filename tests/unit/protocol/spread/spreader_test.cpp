@@ -34,8 +34,7 @@ struct SpreaderTest : testing::Test {
     ++node.openings;
   }
 
-  const JobSpec spec{.nodes = std::vector(5, NodeSpec{.slots = 6}),
-                     .first_nodes = {0, 0, 1, 1, 2, 2}};
+  JobSpec spec{.nodes = std::vector(5, NodeSpec{.slots = 6}), .first_nodes = {0, 0, 1, 1, 2, 2}};
   Spreader spreader{spec, 1};
   NodeState node{.running = {{0}, {1}, {2}, {3}}, .is_idle = true};
   std::vector<NodeView> nodes;
@@ -66,14 +65,40 @@ TEST_F(SpreaderTest, SendsNothingUnlessItIsCrowdedAndIdleAndHasAGroupThatMayGo) 
   EXPECT_EQ(views, 0);
 }
 
-TEST_F(SpreaderTest, NeverPartsAGroupNorCrowdsAnotherNode) {
+TEST_F(SpreaderTest, NeverPartsAGroupNorCrowdsAnotherNodeAsMuch) {
   rejoin(3);
-  nodes[3].report.moves = {{5, 2, 3}};
+  nodes[3].report.moves = {{4, 2, 3}, {5, 2, 3}};
   rejoin(4);
   nodes[4].report.free_slots = 1;
   rejoin(0);
   nodes[0].report.cordon = Cordon::drained;
   EXPECT_FALSE(run_for(10min));
+}
+
+TEST_F(SpreaderTest, EvensOutByWholeGroupsWhereNoNodeIsBelowItsShare) {
+  node.running = {{0}, {1}, {2}, {3}, {4}, {5}};
+  nodes[2].report.ranks = {{6}, {7}, {8}};
+  rejoin(3);
+  nodes[3].report.ranks = {{9}, {10}};
+  const Spreader::Move move = run_for(long_enough).value();
+  EXPECT_EQ(move.ranks, (std::vector<Rank>{0, 1}));
+  EXPECT_EQ(move.to, 3U);
+}
+
+TEST_F(SpreaderTest, MovesOneRankIfTheRanksAreIndependent) {
+  EXPECT_FALSE(run_for(10min));
+  spec.independent_ranks = true;
+  EXPECT_EQ(run_for(10min).value().ranks, std::vector<Rank>{1});
+}
+
+TEST_F(SpreaderTest, TakesNoPartOfAGroupAwayFromTheDisksThatItSharesWithTheRest) {
+  node.running = {{0}, {2}, {3}};
+  nodes[1].report.disks = nodes[2].report.disks = {.kernel = 1};
+  nodes[2].report.ranks = {{1}, {4}, {5}};
+  rejoin(3);
+  EXPECT_FALSE(run_for(10min));
+  nodes[3].report.disks = {.kernel = 1};
+  EXPECT_EQ(run_for(10min).value().to, 3U);
 }
 
 TEST_F(SpreaderTest, JoinsTheRestOfTheGroupBeforeItTakesASpare) {

@@ -1,0 +1,228 @@
+// Which ranks of a DrainTask start, what it asks the root for them, and what the answer leads to.
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/hostlist.h"
+#include "base/loss.h"
+#include "base/timeouts/moves.h"
+#include "protocol/drain/task.h"
+#include "protocol/group.h"
+#include "protocol/placement/place.h"
+
+namespace ferry::protocol::drain {
+namespace {
+
+using placement::Lack;
+
+// A report can be one heartbeat old, so the root may not know of a node that has just started.
+constexpr std::uint32_t answers_without_room_max = 10;
+
+std::string name_ranks(const std::vector<Rank>& ranks) {
+  return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", compress_ranges(ranks));
+}
+
+std::string how_to_part() {
+  return fmt::format(
+      "if they share nothing there, give --accept {}, or start the job with "
+      "--independent-ranks",
+      name_of(Loss::local_sharing));
+}
+
+}  // namespace
+
+// Those that run here and began on the same node, with the rank itself.
+std::vector<Rank> DrainTask::group_here(Rank rank, const NodeState& node) const {
+  std::vector<Rank> ranks;
+  for (const auto& [other, report] : node.running) {
+    if (spec_.first_nodes.at(other) == spec_.first_nodes.at(rank)) ranks.push_back(other);
+  }
+  return ranks;
+}
+
+placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
+  placement::Request request{.source = self_,
+                             .only = options_.only,
+                             .may_part = may_part_groups(spec_, options_.accepted),
+                             .may_oversubscribe = options_.oversubscribe || is_before_deadline(now),
+                             .all_or_none = !ranks_,
+                             .dry_run = options_.dry_run,
+                             .assumed = options_.assumed};
+  std::map<NodeId, placement::LeavingGroup> by_home;
+  std::set<NodeId> avoided = avoided_;
+  for (const Rank rank : startable(node, now)) {
+    const Attempts& attempts = attempts_[rank];
+    std::vector<NodeId> excluded(attempts.excluded.begin(), attempts.excluded.end());
+    for (const auto& [taken, until] : attempts.lost_races) {
+      if (now < until) excluded.push_back(taken);
+    }
+    by_home[spec_.first_nodes.at(rank)].ranks.push_back({rank, node.memory_bytes(rank), excluded});
+    avoided.insert(attempts.suspected.begin(), attempts.suspected.end());
+  }
+  for (auto& [home, group] : by_home) {
+    group.leaves_some_behind =
+        group_here(group.ranks.front().rank, node).size() > group.ranks.size();
+    request.groups.push_back(std::move(group));
+  }
+  // Ranks return to a suspected node to follow others of this order.
+  request.followed = find_followed_nodes();
+  for (const NodeId followed : request.followed) {
+    if (!avoided_.contains(followed)) avoided.erase(followed);
+  }
+  request.avoided.assign(avoided.begin(), avoided.end());
+  return request;
+}
+
+std::vector<NodeId> DrainTask::find_followed_nodes() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(moving_.size());
+  for (const Rank rank : moving_) nodes.push_back(attempts_.at(rank).destination);
+  for (const move::Outcome& outcome : outcomes_) {
+    if (outcome.arrived()) nodes.push_back(outcome.destination);
+  }
+  return nodes;
+}
+
+void DrainTask::on_cluster_view(const move::ClusterView& cluster_view, const NodeState& node,
+                                Instant now) {
+  if (cancelled() || request_ || cluster_view.nodes.size() != spec_.node_count()) return;
+  request_ = make_request(node, now);
+  on_placement(placement::place(spec_, *request_, cluster_view.nodes), cluster_view.messages, node,
+               now);
+}
+
+// While the root was asked, ranks may have exited, arrived or joined another order's move.
+bool DrainTask::is_outdated(const placement::Request& request, const NodeState& node,
+                            Instant now) const {
+  const std::vector<Rank> ranks = startable(node, now);
+  const auto may_start = [&](const placement::LeavingRank& each) {
+    return std::ranges::binary_search(ranks, each.rank);
+  };
+  const auto is_as_asked = [&](const placement::LeavingGroup& group) {
+    const bool has_more = group_here(group.ranks.front().rank, node).size() > group.ranks.size();
+    return has_more == group.leaves_some_behind && std::ranges::all_of(group.ranks, may_start);
+  };
+  return request.only != options_.only || !std::ranges::all_of(request.groups, is_as_asked);
+}
+
+void DrainTask::on_placement(const placement::Placement& answer, std::uint32_t messages,
+                             const NodeState& node, Instant now) {
+  const std::optional<placement::Request> request = std::exchange(request_, std::nullopt);
+  uncharged_messages_ += messages;
+  if (!request || is_outdated(*request, node, now)) return;
+  if (!answer.placed.empty()) alternatives_ = answer.alternatives;
+  for (const placement::PlacedRank& placed : answer.placed) start_move(placed, answer, node);
+  share_limits(answer.placed);
+  for (const auto& [rank, lack] : answer.unplaced) lack_room(rank, lack, *request, node, now);
+}
+
+void DrainTask::start_move(const placement::PlacedRank& placed, const placement::Placement& answer,
+                           const NodeState& node) {
+  const Rank rank = placed.rank;
+  FERRY_CHECK(std::ranges::count(moving_, rank) == 0);
+  Attempts& attempts = attempts_.at(rank);
+  attempts.destination = placed.destination;
+  attempts.is_inseparable = placed.is_inseparable;
+  attempts.answers_without_room = 0;
+  attempts.holds_freeze = attempts.bars_order = attempts.is_called_off = false;
+  std::vector<NodeId> witnesses = placed.witnesses;
+  // A node that has just failed as a destination may be dead, though the root still lists it.
+  std::ranges::partition(witnesses, [&](NodeId each) { return !attempts.excluded.contains(each); });
+  // Only an MPI process is sure not to execute another program during its pre-copy.
+  const bool precopies = options_.method != move::Method::stop_and_copy &&
+                         has_mpi_process(node.running.at(rank).stage);
+  std::vector<Bytes> assumed_arrivals;
+  for (const move::PlannedMove& planned : options_.assumed.moves) {
+    if (planned.destination == placed.destination) assumed_arrivals.push_back(planned.local_use);
+  }
+  moving_.push_back(rank);
+  log(LogLevel::info, "rank {}: placed on {}{}", rank, spec_.nodes.at(placed.destination).name,
+      placed.oversubscribes ? ", beyond its slots" : "");
+  actions_.emplace_back(StartMove{{.rank = rank,
+                                   .from = {self_, node.running.at(rank).epoch},
+                                   .destination = placed.destination,
+                                   .witnesses = std::move(witnesses),
+                                   .dry_run = options_.dry_run,
+                                   .precopies = precopies,
+                                   .assumed_arrivals = std::move(assumed_arrivals),
+                                   .oversubscribes = placed.oversubscribes},
+                                  options_.accepted,
+                                  answer.node_list,
+                                  remaining(node),
+                                  placed.is_inseparable});
+}
+
+void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& request,
+                          const NodeState& node, Instant now) {
+  Attempts& attempts = attempts_.at(rank);
+  attempts.next_at = now + timeouts::drain_tick;
+  attempts.holds_freeze = true;
+  // This node may be cut off by a partition. Wait: the partition heals, or else the job stops.
+  if (lack == Lack::others || !node.sees_every_rank) return;
+  const bool is_refused = lack == Lack::parting && !left_out_of_order(rank, node).empty();
+  if (lack == Lack::parting && !is_refused && leaves_some_behind(rank, request)) {
+    attempts.is_inseparable = true;  // so it waits for the others of its group
+    attempts.holds_freeze = false;
+    return;
+  }
+  attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;
+  if (attempts.answers_without_room == 0) log(LogLevel::info, "rank {}: waiting for room", rank);
+  if (++attempts.answers_without_room < answers_without_room_max && !is_refused) return;
+  if (is_before_deadline(now) && !is_refused) return attempts.forget_destinations();
+  if (!attempts.last_reason.empty() && lack != Lack::parting) {
+    attempts.closed_at = now;
+    return log(LogLevel::warning, "rank {}: giving up, as no other destination has room", rank);
+  }
+  // A destination that equals the source means that there was none.
+  const bool is_named = options_.only.size() == 1 && lack >= Lack::parting;
+  move::Outcome refusal{rank, self_, is_named ? options_.only.front() : self_,
+                        node.running.at(rank).epoch};
+  refusal.reason = describe_lack(rank, lack, node);
+  end_attempt(std::move(refusal), now);
+}
+
+bool DrainTask::leaves_some_behind(Rank rank, const placement::Request& request) const {
+  return std::ranges::any_of(request.groups, [&](const placement::LeavingGroup& group) {
+    return group.leaves_some_behind &&
+           spec_.first_nodes.at(group.ranks.front().rank) == spec_.first_nodes.at(rank);
+  });
+}
+
+std::vector<Rank> DrainTask::left_out_of_order(Rank rank, const NodeState& node) const {
+  std::vector<Rank> ranks = group_here(rank, node);
+  std::erase_if(ranks,
+                [&](Rank other) { return !ranks_ || std::ranges::count(*ranks_, other) > 0; });
+  return ranks;
+}
+
+std::string DrainTask::describe_lack(Rank rank, Lack lack, const NodeState& node) const {
+  const std::vector<Rank> group = group_here(rank, node);
+  if (lack == Lack::memory) {
+    return fmt::format("too little memory: no node with a free slot has the {} MiB it needs{}",
+                       node.memory_bytes(rank) / mebibyte,
+                       group.size() > 1 ? ", beside the other ranks that leave" : "");
+  }
+  if (lack == Lack::scattered) {
+    return fmt::format(
+        "it began on one node with ranks that now run on another with the same "
+        "disks, and it may share files with them; first move them all to one node; {}",
+        how_to_part());
+  }
+  if (lack != Lack::parting) {
+    return fmt::format(
+        "no room: no other node has a free slot{}; undrain one, start with more "
+        "--spares, or give --oversubscribe",
+        group.size() > 1 ? " for each rank that leaves" : "");
+  }
+  if (const std::vector<Rank> staying = left_out_of_order(rank, node); !staying.empty()) {
+    return fmt::format(
+        "it began on one node with {}, and they may share that node's files; move "
+        "them together with one command; {}",
+        name_ranks(staying), how_to_part());
+  }
+  return fmt::format(
+      "no node has room for all of {}, which began on one node and may share its "
+      "files; undrain a node, or give --oversubscribe if only slots are lacking; {}",
+      name_ranks(group), how_to_part());
+}
+
+}  // namespace ferry::protocol::drain
