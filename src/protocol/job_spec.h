@@ -59,6 +59,7 @@ struct AutoDrainConfig {
   bool auto_drain = false;
   std::string health_command;
   Duration health_period = timeouts::default_health_interval;
+  Duration notice = timeouts::default_notice;  // after SIGTERM or a failed health command
 };
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };
@@ -128,6 +129,13 @@ struct JobSpec {
       if (first_nodes[rank] == node) ranks.push_back(rank);
     }
     return ranks;
+  }
+
+  std::size_t most_ranks_at_launch() const {
+    std::vector<std::size_t> counts(node_count());
+    std::size_t most = 0;
+    for (const NodeId node : first_nodes) most = std::max(most, ++counts[node]);
+    return most;
   }
 
   // Whether two nodes are on one machine, as stand-in nodes are.

@@ -34,7 +34,7 @@ image::Neighbours SharedFileCheck::neighbours() const {
 void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinations, OnEnd on_end) {
   lift_fence();  // the fence of the inspection's poll, which has no inodes
   files_ = std::move(files);
-  node_list_.destinations.merge(destinations);
+  std::ranges::move(destinations, std::back_inserter(node_list_.destinations));
   if (accepted_.has(Loss::nameless_files)) files_.nameless.clear();
   const auto next_mount = stays_on_host() ? image::NextMount::same : image::NextMount::another;
   if (const Result<> safe = check_fuse_uses(files_.fuse_uses, next_mount, accepted_); !safe)
