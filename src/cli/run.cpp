@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cli/console/standard_input.h"
 #include "cli/foreground.h"
+#include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
@@ -20,6 +21,7 @@
 #include "cli/reach.h"
 #include "cli/seconds.h"
 #include "cli/slurm/needed_nodes.h"
+#include "cli/status/parting.h"
 #include "cli/subcommands.h"
 #include "net/interfaces.h"
 
@@ -41,6 +43,7 @@ struct Options : LaunchLine {
   bool no_spread = false;
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
+  std::optional<double> notice_seconds;
   std::string event_log;
   std::vector<std::string> accept;
   bool independent_ranks = false;
@@ -97,6 +100,8 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
                 "Run this shell command on each node, and drain one where it fails");
   syntax.option("--health-period", "SECONDS", options.health_seconds,
                 "The pause between two runs of the health command (default 5)");
+  syntax.option("--notice", "SECONDS", options.notice_seconds,
+                "The time that a node has after SIGTERM or a failed health command (default 30)");
   // Lets refused moves go on, also those that nobody ordered; no gain in speed. Off, since the loss
   // can change the result. Name one if the program is known not to depend on it. See
   // journal/new-refusals.md.
@@ -128,6 +133,8 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const Options& options)
     auto_drain_config.health_period =
         FERRY_TRY(checked_seconds("--health-period", *options.health_seconds));
   }
+  if (options.notice_seconds)
+    auto_drain_config.notice = FERRY_TRY(checked_seconds("--notice", *options.notice_seconds));
   return auto_drain_config;
 }
 
@@ -270,6 +277,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   }
   slurm::warn_of_needed_nodes(launch.spec().nodes);
   warn_of_launchers_host(launch.spec());
+  warn_of_fuse(launch.spec());
   launch.start_watch();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
@@ -300,6 +308,7 @@ int run(Options& options) {
   const Logging logging(*log_options, "launcher");
   const protocol::JobSpec& spec = plan->spec;
   for (const std::string& note : notes) say("{}", note);
+  warn_of_need_to_part(spec);
   log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
            spec.rank_count(), spec.node_count());
   net::Task then;

@@ -1,6 +1,8 @@
 // A rank that is leaving this node: carries out what its move::Source decides.
 #pragma once
 
+#include <semaphore>
+
 #include "agent/driver.h"
 #include "agent/moves/agent_rank_state.h"
 #include "agent/moves/late_signals.h"
@@ -40,9 +42,9 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   // Tells the group how far this move is, and takes the next step if the group allows it now. Must
   // follow every MoveContext::on_change.
   void follow_group();
-  std::set<Rank> local_sharers() const;  // with this rank; empty if it has none
 
   void on_receipt(const move::SignalReceipt& receipt);
+  void on_locks_shared(move::MoveId id);
 
   // Whether the move is over, the source's copy is gone if it was given up, and its late signals
   // are forwarded.
@@ -74,6 +76,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
     std::shared_ptr<image::Checkpointer> checkpointer;
     image::Manifest manifest;
     image::SharedFiles shared_files;
+    std::counting_semaphore<> may_release_locks{0};
     image::PrecopyProgress precopy_progress;
     image::FileAnswer file_answer;
     image::ReplayProgress replay_progress;
@@ -146,7 +149,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   SharedFileCheck file_check_;
   std::shared_ptr<protocol::drain::MoveGroup> group_;
   std::vector<Rank> order_ranks_;
-  std::set<Rank> local_sharers_;           // as of the inspection or the freeze
   std::optional<GroupStep> awaited_step_;  // this move does nothing until its companions reach it
   std::set<Rank> companions_;              // fixed once the rank is packed
   bool files_cleared_ = false;
