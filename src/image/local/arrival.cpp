@@ -124,7 +124,7 @@ Result<> Arrival::receive(Stream& stream) {
     FERRY_TRY(state.roots.emplace_back(state.scope, root).create());
   if (plan.roots.size() != state.roots.size()) return fail("the source has changed its roots");
   FERRY_TRY(state.check_room_for(plan));
-  for (std::size_t index = 0; NewRoot& root : state.roots)
+  for (std::size_t index = 0; NewRoot & root : state.roots)
     FERRY_TRY(root.receive(stream, plan.roots[index++], {plan.accepted, state.warnings}));
   state.plan = std::move(plan);
   if (state.roots.empty()) return {};

@@ -150,7 +150,8 @@ struct Departure::State {
     RootPlan plan{source.path, scope.node, began, 1, scope.started};
     if (source.stored != nullptr) {
       const Record& record = source.stored->record;
-      plan = {source.path, record.home_node, record.left_home, record.generation + 1, record.started};
+      plan = {source.path, record.home_node, record.left_home, record.generation + 1,
+              record.started};
     }
     for (const Directory& directory : tree) {
       if (directory.is_shared) plan.shared_directories.push_back(directory.path);

@@ -41,8 +41,9 @@ class Departure {
   Result<> capture(Stream& stream, std::span<const int> pids);
 
   // After either. These ask no disk, and any thread may call them between passes.
-  std::vector<std::string> roots() const;       // that travel; empty if the hosts share every disk
-  bool carries(const std::string& path) const;  // whether the name that the ranks see is in the copy
+  std::vector<std::string> roots() const;  // that travel; empty if the hosts share every disk
+  bool carries(
+      const std::string& path) const;  // whether the name that the ranks see is in the copy
   std::uint64_t sent_bytes() const;
 
  private:

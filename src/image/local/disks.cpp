@@ -52,18 +52,8 @@ Result<Disks> describe_disks() {
   return Disks{boot_id(), lock_offset(), without_covered(FERRY_TRY(read_mounts(getpid())))};
 }
 
-const Mount* nearest_mount(std::string_view path, const Mounts& mounts) {
-  const Mount* nearest = nullptr;
-  for (const Mount& mount : mounts) {
-    if (is_within(path, mount.point) &&
-        (nearest == nullptr || mount.point.size() > nearest->point.size()))
-      nearest = &mount;
-  }
-  return nearest;
-}
-
-Place place_of(std::string_view path, const Mounts& mounts) {
-  const Mount* const mount = nearest_mount(path, mounts);
+Place place_of(const std::string& path, const Mounts& mounts) {
+  const Mount* const mount = mount_at(path, mounts);
   if (mount == nullptr) return {};
   return {mount->device, joined(mount->root, relative_to(path, mount->point))};
 }

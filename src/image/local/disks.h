@@ -23,8 +23,7 @@ struct Place {
 
   bool operator==(const Place&) const = default;
 };
-const Mount* nearest_mount(std::string_view path, const Mounts& mounts);  // null if there is none
-Place place_of(std::string_view path, const Mounts& mounts);
+Place place_of(const std::string& path, const Mounts& mounts);
 
 // The mount points, of either host, at which the two hosts see different directories.
 std::vector<std::string> unshared_points(const Disks& here, const Disks& other);

@@ -24,7 +24,7 @@ Result<std::unique_ptr<ReadableCopy>> ReadableCopy::open(const StoredRoot& root)
 
 ReadableCopy::~ReadableCopy() {
   for (auto each = opened_.rbegin(); each != opened_.rend(); ++each)
-    fchmodat(top(), each->first.c_str(), each->second & ALLPERMS, 0);
+    std::ignore = fchmodat(top(), each->first.c_str(), each->second & ALLPERMS, 0);
 }
 
 void ReadableCopy::open_up(const std::string& path) {

@@ -1,4 +1,5 @@
-// The job may have taken away its own right to read a file, and that file must go home all the same.
+// The job may have taken away its own right to read a file, and that file must go home all the
+// same.
 #pragma once
 
 #include "image/local/walk.h"

@@ -85,8 +85,8 @@ class RealPaths::Watcher {
     inotify_add_watch(events_.get(), root.file("canary").c_str(), IN_ATTRIB | IN_DELETE_SELF);
     for (const std::string& path : work_paths_) {
       if (root_of(path, roots_) != &root) continue;
-      const int watch = inotify_add_watch(
-          events_.get(), path.c_str(), IN_CREATE | IN_CLOSE_WRITE | IN_MOVED_TO | IN_ONLYDIR);
+      const int watch = inotify_add_watch(events_.get(), path.c_str(),
+                                          IN_CREATE | IN_CLOSE_WRITE | IN_MOVED_TO | IN_ONLYDIR);
       const Status real = status_at(AT_FDCWD, path + "/.").value_or(Status());
       const Status copy = status_at(AT_FDCWD, root.host_path(path)).value_or(Status());
       if (watch >= 0 && real.id != copy.id && (real.mode & S_ISVTX) == 0)
@@ -161,8 +161,8 @@ class RealPaths::Watcher {
 
   void update_links(const StoredRoot& root, bool is_alone) {
     auto& [changed, names] = links_[&root];
-    const Duration now = is_alone ? status_at(AT_FDCWD, root.tree()).value_or(Status()).times.changed
-                                  : Duration();
+    const Duration now =
+        is_alone ? status_at(AT_FDCWD, root.tree()).value_or(Status()).times.changed : Duration();
     if (now == changed) return;
     changed = now < file_time_now() ? now : Duration::max();
     const std::set<std::string> wanted = is_alone ? names_to_link(root) : std::set<std::string>();

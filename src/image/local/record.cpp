@@ -71,8 +71,8 @@ Result<> write_record(const StoredRoot& root, int directory) {
   const std::string draft = root.file(unfinished_mark);
   const Fd file = FERRY_TRY(open_file(draft, O_WRONLY));
   FERRY_TRY(write_piece(file.get(), encode(root.record)));
-  if (fsync(file.get()) != 0 ||
-      renameat(directory, unfinished_mark, directory, "record") != 0 || fsync(directory) != 0)
+  if (fsync(file.get()) != 0 || renameat(directory, unfinished_mark, directory, "record") != 0 ||
+      fsync(directory) != 0)
     return fail_errno("cannot write out {}/record", root.directory);
   return {};
 }

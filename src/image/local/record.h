@@ -24,7 +24,8 @@ namespace ferry::image::local {
 constexpr std::uint32_t store_format_version = 1;
 
 // What an active store has beside its tree.
-inline constexpr std::array store_files{"canary", "record", "origin", "baseline", "arrived", "lock"};
+inline constexpr std::array store_files{"canary",   "record",  "origin",
+                                        "baseline", "arrived", "lock"};
 
 // The record's name before the store is active, and again while it is being removed.
 constexpr const char* unfinished_mark = "unfinished";
@@ -37,7 +38,7 @@ struct FileState {
   std::uint64_t size = 0;  // zero for a directory
   Duration modified{};
   Duration changed{};
-  Duration born{};  // zero if the file system does not tell
+  Duration born{};                      // zero if the file system does not tell
   std::uint64_t contents_digest = 0;    // of a regular file's bytes, or a symbolic link's target
   std::uint64_t attributes_digest = 0;  // of ACLs, extended attributes and flags
 
@@ -77,7 +78,7 @@ struct Record {
   std::vector<Placeholder> placeholders;
   std::vector<Alias> aliases;
   std::vector<std::string> bound_directories;  // other users' on this host, which the ranks see
-  std::vector<std::string> made_directories;  // real ones that lead to the root, deepest first
+  std::vector<std::string> made_directories;   // real ones that lead to the root, deepest first
 };
 
 // One root of a store.

@@ -17,20 +17,36 @@ constexpr std::array standard_roots{"/tmp", "/var/tmp", "/dev/shm"};
 // The running system's state, and the sockets and tokens of login sessions.
 constexpr std::array unsearched_directories{"/proc", "/sys", "/run"};
 
-constexpr std::array system_directories{"/bin",   "/boot", "/dev", "/etc",  "/lib",  "/lib32",
-                                        "/lib64", "/nix",  "/opt", "/proc", "/run",  "/sbin",
+constexpr std::array system_directories{"/bin",   "/boot", "/dev", "/etc",  "/lib", "/lib32",
+                                        "/lib64", "/nix",  "/opt", "/proc", "/run", "/sbin",
                                         "/snap",  "/sys",  "/usr", "/var"};
 
 // Below the home directory.
-constexpr std::array credentials{".ssh",          ".gnupg",       ".aws",
-                                 ".azure",        ".config/gcloud", ".config/gh",
-                                 ".config/rclone", ".oci",        ".kube",
-                                 ".docker",       ".netrc",       ".git-credentials",
-                                 ".pgpass",       ".my.cnf",      ".s3cfg",
-                                 ".boto",         ".pypirc",      ".npmrc",
-                                 ".vault-token",  ".globus",      ".Xauthority",
-                                 ".password-store", ".local/share/keyrings",
-                                 ".cache/huggingface/token", ".ferry"};
+constexpr std::array credentials{".ssh",
+                                 ".gnupg",
+                                 ".aws",
+                                 ".azure",
+                                 ".config/gcloud",
+                                 ".config/gh",
+                                 ".config/rclone",
+                                 ".oci",
+                                 ".kube",
+                                 ".docker",
+                                 ".netrc",
+                                 ".git-credentials",
+                                 ".pgpass",
+                                 ".my.cnf",
+                                 ".s3cfg",
+                                 ".boto",
+                                 ".pypirc",
+                                 ".npmrc",
+                                 ".vault-token",
+                                 ".globus",
+                                 ".Xauthority",
+                                 ".password-store",
+                                 ".local/share/keyrings",
+                                 ".cache/huggingface/token",
+                                 ".ferry"};
 
 bool is_the_systems(std::string_view path) {
   return is_within_any(path, system_directories) && !is_within_any(path, standard_roots);
@@ -61,7 +77,6 @@ class RootFinder {
   }
 
   Result<Roots> find(const std::vector<StoredRoot>& stored) {
-    writable_ = FERRY_TRY(writable_mounts()).local;
     if (stored.empty() && !may_differ()) return Roots();
     resolve_paths();
     for (const StoredRoot& root : stored) {
@@ -109,9 +124,9 @@ class RootFinder {
   }
 
   bool is_own_disk(const std::string& path) const {
-    const Mount* const mount = nearest_mount(path, mounts_);
-    if (mount == nullptr) return false;
-    return writable_.contains(mount->point) ||
+    const Mount* const mount = mount_at(path, mounts_);
+    if (mount == nullptr || !mount->is_writable) return false;
+    return is_on_local_disk(path, mounts_) ||
            (is_within_any(path, declared_) && network_mounts({*mount}).empty());
   }
 
@@ -205,7 +220,8 @@ class RootFinder {
       for (const std::string& other : all) {
         const Place outer = place_of(other, mounts_);
         if (outer.device != place.device || !is_within(place.path, outer.path) ||
-            outer.path.size() > shortest || (outer.path.size() == shortest && (alias || other >= path)))
+            outer.path.size() > shortest ||
+            (outer.path.size() == shortest && (alias || other >= path)))
           continue;
         const std::string original = joined(other, relative_to(place.path, outer.path));
         if (place_of(original, mounts_) != place || stays(original)) continue;
@@ -222,7 +238,6 @@ class RootFinder {
   bool is_root_user_ = geteuid() == 0;
   std::set<std::string> points_;      // this host's
   std::set<std::string> all_points_;  // both hosts'
-  std::set<std::string> writable_;
   std::set<std::string> declared_;
   std::set<std::string> stored_;
   std::set<std::string> bound_;

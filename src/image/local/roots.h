@@ -1,4 +1,5 @@
-// Finds the roots: the highest directories, on a host's own disks, in which the user may make names.
+// Finds the roots: the highest directories, on a host's own disks, in which the user may make
+// names.
 #pragma once
 
 #include <set>

@@ -52,7 +52,8 @@ std::optional<std::vector<Name>> list_names(int directory) {
       const auto* const entry = reinterpret_cast<const dirent64*>(buffer.data() + at);
       const std::string_view name = &entry->d_name[0];
       if (name != "." && name != "..")
-        names.push_back({std::string(name), entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN});
+        names.push_back(
+            {std::string(name), entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN});
       at += entry->d_reclen;
     }
   }

@@ -14,7 +14,8 @@ namespace ferry::image::local {
 
 class RealPaths;
 
-// A stored root, and the locks that tell cleaners and other hosts on this machine that it is in use.
+// A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
+// use.
 struct HeldRoot {
   StoredRoot stored;
   std::vector<Fd> locks;

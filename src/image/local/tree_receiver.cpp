@@ -154,9 +154,9 @@ Result<> TreeReceiver::apply(const step::Write& write) {
 
 Result<> TreeReceiver::apply(const step::Reserve& reserve) {
   const auto [start, end] = reserve.extent;
-  return check(fallocate(open_.get(), FALLOC_FL_KEEP_SIZE, start, end - start) == 0 ||
-                   errno == EOPNOTSUPP,
-               open_path_);
+  return check(
+      fallocate(open_.get(), FALLOC_FL_KEEP_SIZE, start, end - start) == 0 || errno == EOPNOTSUPP,
+      open_path_);
 }
 
 Result<> TreeReceiver::apply(const step::Order& order) {
@@ -234,7 +234,7 @@ Result<> TreeReceiver::sync(const std::vector<std::string>& others) {
   const WorkingAt working(root_);
   const std::string tree = directory_path_ + "/tree";
   if (!has_synced_) {
-    FERRY_TRY(sync_mount_points({tree}, IfSilent::fail));
+    FERRY_TRY(sync_mount_points({tree}));
     FERRY_TRY(check(syncfs(top()) == 0, "."));
   } else if (!unsynced_.empty()) {
     // The store's own directory cannot be opened, and has no new name.

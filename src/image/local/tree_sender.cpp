@@ -359,8 +359,8 @@ class TreeSender::Pass {
     if (const Fd opened = FERRY_TRY(open_source(directory.path, S_IFDIR)))
       finish.metadata = FERRY_TRY(metadata_as_walked(opened, status));
     const bool is_given = directory.is_shared || index == 0;
-    finish.loss = is_given && status.owner != geteuid() ? step::Finish::Loss::is_expected
-                                                         : loss_of(status);
+    finish.loss =
+        is_given && status.owner != geteuid() ? step::Finish::Loss::is_expected : loss_of(status);
     return out_.put(std::move(finish));
   }
 

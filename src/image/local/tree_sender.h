@@ -15,7 +15,7 @@ namespace ferry::image::local {
 class TreeSender {
  public:
   struct Options {
-    std::string root;       // for messages
+    std::string root;        // for messages
     Duration job_started{};  // an older file may lose metadata with only a warning
     AcceptedLosses accepted;
   };
@@ -55,10 +55,11 @@ class TreeSender {
   int top_;
   Options options_;
   bool is_in_memory_;
-  Tree tree_;  // as the receiver has it
+  Tree tree_;                                                           // as the receiver has it
   std::unordered_map<std::string_view, const Directory*> directories_;  // of `tree_`
   std::unordered_map<Key, SentFile, KeyHash> files_;
-  Duration walked_{};  // before the last walk; a time of change from then on may hide a second change
+  Duration
+      walked_{};  // before the last walk; a time of change from then on may hide a second change
   std::uint64_t passes_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };

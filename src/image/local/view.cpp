@@ -65,14 +65,14 @@ class ViewMaker {
     const std::string directory = directory_of(below);
     const Status before = status_at(top, directory).value_or(Status());
     const bool is_locked = (before.mode & S_IWUSR) == 0;
-    if (is_locked) fchmodat(top, directory.c_str(), before.mode | S_IWUSR, 0);
+    if (is_locked) std::ignore = fchmodat(top, directory.c_str(), before.mode | S_IWUSR, 0);
     const int made = S_ISDIR(type)   ? mkdirat(top, path, S_IRWXU)
                      : S_ISLNK(type) ? symlinkat(link_target_at(AT_FDCWD, real).c_str(), top, path)
                                      : mknodat(top, path, S_IFREG, 0);
     const std::optional<Status> status = made == 0 ? status_at(top, below) : std::nullopt;
     if (!status) return fail_errno("cannot make a place for {} in the copy", real);
     record_.placeholders.push_back({status->id.inode, status->times.born});
-    if (is_locked) fchmodat(top, directory.c_str(), before.mode, 0);
+    if (is_locked) std::ignore = fchmodat(top, directory.c_str(), before.mode, 0);
     const std::array times{to_timespec(before.accessed), to_timespec(before.times.modified)};
     utimensat(top, directory.c_str(), times.data(), 0);
     return {};
@@ -164,7 +164,8 @@ Result<> bind_for(int pid, const std::vector<Bind>& binds) {
   BindFailure failure{0, EINTR};
   {
     const WatchedThread watched(child);
-    std::ignore = read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
+    std::ignore =
+        read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
   }
   waitpid(child, nullptr, 0);
   errno = failure.error_number;
