@@ -2,30 +2,14 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
-#include <string>
-#include <vector>
 
-#include "base/fd.h"
 
 namespace ferry::image {
 
 struct NeighbourRank {
-  enum class Plan : std::uint8_t {
-    stays,
-    leaves_separately,  // in this attempt; the next may take both together
-    accompanies,        // to the same destination; the hosts can commit both moves together
-  };
-
-  int pid = 0;
+  int pid = 0;  // of its keeper
   std::uint32_t rank = 0;
-  Plan plan = Plan::stays;
-};
-
-struct LocalNeighbour : NeighbourRank {
-  std::vector<std::string> left_paths;   // from Process::left_paths()
-  std::shared_ptr<const Fd> held_notes;  // only if it has exited; it has no pid then
-  bool began_together = true;            // on one host
+  bool gets_same_copy = false;  // of the local files: it is of the group, and moves along
 };
 
 }  // namespace ferry::image

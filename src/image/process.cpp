@@ -9,7 +9,6 @@
 #include "base/codec.h"
 #include "base/kernel_time.h"
 #include "image/borrow.h"
-#include "image/files/local_directories.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -168,10 +167,6 @@ std::function<std::set<std::string>()> Process::finder_of_written_paths() const 
     }
     return paths;
   };
-}
-
-std::vector<std::string> Process::left_paths() const {
-  return list_left_paths(state_->left_copies, state_->left_directories);
 }
 
 void Process::set_main_pid(int own_pid) {

@@ -81,9 +81,6 @@ class Process {
   // network file system. A file server is asked only for the name of a file that seems deleted.
   std::function<std::set<std::string>()> finder_of_written_paths() const;
 
-  // What it has left on earlier hosts, and would replace or remove on a return.
-  std::vector<std::string> left_paths() const;
-
   struct State;
   explicit Process(std::unique_ptr<State> state);
   State& state() { return *state_; }

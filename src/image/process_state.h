@@ -40,16 +40,13 @@ struct Process::State {
   CpuNeeds cpu;
   Mounts first_mounts;  // the host's mounts when the keeper copied them
   KeyIds first_keys = inherited_keys();
-  std::vector<LeftCopy> left_copies;
-  std::vector<LeftDirectory> left_directories;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   WriteErrors write_errors;
   LockGate lock_gate;
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end
   std::atomic<bool> has_lock_waiter = false;      // until the next freeze
   AcceptedLosses accepted;                        // by the move that is under way
-  std::vector<LocalNeighbour> neighbours;         // likewise
-  std::vector<LocalNeighbour> exited_neighbours;  // likewise
+  std::vector<NeighbourRank> neighbours;         // likewise
   FreeMemory free_memory;                         // likewise, at its source
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
   // By the pid that the rank sees. The source passes on these too, as late signals.

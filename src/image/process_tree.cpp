@@ -9,8 +9,6 @@
 #include <map>
 #include <ranges>
 
-#include "image/files/notes.h"
-#include "image/files/originals.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -118,7 +116,7 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
   std::map<int, std::int32_t> own_pids{{keeper_pid, TreeNode::keeper}};
   for (const int pid : with_descendants(keeper_pid)) {
     std::optional<TreeNode> node = pid == keeper_pid ? std::nullopt : read_node(pid, own_pids);
-    if (!node || (node->name == digest_child_name && is_digest_child(pid))) continue;
+    if (!node) continue;
     own_pids[pid] = node->pid;
     members.insert(node->pid == first_pid ? members.begin() : members.end(), {pid, *node});
   }
@@ -134,9 +132,7 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
 Result<bool> is_complete(int keeper_pid, const TreeMembers& members) {
   const std::vector<int> pids = FERRY_TRY(list_proc(keeper_pid, "root/proc"));
   return std::ranges::all_of(pids, [&](int pid) {
-    if (pid <= TreeNode::keeper || find_node(members, pid) != nullptr) return true;
-    return read_proc(keeper_pid, fmt::format("root/proc/{}/comm", pid)) ==
-           fmt::format("{}\n", digest_child_name);
+    return pid <= TreeNode::keeper || find_node(members, pid) != nullptr;
   });
 }
 

@@ -3,7 +3,6 @@
 #include "agent/moves/memory.h"
 #include "agent/moves/rank_profile.h"
 #include "base/log.h"
-#include "image/files/closed.h"
 
 namespace ferry::agent {
 

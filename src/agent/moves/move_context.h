@@ -5,7 +5,6 @@
 
 #include "agent/link_broker/link_broker.h"
 #include "agent/moves/fences.h"
-#include "agent/moves/left_copies.h"
 #include "agent/moves/meter.h"
 #include "agent/moves/node_memory.h"
 #include "base/lifetime.h"

@@ -20,6 +20,7 @@
 #include "image/files/notes.h"
 #include "image/lent_memfd.h"
 #include "image/proc.h"
+#include "image/files/noted.h"
 
 namespace ferry::image {
 namespace {

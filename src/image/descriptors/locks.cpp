@@ -136,7 +136,7 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   return {};
 }
 
-// The locks on FUSE that ferry can see are the kernel's own. See files/fuse_locks.h.
+// The locks on FUSE that ferry can see are the kernel's own.
 std::uint64_t lock_scope(const std::string& path) {
   struct stat status{};
   if ((is_networked(path) && !is_on_fuse(path)) || stat(path.c_str(), &status) != 0) return 0;

@@ -5,9 +5,6 @@
 #include "image/files/client_cache.h"
 #include "image/files/nameless.h"
 #include "image/files/notes.h"
-#include "image/files/originals.h"
-#include "image/files/own_directories.h"
-#include "image/files/staged_file.h"
 #include "image/properties/compare.h"
 #include "image/transfer.h"
 

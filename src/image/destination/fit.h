@@ -1,7 +1,6 @@
 // Checks whether this host can run a process, while that process still runs at its source.
 #pragma once
 
-#include "image/files/local_sharing.h"
 #include "image/files/space.h"
 #include "image/image.h"
 

@@ -17,10 +17,6 @@ constexpr Address guest_state_address = stub::end;
 // In `guest_mount`, for the programs that the process starts after a move.
 constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
 
-// In `notes_directory`, once a program that had seen ids has executed another: its records are
-// gone.
-constexpr const char* lost_ids_note = "ids.lost";
-
 constexpr std::size_t device_rules_max = 512;
 constexpr std::size_t file_rules_max = 256 * 1024;
 
@@ -68,7 +64,6 @@ struct FileUsage {
   std::uint64_t seen_count = 0;
   std::uint64_t listed_count = 0;
   std::uint64_t pending_count = 0;
-  std::uint64_t has_unrecorded_ids = 0;  // from a tree walk, or perhaps from a child
 };
 
 struct GuestState {

@@ -29,7 +29,7 @@ struct IdPair {
 
 // Keeps the virtual id of each pair's file, and of every file on a file system that both hosts
 // see. Any other file gets an id that is new. Of two pairs that conflict, the first counts.
-// `origin` is LocalView::origin.
+// Processes that get the same `origin` and first pairs get the same ids for new files.
 IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
                      std::uint64_t origin = 0);
 

@@ -24,10 +24,6 @@ std::string path_of(const SeenFile& file) {
   return {file.path.data(), strnlen(file.path.data(), file.path.size())};
 }
 
-bool may_be_truncated(std::string_view path) {
-  return path.size() + 1 >= std::tuple_size_v<decltype(SeenFile::path)>;
-}
-
 // Lists each file once, under the first place that leads to it.
 class Collector {
  public:
@@ -61,7 +57,6 @@ class Collector {
   // the host that has the file.
   void add_seen(const SeenFile& file) {
     const std::string place = place_of(path_of(file));
-    known_.has_left_out_files |= may_be_truncated(path_of(file));
     const bool follows_link = file.follows_link != 0;
     const auto status = reader_.status_of(place, follows_link);
     if (!status) {
@@ -81,7 +76,6 @@ class Collector {
 
   // Likewise for the entries of a directory, as long as `entries_left` lasts.
   void add_entries(int pid, const std::string& directory, std::size_t& entries_left) {
-    known_.has_left_out_files |= may_be_truncated(directory);
     const auto own = reader_.status_of(place_of(directory), true);
     if (!own || !listed_.insert(id_of(*own)).second ||
         reader_.is_networked(place_of(directory), id_of(*own).device))
@@ -92,7 +86,6 @@ class Collector {
       add_entry(directory + "/" + entry->path().filename().native());
       --entries_left;
     }
-    known_.has_left_out_files |= entries_left == 0 && !is_system_path(directory, false);
   }
 
   KnownFiles finish() && {
@@ -145,8 +138,6 @@ void add_file_list(const FileList& list, Collector& collector) {
   for (const File& file : list.files) {
     if (file.kind == FileKind::named) collector.add_parents(file.path);
   }
-  for (const OwnDirectory& directory : list.own_directories)
-    collector.add_with_parents(directory.file.path);
 }
 
 // A move frees their inodes, and no new file may get their ids. They come last, since a file server
@@ -177,10 +168,10 @@ Result<> add_seen_files(const GuestMemory& guest, Collector& collector) {
 }
 
 // One directory is enough to keep the ids on a disk that the destination sees too.
-void add_local_disks(const FileList& list, Collector& collector) {
-  std::set<std::uint64_t> devices;
-  for (const auto& [directory, names] : list.local.areas) {
-    if (devices.insert(directory.device).second) collector.add_with_parents(directory.path);
+void add_local_disks(int pid, Collector& collector) {
+  const Mounts mounts = read_mounts(pid).value_or(Mounts());
+  for (const Mount& mount : mounts) {
+    if (is_on_local_disk(mount.point, mounts)) collector.add(place_of(mount.point));
   }
 }
 
@@ -190,16 +181,6 @@ Result<> add_listed_entries(int pid, const GuestMemory& guest, Collector& collec
   for (const SeenFile& directory : FERRY_TRY(guest.listed_directories()))
     collector.add_entries(pid, path_of(directory), entries_left);
   return {};
-}
-
-bool has_incomplete_records(const FileUsage& usage) {
-  return usage.has_unrecorded_ids != 0 ||
-         usage.seen_count > std::tuple_size_v<decltype(GuestState::seen)> ||
-         usage.listed_count > std::tuple_size_v<decltype(GuestState::listed)>;
-}
-
-bool has_lost_records(int pid) {
-  return read_link(seen_by(pid, fmt::format("{}/{}", notes_directory, lost_ids_note))).has_value();
 }
 
 Result<> check_no_library(int pid) {
@@ -251,20 +232,9 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
   if (list != nullptr) add_scratch_directory(pid, collector);
   FERRY_TRY(add_seen_files(*guest, collector));
   FERRY_TRY(add_listed_entries(pid, *guest, collector));
-  if (list != nullptr) add_local_disks(*list, collector);
+  if (list != nullptr) add_local_disks(pid, collector);
   if (list != nullptr) add_deleted_mapped_files(*list, collector);
-  KnownFiles known = std::move(collector).finish();
-  known.has_left_out_files |= has_incomplete_records(guest->usage()) || has_lost_records(pid);
-  return known;
-}
-
-Result<std::vector<KnownFile>> describe_listed(int pid, const IdMap& map,
-                                               const ListedDirectory& directory,
-                                               std::span<const LocalEntry> entries) {
-  Collector collector(FERRY_TRY(PlaceReader::open(pid)), map);
-  collector.add(place_of(directory.path));
-  for (const LocalEntry& entry : entries) collector.add_entry(directory.path + "/" + entry.name);
-  return std::move(collector).finish().files;
+  return std::move(collector).finish();
 }
 
 }  // namespace ferry::image

@@ -26,7 +26,6 @@ struct KnownFile {
 
 struct KnownFiles {
   std::vector<KnownFile> files;
-  bool has_left_out_files = false;  // see unrecorded_files.h
 };
 
 // Of a stopped process. Nothing if ferry's library is not in it. With a `list`, it adds the files
@@ -35,11 +34,6 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
                                                       const RemoteMemory& memory,
                                                       const std::string& working_directory,
                                                       const FileList* list);
-
-// The directory and those of its entries, as a process with that map sees them.
-Result<std::vector<KnownFile>> describe_listed(int pid, const IdMap& map,
-                                               const ListedDirectory& directory,
-                                               std::span<const LocalEntry> entries);
 
 // Finds a KnownFile::place on either host. Each answer is from the kernel's cache.
 class PlaceReader {

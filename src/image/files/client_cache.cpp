@@ -57,11 +57,8 @@ void revalidate_paths(const FileList& list) {
   for (const File& file : list.files) {
     if (file.kind != FileKind::named) continue;
     revalidator.revalidate(file.path);
-    if (file.networked && file.held && !file.executed) drop_pages(file.path);
+    if (file.networked && !file.executed) drop_pages(file.path);
   }
-  for (const OwnDirectory& directory : list.own_directories)
-    revalidator.revalidate(directory.file.path);
-  for (const Link& link : list.links) revalidator.revalidate(link.path);
   for (const HeldDirectory& held : list.held_directories) revalidator.revalidate(held.file.path);
 }
 

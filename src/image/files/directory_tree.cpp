@@ -4,76 +4,14 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <climits>
 #include <filesystem>
-#include <mutex>
 
-#include "image/files/shared_registry.h"
-#include "image/files/unfinished_directories.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 
-class CreatedDirectory {
- public:
-  CreatedDirectory(DirectoryPtr parent, std::string name)
-      : parent_(std::move(parent)), name_(std::move(name)) {}
-  CreatedDirectory(const CreatedDirectory&) = delete;
-  ~CreatedDirectory() {
-    if (!kept) unlinkat(parent_->get(), name_.c_str(), AT_REMOVEDIR);
-  }
-
-  std::atomic<bool> kept = false;
-
- private:
-  DirectoryPtr parent_;
-  std::string name_;
-};
-
 namespace {
-
-// Ranks that arrive together often need the same missing directory.
-SharedRegistry<CreatedDirectory> created_directories;
-
-// This mutex makes two pairs of steps atomic for the other arrivals: creating a directory and
-// registering it, and dropping its last reference and removing it.
-std::recursive_mutex creation_mutex;
-
-DirectoryPtr share(Directory directory) {
-  return {new Directory(std::move(directory)), [](const Directory* unused) {
-            const std::lock_guard lock(creation_mutex);
-            delete unused;
-          }};
-}
-
-// An arrival that has aborted may have removed the directory since it was opened.
-Result<DirectoryPtr> with_created(const Directory& parent, Directory directory) {
-  const std::lock_guard lock(creation_mutex);
-  directory.created =
-      created_directories.find({inode_of(parent.status), base_name(directory.path)});
-  struct statx now{};
-  // The mutex must not wait for a file server.
-  const int flags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
-  if (statx(directory.get(), "", flags, STATX_NLINK, &now) != 0 || now.stx_nlink > 0)
-    return share(std::move(directory));
-  errno = ENOENT;
-  return fail_errno("the destination cannot reach {}", directory.path);
-}
-
-// Nothing if the directory exists already.
-Result<std::shared_ptr<CreatedDirectory>> create_in(const DirectoryPtr& parent,
-                                                    const std::string& path) {
-  const std::string name = base_name(path);
-  const std::lock_guard lock(creation_mutex);
-  if (mkdirat(parent->get(), name.c_str(), S_IRWXU) == 0) {
-    mark_unfinished(path_to(parent->get()) + "/" + name);
-    return created_directories.find_or_add({inode_of(parent->status), name},
-                                           std::make_shared<CreatedDirectory>(parent, name));
-  }
-  if (errno == EEXIST) return nullptr;
-  return fail_errno("cannot create the directory {}", path);
-}
 
 Result<DirectoryEntry> with_status(Fd descriptor, const std::string& path) {
   DirectoryEntry entry{std::move(descriptor)};
@@ -143,8 +81,6 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
   Fd found = open_name(parent, name, O_DIRECTORY);  // this also triggers an automounter
   if (!found && errno == ENOTDIR) found = open_name(parent, name, 0);
   DirectoryEntry entry = FERRY_TRY(with_status(std::move(found), path));
-  if (remove_if_unfinished(path_to(parent.get()) + "/" + name, entry.status))
-    return open_child(parent, path, links_followed);
   Result<> trusted = parent.trusted ? check_owner(path, entry.status) : parent.trusted;
   if (!S_ISDIR(entry.status.st_mode)) {
     errno = ENOTDIR;
@@ -157,8 +93,7 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
     if (trusted) trusted = target->trusted;
     entry = FERRY_TRY(with_status(Fd(fcntl(target->get(), F_DUPFD_CLOEXEC, 0)), path));
   }
-  return with_created(parent,
-                      {path, std::move(entry.descriptor), entry.status, std::move(trusted)});
+  return std::make_shared<Directory>(Directory{path, std::move(entry.descriptor), entry.status, std::move(trusted)});
 }
 
 Result<DirectoryPtr> DirectoryTree::writable_ancestor(const std::string& path) {
@@ -170,19 +105,6 @@ Result<DirectoryPtr> DirectoryTree::writable_ancestor(const std::string& path) {
     return fail_errno("the destination lacks {}, and cannot make it in {}", path, directory->path);
   FERRY_TRY(directory->trusted);
   return directory;
-}
-
-Result<DirectoryPtr> DirectoryTree::create(
-    const std::string& path, const std::function<void(const std::string&)>& announce) {
-  Result<DirectoryPtr> found = open(path);
-  if (is_missing(found) && path != "/") {
-    const DirectoryPtr parent = FERRY_TRY(create(parent_of(path), announce));
-    announce(path);
-    const auto created = FERRY_TRY(create_in(parent, path));  // open() takes a reference to it
-    found = open(path);
-  }
-  if (found) FERRY_TRY((*found)->trusted);
-  return found;
 }
 
 Result<> DirectoryTree::check_owner(const std::string& path, const struct stat& status) const {
@@ -201,26 +123,6 @@ Result<> DirectoryTree::check_name(const std::string& path, const struct stat& s
       inode_of(now) == inode_of(status))
     return {};
   return fail_transient("{} was replaced or removed at the destination during the move", path);
-}
-
-std::set<std::string> DirectoryTree::created_paths() const {
-  std::set<std::string> paths;
-  for (const auto& [path, directory] : opened_) {
-    if (directory->created && !directory->created->kept) paths.insert(path);
-  }
-  return paths;
-}
-
-void DirectoryTree::keep(const std::string& path) {
-  finish_directory(opened_.at(path)->get());
-  opened_.at(path)->created->kept = true;
-}
-
-bool is_made_by_arrival(const std::string& path) {
-  struct stat parent{};
-  if (stat(parent_of(path).c_str(), &parent) != 0) return false;
-  const std::lock_guard lock(creation_mutex);
-  return created_directories.find({inode_of(parent), base_name(path)}) != nullptr;
 }
 
 }  // namespace ferry::image

@@ -17,9 +17,6 @@ namespace ferry::image {
 
 constexpr int links_followed_max = 40;  // as in the kernel
 
-// Removes a directory that a move has created, once every arrival that uses it has aborted.
-class CreatedDirectory;
-
 struct Directory {
   std::string path;
   Fd descriptor;  // opened with O_PATH
@@ -29,7 +26,6 @@ struct Directory {
   // error if this one, or one above it, has an owner that the process does not trust.
   Result<> trusted;
 
-  std::shared_ptr<CreatedDirectory> created;
 
   int get() const { return descriptor.get(); }
 };
@@ -74,18 +70,10 @@ class DirectoryTree {
   // The nearest directory above `path` that exists, if the user may safely create files in it.
   Result<DirectoryPtr> writable_ancestor(const std::string& path);
 
-  // As mkdir -p, with mode 700. `announce` gets the path of each directory before it is created.
-  Result<DirectoryPtr> create(const std::string& path,
-                              const std::function<void(const std::string&)>& announce);
-
   Result<> check_owner(const std::string& path, const struct stat& status) const;
 
   // An error unless `path` still leads to that file.
   Result<> check_name(const std::string& path, const struct stat& status) const;
-
-  // Those of the open directories that a move has created, and that an abort would remove.
-  std::set<std::string> created_paths() const;
-  void keep(const std::string& path);
 
  private:
   Result<DirectoryPtr> open(const std::string& path, int links_followed);
@@ -97,8 +85,5 @@ class DirectoryTree {
   std::vector<PathOwner> trusted_owners_;
   std::map<std::string, DirectoryPtr> opened_;
 };
-
-// Whether a move that is under way has made the directory. It may not have its mode yet.
-bool is_made_by_arrival(const std::string& path);
 
 }  // namespace ferry::image

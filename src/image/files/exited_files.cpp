@@ -9,12 +9,8 @@
 
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
-#include "image/files/closed.h"
-#include "image/files/local_directories.h"
-#include "image/files/local_listing.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
-#include "image/files/static_output.h"
 #include "image/files/sync.h"
 #include "image/files/written_file_systems.h"
 #include "image/proc.h"

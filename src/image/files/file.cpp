@@ -104,7 +104,7 @@ Result<> add_details(File& file, const std::string& source, const struct stat& s
   file.usage = usage_of(source, status);
   file.metadata = FERRY_TRY(read_metadata(source, status));
   if (!S_ISLNK(status.st_mode)) return {};
-  file.link = {FERRY_TRY(read_link(source))};
+  file.link_target = FERRY_TRY(read_link(source));
   return {};
 }
 
@@ -129,14 +129,6 @@ bool is_on_fuse(const std::string& path) {
 
 std::string path_to(int descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor);
-}
-
-bool is_equal_copy(const File& file, const File& other) {
-  if (file.link || other.link)
-    return file.link && other.link && file.link->target == other.link->target;
-  if (file.written || other.written || file.stamp.size != other.stamp.size) return false;
-  if (file.digest) return file.digest == other.digest;
-  return file.networked && file.stamp.modified == other.stamp.modified;
 }
 
 Result<std::uint64_t> file_digest(const std::string& path) {

@@ -1,4 +1,4 @@
-// A file that a process has open or mapped, or has written.
+// A file that a process has open or mapped.
 #pragma once
 
 #include <sys/stat.h>
@@ -49,12 +49,6 @@ struct Usage {
 // Holes take no room.
 Usage usage_of(const std::string& path, const struct stat& status);
 
-struct SymbolicLink {
-  std::string target;
-  // The target exists at the source, so it must exist at the destination.
-  bool needs_target = false;
-};
-
 // What an unlinked file needs of its next file system, beyond room for its contents.
 struct NamelessNeeds {
   std::uint64_t spare_bytes = 0;  // room to grow
@@ -76,13 +70,11 @@ struct File {
   bool written = false;   // the process can write it
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
-  bool held = false;  // open or mapped
   bool open_write_only = false;
   std::optional<std::uint64_t> digest;
-  std::optional<SymbolicLink> link;  // set if the file is a symbolic link
+  std::optional<std::string> link_target;  // set if the file is a symbolic link
   NamelessNeeds nameless;
   std::optional<Inode> deleted;   // of a deleted file that is only mapped, and that this replaces
-  std::optional<Error> obstacle;  // to its travelling, if known before the freeze
 };
 
 // file_from() fills in what `status` tells. add_details() reads the rest from `source`, the path at
@@ -92,9 +84,6 @@ Result<> add_details(File& file, const std::string& source, const struct stat& s
 
 // Asks that reading does not change the file's access time. Only the file's owner may ask that.
 void keep_access_time(int descriptor);
-
-// Whether a process that has `file` could use a copy of `other` in its place.
-bool is_equal_copy(const File& file, const File& other);
 
 // The working directory, or a directory that the process has open.
 struct HeldDirectory {
@@ -115,48 +104,6 @@ inline bool travels_as_pages(const File& file) {
   return file.kind == FileKind::shared_memory || file.kind == FileKind::stand_in;
 }
 
-// The copy that a file left on an earlier host when it travelled. When the file returns, it may
-// replace only this copy.
-struct LeftCopy {
-  std::string path;
-  Stamp stamp;
-  // So it belongs to the process, and is removed if the process has removed the file.
-  bool written = false;
-  std::string tree;  // the outermost around it in which the process works, for stale_copy.h
-
-  bool operator==(const LeftCopy& other) const {
-    return path == other.path && stamp == other.stamp;
-  }
-};
-
-struct Birth {
-  std::uint64_t inode = 0;
-  Duration time{};
-
-  auto operator<=>(const Birth&) const = default;
-};
-
-// A directory that the process has made, or has tried to make.
-struct OwnDirectory {
-  File file;
-  Birth birth;
-  bool made = false;  // the process made it, during one of its stays at the source
-};
-
-// An OwnDirectory on an earlier host.
-struct LeftDirectory {
-  std::string path;
-  Birth birth;
-  bool made = false;     // the process made it while it was there
-  bool removed = false;  // the process no longer has it
-};
-
-// A named pipe that the process has made, or a file's second name. These do not travel.
-struct Link {
-  std::string path;
-  std::uint64_t inode = 0;
-};
-
 // Whether other machines may see the file system that `path` is on.
 bool is_networked(const std::string& path);
 bool is_networked(int descriptor);
@@ -166,10 +113,18 @@ bool is_on_fuse(const std::string& path);
 // changed.
 std::string path_to(int descriptor);
 
+// Whether a look at a path that has failed with this error shows that nothing is there.
+inline bool means_removed(int error_number) {
+  return error_number == ENOENT || error_number == ENOTDIR;
+}
+
 template <class T>
 bool is_missing(const Result<T>& result) {
   return !result && result.error().error_number == ENOENT;
 }
+
+// The largest file whose digest an inspection takes.
+constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
 // A digest of the contents. It is cached, so that a host reads each library only once.
 Result<std::uint64_t> file_digest(const std::string& path);

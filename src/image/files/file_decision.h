@@ -2,40 +2,23 @@
 #pragma once
 
 #include <vector>
+#include <functional>
 
 #include "image/files/directory_tree.h"
-#include "image/files/local_view.h"
+#include "image/files/served.h"
 
 namespace ferry::image {
-
-// A file as the process found it, before it changed or removed it. See originals.h.
-struct Original {
-  std::string path;
-  std::uint64_t size = 0;
-  std::uint64_t digest = 0;
-  std::uint64_t directory_device = 0;
-  std::uint64_t directory_inode = 0;
-};
 
 struct FileList {
   std::string boot_id;  // the source's
   std::vector<File> files;
-  std::vector<LeftCopy> left_copies;
   // The owners of the process's paths at the source, whom it already trusts.
   std::vector<PathOwner> owners;
-  std::vector<OwnDirectory> own_directories;
-  std::vector<LeftDirectory> left_directories;
-  std::vector<Link> links;
-  // Directories in which it has written too many files to list or send.
-  std::vector<File> crowded_directories;
-  std::vector<File> parents;  // the parents of all else that it has written
   std::vector<HeldDirectory> held_directories;
-  std::vector<File> directories;  // those that a move may have to create, each after its parents
-  std::vector<Original> originals;
-  LocalView local;
+  std::vector<ServedFile> served;
 };
 
-// A copy at the destination that has another time, and is too large to have been compared.
+// A copy at the destination that is too large to have been compared.
 struct UnverifiedCopy {
   FileIndex index = 0;
   std::uint64_t digest = 0;
@@ -43,67 +26,45 @@ struct UnverifiedCopy {
 
 // The destination's answer to a FileList. The process goes on with a copy of each of these files.
 struct FileRequest {
-  std::vector<FileIndex> wanted;              // the source must send the contents
-  std::vector<FileIndex> matched;             // the destination has them
-  std::vector<FileIndex> brought;             // another arrival has received them
-  std::vector<UnverifiedCopy> unverified;     // among those matched; the source must compare them
-  std::vector<std::uint32_t> unshared_areas;  // of LocalView::areas; the source must list them
-  bool creates_names = false;     // of files or directories, which other ranks may look for
-  bool needs_neighbours = false;  // as check_local_sharing() says
+  std::vector<FileIndex> wanted;           // nameless; the source must send the contents
+  std::vector<FileIndex> carried;          // they have come with the local files of its group
+  std::vector<FileIndex> matched;          // the destination has its own
+  std::vector<UnverifiedCopy> unverified;  // among those matched; the source must compare them
 };
+
+// Whether what the process has under that path comes with the local files of its group.
+using IsCarried = std::function<bool(const std::string& path)>;
 
 // The other users who own a listed file or directory, or a directory above one.
-std::vector<PathOwner> owners_of(const FileList& list);
+std::vector<PathOwner> owners_of(int pid, const FileList& list);
 
-// All that the process has written or made on the source's own disks.
-std::set<std::string> written_paths_in(const FileList& list);
-
-// For FileList::directories.
-Result<std::vector<File>> describe_directories(const FileList& list);
-
-enum class FileDecision {
+enum class FileDecision : std::uint8_t {
   same_file,        // both hosts see it
+  carried,          // see IsCarried
   equal_copy,       // this host has its own, and the process only reads it
   unverified_copy,  // likewise, if the source finds the same digest
-  missing,          // this host lacks it, so it travels
-  left_copy,        // it travels, and replaces the copy that it left here earlier
+  nameless,         // it travels by itself
 };
 
-inline bool travels(FileDecision decision) {
-  return decision == FileDecision::missing || decision == FileDecision::left_copy;
-}
-
 struct Finding {
-  FileDecision decision = FileDecision::missing;
+  FileDecision decision = FileDecision::same_file;
   DirectoryEntry entry;  // what is here under the name
 };
 
 tl::unexpected<Error> different_file(const File& file);
 
-// An error if a different file is in the way.
-Result<Finding> decide_by_name(const File& file, const FileList& list, DirectoryTree& tree);
-
-// Also an error if the file must travel and cannot be put here.
+// For a named file that is not carried. An error if this host lacks it, or has a different one.
 Result<Finding> decide(const File& file, const FileList& list, DirectoryTree& tree);
 
-bool is_same_file(const File& file, const FileList& list, int descriptor, const struct stat& here);
-bool is_seen_here(const File& directory, const FileList& list);
+bool is_same_file(const File& file, const std::string& source_boot_id, int descriptor,
+                  const struct stat& here);
+bool is_seen_here(const File& directory, const std::string& source_boot_id);
 
-// Leaves out the files in directories that both hosts see. A running process may have replaced such
-// a file since the list was made, and the new file would be mistaken for another process's file.
-FileList without_shared_directories(FileList list);
+// An error if the directory is missing here, or cannot be used.
+Result<DirectoryPtr> open_held_directory(const HeldDirectory& held, const FileList& list,
+                                         DirectoryTree& tree);
 
-// An error if this host does not see a hard link or a crowded directory, or cannot make a
-// directory.
-Result<> check_directories_and_links(const FileList& list, DirectoryTree& tree);
-
-// For a symbolic link that travels. An error if it would lead to nothing here.
-Result<> check_link_target(const File& link, const FileList& list, const AcceptedLosses& accepted);
-
-// An error if a held directory is missing and will not be created, or cannot be used. Ignores the
-// scratch directory.
-Result<> check_held_directories(const FileList& list, DirectoryTree& tree);
-Result<> check_held_directory(const HeldDirectory& held, const FileList& list,
-                              const Directory& here);
+// An error if the process is in the middle of listing a directory of which it gets a copy.
+Result<> check_not_listing(const HeldDirectory& held);
 
 }  // namespace ferry::image

@@ -10,10 +10,6 @@
 #include "image/files/contents.h"
 #include "image/files/nameless.h"
 #include "image/files/notes.h"
-#include "image/files/originals.h"
-#include "image/files/sharers.h"
-#include "image/files/sync.h"
-#include "image/files/unfinished_directories.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -35,82 +31,52 @@ Result<Fd> duplicate(const Fd& file) {
 
 }  // namespace
 
-FileRestorer::~FileRestorer() {
-  if (tree_) keep_directories_in_use();
-  restore_target_.ask(keeper::KeepDirectories{});
-}
-
-// Keeps the new directories that another process here has started to use. A fellow arrival keeps
-// its own if it commits. If it has aborted, its process may outlast its entry as an arrival.
-void FileRestorer::keep_directories_in_use() {
-  const std::set<std::string> created = tree_->created_paths();
-  if (created.empty()) return;
-  fellow_arrivals_.merge(arrivals_from(list_.local.origin));
-  const std::set<std::string> unused =
-      without_paths_in_use(created, scratch_inode_, {}, fellow_arrivals_);
-  for (const std::string& path : created) {
-    if (!unused.contains(path)) tree_->keep(path);
-  }
-}
-
-Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
+Result<> FileRestorer::receive(Stream& stream, const FileList& list, const IsCarried& is_carried) {
   list_ = list;
   tree_.emplace(restore_target_.pid(), list.owners);
-  const bool needs_neighbours = FERRY_TRY(check_local_sharing(list_, policy_.accepted));
-  auto unshared_areas =
-      FERRY_TRY(arrival_.join(list_, policy_.accepted, LocalArrival::Look::frozen));
+  FERRY_TRY(check_served(list.served, list.boot_id, policy_.accepted, Look::frozen));
   FERRY_TRY(receive_scratch_directory(stream));
-  add_copies_of_originals(list_, *tree_, scratch_inode_);
-  FERRY_TRY(check_directories_and_links(list_, *tree_));
-  FERRY_TRY(check_held_directories(list_, *tree_));
-  directories_.emplace(
-      list_, FERRY_TRY(find_outdated_directories(list_, scratch_inode_, policy_.accepted)));
-  FileRequest request = FERRY_TRY(place_all());
-  FERRY_TRY(open_directories());
-  fellow_arrivals_ = arrivals_from(list_.local.origin);
-  request.needs_neighbours = needs_neighbours;
-  if (!policy_.accepted.has(Loss::local_files)) request.unshared_areas = std::move(unshared_areas);
-  request.creates_names =
-      !tree_->created_paths().empty() || std::ranges::any_of(places_, [](const Place& each) {
-        return each.file.kind == FileKind::named && travels(each.decision);
-      });
+  for (const HeldDirectory& held : list.held_directories)
+    held_directories_[held.file.path] = FERRY_TRY(open_held_directory(held, list, *tree_));
+  const FileRequest request = FERRY_TRY(place_all(is_carried));
   FERRY_TRY(send_message(stream, request));
-  if (!request.unshared_areas.empty()) FERRY_TRY(arrival_.check_listing(stream, list_));
-  for (const FileIndex index : request.wanted) {
-    Place& place = places_[index];
-    FERRY_TRY(place.file.kind == FileKind::named
-                  ? receive_named(stream, place)
-                  : receive_contents(stream, place.entry.descriptor.get(), place.file));
-  }
-  return find_stale_copies();
+  for (const FileIndex index : request.wanted)
+    FERRY_TRY(receive_contents(stream, places_[index].entry.descriptor.get(), places_[index].file));
+  return {};
 }
 
 Result<> FileRestorer::receive_scratch_directory(Stream& stream) {
-  const DirectoryPtr directory = FERRY_TRY(tree_->open(scratch_mount));
-  scratch_inode_ = inode_of(directory->status);
   scratch_ = FERRY_TRY(receive_message<std::vector<ScratchItem>>(stream));
   SpaceNeeds needs;
   const std::string& path = identity_.scratch_path;
-  needs.add(FERRY_TRY(tree_->open(path)), "", usage_of(scratch_, path));
-  needs.add(nullptr, "", usage_of(scratch_, notes_directory));
+  needs.add(FERRY_TRY(tree_->open(path)), usage_of(scratch_, path));
+  needs.add(nullptr, usage_of(scratch_, notes_directory));
   FERRY_TRY(check_room(needs));
   return receive_scratch(stream, scratch_, restore_target_.pid());
 }
 
-Result<FileRequest> FileRestorer::place_all() {
+Result<FileRequest> FileRestorer::place_all(const IsCarried& is_carried) {
   FileRequest request;
   SpaceNeeds needs;
-  for (const File& file : list_.files) {
-    const Place& placed = places_.emplace_back(FERRY_TRY(place(file)));
-    if (placed.decision == FileDecision::same_file) continue;
-    if (placed.decision == FileDecision::unverified_copy) {
-      const std::uint64_t digest = FERRY_TRY(file_digest(path_to(placed.entry.descriptor.get())));
-      request.unverified.push_back({static_cast<FileIndex>(places_.size() - 1), digest});
+  for (FileIndex index = 0; index < list_.files.size(); ++index) {
+    const Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index], is_carried)));
+    switch (placed.decision) {
+      case FileDecision::same_file:
+        break;
+      case FileDecision::carried:
+        request.carried.push_back(index);
+        break;
+      case FileDecision::unverified_copy:
+        request.unverified.push_back(
+            {index, FERRY_TRY(file_digest(path_to(placed.entry.descriptor.get())))});
+        [[fallthrough]];
+      case FileDecision::equal_copy:
+        request.matched.push_back(index);
+        break;
+      case FileDecision::nameless:
+        request.wanted.push_back(index);
+        needs.add(placed.directory, placed.file.usage);
     }
-    const bool wanted = travels(placed.decision) && !placed.staged;
-    auto& unwanted = placed.staged ? request.brought : request.matched;
-    (wanted ? request.wanted : unwanted).push_back(places_.size() - 1);
-    if (wanted) needs.add(placed.directory, "", file.usage);
   }
   FERRY_TRY(check_room(needs));
   return request;
@@ -126,98 +92,21 @@ Result<> FileRestorer::check_room(const SpaceNeeds& needs) const {
               bytes / mebibyte, free / mebibyte);
 }
 
-Result<DirectoryPtr> FileRestorer::create_directory(const std::string& path) {
-  return tree_->create(path, [this](const std::string& each) {
-    restore_target_.ask(keeper::RemoveAtExit{each, true});
-  });
-}
-
-Result<> FileRestorer::open_directories() {
-  FERRY_TRY(directories_->create([this](const auto& path) { return create_directory(path); }));
-  for (const HeldDirectory& held : list_.held_directories) {
-    const std::string& path = held.file.path;
-    const DirectoryPtr directory =
-        FERRY_TRY(held.working ? create_directory(path) : tree_->open(path));
-    FERRY_TRY(check_held_directory(held, list_, *directory));
-    held_directories_[path] = directory;
+Result<FileRestorer::Place> FileRestorer::place(const File& file, const IsCarried& is_carried) {
+  const bool is_named = file.kind == FileKind::named;
+  if (!is_named && file.kind != FileKind::scratch) return place_nameless(file);
+  if (is_named && !is_carried(file.path)) {
+    auto [decision, entry] = FERRY_TRY(decide(file, list_, *tree_));
+    return Place{file, decision, std::move(entry)};
   }
-  directories_to_restore_ =
-      FERRY_TRY(choose_directories_to_restore(list_, *tree_, policy_, exposed_));
-  return {};
-}
-
-Result<FileRestorer::Place> FileRestorer::place(const File& file) {
-  if (file.kind == FileKind::named) return place_named(file);
-  if (file.kind != FileKind::scratch) return place_nameless(file);
   const DirectoryPtr directory = FERRY_TRY(tree_->open(parent_of(file.path)));
-  return Place{file, FileDecision::same_file,
+  return Place{file, is_named ? FileDecision::carried : FileDecision::same_file,
                FERRY_TRY(open_entry(*directory, base_name(file.path)))};
-}
-
-Result<FileRestorer::Place> FileRestorer::place_named(const File& file) {
-  Place place{file, FileDecision::missing};
-  if (const Result<DirectoryPtr> directory = tree_->open(parent_of(file.path)); directory) {
-    if (auto staged = StagedFile::find(**directory, file, list_.boot_id)) {
-      place.directory = FERRY_TRY(create_directory(parent_of(file.path)));
-      FERRY_TRY(use_staged(place, std::move(staged)));
-      return place;
-    }
-  }
-  auto [decision, entry] = FERRY_TRY(decide(file, list_, *tree_));
-  place.decision = decision;
-  place.entry = std::move(entry);
-  if (travels(decision)) place.directory = FERRY_TRY(create_directory(parent_of(file.path)));
-  if (travels(decision) && file.link) FERRY_TRY(check_link_target(file, list_, policy_.accepted));
-  if (!file.held && decision != FileDecision::unverified_copy) place.entry.descriptor.reset();
-  return place;
-}
-
-Result<> FileRestorer::use_staged(Place& place, std::shared_ptr<StagedFile> staged) const {
-  restore_target_.ask(keeper::RemoveAtExit{place.directory->path + "/" + staged->hidden_name()});
-  place.entry = FERRY_TRY(staged->open(*place.directory));
-  place.staged = std::move(staged);
-  return {};
-}
-
-Result<> FileRestorer::receive_named(Stream& stream, Place& place) {
-  const File& file = place.file;
-  const std::string hidden = staging_name();
-  restore_target_.ask(keeper::RemoveAtExit{place.directory->path + "/" + hidden});
-  const auto own = std::make_shared<StagedFile>(place.directory, hidden, file, list_.boot_id);
-  const struct stat status = FERRY_TRY(fill_staged(stream, place, hidden));
-  const auto reserved = FERRY_TRY(StagedFile::reserve(own, status));
-  FERRY_TRY(use_staged(place, reserved));
-  if (place.staged != own) return {};
-  // Another rank may have brought an equal file meanwhile, or another process may have taken the
-  // name.
-  auto [decision, entry] = FERRY_TRY(decide_by_name(file, list_, *tree_));
-  if (decision == FileDecision::unverified_copy)
-    return fail_transient("{} has appeared at the destination during the move", file.path);
-  if (decision == FileDecision::equal_copy) place = {file, decision, std::move(entry)};
-  return {};
-}
-
-Result<struct stat> FileRestorer::fill_staged(Stream& stream, const Place& place,
-                                              const std::string& name) const {
-  const File& file = place.file;
-  const int directory = place.directory->get();
-  if (file.link) {
-    if (symlinkat(file.link->target.c_str(), directory, name.c_str()) != 0)
-      return fail_errno("cannot store {}", file.path);
-    set_times(path_to(directory) + "/" + name, file.accessed, file.stamp.modified);
-    return FERRY_TRY(open_entry(*place.directory, name)).status;
-  }
-  const Fd copy(
-      openat(directory, name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  struct stat status{};
-  if (!copy || fstat(copy.get(), &status) != 0) return fail_errno("cannot store {}", file.path);
-  FERRY_TRY(receive_contents(stream, copy.get(), file));
-  return status;
 }
 
 // Creates the file through the process's own mounts, because linkat() works only within one mount.
 Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
-  Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::missing};
+  Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::nameless};
   if (file.kind == FileKind::unlinked)
     place.directory = FERRY_TRY(choose_nameless_directory(
         file, list_, *tree_, {identity_.scratch_path, identity_.scratch_is_tmpdir},
@@ -226,32 +115,6 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
   place.entry = std::move(created.entry);
   place.first_opened = std::move(created.first_opened);
   return place;
-}
-
-// Each copy that is found here is removed from the list. A copy on another host may have the same
-// stamp, and must stay on the list.
-Result<> FileRestorer::find_stale_copies() {
-  std::map<std::string_view, const Place*> current;
-  for (const Place& place : places_) current[place.file.path] = &place;
-  std::set<std::pair<std::string, std::uint64_t>> found;
-  std::vector<LeftCopy> elsewhere;
-  for (const LeftCopy& copy : list_.left_copies) {
-    const Place* const place = current.contains(copy.path) ? current[copy.path] : nullptr;
-    const bool sought =
-        place != nullptr ? place->decision != FileDecision::same_file : copy.written;
-    auto stale = sought ? FERRY_TRY(StaleCopy::find(*tree_, copy)) : nullptr;
-    if (!stale || !found.emplace(copy.path, copy.stamp.inode).second) {
-      elsewhere.push_back(copy);
-    } else if (place != nullptr && !place->staged && stamp_of(place->entry.status) == copy.stamp) {
-      // The copy is used again.
-      elsewhere.push_back({copy.path, place->file.stamp, place->file.written});
-    } else {
-      stale_copies_.push_back(std::move(stale));
-      if (place != nullptr && place->staged) place->staged->replaces(stale_copies_.back());
-    }
-  }
-  list_.left_copies = std::move(elsewhere);
-  return {};
 }
 
 Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
@@ -312,43 +175,14 @@ Result<struct stat> FileRestorer::status_of_directory(const std::string& path) c
 
 Result<> FileRestorer::restrict_access() {
   for (const Place& place : places_) {
-    if (!travels(place.decision) || place.file.link) continue;
-    if (place.staged) FERRY_TRY(place.staged->sync());
+    if (place.decision != FileDecision::nameless) continue;
     const int copy = place.entry.descriptor.get();
-    const Metadata metadata = FERRY_TRY(shielded_metadata(place.file, exposed_, policy_));
     FERRY_TRY(
-        apply_metadata({path_to(copy), place.file.path, place.file.written}, metadata, policy_));
+        apply_metadata({path_to(copy), place.file.path, place.file.written}, place.file.metadata, policy_));
     if (place.file.seals != 0 && fcntl(copy, F_ADD_SEALS, place.file.seals) != 0)
       return fail_errno("cannot seal {}", place.file.path);
   }
   return restrict_scratch(scratch_, restore_target_.pid(), policy_);
-}
-
-Result<> FileRestorer::publish() {
-  for (const auto& stale : stale_copies_) FERRY_TRY(stale->hide());
-  for (const Place& place : places_) {
-    if (place.staged) FERRY_TRY(place.staged->publish());
-  }
-  FERRY_TRY(check_names());
-  FERRY_TRY(directories_->remove_outdated());
-  for (const std::string& path : tree_->created_paths())
-    finish_directory(FERRY_TRY(tree_->open(path))->get());
-  FERRY_TRY(directories_->restore(directories_to_restore_, *tree_, policy_));
-  FERRY_TRY(sync_names());
-  published_ = true;
-  return {};
-}
-
-// Before any old copy goes, here or at the source.
-Result<> FileRestorer::sync_names() const {
-  std::set<std::string> changed;
-  for (const std::string& path : tree_->created_paths()) changed.insert({path, parent_of(path)});
-  for (const Place& place : places_) {
-    if (place.staged) changed.insert(place.directory->path);
-  }
-  for (const auto& stale : stale_copies_) changed.insert(stale->directory());
-  for (const std::string& path : directories_->outdated()) changed.insert(parent_of(path));
-  return sync_directories(restore_target_.pid(), changed);
 }
 
 // A file that both hosts see is not checked. It may be renamed at any time, just as if the process
@@ -360,24 +194,10 @@ Result<> FileRestorer::check_names() const {
   }
   for (const HeldDirectory& held : list_.held_directories) {
     const Directory& directory = *held_directories_.at(held.file.path);
-    if (!is_same_file(held.file, list_, directory.get(), directory.status))
+    if (!is_same_file(held.file, list_.boot_id, directory.get(), directory.status))
       FERRY_TRY(tree_->check_name(held.file.path, directory.status));
   }
-  return directories_->check_names(*tree_);
-}
-
-std::pair<std::vector<LeftCopy>, std::vector<LeftDirectory>> FileRestorer::keep() {
-  FERRY_CHECK(published_);
-  for (const std::string& path : tree_->created_paths()) tree_->keep(path);
-  for (const Place& place : places_) {
-    if (!place.staged) continue;
-    place.staged->keep();
-    list_.left_copies.push_back({place.file.path, place.file.stamp, place.file.written});
-  }
-  for (const auto& stale : stale_copies_) {
-    if (const auto kept = stale->remove()) list_.left_copies.push_back(*kept);
-  }
-  return {std::move(list_.left_copies), directories_->finish()};
+  return {};
 }
 
 }  // namespace ferry::image

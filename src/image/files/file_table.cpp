@@ -8,40 +8,17 @@
 #include <algorithm>
 
 #include "base/timeouts/image.h"
-#include "image/files/closed.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
 #include "image/files/lock_gate_file.h"
 #include "image/files/nameless.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
-#include "image/files/own_directories.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
-#include "image/threads/clocks.h"
 
 namespace ferry::image {
 namespace {
-
-// Limits on the closed files that travel although the process has not changed them. Further such
-// files stay behind, as if opened for reading.
-constexpr std::size_t closed_inputs_max = 256;
-constexpr std::uint64_t closed_input_bytes_max = 256 * mebibyte;
-
-std::vector<std::string> parents_of(const std::set<std::string>& paths) {
-  std::set<std::string> parents;
-  for (const std::string& path : paths) parents.insert(path.substr(0, path.rfind('/')));
-  return {parents.begin(), parents.end()};
-}
-
-std::vector<File> describe_directories(int pid, const std::vector<std::string>& paths) {
-  std::vector<File> directories;
-  for (struct stat status{}; const std::string& path : paths) {
-    if (stat(seen_by(pid, path).c_str(), &status) == 0)
-      directories.push_back({.path = path, .stamp = stamp_of(status), .device = status.st_dev});
-  }
-  return directories;
-}
 
 // Before Linux 6.8, /proc shows a mapping on overlayfs with the inode number of the lower layer.
 bool is_on_overlay(const std::string& path) {
@@ -67,8 +44,8 @@ FileKind FileTable::kind_at(const std::string& path) const {
 
 // A file that a failing disk hides is not a file that was removed. A file server answers ESTALE
 // for one that was.
-bool FileTable::look_at(const std::string& path, struct stat& status, int flags) {
-  if (fstatat(AT_FDCWD, seen_by(pid_, path).c_str(), &status, flags) == 0) return true;
+bool FileTable::look_at(const std::string& path, struct stat& status) {
+  if (stat(seen_by(pid_, path).c_str(), &status) == 0) return true;
   if (!means_removed(errno) && errno != ESTALE && errno != EACCES && all_readable_)
     all_readable_ = fail_errno("cannot read {}, which it has used", path);
   return false;
@@ -132,7 +109,6 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
     return fail("it has {} open, which another machine has replaced", path);
   files_[index].written |= written;
   files_[index].open_write_only |= write_only;
-  files_[index].held = true;
   if (linking == Linking::barred) files_[index].nameless.may_get_a_name = false;
   if (linking == Linking::unknown && !reachable) unknown_linking_ = path;
   const bool needs_a_name =
@@ -177,7 +153,6 @@ Result<std::optional<FileIndex>> FileTable::add_mapped(Mapped mapped) {
   }
   if (files_[*index].stamp.inode != mapped.inode && !is_on_overlay(sources_[*index]))
     return fail_transient("{} was replaced while ferry looked at it", mapped.path);
-  files_[*index].held = true;
   files_[*index].written |= mapped.written;
   files_[*index].executed |= mapped.executed;
   files_[*index].mapped_shared |= mapped.shared;
@@ -250,82 +225,6 @@ Result<> FileTable::add_directory(const std::string& path, const std::string& li
   return {};
 }
 
-void FileTable::add_travelled(const std::vector<LeftCopy>& copies) {
-  for (const LeftCopy& copy : copies) add_by_path(copy.path);
-}
-
-// A file that is open and empty is not input, but output that has not begun. A mapped file may be
-// written without a change of its time.
-void FileTable::add_unchanged(const std::set<std::string>& paths) {
-  std::size_t count = 0;
-  std::uint64_t bytes = 0;
-  for (struct stat status{}; const std::string& path : paths) {
-    if (const auto known = find(path)) {
-      File& file = files_[*known];
-      file.written &= file.stamp.size == 0 || file.mapped_shared;
-    } else if (count < closed_inputs_max && look_at(path, status) &&
-               bytes + status.st_size <= closed_input_bytes_max) {
-      add_by_path(path);
-      ++count;
-      bytes += status.st_size;
-    }
-  }
-}
-
-// A running process may have pointed the link at a file that is newer than the list of its notes.
-void FileTable::add_symbolic_link(const std::string& path, Duration settled_before) {
-  const std::string source = seen_by(pid_, path);
-  const Result<std::string> target = read_link(source);
-  const bool has_target = access(source.c_str(), F_OK) == 0;
-  struct stat status{};
-  if (!target && !means_removed(target.error().error_number) && all_readable_)
-    all_readable_ = fail_transient("cannot read the link {}: {}", path, target.error().message);
-  if (!target || !look_at(path, status, AT_SYMLINK_NOFOLLOW)) return;
-  File& file = files_.emplace_back(file_from(path, status));
-  file.written = true;
-  file.usage = usage_of(source, status);
-  file.link = {*target, has_target && to_duration(status.st_ctim) < settled_before};
-  sources_.push_back(source);
-}
-
-Result<> FileTable::add_closed(FileList& list, NotedPaths noted, bool frozen) {
-  const Duration settled_before =
-      frozen ? Duration::max() : unix_time() - timeouts::file_time_lag_max;
-  std::set<std::string>& paths = noted.written;
-  FERRY_TRY(noted.all_readable);
-  std::erase_if(noted.cached, [this](const std::string& path) { return find(path).has_value(); });
-  noted.unchanged.merge(noted.cached);
-  add_unchanged(noted.unchanged);
-  list.crowded_directories = describe_directories(pid_, take_crowded_directories(paths));
-  std::set<std::string> with_open = paths;
-  for (const File& file : files_) {
-    if (file.kind == FileKind::named && file.written) with_open.insert(file.path);
-  }
-  list.parents = describe_directories(pid_, parents_of(with_open));
-  for (const std::string& path : paths) {
-    const std::string source = seen_by(pid_, path);
-    struct stat status{};
-    if (!look_at(path, status, AT_SYMLINK_NOFOLLOW)) continue;
-    if (S_ISDIR(status.st_mode)) {
-      list.own_directories.push_back(describe_directory(pid_, path, status));
-    } else if (S_ISFIFO(status.st_mode) || (S_ISLNK(status.st_mode) && status.st_nlink > 1)) {
-      list.links.push_back({path, status.st_ino});
-    } else if (S_ISLNK(status.st_mode)) {
-      add_symbolic_link(path, settled_before);
-    } else if (S_ISREG(status.st_mode)) {
-      File& file = files_[add(path, FileKind::named, status, source)];
-      if (file.kind == FileKind::shared_memory && file.written)
-        return fail("it writes to a mapping of {}, which is now {}", file.path, path);
-      // A program that a script has staged still counts as a program.
-      file.written |= !file.executed;
-      // A running process may have renamed the file, or its inode may have been used again.
-      if ((frozen && file.path != path) || (file.written && status.st_nlink > 1))
-        list.links.push_back({path, status.st_ino});
-    }
-  }
-  return {};
-}
-
 std::optional<FileIndex> FileTable::find(const std::string& path) const {
   const auto known = std::ranges::find(files_, path, &File::path);
   if (known == files_.end()) return std::nullopt;
@@ -338,8 +237,8 @@ Result<std::vector<File>> FileTable::describe() const {
   for (FileIndex index = 0; index < files.size(); ++index) {
     File& file = files[index];
     struct stat status{};
-    const bool may_travel = file.kind != FileKind::scratch && !travels_as_pages(file);
-    if (may_travel && !file.networked && !file.link && stat(sources_[index].c_str(), &status) == 0)
+    const bool may_travel = file.kind == FileKind::unlinked || file.kind == FileKind::memfd;
+    if (may_travel && !file.networked && stat(sources_[index].c_str(), &status) == 0)
       FERRY_TRY(add_details(file, sources_[index], status));
     if (file.kind != FileKind::named || file.written) continue;
     // A file server would keep a file that the running process removes while ferry reads it.
@@ -358,7 +257,7 @@ Result<> FileTable::check_separable(const AcceptedLosses& accepted) const {
 Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) const {
   for (FileIndex index = 0; index < files_.size(); ++index) {
     const File& file = files_[index];
-    if (!file.written || !file.held || travels_as_pages(file)) continue;
+    if (!file.written || travels_as_pages(file)) continue;
     const Result<Fd> source = open_source(index, file.networked ? O_WRONLY : O_RDONLY);
     if (source) errors.sync(file, source->get());
     if (!source && file.networked && file.kind == FileKind::named)
@@ -367,17 +266,17 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
   return errors.check(files_, accepted);
 }
 
-Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,
-                         std::span<const LocalSharing> known,
+Result<> FileTable::send(Stream& stream, const FileRequest& request,
+                         std::span<const NeighbourRank> neighbours,
                          const AcceptedLosses& accepted) const {
-  std::vector<File> named;
-  for (const FileIndex index : wanted) {
-    if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
-    if (files_[index].kind == FileKind::named) named.push_back(files_[index]);
+  std::vector<File> carried;
+  for (const FileIndex index : request.carried) {
+    if (index >= files_.size()) return fail("the destination names a file that is not listed");
+    carried.push_back(files_[index]);
   }
-  FERRY_TRY(check_unshared(pid_, named, known, accepted));
-  for (const FileIndex index : wanted) {
-    if (files_[index].link) continue;
+  FERRY_TRY(check_unshared(pid_, carried, neighbours, accepted));
+  for (const FileIndex index : request.wanted) {
+    if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
     const Fd source = FERRY_TRY(open_source(index, O_RDONLY));
     FERRY_TRY(send_contents(stream, source.get(), files_[index]));
   }
@@ -396,12 +295,11 @@ Result<Fd> FileTable::open_source(FileIndex index, int flags) const {
 
 Result<> FileTable::check_unchanged(const FileRequest& request) const {
   struct stat now{};
-  for (const auto* indexes : {&request.wanted, &request.matched, &request.brought}) {
+  for (const auto* indexes : {&request.wanted, &request.matched, &request.carried}) {
     for (const FileIndex index : *indexes) {
       if (index >= files_.size()) return fail("the destination names a file that is not listed");
       const File& file = files_[index];
-      const auto look = file.link ? lstat : stat;
-      if (look(sources_[index].c_str(), &now) != 0 || stamp_of(now) != file.stamp)
+      if (stat(sources_[index].c_str(), &now) != 0 || stamp_of(now) != file.stamp)
         return fail_transient("{} was written, renamed or replaced during the move", file.path);
     }
   }

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/stream.h"
-#include "image/files/closed.h"
 #include "image/files/file_decision.h"
 #include "image/files/write_errors.h"
+#include "image/neighbour_rank.h"
 
 namespace ferry::image {
 
@@ -66,13 +66,6 @@ class FileTable {
                          bool listing);
   const std::vector<HeldDirectory>& directories() const { return directories_; }
 
-  // A file that has travelled once stays with the process, open or not.
-  void add_travelled(const std::vector<LeftCopy>& copies);
-
-  // So does one that it has written on a local disk. Its directories and links go on the list.
-  // Comes after descriptors and mappings, for it knows which of their files are in fact unchanged.
-  Result<> add_closed(FileList& list, NotedPaths noted, bool frozen);
-
   std::optional<FileIndex> find(const std::string& path) const;
 
   // Returns the list, with digests for the files of which another host may have its own copy.
@@ -85,9 +78,10 @@ class FileTable {
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
 
-  // The contents of the files that the destination has asked for.
-  Result<> send(Stream& stream, const std::vector<FileIndex>& wanted,
-                std::span<const LocalSharing> known, const AcceptedLosses& accepted) const;
+  // The contents of the files that the destination has asked for. An error if another process
+  // shares one of the carried files.
+  Result<> send(Stream& stream, const FileRequest& request, std::span<const NeighbourRank> neighbours,
+                const AcceptedLosses& accepted) const;
 
   // An error if somebody has renamed one of the directories since they were listed, or has changed
   // a file of which the destination has a copy, or if that copy proves to differ.
@@ -98,12 +92,10 @@ class FileTable {
   FileIndex add(const std::string& path, FileKind kind, const struct stat& status,
                 std::string source);
   std::optional<FileIndex> add_by_path(const std::string& path);
-  void add_symbolic_link(const std::string& path, Duration settled_before);
-  void add_unchanged(const std::set<std::string>& paths);
   Result<std::optional<FileIndex>> add_nameless(const Mapped& mapped);
   Result<bool> is_replacement(FileIndex index, std::uint64_t inode_before_look);
   FileKind kind_at(const std::string& path) const;
-  bool look_at(const std::string& path, struct stat& status, int flags = 0);
+  bool look_at(const std::string& path, struct stat& status);
 
   int pid_;
   std::string scratch_path_;

@@ -9,20 +9,11 @@
 #include <vector>
 
 #include "base/scratch_variable.h"
-#include "image/files/notes.h"
 
 namespace ferry::image {
 namespace {
 
 namespace fs = std::filesystem;
-
-// So that a drain finds it among the files of the rank that has exited. Only a keeper sees notes.
-void note_tree(const fs::path& path) {
-  const std::string note = fmt::format("{}/{:x}", notes_directory, note_hash(path.native()));
-  unlink(note.c_str());
-  if (symlink((path.native() + '/').c_str(), note.c_str()) != 0 && errno == ENOSPC)
-    chmod(notes_directory, S_IRWXU | notes_lost_mode);
-}
 
 // NFS does not know RENAME_NOREPLACE. Only a rename of the whole directory is safe there.
 void publish(const fs::path& scratch, const fs::path& temporary) {
@@ -33,31 +24,28 @@ void publish(const fs::path& scratch, const fs::path& temporary) {
     left.push_back(entry->path());
   for (const fs::path& path : left) {
     const fs::path to = temporary / path.filename();
-    if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0)
-      note_tree(to);
+    renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE);
   }
 }
 
-void keep(const fs::path& scratch, Leftovers fate) {
-  const fs::path temporary = scratch.parent_path().parent_path();
+void keep(const fs::path& scratch, Leftovers fate, const fs::path& temporary) {
   std::error_code error;
   fs::remove_all(scratch / runtime_directory_name, error);
   if (fate == Leftovers::publish) publish(scratch, temporary);
   if (rmdir(scratch.c_str()) == 0) return;
   const fs::path rest = temporary / ("ferry-left-" + scratch.filename().native());
   fs::rename(scratch, rest, error);
-  if (fate == Leftovers::publish) note_tree(error ? scratch : rest);
 }
 
 }  // namespace
 
-void clear_scratch_directory(const std::string& directory, Leftovers fate) {
+void clear_scratch_directory(const std::string& directory, Leftovers fate, const std::string& temporary) {
   const fs::path scratch = directory;
   std::error_code ignored;
   if (fate == Leftovers::remove) {
     fs::remove_all(scratch, ignored);
   } else {
-    keep(scratch, fate);
+    keep(scratch, fate, temporary.empty() ? scratch.parent_path().parent_path() : fs::path(temporary));
   }
   rmdir(scratch.parent_path().c_str());
 }

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "image/files/notes.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -40,17 +39,6 @@ bool has_coordinated(int pid, std::uint64_t inode, Coordination kind) {
   std::uint64_t entry = 0;
   return file && pread(file->get(), &entry, sizeof entry, coordination_offset(inode, kind)) > 0 &&
          entry == inode;
-}
-
-bool may_have_read(int pid, const std::string& path) {
-  const Result<Fd> file = open_file(seen_by(pid, lock_gate_path), O_RDONLY);
-  const auto is_set = [&](off_t offset) {
-    char byte = 0;
-    return !file || pread(file->get(), &byte, 1, offset) < 0 || byte != 0;
-  };
-  const auto note = fmt::format("{}/{:x}{}", notes_directory, note_hash(path), read_note_suffix);
-  return std::ranges::all_of(read_filter_offsets(note_hash(path)), is_set) ||
-         read_link(seen_by(pid, note));
 }
 
 }  // namespace ferry::image

@@ -26,7 +26,4 @@ class LockGate {
 // Whether the process is known to have used this file in that way.
 bool has_coordinated(int pid, std::uint64_t inode, Coordination kind);
 
-// True if the process has opened that local file for reading, and rarely for another.
-bool may_have_read(int pid, const std::string& path);
-
 }  // namespace ferry::image

@@ -5,8 +5,7 @@
 // knows that no such call is under way, and that none can begin.
 //
 // Its contents are a hash table of the files for which the process coordinates its writes. An entry
-// can be overwritten by another. That is safe, because it can only cause a refusal. After that
-// table comes a Bloom filter of the local files that the process has opened for reading.
+// can be overwritten by another. That is safe, because it can only cause a refusal.
 #pragma once
 
 #include <fcntl.h>
@@ -31,17 +30,5 @@ inline off_t coordination_offset(std::uint64_t inode, Coordination kind) {
   constexpr std::uint64_t slots = 2039;
   return static_cast<off_t>((inode % slots * 2 + static_cast<std::uint64_t>(kind)) * sizeof inode);
 }
-
-constexpr off_t read_filter_begin = 32 * 1024;
-constexpr off_t read_filter_bytes = 256 * 1024;
-
-// The bytes that are set for a path with that note_hash().
-inline std::array<off_t, 2> read_filter_offsets(std::uint64_t hash) {
-  return {read_filter_begin + static_cast<off_t>(hash % read_filter_bytes),
-          read_filter_begin + static_cast<off_t>((hash >> 32) % read_filter_bytes)};
-}
-
-// For a process that cannot write to the filter, the suffix of a note in its place.
-constexpr const char* read_note_suffix = ".read";
 
 }  // namespace ferry::image

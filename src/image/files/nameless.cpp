@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "image/files/notes.h"
-#include "image/files/staged_file.h"
+#include "base/random.h"
 
 namespace ferry::image {
 namespace {
@@ -29,7 +29,7 @@ Fd open_nameless(const Directory& directory, int flags = O_RDWR) {
 // O_NOFOLLOW bars the way through /proc, so the file has a name for a moment. Like the one at the
 // source, it can never get another.
 Result<NamelessFile> create_deleted(const Directory& directory, int flags) {
-  const std::string name = staging_name();
+  const std::string name = fmt::format(".ferry-{:016x}", random_number());
   NamelessFile created;
   created.entry.descriptor.reset(openat(directory.get(), name.c_str(),
                                         O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));

@@ -49,13 +49,6 @@ void add_inodes_in_use(int pid, std::set<Inode>& inodes) {
   }
 }
 
-// A process that removes a name removes its note too.
-bool was_removed_by_another(int pid, const std::string& path) {
-  const std::string note = fmt::format("{}/{:x}", notes_directory, note_hash(path));
-  struct stat status{};
-  return read_link(seen_by(pid, note)) == path && lstat(seen_by(pid, path).c_str(), &status) != 0;
-}
-
 // The kernel tells that only to root.
 std::optional<nlink_t> count_links(int pid, const File& file) {
   std::error_code error;
@@ -82,28 +75,6 @@ bool is_known_to_have_a_name(int pid, const File& file) {
     if (entry->d_ino == file.stamp.inode && entry->d_type == DT_REG) return true;
   }
   return false;
-}
-
-// Of a file that the rank has written and removed, only the mark on its directory is left, so that
-// mark excuses any file that shows no other name. Nobody writes an upgraded file of the system or a
-// replaced cache, and a memfd has never had a name.
-bool is_input_removed_by_another(int pid, const std::string& path, const File& file) {
-  const auto has_note = [&](const std::string& of, std::string_view suffix) {
-    const std::string note = fmt::format("{}/{:x}{}", notes_directory, note_hash(of), suffix);
-    return read_link(seen_by(pid, note)).has_value();
-  };
-  if (is_system_path(path, false) || is_cache(path) || has_note(path, removed_note_suffix) ||
-      has_note(path, changed_note_suffix))
-    return false;
-  // Its directory may have gone too. The mark of a removed one passes to its parent.
-  struct stat status{};
-  for (std::string above = parent_of(path);
-       !has_note(above, changed_note_suffix) && !has_note(above, tidied_note_suffix);
-       above = parent_of(above)) {
-    if (stat(seen_by(pid, above).c_str(), &status) == 0) return status.st_dev == file.device;
-    if (above.size() <= 1) return false;
-  }
-  return is_known_to_have_a_name(pid, file);
 }
 
 }  // namespace
@@ -133,9 +104,7 @@ Result<> check_nameless_mappings(int pid, const std::vector<File>& files,
   for (const File& file : files) {
     if (file.kind != FileKind::shared_memory || !file.path.ends_with(deleted_mark)) continue;
     const std::string name = file.path.substr(0, file.path.size() - deleted_mark.size());
-    const bool is_removed = file.written ? was_removed_by_another(pid, name)
-                                         : is_input_removed_by_another(pid, name, file);
-    if (!is_removed || count_links(pid, file) == nlink_t{0}) continue;
+    if (!is_known_to_have_a_name(pid, file)) continue;
     FERRY_TRY(accepted.check(Loss::nameless_files,
                              "it {} a mapping of {}, which somebody else has removed and "
                              "may have given another name",

@@ -7,12 +7,12 @@
 
 #include "base/kernel_time.h"
 #include "image/files/client_cache.h"
-#include "image/files/closed.h"
 #include "image/files/file.h"
 #include "image/files/lock_gate.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
+#include "image/files/noted.h"
 
 namespace ferry::image {
 namespace {

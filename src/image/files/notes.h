@@ -1,7 +1,7 @@
-// The kernel forgets a file once it is closed, so the process keeps notes: a symbolic link to each
-// path that it has written on a host's own disk. They move with it, and its children and wrapper
-// scripts add to them. They are on a tmpfs of its own, since a failing disk is a reason to move,
-// and no cleaner can reach them there. Reading them never waits for a disk.
+// The kernel forgets a file once it is closed, so the process keeps notes of what it has used on file
+// servers, and of its System V objects. Each is a symbolic link. They move with it, and its children
+// and wrapper scripts add to them. They are on a tmpfs of its own, since a failing disk is a reason
+// to move, and no cleaner can reach them there.
 #pragma once
 
 #include <linux/magic.h>
@@ -27,26 +27,10 @@ constexpr const char* notes_directory = "/var/local/ferry-written";
 constexpr std::size_t note_count_max = 131072;
 constexpr std::size_t note_pages_bytes_max = 128 * mebibyte;
 
-// The most paths that can travel. Each costs time in the freeze, and a descriptor at the
-// destination.
-constexpr std::size_t written_paths_max = 4096;
-
 // In hexadecimal, it is the name of the path's note.
 inline std::size_t note_hash(std::string_view path) {
   return std::hash<std::string_view>()(path);
 }
-
-// Fortran opens its input for reading and writing. Such an open leaves a conditional note, whose
-// name has this suffix. It counts as a write only once the file differs from the link's target,
-// which has its inode number, size, time of modification in nanoseconds, and path.
-constexpr std::string_view conditional_note_suffix = ".if-changed";
-constexpr std::string_view conditional_note_format = "{} {} {} {}";
-
-// Before the process first changes a file that it has not written, it notes the original: its size,
-// digest and path. The suffix changes if the process removes the file.
-constexpr std::string_view original_note_suffix = ".original";
-constexpr std::string_view removed_note_suffix = ".removed";
-constexpr std::string_view original_note_format = "{} {} {}";
 
 // A hash table of notes, in which a new one may replace an old one. A note's name is its slot and
 // the table's suffix, and its time is its last use.
@@ -78,46 +62,18 @@ inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
 }
 
-// For local_directories.h. Each target is a path. A name that ends in a slash stands for all names
-// in that directory, without what is below them.
-constexpr std::string_view tree_note_suffix = ".tree";  // it has used a file there, or listed it
-constexpr std::string_view name_note_suffix = ".name";  // it has looked that up, outside its trees
-constexpr std::string_view absent_note_suffix = ".absent";  // see guest/absent_libraries.h
-constexpr std::string_view served_note_suffix = ".served";  // a file of each other file system
-// A directory from which it has removed something, or a removed name outside its trees. These count
-// alike: an exclusive lock, and writing to a named pipe.
-constexpr std::string_view changed_note_suffix = ".changed";
-// A directory that it has found on a host, and whose mode, owner or group it has changed.
-constexpr std::string_view rights_note_suffix = ".rights";
-// Exists, and its removal will not count as such a change.
-constexpr std::string_view temporary_note_suffix = ".temporary";
-// A directory from which it has removed such a name.
-constexpr std::string_view tidied_note_suffix = ".tidied";
-// A directory in which it has read what may be another process's temporary file.
-constexpr std::string_view borrowed_note_suffix = ".borrowed";
-// The first file of a FUSE mount on which it has held an exclusive lock that stays within the node.
-constexpr std::string_view fuse_lock_note_suffix = ".fuse-lock";
-constexpr std::string_view shared_fuse_lock_note_suffix = ".shared-fuse-lock";  // likewise
+// For served.h: the first file or directory that it has opened on each file system that is not the
+// host's own.
+constexpr std::string_view served_note_suffix = ".served";
 
 inline bool is_at_or_below(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) &&
          (path.size() == directory.size() || path[directory.size()] == '/');
 }
 
-// All of a node's users and jobs have names there.
-inline bool is_common_directory(std::string_view path) {
-  return path == "/" || path == "/tmp" || path == "/var/tmp" || path == "/dev/shm" ||
-         path == "/var/local";
-}
-
-// No result can depend on these.
-inline bool is_bytecode_cache(std::string_view path) {
-  return path.find("/__pycache__") != path.npos;
-}
-
 // Programs recreate cache files, and every node has its own under the same names.
 inline bool is_cache(std::string_view path) {
-  return is_bytecode_cache(path) || path.find("/.cache/") != path.npos;
+  return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;
 }
 
 // What describes the node, and its installed software, but for the user's own directories there.
@@ -138,16 +94,6 @@ constexpr const char* ipc_notes_directory = "/var/local/ferry-written/system-v";
 enum class SystemVKind : char { semaphores = 's', queue = 'q', memory = 'm' };
 // Likewise for a POSIX message queue, with its name in place of an id.
 constexpr char posix_queue_letter = 'p';
-
-// Of the child that reads an original for its process. See guest/file_digest.cpp.
-constexpr const char* digest_child_name = "ferry-digest";
-
-inline bool is_original_note(std::string_view name) {
-  return name.ends_with(original_note_suffix) || name.ends_with(removed_note_suffix);
-}
-
-// What an inspection reads, or that child at a time. See input_digests.h for more.
-constexpr std::uint64_t digested_bytes_max = 64 * mebibyte;
 
 // A small file system of the process's own, which starts empty on each host and does not travel.
 constexpr const char* guest_mount = "/var/local/ferry-guest";

@@ -53,7 +53,7 @@ int make_item(int pid, const ScratchItem& item) {
   if (is_mount_point(item.file.path) || item.file.path == lock_gate_path) return 0;
   if (S_ISDIR(item.type)) return mkdir(path.c_str(), S_IRWXU);
   if (!item.first_name.empty()) return link(seen_by(pid, item.first_name).c_str(), path.c_str());
-  if (item.file.link) return symlink(item.file.link->target.c_str(), path.c_str());
+  if (item.file.link_target) return symlink(item.file.link_target->c_str(), path.c_str());
   return mknod(path.c_str(), item.type | S_IRUSR | S_IWUSR, 0);
 }
 
@@ -124,7 +124,7 @@ Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
   FERRY_TRY(sync_items(items, pid));
   for (const auto& [file, type, first_name] : std::views::reverse(items)) {
     const std::string path = seen_by(pid, file.path);
-    if (!file.link) FERRY_TRY(apply_metadata({path, file.path, true}, file.metadata, policy));
+    if (!file.link_target) FERRY_TRY(apply_metadata({path, file.path, true}, file.metadata, policy));
     set_times(path, file.accessed, file.stamp.modified);
   }
   return {};

@@ -8,7 +8,7 @@
 namespace ferry::image {
 
 struct ScratchItem {
-  File file;               // for a symbolic link, file.link has the target
+  File file;
   std::uint32_t type = 0;  // S_IFREG and so on
   std::string first_name;  // set if this is a further hard link to a file
 

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "image/files/closed.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
-#include "image/files/originals.h"
 #include "image/files/others_maps.h"
 #include "image/lent_memfd.h"
 #include "image/proc.h"
@@ -25,25 +23,6 @@ std::optional<Inode> inode_at(const std::string& path) {
 
 using Files = std::map<Inode, const File*>;
 using FileObstacles = std::map<std::string, Error>;
-
-// Processes with one scratch directory have the same notes, such as a keeper and its process.
-class NotesCache {
- public:
-  explicit NotesCache(const Files& wanted) {
-    for (const auto& [inode, file] : wanted) wanted_.insert(file->path);
-  }
-
-  const NotedPaths& of(int pid) {
-    const std::optional<Inode> directory = inode_at(seen_by(pid, notes_directory));
-    const auto [entry, is_new] = notes_.try_emplace(directory);
-    if (is_new && directory) entry->second = read_notes_of(pid, wanted_);
-    return entry->second;
-  }
-
- private:
-  std::set<std::string> wanted_;
-  std::map<std::optional<Inode>, NotedPaths> notes_;
-};
 
 // A process that only reads the file can follow the writer, once the writer has moved.
 Error describe_writer(const File& file, int other) {
@@ -136,45 +115,6 @@ std::string pid_namespace_of(int pid) {
   return read_link(proc_path(pid, "ns/pid")).value_or("");
 }
 
-enum class Among : bool { hosted, all };
-
-Result<FileObstacles> find_shared(int pid, const std::vector<File>& files,
-                                  std::span<const LocalSharing> known,
-                                  const AcceptedLosses& accepted, Among among) {
-  const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
-  Files ours;
-  for (const File& file : files) {
-    if (file.path != unshared && file.path != lent_memfd_path)
-      ours[{file.device, file.stamp.inode}] = &file;
-  }
-  FileObstacles found;
-  if (ours.empty()) return found;
-  NotesCache notes(ours);
-  std::set notes_added{&notes.of(pid)};
-  std::set<const NotedPaths*> excused;
-  for (const LocalSharing& each : known) excused.insert(&notes.of(each.neighbour.pid));
-  excused.erase(&notes.of(getpid()));  // stands for all that have no notes
-  const std::vector<int> others =
-      among == Among::hosted ? with_descendants(getpid()) : FERRY_TRY(list_proc(getpid(), ".."));
-  const std::string own_namespace = FERRY_TRY(read_link(proc_path(pid, "ns/pid")));
-  for (const int other : others) {
-    if (other == 0 || other == getpid() || is_digest_child(other)) continue;
-    if (pid_namespace_of(other) == own_namespace) continue;
-    find_mappings(other, ours, accepted, found);
-    const NotedPaths& noted = notes.of(other);
-    if (excused.contains(&noted)) continue;
-    HostPaths theirs = open_for_writing(other);
-    std::erase_if(theirs, [&](const auto& way) { return noted.unchanged.contains(way.first); });
-    if (notes_added.insert(&noted).second) {
-      for (const std::string& path : noted.written) theirs.emplace(path, seen_by(other, path));
-    }
-    find_writes(other, theirs, ours, found);
-    if (inode_at(seen_by(other, notes_directory)) && &noted != &notes.of(pid))
-      find_readers(other, ours, found);
-  }
-  return found;
-}
-
 }  // namespace
 
 HostPaths open_for_writing(int pid) {
@@ -189,52 +129,31 @@ HostPaths open_for_writing(int pid) {
 }
 
 Result<> check_unshared(int pid, const std::vector<File>& files,
-                        std::span<const LocalSharing> known, const AcceptedLosses& accepted) {
-  const FileObstacles found = FERRY_TRY(find_shared(pid, files, known, accepted, Among::all));
+                        std::span<const NeighbourRank> neighbours, const AcceptedLosses& accepted) {
+  const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
+  Files ours;
+  for (const File& file : files) {
+    if (file.path != unshared && file.path != lent_memfd_path)
+      ours[{file.device, file.stamp.inode}] = &file;
+  }
+  if (ours.empty()) return {};
+  std::set<std::string> companions{FERRY_TRY(read_link(proc_path(pid, "ns/pid")))};
+  std::set<std::string> parted;
+  for (const NeighbourRank& each : neighbours) {
+    if (each.gets_same_copy) companions.insert(pid_namespace_of(each.pid));
+    if (accepted.has(Loss::local_sharing)) parted.insert(pid_namespace_of(each.pid));
+  }
+  FileObstacles found;
+  for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
+    const std::string space = pid_namespace_of(other);
+    if (other == 0 || other == getpid() || companions.contains(space)) continue;
+    find_mappings(other, ours, accepted, found);
+    if (parted.contains(space)) continue;
+    find_writes(other, open_for_writing(other), ours, found);
+    if (inode_at(seen_by(other, notes_directory))) find_readers(other, ours, found);
+  }
   if (found.empty()) return {};
   return tl::unexpected(found.begin()->second);
-}
-
-Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted) {
-  std::vector<File> candidates;
-  std::ranges::copy_if(list.files, std::back_inserter(candidates), [](const File& file) {
-    return file.kind == FileKind::named && !file.networked && !file.executed &&
-           (file.written || file.metadata.owner == geteuid());
-  });
-  FileObstacles found =
-      FERRY_TRY(find_shared(pid, candidates, list.local.sharing, accepted, Among::hosted));
-  for (File& file : list.files) {
-    if (found.contains(file.path)) file.obstacle = found[file.path];
-  }
-  return {};
-}
-
-std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch,
-                                           const std::set<Inode>& ignored_notes,
-                                           const std::set<Inode>& ignored_ranks) {
-  const auto others = list_proc(getpid(), "..");
-  if (!others) return {};
-  std::set notes_read{std::optional<Inode>()};
-  notes_read.insert(ignored_notes.begin(), ignored_notes.end());
-  for (const int other : *others) {
-    if (other == getpid()) continue;
-    if (inode_at(seen_by(other, scratch_mount)) == ignored_scratch) continue;
-    const std::optional<Inode> notes = inode_at(seen_by(other, notes_directory));
-    if (notes && ignored_ranks.contains(*notes)) continue;
-    // A process with other mounts may have another file under that path.
-    const auto used = [&](const std::string& path) {
-      if (paths.contains(path) && inode_at(seen_by(other, path)) == inode_at(path))
-        paths.erase(path);
-    };
-    used(read_link(proc_path(other, "cwd")).value_or(""));
-    for (const int number : list_proc(other, "fd").value_or(std::vector<int>()))
-      used(read_link(proc_path(other, fmt::format("fd/{}", number))).value_or(""));
-    if (!notes_read.insert(notes).second) continue;
-    const NotedPaths noted = read_notes_of(other, paths);
-    std::ranges::for_each(noted.written, used);
-    std::ranges::for_each(noted.unchanged, used);
-  }
-  return paths;
 }
 
 }  // namespace ferry::image

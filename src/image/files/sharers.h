@@ -9,6 +9,7 @@
 
 #include "base/loss.h"
 #include "image/files/file_decision.h"
+#include "image/neighbour_rank.h"
 
 namespace ferry::image {
 
@@ -17,22 +18,10 @@ using HostPaths = std::multimap<std::string, std::string>;
 
 HostPaths open_for_writing(int pid);
 
-// Looks for those that a process outside the tree of `pid` has open for writing, has noted, shares
-// pages of while either may write, or reads while the tree writes. An error if there is one. Of the
-// neighbours in `known`, only pages count: check_local_sharing() judges the rest.
+// Looks for those that a process outside the tree of `pid` has open for writing, shares pages of
+// while either may write, or reads while the tree writes. An error if there is one. Neighbours that
+// get the same copy do not count. Of those that the user lets it leave, only pages do.
 Result<> check_unshared(int pid, const std::vector<File>& files,
-                        std::span<const LocalSharing> known, const AcceptedLosses& accepted);
-
-// Fills in File::obstacle for the files that may travel and that the user can write. Every move
-// pays for this, so it looks only at the host's own processes.
-Result<> mark_shared(int pid, FileList& list, const AcceptedLosses& accepted);
-
-// Removes the paths that a process here has noted, has open or uses as its working directory. The
-// host does not count, and neither do the processes with the scratch directory `ignored_scratch`.
-// Nor do the notes in the directories `ignored_notes`.
-// Nothing counts of the processes whose directories of notes are among `ignored_ranks`.
-std::set<std::string> without_paths_in_use(std::set<std::string> paths, Inode ignored_scratch,
-                                           const std::set<Inode>& ignored_notes = {},
-                                           const std::set<Inode>& ignored_ranks = {});
+                        std::span<const NeighbourRank> neighbours, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

@@ -5,7 +5,6 @@
 
 #include <mutex>
 
-#include "image/files/shared_registry.h"
 
 namespace ferry::image {
 namespace {
@@ -13,7 +12,6 @@ namespace {
 // A booking makes and drops promises while it holds the mutex.
 std::recursive_mutex promises_mutex;
 std::map<dev_t, Usage> promised_usage;
-SharedRegistry<SpacePromise> promises_by_path;
 
 bool is_in_memory(const struct statfs& disk) {
   return disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC;
@@ -55,12 +53,12 @@ class SpacePromise {
   Usage usage_;
 };
 
-void SpaceNeeds::add(DirectoryPtr directory, std::string path, Usage usage) {
+void SpaceNeeds::add(DirectoryPtr directory, Usage usage) {
   if (!directory) {
     memory_bytes_ += usage.bytes;
     return;
   }
-  items_.push_back({std::move(directory), std::move(path), usage});
+  items_.push_back({std::move(directory), usage});
 }
 
 Result<std::uint64_t> SpaceNeeds::check() const {
@@ -87,19 +85,12 @@ Result<std::uint64_t> SpaceNeeds::check(const std::map<dev_t, Usage>& promised) 
 // The disks are queried without the mutex, so that a disk that hangs blocks no other arrival.
 Result<SpaceBooking> SpaceNeeds::book() const {
   SpaceBooking booking;
-  SpaceNeeds unshared;
-  unshared.memory_bytes_ = memory_bytes_;
   std::unique_lock lock(promises_mutex);
   const std::map<dev_t, Usage> promised_before = promised_usage;
-  for (const Item& item : items_) {
-    const dev_t device = item.directory->status.st_dev;
-    const auto own = std::make_shared<SpacePromise>(device, item.usage);
-    booking.promises.push_back(
-        item.path.empty() ? own : promises_by_path.find_or_add({{device, 0}, item.path}, own));
-    if (booking.promises.back() == own) unshared.items_.push_back(item);
-  }
+  for (const auto& [directory, usage] : items_)
+    booking.promises.push_back(std::make_shared<SpacePromise>(directory->status.st_dev, usage));
   lock.unlock();
-  booking.memory_bytes = FERRY_TRY(unshared.check(promised_before));
+  booking.memory_bytes = FERRY_TRY(check(promised_before));
   return booking;
 }
 

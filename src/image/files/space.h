@@ -16,9 +16,8 @@ struct SpaceBooking {
 
 class SpaceNeeds {
  public:
-  // `directory` is the nearest that exists, or none for a memfd. Arrivals that bring one `path`
-  // need its room once. An empty path is never shared.
-  void add(DirectoryPtr directory, std::string path, Usage usage);
+  // `directory` is the nearest that exists, or none for a memfd.
+  void add(DirectoryPtr directory, Usage usage);
 
   // An error if a file system lacks the room. Returns the bytes that would be in memory.
   Result<std::uint64_t> check() const;
@@ -29,7 +28,6 @@ class SpaceNeeds {
  private:
   struct Item {
     DirectoryPtr directory;
-    std::string path;
     Usage usage;
   };
   Result<std::uint64_t> check(const std::map<dev_t, Usage>& promised) const;

@@ -13,7 +13,6 @@
 #include <string_view>
 
 #include "image/guest/acl_origin.h"
-#include "image/guest/attribute_calls.h"
 #include "image/guest/next.h"
 #include "image/guest/path_buffer.h"
 #include "image/guest/state.h"
@@ -92,7 +91,7 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
 
 }  // namespace
 
-#define FERRY_ACL_CALLS(prefix, Target, mode_prefix, ...)                                        \
+#define FERRY_ACL_CALLS(prefix, Target, mode_prefix)                                        \
   ssize_t prefix##getxattr(Target target, const char* name, void* value, size_t room) noexcept { \
     const ferry::image::FreshPath fresh(path_of(target));                                        \
     return noting_origin(target, name, value, room,                                              \
@@ -101,7 +100,6 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
   int prefix##setxattr(Target target, const char* name, const void* value, size_t size,          \
                        int flags) noexcept {                                                     \
     const ferry::image::FreshPath fresh(path_of(target));                                        \
-    ferry::image::before_attribute_change(target __VA_OPT__(, ) __VA_ARGS__);                    \
     const int result = FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags);           \
     if (result == 0 || errno != EINVAL || flags != 0 || !has_last_origin(target, value, size))   \
       return result;                                                                             \
@@ -120,7 +118,7 @@ int keep_inherited(std::string_view name, const void* value, std::size_t size, G
 #pragma GCC visibility push(default)
 
 FERRY_ACL_CALLS(, const char*, )
-FERRY_ACL_CALLS(l, const char*, , AT_SYMLINK_NOFOLLOW)
+FERRY_ACL_CALLS(l, const char*, )
 FERRY_ACL_CALLS(f, int, f)
 
 #pragma GCC visibility pop

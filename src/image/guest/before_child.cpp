@@ -12,7 +12,6 @@
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/state.h"
 #include "image/keeper/pid_range.h"
 
 namespace ferry::image {
@@ -62,7 +61,6 @@ bool ask_keeper() {
 
 void before_child() {
   fork_gate::pass();
-  record_any_seen();  // the child's own records end with it
   const KeptErrno kept;
   constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
   for (int look = 0; look < looks_max && has_left_pid_range(); ++look) {

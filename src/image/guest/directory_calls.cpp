@@ -1,5 +1,5 @@
 // Preloaded into the program: the C library's ways to list a directory or walk a tree, with virtual
-// inode numbers and without stale copies. A process is moved in the middle of a listing only if
+// inode numbers. A process is moved in the middle of a listing only if
 // both hosts see the directory.
 #include <dirent.h>
 #include <fts.h>
@@ -7,13 +7,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdlib>
-#include <cstring>
 #include <utility>
 
-#include "image/files/stale_name.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 #include "image/guest/tree_walk.h"
@@ -21,17 +17,6 @@
 using namespace ferry::image;
 
 namespace {
-
-template <class Entry>
-bool is_stale(const Entry* entry) {
-  return entry != nullptr && std::string_view(entry->d_name).starts_with(stale_prefix);
-}
-
-// For the path of an entry below the root of a walk.
-bool has_stale_part(std::string_view path) {
-  const std::size_t place = path.rfind(stale_prefix);
-  return place != path.npos && place > 0 && path[place - 1] == '/';
-}
 
 template <class Entry>
 Entry* translated(int directory, const char* name, Entry* entry) {
@@ -54,27 +39,13 @@ void end_listing(DIR* listing) {
   if (unknown != nullptr) record_listed({dirfd(listing)});
 }
 
-// The C library lists the tree by calls of its own, which no wrapper sees.
-void note_walk(const char* root) {
-  record_any_seen();
-  if (*root != '\0') note_listing(AT_FDCWD, root);
-}
-
 template <class Entry, class Scan>
 int scan_translated(int directory, const char* name, Entry*** entries, Scan scan) {
   const FreshPath fresh(directory, name);
   const int count = scan();
   if (count >= 0) record_listed({directory, name});
-  int kept = std::min(count, 0);
-  for (int i = 0; i < count; ++i) {
-    Entry* const entry = (*entries)[i];
-    if (is_stale(entry)) {
-      std::free(entry);
-    } else {
-      (*entries)[kept++] = translated(directory, name, entry);
-    }
-  }
-  return kept;
+  for (int i = 0; i < count; ++i) translated(directory, name, (*entries)[i]);
+  return count;
 }
 
 // ftw and nftw pass no context to their callback.
@@ -84,7 +55,6 @@ struct Visitor {
   static inline thread_local Function current = nullptr;
 
   static int visit(const char* path, const Status* real, Rest... rest) {
-    if (has_stale_part(path)) return 0;
     Status status = *real;
     const FileId id = to_virtual({status.st_dev, status.st_ino});
     status.st_dev = id.device;
@@ -103,7 +73,6 @@ int walk_translated(const char* root, int (*visit)(const char*, const Status*, R
   const auto outer = std::exchange(Translator::current, visit);
   const int result = in_tree_walk([&] {
     const FreshPath fresh(root);
-    note_walk(root);
     return walk(&Translator::visit);
   });
   Translator::current = outer;
@@ -113,10 +82,7 @@ int walk_translated(const char* root, int (*visit)(const char*, const Status*, R
 template <class Open>
 auto* open_walk(char* const* roots, Open open) {
   begin_tree_walk();
-  for (char* const* root = roots; *root != nullptr; ++root) {
-    const FreshPath fresh(*root);
-    note_walk(*root);
-  }
+  for (char* const* root = roots; *root != nullptr; ++root) revalidate_if_needed(AT_FDCWD, *root);
   auto* const walk = open();
   if (walk == nullptr) end_tree_walk();
   return walk;
@@ -141,13 +107,10 @@ Entry* with_virtual_id(int options, Entry* entry) {
 #define FERRY_DIRECTORY_CALLS(size)                                                                \
   dirent##size* readdir##size(DIR* listing) {                                                      \
     dirent##size* entry = FERRY_NEXT(readdir##size)(listing);                                      \
-    while (is_stale(entry)) entry = FERRY_NEXT(readdir##size)(listing);                            \
     return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;                     \
   }                                                                                                \
   int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
-    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
-    while (error == 0 && is_stale(*entry))                                                         \
-      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                 \
+    const int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
     if (error == 0) translated(dirfd(listing), "", *entry);                                        \
     return error;                                                                                  \
   }                                                                                                \
@@ -178,10 +141,7 @@ Entry* with_virtual_id(int options, Entry* entry) {
     return open_walk(roots, [&] { return FERRY_NEXT(fts##size##_open)(roots, options, order); });  \
   }                                                                                                \
   FTSENT##size* fts##size##_read(FTS##size* walk) {                                                \
-    FTSENT##size* entry = FERRY_NEXT(fts##size##_read)(walk);                                      \
-    while (entry != nullptr && has_stale_part(entry->fts_path))                                    \
-      entry = FERRY_NEXT(fts##size##_read)(walk);                                                  \
-    return with_virtual_id(walk->fts_options, entry);                                              \
+    return with_virtual_id(walk->fts_options, FERRY_NEXT(fts##size##_read)(walk));                                              \
   }                                                                                                \
   int fts##size##_close(FTS##size* walk) {                                                         \
     end_tree_walk();                                                                               \
@@ -206,21 +166,14 @@ void rewinddir(DIR* listing) noexcept {
 }
 
 ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
-  ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
+  const ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
   if (size <= 0) return size;
   record_listed({directory});
   for (ssize_t offset = 0; offset < size;) {
     auto* const entry = reinterpret_cast<dirent64*>(static_cast<char*>(buffer) + offset);
-    const ssize_t bytes = entry->d_reclen;
-    if (is_stale(entry)) {
-      size -= bytes;
-      std::memmove(entry, reinterpret_cast<char*>(entry) + bytes, size - offset);
-    } else {
-      translated(directory, "", entry);
-      offset += bytes;
-    }
+    offset += translated(directory, "", entry)->d_reclen;
   }
-  return size > 0 ? size : getdents64(directory, buffer, capacity);
+  return size;
 }
 }
 #pragma GCC visibility pop

@@ -14,12 +14,10 @@
 
 #include "base/shell_quoting.h"
 #include "image/guest/before_child.h"
-#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
-#include "image/guest/static_program.h"
 
 namespace {
 
@@ -36,10 +34,8 @@ const char* const own_path = find_own_path();
 
 // All on the stack, as the caller may be a child of vfork.
 template <class Start>
-int preloaded(const char* path, Words words, Words environment, Start start) {
+int preloaded(const char* path, Words environment, Start start) {
   ferry::image::refresh_program(path);
-  ferry::image::note_program(path);
-  ferry::image::note_if_static(path, words);
   std::size_t count = 0;
   const char* libraries = "";
   for (; environment != nullptr && environment[count] != nullptr; ++count) {
@@ -105,9 +101,9 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name, directories)                                              \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
-    ferry::image::before_search(path, words, directories);                          \
+    ferry::image::before_search(path, directories);                          \
     ferry::image::before_child();                                                   \
-    return preloaded(path, words, environment, [&](Words mended) {                  \
+    return preloaded(path, environment, [&](Words mended) {                  \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
     });                                                                             \
   }
@@ -115,15 +111,13 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
-  ferry::image::note_lost_records();
-  return preloaded(path, words, environment,
+  return preloaded(path, environment,
                    [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
-  ferry::image::before_search(path, words, std::getenv("PATH"));
-  ferry::image::note_lost_records();
-  return preloaded(path, words, environment,
+  ferry::image::before_search(path, std::getenv("PATH"));
+  return preloaded(path, environment,
                    [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
 }
 

@@ -9,7 +9,6 @@
 #include "base/kernel_time.h"
 #include "image/files/revalidate.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/lookups.h"
 #include "image/guest/open_descriptors.h"
 #include "image/guest/path_buffer.h"
 #include "image/guest/state.h"
@@ -119,7 +118,6 @@ FreshPath::FreshPath(int directory, const char* name) {
   pending_ = &state->pending[std::atomic_ref(state->usage.pending_count)++ % state->pending.size()];
   *pending_ = {directory, reinterpret_cast<Address>(name)};
   revalidate_if_needed(directory, name);
-  note_lookup(directory, name);
 }
 
 FreshPath::~FreshPath() {

@@ -2,8 +2,6 @@
 // one by its id. The kernel does not show which of them a process knows, so each gets a note.
 #include <fcntl.h>
 #include <mqueue.h>
-#include <semaphore.h>
-#include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -14,7 +12,6 @@
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
-#include "image/guest/notes.h"
 
 using namespace ferry::image;
 
@@ -65,16 +62,6 @@ mqd_t noting_queue(const char* name, mqd_t queue) {
     replace_note(posix_queue_letter, note_hash(name),
                  Path().append("{}{}", posix_queue_letter, name));
   return queue;
-}
-
-// The C library keeps POSIX objects as files, which travel or refuse a move like any other.
-Path file_for(const char* prefix, const char* name) {
-  return Path().append("/dev/shm/{}{}", prefix, name + std::strspn(name, "/"));
-}
-
-int forgetting(const Path& file, int result) {
-  if (result == 0) forget_name(AT_FDCWD, file.c_str());
-  return result;
 }
 
 }  // namespace
@@ -137,29 +124,5 @@ mqd_t __mq_open_2(const char* name, int flags) noexcept {
   return noting_queue(name, FERRY_NEXT(__mq_open_2)(name, flags));
 }
 
-sem_t* sem_open(const char* name, int flags, ...) noexcept {
-  va_list rest;
-  va_start(rest, flags);
-  const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(rest, mode_t) : 0;
-  const unsigned value = (flags & O_CREAT) != 0 ? va_arg(rest, unsigned) : 0;
-  va_end(rest);
-  sem_t* const semaphore = FERRY_NEXT(sem_open)(name, flags, mode, value);
-  if (semaphore != SEM_FAILED) note_name(AT_FDCWD, file_for("sem.", name).c_str());
-  return semaphore;
-}
-
-int sem_unlink(const char* name) noexcept {
-  return forgetting(file_for("sem.", name), FERRY_NEXT(sem_unlink)(name));
-}
-
-int shm_open(const char* name, int flags, mode_t mode) {
-  const int descriptor = FERRY_NEXT(shm_open)(name, flags, mode);
-  if (descriptor >= 0 && (flags & (O_ACCMODE | O_CREAT)) != O_RDONLY) note_open(descriptor);
-  return descriptor;
-}
-
-int shm_unlink(const char* name) {
-  return forgetting(file_for("", name), FERRY_NEXT(shm_unlink)(name));
-}
 }
 #pragma GCC visibility pop

@@ -15,7 +15,6 @@
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
-#include "image/guest/notes.h"
 #include "image/guest/server_locks.h"
 
 namespace ferry::image {
@@ -78,7 +77,6 @@ int through_gate(int descriptor, bool interruptible, Call call) {
 
 template <class Call>
 int take_lock(int descriptor, LockKind kind, bool exclusive, bool interruptible, Call call) {
-  if (exclusive) note_exclusive_lock(descriptor);
   return through_gate(descriptor, interruptible, [&] {
     const ServerLockWatch watch(descriptor, kind, exclusive);
     const int result = call();

@@ -45,19 +45,9 @@ class Text {
 using Path = Text<PATH_MAX>;
 using ShortPath = Text<64>;
 
-inline void mark_notes_lost() {
-  syscall(SYS_chmod, notes_directory, S_IRWXU | notes_lost_mode);
-}
-
-// Removes the notes of paths that no longer exist. True if there is room afterwards.
-bool remove_stale_notes();
-
-// True if the note is new.
-inline bool write_note(const ShortPath& note, const Path& path) {
-  const auto make = [&] { return syscall(SYS_symlink, path.c_str(), note.c_str()) == 0; };
-  if (make() || (errno == ENOSPC && remove_stale_notes() && make())) return true;
-  if (errno != EEXIST) mark_notes_lost();
-  return false;
+inline void write_note(const ShortPath& note, const Path& path) {
+  if (syscall(SYS_symlink, path.c_str(), note.c_str()) != 0 && errno != EEXIST)
+    syscall(SYS_chmod, notes_directory, S_IRWXU | notes_lost_mode);
 }
 
 }  // namespace ferry::image

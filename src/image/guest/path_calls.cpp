@@ -10,10 +10,12 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <utime.h>
+#include <sys/time.h>
 
-#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
+#include "image/guest/notes.h"
 
 using ferry::image::FreshPath;
 
@@ -31,20 +33,12 @@ using ferry::image::FreshPath;
     return FERRY_NEXT(function)(directory, name, __VA_ARGS__); \
   }
 
-// The answer describes the node, so the name gets no note.
-#define FERRY_FILE_SYSTEM_CALL(function)                             \
-  int function(const char* name, struct function* status) noexcept { \
-    ferry::image::revalidate_if_needed(AT_FDCWD, name);              \
-    return FERRY_NEXT(function)(name, status);                       \
-  }
-
 // Revalidates the path up to the first wildcard. glob opens the directories below that, which
 // revalidates them.
 #define FERRY_GLOB(size)                                                               \
   int glob##size(const char* name, int flags, int (*on_error)(const char*, int),       \
                  glob##size##_t* found) noexcept {                                     \
     const FreshPath fresh(name);                                                       \
-    if (name != nullptr) ferry::image::note_pattern(name);                             \
     return FERRY_NEXT_VERSION(glob##size, "GLIBC_2.27")(name, flags, on_error, found); \
   }
 
@@ -56,7 +50,6 @@ using Name = const char*;
 // clang-format off
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
-FERRY_PATH_CALL(DIR*, opendir, (Name name), name)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, readlink, (Name name, char* room, size_t size) noexcept, name, room, size)
@@ -65,15 +58,46 @@ FERRY_PATH_CALL(ssize_t, listxattr, (Name name, char* room, size_t size) noexcep
 FERRY_PATH_CALL(ssize_t, llistxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL_AT(ssize_t, __readlinkat_chk, (int directory, Name name, char* room, size_t size, size_t bound) noexcept, room, size, bound)
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int directory, Name name, char* room, size_t size) noexcept, room, size)
+FERRY_PATH_CALL(int, mkdir, (Name name, mode_t mode) noexcept, name, mode)
+FERRY_PATH_CALL(int, mkfifo, (Name name, mode_t mode) noexcept, name, mode)
+FERRY_PATH_CALL(int, chmod, (Name name, mode_t mode) noexcept, name, mode)
+FERRY_PATH_CALL(int, lchmod, (Name name, mode_t mode) noexcept, name, mode)
+FERRY_PATH_CALL(int, chown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
+FERRY_PATH_CALL(int, lchown, (Name name, uid_t user, gid_t group) noexcept, name, user, group)
+FERRY_PATH_CALL(int, truncate, (Name name, off_t size) noexcept, name, size)
+FERRY_PATH_CALL(int, truncate64, (Name name, off64_t size) noexcept, name, size)
+FERRY_PATH_CALL(int, utime, (Name name, const utimbuf* times) noexcept, name, times)
+FERRY_PATH_CALL(int, utimes, (Name name, const timeval times[2]) noexcept, name, times)
+FERRY_PATH_CALL(int, lutimes, (Name name, const timeval times[2]) noexcept, name, times)
+FERRY_PATH_CALL(int, removexattr, (Name name, Name key) noexcept, name, key)
+FERRY_PATH_CALL(int, lremovexattr, (Name name, Name key) noexcept, name, key)
+FERRY_PATH_CALL(int, statfs, (Name name, struct statfs* status) noexcept, name, status)
+FERRY_PATH_CALL(int, statfs64, (Name name, struct statfs64* status) noexcept, name, status)
+FERRY_PATH_CALL(int, statvfs, (Name name, struct statvfs* status) noexcept, name, status)
+FERRY_PATH_CALL(int, statvfs64, (Name name, struct statvfs64* status) noexcept, name, status)
+FERRY_PATH_CALL(int, symlink, (Name target, Name name) noexcept, target, name)
+FERRY_PATH_CALL_AT(int, mkdirat, (int directory, Name name, mode_t mode) noexcept, mode)
+FERRY_PATH_CALL_AT(int, mkfifoat, (int directory, Name name, mode_t mode) noexcept, mode)
+FERRY_PATH_CALL_AT(int, fchmodat, (int directory, Name name, mode_t mode, int flags) noexcept, mode, flags)
+FERRY_PATH_CALL_AT(int, fchownat, (int directory, Name name, uid_t user, gid_t group, int flags) noexcept, user, group, flags)
+FERRY_PATH_CALL_AT(int, utimensat, (int directory, Name name, const timespec times[2], int flags) noexcept, times, flags)
+FERRY_PATH_CALL_AT(int, futimesat, (int directory, Name name, const timeval times[2]) noexcept, times)
 // clang-format on
-
-FERRY_FILE_SYSTEM_CALL(statfs)
-FERRY_FILE_SYSTEM_CALL(statfs64)
-FERRY_FILE_SYSTEM_CALL(statvfs)
-FERRY_FILE_SYSTEM_CALL(statvfs64)
 
 FERRY_GLOB()
 FERRY_GLOB(64)
+
+int symlinkat(Name target, int directory, Name name) noexcept {
+  const FreshPath fresh(directory, name);
+  return FERRY_NEXT(symlinkat)(target, directory, name);
+}
+
+DIR* opendir(Name name) {
+  const FreshPath fresh(name);
+  DIR* const listing = FERRY_NEXT(opendir)(name);
+  if (listing != nullptr) ferry::image::note_use(dirfd(listing));
+  return listing;
+}
 
 char* realpath(Name name, char* room) noexcept {
   const FreshPath fresh(name);

@@ -14,13 +14,10 @@
 #include <cstring>
 #include <string_view>
 
-#include "image/guest/absent_libraries.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/loader_search.h"
-#include "image/guest/lookups.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
-#include "image/guest/static_program.h"
 
 namespace ferry::image {
 namespace {
@@ -37,40 +34,31 @@ void visit_in(std::string_view directory, const char* name, Visit visit) {
   visit(path);
 }
 
-void before_use(const char* path) {
-  refresh_program(path);
-  note_program(path);
-}
-
 // The loader passes over some files, such as those for other CPUs, so all of that name count.
 void before_load(const char* name, void* caller) {
+  if (move_count() == 0) return;
   const KeptErrno kept;
-  if (std::strchr(name, '/') != nullptr) return before_use(name);
+  if (std::strchr(name, '/') != nullptr) return refresh_program(name);
   Dl_info place{};
   void* library = nullptr;
   if (dladdr1(caller, &place, &library, RTLD_DL_LINKMAP) == 0) return;
-  AbsentLibraries absent;
-  for (const std::string& directory : directories_searched_for(static_cast<link_map*>(library))) {
-    const std::string path = directory + "/" + name;
-    refresh_program(path.c_str());
-    if (!absent.note(path)) note_program(path.c_str());
-  }
+  for (const std::string& directory : directories_searched_for(static_cast<link_map*>(library)))
+    refresh_program((directory + "/" + name).c_str());
 }
 
 }  // namespace
 
-void before_search(const char* name, char* const* words, const char* directories) {
+void before_search(const char* name, const char* directories) {
   if (directories == nullptr || std::strchr(name, '/') != nullptr) return;
   const KeptErrno kept;
   bool is_found = false;
   for (const char* next = directories; !is_found; ++next) {
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
-      before_use(path);
+      refresh_program(path);
       struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;
-      if (is_found) note_if_static(path, words);
     });
     next += directory.size();
     if (*next == '\0') return;

@@ -2,8 +2,8 @@
 
 namespace ferry::image {
 
-// Revalidates and notes each path that a search of these directories, separated by colons, will try
+// Revalidates each path that a search of these directories, separated by colons, will try
 // for the name. A name with a slash is not searched for.
-void before_search(const char* name, char* const* words, const char* directories);
+void before_search(const char* name, const char* directories);
 
 }  // namespace ferry::image

@@ -9,8 +9,6 @@
 
 #include "image/files/notes.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/lookups.h"
-#include "image/guest/note_text.h"
 #include "image/guest/state.h"
 
 namespace ferry::image {
@@ -85,7 +83,6 @@ void record_listed(const Location& directory) {
   GuestState* const state = guest_state();
   if (state == nullptr) return;
   const KeptErrno kept;
-  note_listing(directory.directory, directory.name);
   SeenFile file;
   write_path(directory, file.path);
   // MPI_Init alone would fill the ring with these.
@@ -94,19 +91,6 @@ void record_listed(const Location& directory) {
   const SeenFile& newest = state->listed[(count - 1) % state->listed.size()];
   if (file.path[0] == '/' && file.path != newest.path)
     state->listed[count++ % state->listed.size()] = file;
-}
-
-void record_any_seen() {
-  if (GuestState* const state = guest_state()) state->usage.has_unrecorded_ids = 1;
-}
-
-void note_lost_records() {
-  const GuestState* const state = guest_state();
-  if (state == nullptr) return;
-  const FileUsage& usage = state->usage;
-  if (usage.seen_count == 0 && usage.listed_count == 0 && usage.has_unrecorded_ids == 0) return;
-  const KeptErrno kept;
-  write_note(ShortPath().append("{}/{}", notes_directory, lost_ids_note), Path().append("exec"));
 }
 
 }  // namespace ferry::image

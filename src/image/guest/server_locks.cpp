@@ -38,11 +38,6 @@ bool is_listed(int descriptor, LockKind kind) {
   return kind == LockKind::flock ? has("FLOCK") : has("POSIX") || has("OFDLCK");
 }
 
-[[gnu::noinline]] void note_fuse_lock(int descriptor, std::uint64_t key, std::string_view suffix) {
-  if (Path path; path.read_link(ShortPath().append("/proc/thread-self/fd/{}", descriptor).c_str()))
-    write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, suffix), path);
-}
-
 }  // namespace
 
 ServerLockWatch::ServerLockWatch(int descriptor, LockKind kind, bool exclusive)
@@ -72,8 +67,6 @@ void ServerLockWatch::finish(bool has_locked) const {
   if (has_locked && !is_listed(descriptor_, kind_)) {
     write_note(note_of(device_, inode_, server_lock_suffix), Path().append("lock"));
   } else if (has_locked && !in_mpi_file_open) {  // where Open MPI only tries whether locks work
-    note_fuse_lock(descriptor_, key_,
-                   exclusive_ ? fuse_lock_note_suffix : shared_fuse_lock_note_suffix);
     slot_of(key_) = key_;
   }
   syscall(SYS_unlink, note_of(device_, inode_, pending_lock_suffix).c_str());

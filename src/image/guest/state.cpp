@@ -59,10 +59,6 @@ std::uint64_t move_count() {
   return moves;
 }
 
-Duration end_of_last_move() {
-  return move_count() == 0 ? Duration() : guest_state()->ids.header.arrived;
-}
-
 // A move in the middle of this gives a wrong answer, but each read stays within the table.
 FileId to_virtual(FileId real) {
   if (move_count() == 0) return real;

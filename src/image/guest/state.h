@@ -14,9 +14,6 @@ GuestState* guest_state();
 // May change between any two instructions.
 std::uint64_t move_count();
 
-// When the last move had brought all its files. Zero before the first.
-Duration end_of_last_move();
-
 // The result is valid only if move_count() has not changed since the kernel returned `real`.
 FileId to_virtual(FileId real);
 FileTimes to_virtual(FileTimes times, FileId real, bool is_directory);
@@ -34,12 +31,6 @@ void record_seen(FileId virtual_id, mode_t mode, const Location& location);
 
 // Likewise for the ids of the directory's entries.
 void record_listed(const Location& directory);
-
-// For a call after which the process may know the id of any file where it works.
-void record_any_seen();
-
-// Before an exec, which ends the records. The next program may be handed any id that they have.
-void note_lost_records();
 
 // Whether this host may still have cached what is older than the process's arrival.
 bool cache_may_be_outdated();

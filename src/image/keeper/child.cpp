@@ -14,8 +14,6 @@
 
 #include "base/codec.h"
 #include "base/spawn.h"
-#include "image/files/notes.h"
-#include "image/runs_static.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -60,36 +58,6 @@ Result<> place_external_fds(const Orders& orders, std::vector<Fd>& external_fds,
   return {};
 }
 
-// The file that execvp will run.
-std::string find_program(const std::string& name) {
-  if (name.find('/') != name.npos) return name;
-  const char* const directories = std::getenv("PATH");
-  const std::string_view list = directories != nullptr ? directories : "/bin:/usr/bin";
-  for (const auto part : std::views::split(list, ':')) {
-    const std::string_view directory(part.begin(), part.end());
-    std::string path = fmt::format("{}/{}", directory.empty() ? "." : directory, name);
-    struct stat status{};
-    if (stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
-        access(path.c_str(), X_OK) == 0)
-      return path;
-  }
-  return "";
-}
-
-// The preloaded library notes where a static program may write, as it starts one. So env starts it.
-// If that cannot be, it is noted only as static.
-Result<> start_if_static(std::vector<std::string> arguments) {
-  const std::string program = find_program(arguments[0]);
-  if (access(notes_directory, W_OK) != 0 || !runs_static(program.c_str())) return {};
-  const std::string note = fmt::format("{}/{}", notes_directory, static_program_note);
-  if (symlink(program.c_str(), note.c_str()) != 0)
-    return fail("cannot note that {} is static: {}", program, std::strerror(errno));
-  if (arguments[0].find('=') != std::string::npos) return {};  // env would take it for a variable
-  arguments.insert(arguments.begin(), {"env", "--"});
-  execv("/usr/bin/env", pointers_to(arguments).data());
-  return {};
-}
-
 Result<> execute(const Orders& orders) {
   if (!orders.working_directory.empty() && chdir(orders.working_directory.c_str()) != 0) {
     // The error number is dropped, because it would be mistaken for that of a missing program.
@@ -101,7 +69,6 @@ Result<> execute(const Orders& orders) {
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);
   environ = environment.data();
-  if (orders.identity) FERRY_TRY(start_if_static(orders.arguments));
   execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
   return fail_errno("cannot run {}", orders.arguments[0]);
 }

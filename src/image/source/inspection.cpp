@@ -8,16 +8,14 @@
 #include "image/descriptors/locks.h"
 #include "image/descriptors/table.h"
 #include "image/file_ids/guest_memory.h"
-#include "image/files/local_directories.h"
 #include "image/files/nameless_sharing.h"
 #include "image/files/names.h"
-#include "image/files/originals.h"
-#include "image/files/own_directories.h"
 #include "image/lent_memfd.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
 #include "image/source/ipc_objects.h"
 #include "image/source/process_checks.h"
+#include "image/files/noted.h"
 
 namespace ferry::image {
 namespace {
@@ -37,8 +35,7 @@ std::vector<File> mapped_data_files(const Layout& layout, const FileList& list) 
   return {files.begin(), files.end()};
 }
 
-// A running process opens a directory to empty it, and may have removed it before its notes were
-// read.
+// A running process opens a directory to empty it, and may have removed it since.
 void forget_removed(int pid, std::vector<HeldDirectory>& directories) {
   std::erase_if(directories, [&](const HeldDirectory& held) {
     struct stat status{};
@@ -153,34 +150,19 @@ class TreeInspector {
     FileTable& table = found_.table;
     FileList& list = found_.files;
     FERRY_TRY(table.check_separable(rank_.accepted));
-    list = {.boot_id = boot_id(), .left_copies = rank_.left_copies};
-    LocalSurvey survey(rank_, table.directories());
-    if (!frozen_) FERRY_TRY(survey.walk());
-    // What is seen before the freeze is only a forecast, which is checked again.
-    NotedPaths noted =
-        FERRY_TRY(read_notes(pid_, frozen_ ? NotesExtent::all : NotesExtent::sample));
-    if (!frozen_) survey.leave_out(noted.written);
-    FERRY_TRY(table.add_closed(list, std::move(noted), frozen_));
-    mark_made_during_earlier_stays(list.own_directories, rank_.left_directories);
-    list.left_directories =
-        review_left_directories(pid_, rank_.left_directories, list.own_directories);
-    table.add_travelled(rank_.left_copies);
+    FERRY_TRY(list_notes(pid_));
+    list = {.boot_id = boot_id()};
     list.files = FERRY_TRY(table.describe());
     FERRY_TRY(check_no_server_locks(pid_, list.files, rank_.accepted));
     FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.accepted));
-    const bool is_sample = !frozen_ && !list.crowded_directories.empty();
-    list.originals = FERRY_TRY(
-        list_originals(pid_, list.files, is_sample ? NotesExtent::sample : NotesExtent::all));
-    // A neighbour that may stay here must keep its file, which a written one's departure takes
-    // away.
-    if (!rank_.accepted.has(Loss::local_sharing)) {
-      for (const LocalNeighbour& each : rank_.neighbours) add_changes_by(each.pid, list);
-    }
     list.held_directories = table.directories();
     if (!frozen_) forget_removed(pid_, list.held_directories);
-    list.directories = FERRY_TRY(describe_directories(list));
-    list.owners = owners_of(list);
-    list.local = FERRY_TRY(std::move(survey).finish(list));
+    list.owners = owners_of(pid_, list);
+    std::set<std::string> served = noted_served_paths(pid_);
+    for (const HeldDirectory& held : list.held_directories) {
+      if (held.working && held.file.networked) served.insert(held.file.path);
+    }
+    for (const std::string& path : served) list.served.push_back(describe_served(pid_, path));
     return {};
   }
 

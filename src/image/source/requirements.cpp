@@ -4,7 +4,6 @@
 
 #include "image/file_ids/guest_memory.h"
 #include "image/files/scratch.h"
-#include "image/files/sharers.h"
 
 namespace ferry::image {
 namespace {
@@ -58,7 +57,6 @@ Result<Requirements> requirements_of(const Process::State& rank, const Inspectio
   const TreeMember& main = found.processes.front().member;
   const int keeper_pid = rank.kept->keeper_pid();
   Requirements needs{.identity = *rank.identity, .accepted = rank.accepted, .files = found.files};
-  FERRY_TRY(mark_shared(main.host_pid, needs.files, rank.accepted));
   needs.cpu = current_cpu_needs(loaded_processes(found), rank.cpu);
   needs.memory.topology = read_topology(rank.cpus);
   needs.host.inherited = FERRY_TRY(read_inherited_properties(keeper_pid));

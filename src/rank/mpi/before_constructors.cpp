@@ -9,7 +9,6 @@
 #include <string_view>
 #include <utility>
 
-#include "image/guest/loaded_files.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
 #include "rank/mpi/loaded_objects.h"
@@ -101,7 +100,6 @@ FERRY_EXPORT void __gmon_start__() {
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
   if (!is_hidden && calls_dlsym(caller)) hide_absent_calls_from_dlsym();
   if (*caller.path != '\0') bind_to_private_stub(caller);
-  image::note_libraries_being_loaded(caller.path);
 }
 
 }  // namespace ferry::rank::mpi

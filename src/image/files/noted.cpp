@@ -1,0 +1,24 @@
+#include "image/files/noted.h"
+
+#include <sys/stat.h>
+
+#include "image/files/notes.h"
+#include "image/proc.h"
+
+namespace ferry::image {
+
+Result<std::vector<std::filesystem::path>> list_notes(int pid) {
+  const std::string directory = seen_by(pid, notes_directory);
+  if (struct stat status{};
+      stat(directory.c_str(), &status) == 0 && (status.st_mode & notes_lost_mode) != 0)
+    return fail("ferry's notes of what it uses have overflowed ({} notes, or {} MiB of long paths)",
+                note_count_max, note_pages_bytes_max / mebibyte);
+  std::vector<std::filesystem::path> notes;
+  std::error_code error;
+  std::filesystem::directory_iterator note(directory, error);
+  for (; !error && note != decltype(note)(); note.increment(error)) notes.push_back(note->path());
+  if (!error || error == std::errc::no_such_file_or_directory) return notes;
+  return fail("cannot list ferry's notes of it: {}", error.message());
+}
+
+}  // namespace ferry::image
