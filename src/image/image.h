@@ -1,5 +1,6 @@
 // All of a frozen process tree but the contents of its memory and its files.
 //
+// The passes of local/departure.h, if there are any, come first and just before the image.
 // A pre-copy of the main process, if there is one, begins with an early layout on the first stream.
 // Each of its rounds has pages on all streams, and is acknowledged. Then the first stream carries
 // the image and the scratch directory; back comes the list of files that must travel; their
@@ -19,6 +20,7 @@
 #include "image/threads/clocks.h"
 #include "image/threads/cpu_times.h"
 #include "image/threads/thread.h"
+#include "image/source/local_files.h"
 
 namespace ferry::image {
 
@@ -77,6 +79,7 @@ struct Requirements {
   Usage scratch;
   std::vector<std::string> paths;  // paths that must exist
   std::int32_t highest_thread_id = 0;
+  std::optional<LocalOffer> local;
   TreeNodes lineage;  // the first process, the wrappers, and last the main process
 };
 

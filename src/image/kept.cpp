@@ -42,10 +42,10 @@ void reap(int pid) {
 }
 
 // The keeper removes the directory itself, unless it was killed.
-void clean_up(int keeper_pid, const std::string& scratch_directory, Leftovers fate) {
+void clean_up(int keeper_pid, const std::string& scratch_directory, const keeper::SetLeftovers& leftovers) {
   if (keeper_pid != 0) reap(keeper_pid);
   if (access(scratch_directory.c_str(), F_OK) == 0)
-    clear_scratch_directory(scratch_directory, fate);
+    clear_scratch_directory(scratch_directory, leftovers.fate, leftovers.temporary);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,
@@ -108,7 +108,7 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
 Kept::~Kept() {
   socket_.reset();
   const Result<> begun = catching([this] {
-    std::packaged_task<void(int, std::string, Leftovers)> cleanup(clean_up);
+    std::packaged_task<void(int, std::string, keeper::SetLeftovers)> cleanup(clean_up);
     const std::future<void> cleaned_up = cleanup.get_future();
     std::thread(std::move(cleanup), keeper_pid_, scratch_directory_, leftovers_).detach();
     cleaned_up.wait_for(timeouts::dropped_process_exit);
@@ -191,9 +191,13 @@ void Kept::ask(const keeper::Request& request) const {
   std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
 }
 
-void Kept::set_leftovers(Leftovers fate) {
-  ask(keeper::SetLeftovers{fate});
-  leftovers_ = fate;
+void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
+  ask(leftovers);
+  leftovers_ = std::move(leftovers);
+}
+
+std::string Kept::temporary_directory() const {
+  return std::filesystem::path(scratch_directory_).parent_path().parent_path();
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {

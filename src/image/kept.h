@@ -37,7 +37,8 @@ class Kept {
   std::optional<int> wait_status() const;
   Result<> await_end() const;  // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
-  void set_leftovers(Leftovers fate);
+  void set_leftovers(keeper::SetLeftovers leftovers);
+  std::string temporary_directory() const;  // of the host; the scratch directory is below it
 
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
@@ -54,7 +55,7 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   std::string scratch_directory_;  // to remove if the keeper is killed
-  Leftovers leftovers_ = Leftovers::remove;
+  keeper::SetLeftovers leftovers_;
 };
 
 // The error number of a start that failed only because namespaces are not available. No system call

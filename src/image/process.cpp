@@ -147,7 +147,9 @@ void Process::send_signal(int number) {
 }
 
 void Process::set_leftovers(Leftovers fate) {
-  state_->kept->set_leftovers(fate);
+  const bool goes_to_store = state_->store && fate == Leftovers::publish;
+  const std::string temporary = state_->kept->temporary_directory();
+  state_->kept->set_leftovers({fate, goes_to_store ? state_->store->host_path(temporary) : ""});
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {
@@ -167,6 +169,10 @@ std::function<std::set<std::string>()> Process::finder_of_written_paths() const 
     }
     return paths;
   };
+}
+
+std::shared_ptr<local::Store> Process::store() const {
+  return state_->store;
 }
 
 void Process::set_main_pid(int own_pid) {

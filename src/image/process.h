@@ -11,6 +11,7 @@
 #include "base/fd.h"
 #include "image/files/leftovers.h"
 #include "image/keeper/pid_range.h"
+#include "image/local/store.h"
 
 namespace ferry::image {
 
@@ -29,6 +30,7 @@ struct HostResources {
   std::vector<int> cpus;                 // empty: wherever the host may run
   std::string scratch_directory;         // this host's own, for a program that has no TMPDIR
   FreeMemory free_memory;                // if the host can tell
+  local::Scope local_scope;  // for an arrival
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
 };
 
@@ -80,6 +82,9 @@ class Process {
   // Finds, on any thread, the paths that the process has open for writing, or has written on a
   // network file system. A file server is asked only for the name of a file that seems deleted.
   std::function<std::set<std::string>()> finder_of_written_paths() const;
+
+  // The copy of its local files that it has come with. Null if it sees this host's real paths.
+  std::shared_ptr<local::Store> store() const;
 
   struct State;
   explicit Process(std::unique_ptr<State> state);

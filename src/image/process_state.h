@@ -38,8 +38,9 @@ struct Process::State {
   std::vector<ExternalFdMark> external_fds;
   std::vector<int> cpus;
   CpuNeeds cpu;
-  Mounts first_mounts;  // the host's mounts when the keeper copied them
+  Mounts first_mounts;  // those that the host has given it
   KeyIds first_keys = inherited_keys();
+  std::shared_ptr<local::Store> store;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   WriteErrors write_errors;
   LockGate lock_gate;

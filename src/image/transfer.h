@@ -15,6 +15,7 @@
 #include "image/files/nfs_writers.h"
 #include "image/neighbour_rank.h"
 #include "image/process.h"
+#include "image/source/local_files.h"
 
 namespace ferry::image {
 
@@ -22,7 +23,6 @@ namespace ferry::image {
 struct Manifest {
   std::uint64_t memory_bytes = 0;
   Bytes requirements;  // CPU, kernel, programs, libraries and files, for Restorer::prepare
-  Bytes local_use;     // after Checkpointer::assume_arrivals()
 };
 
 // The error number with which Restorer::prepare() refuses files that the running process may have
@@ -90,13 +90,6 @@ struct SharedFiles {
   std::vector<std::string> unlocked_nfs_writes;  // that a neighbour writes too
   bool has_forgotten_writes = false;             // see NfsWriters::may_have_forgotten()
   std::map<std::string, std::string> nameless;   // see nameless_network_files()
-  std::set<std::uint32_t> local_sharers;  // the ranks that it shares files on the host's disk with
-};
-
-// The destination's answer to the list of the frozen process's files. Another thread may watch it.
-struct FileAnswer {
-  std::atomic<bool> needs_neighbours = false;  // as Restorer::needs_neighbours()
-  std::atomic<bool> creates_names = true;      // until the answer says otherwise
 };
 
 // What the destination learns from the source about the process's locks.
@@ -109,14 +102,11 @@ struct LockNews {
 class Checkpointer {
  public:
   explicit Checkpointer(Process& process, AcceptedLosses accepted = {},
-                        FreeMemory free_memory = {});
+                        FreeMemory free_memory = {}, std::shared_ptr<const LocalFiles> local_files = {});
   ~Checkpointer();  // kills the process if it is still frozen
 
   // Before inspect(), and again before freeze().
-  void set_neighbours(std::vector<LocalNeighbour> neighbours);
-
-  // For a dry run, before inspect(): the local_use of the processes that would arrive earlier.
-  void assume_arrivals(std::vector<Bytes> local_uses);
+  void set_neighbours(std::vector<NeighbourRank> neighbours);
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
@@ -126,10 +116,6 @@ class Checkpointer {
 
   // Stops the process for a moment. An error says why a pre-copy would have no dirty tracking.
   Result<> try_dirty_tracking();
-
-  // While the process runs, to a Restorer that is receiving: has both hosts read the input that
-  // send() compares, which would otherwise do that in the freeze.
-  Result<> digest_input(Stream& stream);
 
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
   // and is not cut short. Without dirty tracking, which older kernels lack, the freeze has to read
@@ -152,20 +138,13 @@ class Checkpointer {
   // After inspect(), and again after freeze(); locks are listed only then.
   SharedFiles shared_files(Neighbours neighbours) const;
 
-  // The frozen process. When this returns, the streams are free for the host's own use.
-  Result<> send(Streams streams, FileAnswer& answer);
+  // The frozen process, after any LocalFiles::capture(). When this returns, the streams are free for
+  // the host's own use.
   Result<> send(Streams streams);
 
   // Call this just before the frozen process is dropped. Returns the signals that its image lacks,
   // for Process::deliver() on the new host. Empty if there are none.
   Bytes late_signals();
-
-  // After send(): the copies that a commit leaves here of the files that the process has written.
-  struct LeftBehind {
-    std::vector<LeftCopy> being_written;  // through a descriptor that only writes
-    std::vector<LeftCopy> others;
-  };
-  LeftBehind left_behind() const;
 
   // After an abort at any point: the process continues as if nothing had happened. After a commit
   // the host calls unlock() instead, and drops the Process.
@@ -192,13 +171,16 @@ class Restorer {
                                                    HostResources host_resources);
   ~Restorer();
 
+  // For LocalFiles::inspect(). Empty if the process needs no copy of its local files here.
+  Bytes disks() const;
+
   int pid() const;
   std::uint64_t file_memory_bytes() const;  // what its files will take on tmpfs and in memfds
-  bool needs_neighbours() const;            // it must not come without its local sharers
   std::string warning() const;              // all that it has warned of so far, or empty
 
   // Verifies and rebuilds the whole process, still frozen: whatever can fail, fails here.
-  Result<> receive(Streams streams);
+  // `room_for_files` limits the first pass of local files, while its memory is only booked.
+  Result<> receive(Streams streams, std::uint64_t room_for_files = UINT64_MAX);
 
   // Between receive() and release(). See Process::block_lock_calls().
   Result<> block_lock_calls(const std::set<std::uint64_t>& inodes);
@@ -206,9 +188,9 @@ class Restorer {
   // Between receive() and release(): false if the process has been killed.
   bool is_whole() const;
 
-  // Gives the files that have travelled their names. Call this when the commit has been granted,
-  // but before the host accepts it. A failure can then still abort the move, and a crash cannot
-  // leave a copy under its name while the process continues at its source.
+  // Checks its files once more, and marks the copy of its local files as one that may be the only
+  // one. Call this when the commit has been granted, but before the host accepts it. A failure can
+  // then still abort the move.
   Result<> publish();
 
   // After publish() and the commit: takes the remaining locks, and lets the threads go. It waits
@@ -217,7 +199,7 @@ class Restorer {
   bool needs_source_locks() const;  // whether release() has any to wait for
   bool may_have_run() const;        // after release() has failed; if not, the move can still abort
 
-  // After release() has failed, if the job must stop: the source's copies lose their names.
+  // After release() has failed, if the job must stop: the source removes its own copy.
   void keep_files();
 
   struct State;

@@ -232,10 +232,7 @@ struct Job::Parts {
     ending = true;
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
-    moves.end([this] {
-      moves_ended = true;
-      leave_if_finished();
-    });
+    moves.end();
     ranks.end_all();
     if (drain_on_sigterm) moves.rescue_output();
     leave_if_finished();

@@ -113,6 +113,12 @@ Result<> Bookings::add_files(Rank rank, std::uint64_t memory_bytes) {
   return {};
 }
 
+std::uint64_t Bookings::room_for_files(Rank rank) const {
+  const move::MemoryNeeds& needs = bookings_.at(rank).needs;
+  const std::uint64_t surplus = fits_as_at_source(needs, 0) ? replacement_->surplus_bytes : 0;
+  return std::max(room_for(needs), std::min(room_for({}), surplus));
+}
+
 // A twin that shares a CPU with a running rank slows the job for as long as the replay lasts.
 std::string Bookings::add_twin(Rank rank) {
   constexpr std::uint64_t reserve_bytes = 256 * mebibyte;

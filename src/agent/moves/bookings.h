@@ -15,6 +15,9 @@ class Bookings {
   // Adds the memory that the rank's files will take. Only this host knows which of them would be on
   // tmpfs, and it knows that only after book().
   Result<> add_files(Rank rank, std::uint64_t memory_bytes);
+  // What is left for the rank's local files, if those are on a tmpfs.
+  std::uint64_t room_for_files(Rank rank) const;
+
   // Adds the memory for a twin's log. Returns why this node should run no twin, if there is a
   // reason.
   std::string add_twin(Rank rank);

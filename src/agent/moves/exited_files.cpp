@@ -1,10 +1,29 @@
 #include "agent/moves/exited_files.h"
 
 #include "image/files/exited_files.h"
+#include "image/local/changes.h"
+#include "image/local/departure.h"
 
 namespace ferry::agent {
 
-bool ExitedFiles::sync() {
+namespace {
+
+// The path of a file that has changed, and that a node with those disks does not see. Empty if
+// there is none.
+Result<std::string> find_only_copy(const image::local::Scope& scope, const StorePtr& store,
+                                   const image::local::Disks& other_disks) {
+  const auto estimate = FERRY_TRY(image::local::Departure(scope, store).inspect(other_disks));
+  if (estimate.changed_files > 0 || !store) return estimate.changed_example;
+  for (const image::local::StoredRoot& root : store->roots()) {
+    const auto changes = FERRY_TRY(image::local::list_changes(root));
+    if (!changes.empty()) return root.record.root + "/" + changes.back().path;
+  }
+  return "";
+}
+
+}  // namespace
+
+bool ExitedFiles::sync(const AcceptedLosses& accepted) {
   if (step_ != Step::idle) return step_ == Step::synced;
   if (move_context_.ranks.is_cleaning_up()) return false;
   std::vector<std::pair<std::shared_ptr<const Fd>, std::string>> ranks;
@@ -12,13 +31,22 @@ bool ExitedFiles::sync() {
     ranks.emplace_back(notes, move_context_.context.spec.part_of(rank).working_directory);
   hung_rank_ = move_context_.ranks.rank_with_hung_cleanup();
   if (ranks.empty()) return true;
+  std::map<StorePtr, image::local::Scope> left;
+  for (const auto& [store, rank] : move_context_.stores.left_by_exited()) {
+    if (other_disks_ && !accepted.has(Loss::exited_files))
+      left[store] = move_context_.local_scope(rank, accepted);
+  }
   step_ = Step::syncing;
   worker_.run(
-      [ranks]() -> Result<Synced> {
+      [ranks, left, disks = other_disks_]() -> Result<Synced> {
         Synced synced;
         for (const auto& [notes, directory] : ranks) {
           const Result<> done = image::sync_exited_files(*notes, directory, synced.local);
           if (!done) return Synced{std::move(synced.local), done.error().message};
+        }
+        for (const auto& [store, scope] : left) {
+          const std::string path = FERRY_TRY(find_only_copy(scope, store, *disks));
+          if (!path.empty()) synced.only_copy = path;
         }
         return synced;
       },
@@ -44,14 +72,23 @@ std::string ExitedFiles::failure(const AcceptedLosses& accepted) const {
   if (!synced_.failure.empty())
     return fmt::format("a rank has exited on {}: {}; mend that, or {}", node, synced_.failure,
                        cure);
+  std::string path = synced_.only_copy;
   for (const image::File& file : synced_.local.files) {
-    if (seen_devices_.contains(file.device)) continue;
-    return fmt::format(
-        "{} has the only copy of {}, from a rank that has exited; move that rank's files to "
-        "another machine, or {}",
-        node, file.path, cure);
+    if (!seen_devices_.contains(file.device)) path = file.path;
   }
-  return "";
+  if (path.empty() && !other_disks_ && !move_context_.stores.left_by_exited().empty())
+    path = "its local files";
+  if (path.empty()) return "";
+  return fmt::format(
+      "{} has the only copy of {}, from a rank that has exited; move that rank's files to "
+      "another machine, or {}",
+      node, path, cure);
+}
+
+void ExitedFiles::on_seen(const SeenElsewhere& seen) {
+  seen_devices_.insert(seen.devices.begin(), seen.devices.end());
+  if (seen.disks.boot_id.empty()) return;
+  if (!std::exchange(other_disks_, seen.disks)) reset();
 }
 
 void ExitedFiles::reset() {

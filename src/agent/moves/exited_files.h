@@ -5,23 +5,29 @@
 #include "agent/moves/move_context.h"
 #include "image/files/file_decision.h"
 #include "net/file_worker.h"
+#include "image/local/disks.h"
 
 namespace ferry::agent {
+
+// What another node says about ExitedFiles::samples().
+struct SeenElsewhere {
+  std::vector<std::uint64_t> devices;  // of the samples that it sees too
+  image::local::Disks disks;
+};
 
 class ExitedFiles {
  public:
   explicit ExitedFiles(MoveContext& move_context)
       : move_context_(move_context), worker_(move_context.context.loop) {}
 
-  // Starts the sync unless it has been started. True once that has ended, well or not.
-  bool sync();
+  // Starts the sync unless it has been started. True once that has ended, well or not. After
+  // on_seen() it starts again, and also looks at the disks which that node does not see.
+  bool sync(const AcceptedLosses& accepted);
 
-  // After the sync: a file from each local file system, for the node that takes over a rank to look
-  // for. That node answers with the devices that it sees.
+  // After the sync: a file from each file system that may be this node's own, for the node that
+  // takes over a rank to look for.
   const image::FileList& samples() const { return synced_.local; }
-  void on_seen(const std::vector<std::uint64_t>& devices) {
-    seen_devices_.insert(devices.begin(), devices.end());
-  }
+  void on_seen(const SeenElsewhere& seen);
 
   // After that: why the node must stay on, or an empty text.
   std::string failure(const AcceptedLosses& accepted) const;
@@ -32,6 +38,7 @@ class ExitedFiles {
   struct Synced {
     image::FileList local;
     std::string failure;
+    std::string only_copy;  // the path of a local file that has changed
   };
   enum class Step : std::uint8_t { idle, syncing, synced };
 
@@ -41,6 +48,7 @@ class ExitedFiles {
   Synced synced_;
   std::optional<Rank> hung_rank_;  // whose notes were incomplete when the sync began
   std::set<std::uint64_t> seen_devices_;
+  std::optional<image::local::Disks> other_disks_;
   net::FileWorker worker_;
 };
 

@@ -21,7 +21,7 @@ std::optional<NodeId> choose_node(std::span<const protocol::NodeView> nodes, Nod
 
 Result<std::string> ExitedFilesTrial::advance(const AcceptedLosses& accepted) {
   poll_.after(timeouts::handover_poll_interval, move_context_.on_change);
-  if (!files_.sync()) return "the files of exited ranks to be written out";
+  if (!files_.sync(accepted)) return "the files of exited ranks to be written out";
   const std::string failure = files_.failure(accepted);
   if (failure.empty()) return "";
   if (outcome_) {
@@ -49,12 +49,12 @@ void ExitedFilesTrial::dial(const std::vector<protocol::NodeView>& nodes) {
 
 // The receiver takes nothing if the stream ends before the rank.
 void ExitedFilesTrial::ask(std::unique_ptr<Stream> stream) {
-  const auto seen = std::make_shared<std::vector<std::uint64_t>>();
+  const auto seen = std::make_shared<SeenElsewhere>();
   stream_task_.emplace(move_context_.context.loop, std::move(stream));
   stream_task_->run(
       [samples = files_.samples(), seen](Stream& receiver) -> Result<> {
         FERRY_TRY(write_encoded(receiver, samples));
-        *seen = FERRY_TRY(read_encoded<std::vector<std::uint64_t>>(receiver));
+        *seen = FERRY_TRY(read_encoded<SeenElsewhere>(receiver));
         return {};
       },
       [this, seen](const Result<>& result) {

@@ -51,12 +51,12 @@ void ExitedRankSender::send(std::unique_ptr<Stream> stream) {
   exited_rank.report.epoch += 1;
   packed_ = true;
   stream_task_.emplace(move_context_.context.loop, std::move(stream));
-  const auto seen = std::make_shared<std::vector<std::uint64_t>>();
+  const auto seen = std::make_shared<SeenElsewhere>();
   stream_task_->run(
       [exited_rank = std::move(exited_rank), samples = files_.samples(),
        seen](Stream& receiver) -> Result<> {
         FERRY_TRY(write_encoded(receiver, samples));
-        *seen = FERRY_TRY(read_encoded<std::vector<std::uint64_t>>(receiver));
+        *seen = FERRY_TRY(read_encoded<SeenElsewhere>(receiver));
         FERRY_TRY(write_encoded(receiver, exited_rank));
         if (FERRY_TRY(read_encoded<bool>(receiver))) return {};
         return fail("the receiving node declined");
@@ -108,7 +108,9 @@ ExitedRankReceiver::ExitedRankReceiver(MoveContext& move_context, std::unique_pt
   stream_task_.run(
       [exited_rank](Stream& sender) -> Result<> {
         const auto samples = FERRY_TRY(read_encoded<image::FileList>(sender));
-        FERRY_TRY(write_encoded(sender, image::devices_seen_here(samples)));
+        const SeenElsewhere seen{image::devices_seen_here(samples),
+                                 FERRY_TRY(image::local::describe_disks())};
+        FERRY_TRY(write_encoded(sender, seen));
         *exited_rank = FERRY_TRY(read_encoded<ExitedRank>(sender));
         return {};
       },

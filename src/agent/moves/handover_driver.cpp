@@ -6,7 +6,7 @@ namespace ferry::agent {
 
 Result<std::string> HandoverDriver::advance(bool unasked, const AcceptedLosses& accepted) {
   drain::Duties duties = sample();
-  duties.syncing_files = !exited_files_.sync();
+  duties.syncing_files = !exited_files_.sync(accepted);
   duties.files_failure = exited_files_.failure(accepted);
   duties.syncing_mounts = !duties.syncing_files && !mounts_.sync();
   if (duties.files_failure.empty()) duties.files_failure = mounts_.failure(accepted);

@@ -82,7 +82,7 @@ void Incoming::act(Destination::Book) {
 }
 
 void Incoming::act(Destination::GetReady) {
-  // An aborted arrival could remove a directory that this one has found, or take one for its own.
+  // A copy that is being removed may take the room that this one needs.
   const AbandonedWork& earlier = move_context_.abandoned_arrival;
   const bool is_hung = !earlier.state.has_ended();
   if (is_hung && Clock::now() >= earlier.awaited_until) return abort_move(earlier.error);
@@ -95,6 +95,7 @@ void Incoming::act(Destination::GetReady) {
   if (!place) return abort_move(place.error());
   worker_state_->host_resources = std::move(place->first);
   worker_state_->host_resources.free_memory = move_context_.memory.gauge();
+  worker_state_->host_resources.local_scope = move_context_.local_scope(rank());
   host_ends_ = std::move(place->second);
   const image::Manifest manifest{request_.memory.bytes, request_.requirements};
   worker_.run(
@@ -113,7 +114,7 @@ void Incoming::act(Destination::GetReady) {
             bookings_.add_files(rank(), worker_state_->restorer->file_memory_bytes());
         if (!added) return abort_move(added.error());
         const move::Prepared news{worker_state_->restorer->warning(),
-                                  worker_state_->restorer->needs_neighbours(),
+                                  worker_state_->restorer->disks(),
                                   bookings_.add_twin(rank()), bookings_.add_streams(rank())};
         feed([news](Destination& destination, Instant now) { destination.on_prepared(now, news); });
       });
@@ -147,9 +148,10 @@ void Incoming::hear_heartbeat(const Result<protocol::MovePhase>& beat) {
 
 void Incoming::act(Destination::Receive) {
   log_info("{}: prepared; receiving its state", log_subject_);
+  const bool gets_copy = booked_ && !worker_state_->restorer->disks().empty();
   worker_.run(
-      [worker_state = worker_state_]() -> Result<> {
-        FERRY_TRY(worker_state->restorer->receive(worker_state->streams));
+      [worker_state = worker_state_, room = gets_copy ? bookings_.room_for_files(rank()) : 0]() -> Result<> {
+        FERRY_TRY(worker_state->restorer->receive(worker_state->streams, room));
         worker_state->agent_state =
             FERRY_TRY(read_encoded<AgentRankState>(*worker_state->streams.front()));
         worker_state->lock_news.written_by_other_ranks =
@@ -216,7 +218,7 @@ void Incoming::adopt() {
                                     .program = agent_state.program};
   adopted_ = true;
   log_info("{}: runs here as pid {}, in epoch {}", log_subject_, report.pid, report.epoch);
-  move_context_.left_copies.forget(rank());
+  move_context_.adopt_store(rank(), worker_state_->process->store());
   booked_ = false;
   bookings_.release(rank());
   const auto missed_signals = move_context_.tree.catch_up(agent_state.signals_seen);

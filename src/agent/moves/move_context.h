@@ -14,6 +14,8 @@
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
+#include "agent/moves/local_stores.h"
+#include "image/threads/clocks.h"
 
 namespace ferry::agent {
 
@@ -48,13 +50,16 @@ struct MoveContext {
   NodeMemory memory{context, ranks};
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
-  LeftCopies left_copies;
+  LocalStores stores;
+  std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths = std::make_shared<std::atomic<bool>>();
+  Lifetime lifetime;
+  Duration started = image::unix_time();
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
   AbandonedWork abandoned_arrival;
 
-  // Shared by the tasks that remove aborted arrivals or stale copies. Drains and new arrivals wait
+  // Shared by the tasks that remove aborted arrivals or outdated stores. Drains and new arrivals wait
   // for them.
   std::weak_ptr<Lifetime> discarding;
   Instant discard_deadline;
@@ -76,17 +81,29 @@ struct MoveContext {
     return token ? token->watch() : Lifetime::Watch();
   }
 
-  // After all other work of that worker.
-  void rename_stale(net::FileWorker& worker, LeftCopies::Copies stale, net::Task done) {
-    const std::shared_ptr<void> token = stale.empty() ? nullptr : begin_discard();
-    worker.run([stale = std::move(stale), token] { return LeftCopies::rename(stale), Result<>(); },
-               [this, has_copies = token != nullptr, done](const Result<>& renamed) {
-                 if (!renamed && has_copies) {
-                   say("copies that are out of date keep their names: {}", renamed.error().message);
-                   abandoned_arrival = {watch_discard(), renamed.error()};
-                 }
-                 done();
-               });
+  image::local::Scope local_scope(Rank rank, const AcceptedLosses& accepted = {}) const {
+    return agent::local_scope(context, rank, started, accepted);
+  }
+
+  void adopt_store(Rank rank, const StorePtr& store) {
+    if (!stores.on_arrived(rank, store)) return;
+    review_real_paths();
+    store->watch({[flag = has_ranks_on_real_paths] { return flag->load(); },
+                  [this, &loop = context.loop, alive = lifetime.watch()](const Error& damage) {
+                    loop.post([this, alive, damage] {
+                      if (!alive.has_ended())
+                        tree.stop_job({protocol::exit_stopped_by_ferry, damage.message});
+                    });
+                  }});
+  }
+
+  // After a rank has come, gone or exited.
+  void review_real_paths() {
+    *has_ranks_on_real_paths =
+        std::ranges::any_of(ranks.reports(), [this](const protocol::RankReport& report) {
+          const auto process = ranks.process(report.rank);
+          return process && !process->store();
+        });
   }
 
   move::VoterId issue_voter_id() { return {context.incarnation, ++voter_ids_issued}; }

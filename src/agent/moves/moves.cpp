@@ -12,7 +12,6 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       bookings_(move_context_),
       witness_(context.loop, context.mesh, context.incarnation),
       handover_(move_context_, witness_, incoming_),
-      file_worker_(context.loop),
       advance_(context.loop) {
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
@@ -69,9 +68,8 @@ bool Moves::is_busy() const {
   });
 }
 
-void Moves::end(net::Task done) {
+void Moves::end() {
   move_context_.ended = true;
-  move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), std::move(done));
   for (DrainDriver& task : tasks_) task.cancel("the job is ending");
   for (auto& [id, incoming] : incoming_) incoming.abort_move("the job is ending");
 }
@@ -170,9 +168,10 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 void Moves::on_rank_change(Rank rank) {
   move_context_.on_change();
   if (move_context_.leaving.contains(rank)) move_context_.leaving.at(rank)->on_rank_change();
+  if (!stores().empty()) move_context_.review_real_paths();
   if (move_context_.hosts(rank)) return;
-  if (move_context_.running_ranks() == 0)
-    move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), [] {});
+  if (move_context_.ranks.notes_of_exited().contains(rank) && move_context_.ranks.find(rank))
+    move_context_.stores.on_exited(rank);
   move_context_.unanswered_resumes.erase(rank);
   move_context_.memory.forget(rank);
 }

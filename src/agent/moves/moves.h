@@ -23,9 +23,11 @@ class Moves {
   bool is_busy() const;  // whether a rank is arriving or leaving
   bool holds_files() const { return handover_.holds_files(); }
 
-  // When the job ends: aborts all moves, and accepts no new ones. `done` is called when the copies
-  // that ranks have left here have been renamed.
-  void end(net::Task done);
+  // The copies of local files that groups have here, also after their ranks have exited.
+  std::vector<StorePtr> stores() const { return move_context_.stores.stores(); }
+
+  // When the job ends: aborts all moves, and accepts no new ones.
+  void end();
 
   // After end(), for an agent that is about to exit.
   void rescue_output();
@@ -85,7 +87,6 @@ class Moves {
   std::vector<Caller> cancellers_;
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
-  net::FileWorker file_worker_;
   std::vector<std::shared_ptr<CordonWait>> cordon_waits_;
   net::Timer advance_;
 };

@@ -1,11 +1,11 @@
 // outgoing_streams.cpp has the connections, outgoing_copy.cpp the steps from the pre-copy to the
-// end of the copy, and outgoing_group.cpp the waits for other moves between them.
+// end of the copy, outgoing_files.cpp the passes of local files, and outgoing_group.cpp the waits
+// for other moves.
 #include "agent/moves/outgoing.h"
 
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
-#include "image/files/sync.h"
 
 namespace ferry::agent {
 
@@ -18,34 +18,23 @@ constexpr std::size_t prompt_report_hops_max = 2;
 
 namespace {
 
-std::set<std::string> paths_of(const image::Checkpointer::LeftBehind& left) {
-  std::set<std::string> paths;
-  for (const auto* copies : {&left.being_written, &left.others}) {
-    for (const image::LeftCopy& copy : *copies) {
-      if (copy.written) paths.insert(copy.path);
-    }
-  }
-  return paths;
-}
-
 }  // namespace
 
 Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses accepted,
-                   fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group,
-                   std::vector<Rank> order_ranks)
+                   fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group)
     : Driver(move_context.context.loop, Source(std::move(plan), move_context.timing, Clock::now())),
       move_context_(move_context),
       log_(
           fmt::format("rank {} to {}", rank(), move_context.name_of(machine().plan().destination))),
       file_check_(move_context, machine().plan(), std::move(node_list), accepted),
       group_(std::move(group)),
-      order_ranks_(std::move(order_ranks)),
       path_timer_(move_context.context.loop),
       copy_timer_(move_context.context.loop),
       hang_timer_(move_context.context.loop),
       worker_(move_context.context.loop) {
   worker_state_->process = move_context.ranks.process(rank());
   worker_state_->accepted = std::move(accepted);
+  local_ = find_local_transfer();
   move_context_.leaving[rank()] = this;
 }
 
@@ -124,9 +113,7 @@ void Outgoing::act(Source::Inspect) {
                              [this] { act(Source::Inspect{}); });
   }
   checkpointer_ = worker_state_->checkpointer = std::make_shared<image::Checkpointer>(
-      *worker_state_->process, worker_state_->accepted, move_context_.memory.gauge());
-  if (machine().plan().dry_run)
-    worker_state_->checkpointer->assume_arrivals(machine().plan().assumed_arrivals);
+      *worker_state_->process, worker_state_->accepted, move_context_.memory.gauge(), local_->files);
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {
@@ -144,7 +131,6 @@ void Outgoing::act(Source::Inspect) {
 void Outgoing::report_inspection() {
   if (!machine().preparing()) return;
   memory_bytes_ = worker_state_->manifest.memory_bytes;
-  local_sharers_ = worker_state_->shared_files.local_sharers;
   log_info("{}: inspected; it needs {} MiB", log_.subject(), memory_bytes_ / mebibyte);
   Result<move::MemoryNeeds> needs = reserve_memory();
   if (!needs) return abort(needs.error().message, RetryPolicy::wait_for_turn);
@@ -221,19 +207,9 @@ void Outgoing::let_run_here() {
   move_context_.signal(rank(), move_context_.ranks.take_held_signals(rank()));
 }
 
-LeftCopies::Copies Outgoing::take_stale_copies() {
-  auto [stale, others] = worker_state_->checkpointer->left_behind();
-  move_context_.left_copies.add(rank(), std::move(others));
-  if (move_context_.running_ranks() == (move_context_.hosts(rank()) ? 1 : 0))
-    std::ranges::move(move_context_.left_copies.take_all(), std::back_inserter(stale));
-  return std::move(stale);
-}
-
 void Outgoing::act(Source::KillSourceCopy) {
   const Source::Plan& plan = machine().plan();
   const Location location{plan.destination, plan.from.epoch + 1};
-  const auto travelled = paths_of(worker_state_->checkpointer->left_behind());
-  const LeftCopies::Copies stale = take_stale_copies();
   move_context_.tree.handed_over(rank(), location);
   move_context_.output.forget(rank());
   move_context_.fences.forget(rank());
@@ -272,18 +248,7 @@ void Outgoing::act(Source::KillSourceCopy) {
         lost_late_signals_ = !signals;
         if (signals && !signals->empty()) forward(*signals);
       });
-  // The destination has them on its disk, so a failure here loses only a spare copy.
-  worker_.run([travelled] { return image::sync_files(travelled); },
-              [](const Result<>& synced) {
-                if (!synced) log_warning("{}", synced.error().message);
-              });
-  move_context_.rename_stale(worker_, stale, [this] {
-    auto directories = move_context_.left_copies.end_departure(move_context_.running_ranks() == 0);
-    move_context_.rename_stale(worker_, std::move(directories), [this] {
-      copy_dying_ = false;
-      move_context_.on_change();
-    });
-  });
+  remove_left_store();
 }
 
 // It is repeated, because a destination that waits for a reader of the file would otherwise blame

@@ -20,11 +20,21 @@
 
 namespace ferry::agent {
 
+// What the moves of a MoveGroup share if their ranks see the same local files.
+struct LocalTransfer {
+  enum class Step : std::uint8_t { idle, sending_ahead, sent_ahead, capturing, captured };
+
+  StorePtr store;
+  std::shared_ptr<image::LocalFiles> files;
+  std::map<Rank, int> keepers;  // of the ranks whose destination needs the copy; all are inseparable
+  std::set<Rank> exited;        // before the latest pass began
+  Step step = Step::idle;       // never goes back
+};
+
 class Outgoing final : public Driver<move::Source, Pauses::skip> {
  public:
   Outgoing(MoveContext& move_context, move::Source::Plan plan, AcceptedLosses accepted,
-           fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group,
-           std::vector<Rank> order_ranks);
+           fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group);
   ~Outgoing() override;
 
   void proceed();
@@ -40,7 +50,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   // Tells the group how far this move is, and takes the next step if the group allows it now. Must
   // follow every MoveContext::on_change.
   void follow_group();
-  std::set<Rank> local_sharers() const;  // with this rank; empty if it has none
 
   void on_receipt(const move::SignalReceipt& receipt);
 
@@ -50,7 +59,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   bool has_flushed() const { return flush_sent_; }
   bool found_child() const { return found_child_; }  // the move was refused for a child process
   move::Outcome outcome() const;
-  const Bytes& local_use() const { return worker_state_->manifest.local_use; }  // of a dry run
 
   Rank rank() const { return machine().plan().rank; }
   protocol::MoveReport report() const { return machine().report(); }
@@ -75,7 +83,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
     image::Manifest manifest;
     image::SharedFiles shared_files;
     image::PrecopyProgress precopy_progress;
-    image::FileAnswer file_answer;
     image::ReplayProgress replay_progress;
     std::vector<std::unique_ptr<Stream>> streams;  // state_streams_max at most
   };
@@ -113,12 +120,18 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void stop();
   void capture();
   void send_agent_state();
-  std::vector<image::LocalNeighbour> neighbours() const;
+  std::vector<image::NeighbourRank> neighbours() const;
+  std::shared_ptr<LocalTransfer> find_local_transfer() const;
+  void join_local_transfer();
+  void pass_local_files(LocalTransfer::Step done, net::Task then);
+  void fail_local_pass(const Error& error);
+  void follow_local_transfer();
+  void remove_left_store();
+  void send_state();
   void report_to_group();
   void wait_for_group(GroupStep step);
   void await_companions_if_sent();
   void open_state_streams(const net::Paths& paths, std::size_t count_max);
-  void digest_input();
   void watch_paths(const net::Paths& paths);
   void open_stream(StreamPlace place, const net::Path& path,
                    std::function<void(std::unique_ptr<Stream>)> use);
@@ -136,7 +149,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void let_run_here();
   void refuse(const Error& obstacle);
   void forward(Bytes signals);
-  LeftCopies::Copies take_stale_copies();
   void lose_destination(const Error& error);
 
   MoveContext& move_context_;
@@ -145,9 +157,9 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   std::weak_ptr<image::Checkpointer> checkpointer_;
   SharedFileCheck file_check_;
   std::shared_ptr<protocol::drain::MoveGroup> group_;
-  std::vector<Rank> order_ranks_;
-  std::set<Rank> local_sharers_;           // as of the inspection or the freeze
   std::optional<GroupStep> awaited_step_;  // this move does nothing until its companions reach it
+  std::shared_ptr<LocalTransfer> local_;
+  std::optional<std::pair<LocalTransfer::Step, net::Task>> after_local_pass_;
   std::set<Rank> companions_;              // fixed once the rank is packed
   bool files_cleared_ = false;
   bool state_sent_ = false;

@@ -16,17 +16,6 @@ RetryPolicy policy_after(const Error& copy_error, RetryPolicy if_lasting) {
 
 }  // namespace
 
-void Outgoing::digest_input() {
-  worker_.run(
-      [worker_state = worker_state_] {
-        return worker_state->checkpointer->digest_input(*worker_state->streams.front());
-      },
-      [this](const Result<>& read) {
-        if (!read) return fail_copy(read.error());
-        feed([](Source& source, Instant now) { source.on_streams_open(now); });
-      });
-}
-
 void Outgoing::act(Source::Precopy) {
   using Tracking = image::Checkpointer::Tracking;
   meter_->yielding = true;
@@ -79,7 +68,6 @@ void Outgoing::capture() {
       },
       [this](const Result<>& frozen) {
         if (!frozen) return refuse(frozen.error());
-        local_sharers_ = worker_state_->shared_files.local_sharers;
         check_frozen_files();
         feed([](Source& source, Instant now) { source.on_frozen(now); });
       });
@@ -102,10 +90,14 @@ void Outgoing::act(Source::Copy) {
                   move_context_.link_broker.known_peers(rank()), signals_seen_};
   agent_state_.program = move_context_.ranks.find(rank())->program;
   agent_state_.peak_memory_bytes = move_context_.memory.needs_of(rank(), 0).peak_bytes;
+  pass_local_files(LocalTransfer::Step::captured, [this] { send_state(); });
+}
+
+void Outgoing::send_state() {
   watch_copy();
   worker_.run(
       [worker_state = worker_state_] {
-        return worker_state->checkpointer->send(worker_state->streams, worker_state->file_answer);
+        return worker_state->checkpointer->send(worker_state->streams);
       },
       [this](const Result<>& sent) {
         if (!sent) return fail_copy(sent.error());

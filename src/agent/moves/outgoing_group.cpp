@@ -4,41 +4,19 @@
 
 namespace ferry::agent {
 
-std::vector<image::LocalNeighbour> Outgoing::neighbours() const {
-  using enum image::NeighbourRank::Plan;
-  std::vector<image::LocalNeighbour> found;
+std::vector<image::NeighbourRank> Outgoing::neighbours() const {
+  std::vector<image::NeighbourRank> found;
   for (const protocol::RankReport& other : move_context_.ranks.reports()) {
     const auto process = move_context_.ranks.process(other.rank);
-    if (other.rank == rank() || !process) continue;
-    const bool in_order = std::ranges::count(order_ranks_, other.rank) > 0;
-    const auto otherwise = in_order ? leaves_separately : stays;
-    found.push_back(
-        {{other.pid, other.rank, group_->is_alive(other.rank) ? accompanies : otherwise},
-         process->left_paths()});
-    const std::vector<NodeId>& first_nodes = move_context_.context.spec.first_nodes;
-    found.back().began_together = first_nodes.at(other.rank) == first_nodes.at(rank());
+    if (other.rank != rank() && process)
+      found.push_back({process->keeper_pid(), other.rank, local_->keepers.contains(other.rank)});
   }
-  for (const auto& [exited, notes] : move_context_.ranks.notes_of_exited())
-    found.push_back({{.rank = exited}, {}, notes});
   return found;
 }
 
-// A destination that sees their directories does not need them together. One that has refused may
-// not have said so.
-std::set<Rank> Outgoing::local_sharers() const {
-  if (!machine().needs_neighbours() && !worker_state_->file_answer.needs_neighbours &&
-      machine().outcome().reason.find(name_of(Loss::local_sharing)) == std::string::npos)
-    return {};
-  std::set<Rank> ranks = local_sharers_;
-  if (!ranks.empty()) ranks.insert(rank());
-  return ranks;
-}
-
 void Outgoing::report_to_group() {
-  const image::FileAnswer& answer = worker_state_->file_answer;
-  if (!answer.creates_names) group_->set_brings_no_files(rank());
-  if (machine().needs_neighbours() || answer.needs_neighbours)
-    group_->make_inseparable(rank(), local_sharers_);
+  if (!machine().preparing() && machine().destination_disks().empty())
+    group_->set_brings_no_files(rank());
   group_->set_has_twin(rank(), twin_progress().stage == move::TwinProgress::Stage::running);
   if (flush_sent_) group_->advance(rank(), GroupStep::flushing);
   group_->observe(machine());
@@ -61,6 +39,7 @@ void Outgoing::follow_group() {
   if (!group_->is_alive(rank()) || machine().phase() > protocol::MovePhase::commit) return;
   if (std::string reason = group_->reason_to_abort(rank()); !reason.empty())
     return abort(std::move(reason), move::RetryPolicy::wait);
+  follow_local_transfer();
   if (awaited_step_ == GroupStep::flushing && group_->may_stop(rank())) {
     awaited_step_.reset();
     stop();

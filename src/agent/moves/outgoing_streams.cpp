@@ -63,6 +63,7 @@ std::uint64_t Outgoing::unreserved_memory_bytes() const {
 }
 
 void Outgoing::act(Source::OpenStreams open) {
+  join_local_transfer();
   path_search_ = move_context_.link_broker.paths().find_for_state(
       report().destination,
       [this, open](const net::Paths& paths) { open_state_streams(paths, open.count_max); });
@@ -88,7 +89,9 @@ void Outgoing::open_state_streams(const net::Paths& paths, std::size_t count_max
               metered(std::move(stream), meter_, move_context_.throttle);
           if (std::count(worker_state_->streams.begin(), worker_state_->streams.end(), nullptr) > 0)
             return;
-          digest_input();
+          pass_local_files(LocalTransfer::Step::sent_ahead, [this] {
+            feed([](Source& source, Instant now) { source.on_streams_open(now); });
+          });
         });
   }
 }

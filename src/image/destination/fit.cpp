@@ -12,74 +12,33 @@ namespace ferry::image {
 namespace {
 
 // Finds out what a FileRestorer would refuse, and how much room it would take, and creates nothing.
-class FileFit {
- public:
-  FileFit(const Requirements& requirements, Process::State& restore_target)
-      : identity_(requirements.identity),
-        list_(without_shared_directories(requirements.files)),
-        tree_(restore_target.kept->pid(), list_.owners),
-        policy_{restore_target.accepted, restore_target.warnings} {}
-
-  Result<SpaceBooking> run(Usage scratch_usage, LocalArrival& arrival) {
-    Result<> checked = check(scratch_usage, arrival);
-    if (!checked) checked.error().error_number = forecast_error;
-    FERRY_TRY(checked);
-    return needs_.book();
-  }
-
- private:
-  Result<> check(Usage scratch_usage, LocalArrival& arrival) {
-    FERRY_TRY(arrival.join(list_, policy_.accepted, LocalArrival::Look::forecast));
-    const DirectoryPtr scratch = FERRY_TRY(tree_.open(scratch_mount));
-    needs_.add(FERRY_TRY(tree_.open(identity_.scratch_path)), "", scratch_usage);
-    add_copies_of_originals(list_, tree_, inode_of(scratch->status));
-    for (const File& file : list_.files) FERRY_TRY(add_file(file));
-    for (const DirectoryPtr& directory : receiving_) remove_orphaned_staged_files(*directory);
-    FERRY_TRY(check_directories_and_links(list_, tree_));
-    FERRY_TRY(check_held_directories(list_, tree_));
-    FERRY_TRY(find_outdated_directories(list_, inode_of(scratch->status), policy_.accepted));
-    FERRY_TRY(arrival.check_forecast(list_));
-    return add_missing_directories();
-  }
-
-  Result<> add_file(const File& file) {
-    if (file.kind == FileKind::memfd) needs_.add(nullptr, "", file.usage);
+Result<SpaceNeeds> check_files(const Requirements& requirements, int restore_target,
+                               const MayBeCarried& may_be_carried) {
+  const FileList& list = requirements.files;
+  const ScratchPlace scratch{requirements.identity.scratch_path,
+                             requirements.identity.scratch_is_tmpdir};
+  FERRY_TRY(check_served(list.served, list.boot_id, requirements.accepted, Look::forecast));
+  DirectoryTree tree(restore_target, list.owners);
+  SpaceNeeds needs;
+  needs.add(FERRY_TRY(tree.open(scratch.path)), requirements.scratch);
+  for (const File& file : list.files) {
+    if (file.kind == FileKind::memfd) needs.add(nullptr, file.usage);
     if (file.kind == FileKind::unlinked)
-      needs_.add(FERRY_TRY(choose_nameless_directory(
-                     file, list_, tree_, {identity_.scratch_path, identity_.scratch_is_tmpdir},
-                     policy_.accepted)),
-                 "", file.usage);
-    if (file.kind != FileKind::named || !travels(FERRY_TRY(decide(file, list_, tree_)).decision))
-      return {};
-    const DirectoryPtr directory = FERRY_TRY(tree_.writable_ancestor(file.path));
-    receiving_.insert(directory);
-    travelling_.push_back(&file);
-    needs_.add(directory, file.path, file.usage);
-    if (file.link) return check_link_target(file, list_, policy_.accepted);
-    return try_metadata(directory->get(), file.path, file.written, file.metadata, policy_);
+      needs.add(FERRY_TRY(choose_nameless_directory(file, list, tree, scratch, requirements.accepted)), file.usage);
+    if (file.kind == FileKind::named &&
+        (file.networked || file.metadata.owner != geteuid() || !may_be_carried(file.path)))
+      FERRY_TRY(decide(file, list, tree));
   }
-
-  Result<> add_missing_directories() {
-    std::set<std::string> exposed;
-    for (const File& each :
-         FERRY_TRY(choose_directories_to_restore(list_, tree_, policy_, exposed))) {
-      if (tree_.open(each.path)) continue;
-      const DirectoryPtr above = FERRY_TRY(tree_.writable_ancestor(each.path));
-      needs_.add(above, each.path, each.usage);
-      FERRY_TRY(try_metadata(above->get(), each.path, each.written, each.metadata, policy_));
+  for (const HeldDirectory& held : list.held_directories) {
+    const File& directory = held.file;
+    if (is_at_or_below(directory.path, scratch_mount)) {
+      FERRY_TRY(check_not_listing(held));
+    } else if (directory.networked || !may_be_carried(directory.path)) {
+      FERRY_TRY(open_held_directory(held, list, tree));
     }
-    for (const File* file : travelling_) FERRY_TRY(shielded_metadata(*file, exposed, policy_));
-    return {};
   }
-
-  const keeper::Identity& identity_;
-  FileList list_;
-  DirectoryTree tree_;
-  MetadataPolicy policy_;
-  SpaceNeeds needs_;
-  std::set<DirectoryPtr> receiving_;
-  std::vector<const File*> travelling_;
-};
+  return needs;
+}
 
 }  // namespace
 
@@ -94,9 +53,11 @@ Result<> check_fit(const Requirements& requirements) {
   return {};
 }
 
-Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& restore_target,
-                                LocalArrival& arrival) {
-  return FileFit(requirements, restore_target).run(requirements.scratch, arrival);
+Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& restore_target,
+                                const MayBeCarried& may_be_carried) {
+  Result<SpaceNeeds> needs = check_files(requirements, restore_target.pid(), may_be_carried);
+  if (!needs) needs.error().error_number = forecast_error;
+  return FERRY_TRY(std::move(needs)).book();
 }
 
 Result<> check_host(const HostNeeds& needs, const Process::State& restore_target) {

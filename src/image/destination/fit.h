@@ -13,8 +13,10 @@ Result<> check_fit(const Requirements& requirements);
 Result<> check_host(const HostNeeds& needs, const Process::State& restore_target);
 Result<> check_thread_ids_fit(const Requirements& requirements, const Kept& restore_target);
 
-// Likewise for the process's files and directories. The result reserves the room for them.
-Result<SpaceBooking> book_files(const Requirements& requirements, Process::State& restore_target,
-                                LocalArrival& arrival);
+// Likewise for the process's files and directories. The result reserves the room for those without
+// a name and for the scratch directory. What may come with its local files is left to the freeze.
+using MayBeCarried = std::function<bool(const std::string& path)>;
+Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& restore_target,
+                                const MayBeCarried& may_be_carried);
 
 }  // namespace ferry::image

@@ -14,6 +14,8 @@
 #include "image/replay/twin_filter.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
+#include "image/destination/local_copy.h"
+#include "image/files/notes.h"
 
 namespace ferry::image {
 namespace {
@@ -36,15 +38,32 @@ void adjust_kill_order(int pid, std::string_view adjustment) {
     std::ignore = write_all(file->get(), as_bytes(adjustment));
 }
 
+// While a file is mapped, no other can get its inode number.
+Result<> check_deleted_mappings(const FileList& list, const GroupFiles& group,
+                                const AcceptedLosses& accepted) {
+  for (const File& file : list.files) {
+    if (file.kind != FileKind::shared_memory || !file.deleted) continue;
+    const FileId id{file.deleted->first, file.deleted->second};
+    if (std::ranges::count(group.copied, id, &local::CopiedFile::source) == 0) continue;
+    FERRY_TRY(accepted.check(Loss::nameless_files,
+                             "it has a shared mapping of {}, which has another name now", file.path));
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Restorer::State {
+  std::shared_ptr<LocalCopy> local_copy;  // if it needs one; outlasts the process
   std::unique_ptr<Process::State> process = std::make_unique<Process::State>();
   std::string last_warning;  // once the process has been released
   std::vector<ExternalFd> external_fds;
   FreeMemory free_memory;
   SpaceBooking space;
-  bool needs_neighbours = false;
+  Bytes disks;
+  std::uint64_t origin = 0;  // see map_after_move()
+  std::uint64_t room_for_files = UINT64_MAX;
+  bool has_mounted_copy = false;
   std::optional<FileRestorer> files;
   TargetTree tree{*process};
   NodeMap node_map;
@@ -73,6 +92,37 @@ struct Restorer::State {
         [&, &socket = ours] { return tree.start(requirements.lineage, std::move(socket)); });
   }
 
+  // Takes the offer if the process would find other directories here.
+  Result<MayBeCarried> join_local_copy(const std::optional<LocalOffer>& offer, local::Scope scope) {
+    const auto nothing = [](const std::string&) { return false; };
+    if (!offer) return MayBeCarried(nothing);
+    origin = offer->id;
+    const local::Disks here = FERRY_TRY(local::describe_disks());
+    if (!offer->has_store && local::unshared_points(here, offer->disks).empty())
+      return MayBeCarried(nothing);
+    scope.group = offer->group;
+    local_copy = LocalCopy::find_or_add(offer->id, scope);
+    disks = encode(here);
+    return MayBeCarried([](const std::string& path) { return !is_system_path(path, geteuid() != 0); });
+  }
+
+  Result<> mount_local_copy() {
+    if (!local_copy || std::exchange(has_mounted_copy, true)) return {};
+    const int keeper_pid = process->kept->keeper_pid();
+    FERRY_TRY(local_copy->mount_for(keeper_pid));
+    process->first_mounts = FERRY_TRY(read_mounts(keeper_pid));
+    return {};
+  }
+
+  Result<GroupFiles> open_local_copy(const FileList& list) {
+    if (!local_copy) return GroupFiles{origin};
+    const GroupFiles group{origin, FERRY_TRY(local_copy->copied_files())};
+    FERRY_TRY(check_deleted_mappings(list, group, process->accepted));
+    FERRY_TRY(mount_local_copy());
+    process->warnings.merge(local_copy->warnings());
+    return group;
+  }
+
   Result<> for_each(const TreeImage& of,
                     const std::function<Result<>(RestoreTarget&, const Image&)>& step) {
     return tracer.run([&] { return tree.for_each(of, step); });
@@ -89,9 +139,12 @@ struct Restorer::State {
     return receive_sparse_blocks(*streams.front(), tree.main());
   }
 
-  Result<> receive_ahead(const InputFiles& input, Streams streams, const NearMemory&) {
-    FERRY_TRY(send_message(*streams.front(), files->arrival().unshared_areas()));
-    return digest_files(process->kept->pid(), input.paths);
+  Result<> receive_ahead(LocalPass, Streams streams, const NearMemory&) {
+    if (!local_copy) return fail("the source has sent local files that nobody has asked for");
+    return local_copy->receive(
+        *streams.front(), [gauge = free_memory, room = std::exchange(room_for_files, UINT64_MAX)] {
+          return gauge ? std::min(gauge(), room) : room;
+        });
   }
 
   Result<> receive_ahead(PrecopyRound, Streams streams, const NearMemory& near) {
@@ -106,6 +159,7 @@ struct Restorer::State {
 
   Result<> receive_ahead(Snapshot& snapshot, Streams streams, const NearMemory& near) {
     if (std::exchange(has_had_twin, true)) return fail("the source has sent a second snapshot");
+    FERRY_TRY(mount_local_copy());
     Stream& stream = *streams.front();
     FERRY_TRY(
         twin.emplace(*process, tree.main(), tracer, std::move(snapshot), free_memory).make_room());
@@ -167,8 +221,8 @@ struct Restorer::State {
     return drop_given_up_pages(*streams.front());
   }
 
-  Result<> make_ready(const TreeImage& frozen) {
-    FERRY_TRY(tracer.run([&] { return tree.finish(frozen, *files, external_fds, node_map); }));
+  Result<> make_ready(const TreeImage& frozen, const GroupFiles& group) {
+    FERRY_TRY(tracer.run([&] { return tree.finish(frozen, *files, group, external_fds, node_map); }));
     FERRY_TRY(for_each(frozen, &RestoreTarget::compare_memory));
     FERRY_TRY(for_each(frozen, &RestoreTarget::take_available_locks));
     // Before the vote, after which its death would stop the job.
@@ -198,8 +252,6 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
   Process::State& process = *state->process;
   process.identity = identity_here(requirements);
   FERRY_TRY(check_fit(requirements));
-  state->needs_neighbours =
-      FERRY_TRY(check_local_sharing(requirements.files, requirements.accepted));
   process.accepted = requirements.accepted;
   process.warnings = {host_resources.cpu_warning};
   process.warnings.erase("");
@@ -212,9 +264,15 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
   }
   FERRY_TRY(check_host(requirements.host, process));
   FERRY_TRY(check_thread_ids_fit(requirements, *process.kept));
-  state->space = FERRY_TRY(book_files(requirements, process, state->files->arrival()));
+  const MayBeCarried may_be_carried =
+      FERRY_TRY(state->join_local_copy(requirements.local, host_resources.local_scope));
+  state->space = FERRY_TRY(book_files(requirements, *process.kept, may_be_carried));
   state->external_fds = std::move(host_resources.external_fds);
   return std::make_unique<Restorer>(std::move(state));
+}
+
+Bytes Restorer::disks() const {
+  return state_->disks;
 }
 
 int Restorer::pid() const {
@@ -225,18 +283,15 @@ std::uint64_t Restorer::file_memory_bytes() const {
   return state_->space.memory_bytes;
 }
 
-bool Restorer::needs_neighbours() const {
-  return state_->needs_neighbours;
-}
-
 std::string Restorer::warning() const {
   if (!state_->process) return state_->last_warning;
   return fmt::format("{}", fmt::join(state_->process->warnings, "; "));
 }
 
 // A twin may have caused the failure, so the move is worth another attempt here without one.
-Result<> Restorer::receive(Streams streams) {
+Result<> Restorer::receive(Streams streams, std::uint64_t room_for_files) {
   FERRY_CHECK(!streams.empty());
+  state_->room_for_files = room_for_files;
   Result<> outcome = receive_and_rebuild(streams);
   if (!outcome && state_->has_had_twin) outcome.error().transient = true;
   state_->twin.reset();
@@ -248,14 +303,13 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   Stream& stream = *streams.front();
   const NearMemory near(state.process->cpus, state.node_map);
   TreeImage image = FERRY_TRY(state.await_image(streams, near));
+  const GroupFiles group = FERRY_TRY(state.open_local_copy(image.files));
   revalidate_paths(image.files);
   FERRY_TRY(state.files->receive(stream, image.files));
-  FERRY_TRY(receive_unrecorded_files(stream, state.process->accepted, state.free_memory, image));
-  FERRY_TRY(renew_conditional_notes(pid(), image.files, *state.files));
   state.space.promises.clear();
   FERRY_TRY(state.make_room(image));
   FERRY_TRY(state.receive_memory(image, streams, near));
-  FERRY_TRY(state.make_ready(image));
+  FERRY_TRY(state.make_ready(image, group));
   state.external_fds.clear();
   state.image = std::move(image);
   return {};
@@ -286,21 +340,20 @@ bool Restorer::may_have_run() const {
 
 Result<> Restorer::publish() {
   FERRY_CHECK(state_->image && state_->process);
-  return state_->files->publish();
+  FERRY_TRY(state_->files->check_names());
+  return state_->local_copy ? state_->local_copy->activate() : Result<>();
 }
 
 void Restorer::keep_files() {
   State& state = *state_;
   if (!state.files) return;
-  std::tie(state.process->left_copies, state.process->left_directories) = state.files->keep();
+  if (state.local_copy) state.process->store = state.local_copy->commit();
   state.files.reset();
 }
 
 Result<std::unique_ptr<Process>> Restorer::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
-  if (!state.image->files.local.sharing.empty())
-    FERRY_TRY(state.tracer.run([&] { return state.tree.meet_neighbours(*state.image); }));
   const Result<> locked = state.take_remaining_locks(news);
   if (locked && !is_whole()) return fail("the rank's new process was killed");
   state.may_have_run = true;

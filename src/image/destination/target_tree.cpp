@@ -236,7 +236,7 @@ Result<> TargetTree::make_sockets(const TreeImage& image) {
   return {};
 }
 
-Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
+Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files, const GroupFiles& group,
                             const std::vector<ExternalFd>& external_fds, const NodeMap& node_map) {
   TreeDescriptors descriptors = std::exchange(descriptors_, {});
   std::vector<const RemoteMemory*> memories;
@@ -246,15 +246,7 @@ Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
     return restore_target.finish(each, node_map, {external_fds, files, descriptors});
   }));
   FERRY_TRY(rank_.kept->set_last_pid(image.last_pid));
-  ids_ = FERRY_TRY(restore_file_ids(rank_, memories, files, image));
-  return {};
-}
-
-Result<> TargetTree::meet_neighbours(const TreeImage& image) {
-  std::vector<const RemoteMemory*> memories;
-  memories.reserve(image.processes.size());
-  for (const Image& each : image.processes) memories.push_back(&process(each).memory());
-  return add_ids_of_neighbours_files(rank_, memories, image, std::move(ids_));
+  return restore_file_ids(rank_, memories, files, group, image);
 }
 
 // The first to run may end any other, which is its right.

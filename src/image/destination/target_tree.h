@@ -29,10 +29,8 @@ class TargetTree {
   Result<> for_each(const TreeImage& image,
                     const std::function<Result<>(RestoreTarget&, const Image&)>& step);
 
-  Result<> finish(const TreeImage& image, const FileRestorer& files,
+  Result<> finish(const TreeImage& image, const FileRestorer& files, const GroupFiles& group,
                   const std::vector<ExternalFd>& external_fds, const NodeMap& node_map);
-  // After the commit, if other ranks may have brought files.
-  Result<> meet_neighbours(const TreeImage& image);
   Result<> let_go();
 
  private:
@@ -49,7 +47,6 @@ class TargetTree {
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
   TreeDescriptors descriptors_;                      // from complete() to finish()
-  RestoredIds ids_;                                  // from finish() on
 };
 
 }  // namespace ferry::image

@@ -8,7 +8,6 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
-#include "image/files/notes.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -95,41 +94,35 @@ Result<std::vector<Guest>> find_guests(std::span<const RemoteMemory* const> memo
   return guests;
 }
 
-Result<RestoredIds::Matches> match_files(const std::vector<Guest>& guests,
+Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests,
                                          const FileRestorer& files, const FileList& list) {
-  RestoredIds::Matches matches;
+  std::vector<IdPair> matches;
   for (const Guest& guest : guests) {
     Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), list);
     for (const KnownFile& file : guest.image.known_files->files) {
       const auto* place = std::get_if<std::string>(&file.place);
-      matches.push_back(place != nullptr ? matcher.match(file, *place)
-                                         : FERRY_TRY(matcher.match(file, files)));
+      const std::optional<IdPair> match =
+          place != nullptr ? matcher.match(file, *place) : FERRY_TRY(matcher.match(file, files));
+      if (match) matches.push_back(*match);
     }
   }
   return matches;
 }
 
-std::vector<IdPair> pairs_in(const RestoredIds::Matches& matches) {
+// The copies come first, so the rules for their file systems are the same for all ranks.
+std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
+                                const std::vector<IdPair>& known) {
   std::vector<IdPair> pairs;
-  for (const std::optional<IdPair>& match : matches) {
-    if (match) pairs.push_back(*match);
+  pairs.reserve(group.copied.size() + known.size());
+  for (const local::CopiedFile& file : group.copied) {
+    pairs.push_back({at_source.to_virtual(file.source), file.source, file.copy, false,
+                     to_virtual(file.times, file.source, false, at_source.files, at_source.arrived)});
   }
+  pairs.insert(pairs.end(), known.begin(), known.end());
   return pairs;
 }
 
-// A neighbour may have written its file since this process froze, or may already run again.
-KnownFile at_any_size_if_written(KnownFile file, const TreeImage& image) {
-  const std::string& place = std::get<std::string>(file.place);
-  const std::string path = place.substr(std::min(place.find('/'), place.size()));
-  if (std::ranges::binary_search(image.files.local.listing.exempt, note_hash(path)))
-    file.size.reset();
-  return file;
-}
-
-Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredIds& ids,
-                      const TreeImage& image) {
-  const IdMap map = map_after_move(ids.at_source, pairs_in(ids.matches), image.files.local.origin);
-  const Bytes table = FERRY_TRY(encode_id_table(map, ids.revalidate_until));
+Result<> write_tables(int pid, const std::vector<Guest>& guests, ByteView table) {
   for (const Guest& guest : guests) FERRY_TRY(guest.state.write_table(table));
   const Fd file =
       FERRY_TRY(open_file(seen_by(pid, id_table_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
@@ -138,11 +131,11 @@ Result<> write_tables(int pid, const std::vector<Guest>& guests, const RestoredI
 
 }  // namespace
 
-Result<RestoredIds> restore_file_ids(const Process::State& rank,
+Result<> restore_file_ids(const Process::State& rank,
                                      std::span<const RemoteMemory* const> memories,
-                                     const FileRestorer& files, const TreeImage& image) {
+                                     const FileRestorer& files, const GroupFiles& group, const TreeImage& image) {
   const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
-  if (guests.empty()) return RestoredIds();
+  if (guests.empty()) return {};
   const int pid = rank.kept->pid();
   const Duration lifetime = FERRY_TRY(client_cache_lifetime(pid));
   for (const auto& [process, memory, state] : guests) {
@@ -150,39 +143,13 @@ Result<RestoredIds> restore_file_ids(const Process::State& rank,
       FERRY_TRY(revalidate_pending_paths(memory.pid(), memory, state,
                                          process.resources.working_directory));
   }
-  RestoredIds ids;
-  ids.at_source = FERRY_TRY(guests.front().state.read_map());
-  ids.matches = FERRY_TRY(match_files(guests, files, image.files));
-  ids.revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
+  const IdMap at_source = FERRY_TRY(guests.front().state.read_map());
+  const std::vector<IdPair> known = FERRY_TRY(match_files(guests, files, image.files));
   for (const auto& [process, memory, state] : guests)
-    FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files,
-                                pairs_in(ids.matches)));
-  FERRY_TRY(write_tables(pid, guests, ids, image));
-  return ids;
-}
-
-// This asks no file server, which might hang within the commit.
-Result<> add_ids_of_neighbours_files(const Process::State& rank,
-                                     std::span<const RemoteMemory* const> memories,
-                                     const TreeImage& image, RestoredIds ids) {
-  const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
-  bool has_changed = false;
-  auto next = ids.matches.begin();
-  for (const Guest& guest : guests) {
-    Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), image.files);
-    for (const KnownFile& file : guest.image.known_files->files) {
-      std::optional<IdPair>& earlier = *next++;
-      const auto* place = std::get_if<std::string>(&file.place);
-      if (place == nullptr || file.networked || !file.real ||
-          (earlier && earlier->same_file_system))
-        continue;
-      const std::optional<IdPair> now = matcher.match(at_any_size_if_written(file, image), *place);
-      if (!now || (earlier && earlier->at_destination == now->at_destination)) continue;
-      earlier = now;
-      has_changed = true;
-    }
-  }
-  return has_changed ? write_tables(rank.kept->pid(), guests, ids, image) : Result<>();
+    FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, known));
+  const IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
+  const Duration revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
+  return write_tables(pid, guests, FERRY_TRY(encode_id_table(map, revalidate_until)));
 }
 
 // A failure only shows the process the times of the copies.

@@ -3,27 +3,21 @@
 
 #include "image/files/file_restorer.h"
 #include "image/image.h"
+#include "image/local/arrival.h"
 
 namespace ferry::image {
 
-struct RestoredIds {
-  using Matches = std::vector<std::optional<IdPair>>;  // one for each known file of the image
-
-  IdMap at_source;
-  Matches matches;
-  Duration revalidate_until{};
+// What is equal for the ranks that arrive together, so that they all see the same numbers.
+struct GroupFiles {
+  std::uint64_t origin = 0;  // see map_after_move()
+  std::span<const local::CopiedFile> copied;
 };
 
 // Once memory, descriptors and directories are in place. `memories` go with the image's processes,
 // which all get the same numbers, as do the programs that they start from now on.
-Result<RestoredIds> restore_file_ids(const Process::State& rank,
+Result<> restore_file_ids(const Process::State& rank,
                                      std::span<const RemoteMemory* const> memories,
-                                     const FileRestorer& files, const TreeImage& image);
-
-// After the commit. The files that its neighbours have brought have their names only then.
-Result<> add_ids_of_neighbours_files(const Process::State& rank,
-                                     std::span<const RemoteMemory* const> memories,
-                                     const TreeImage& image, RestoredIds ids);
+                                     const FileRestorer& files, const GroupFiles& group, const TreeImage& image);
 
 // Call this just before the processes run. Any later change of a file is their own.
 void note_arrival(const Process::State& rank, std::span<const RemoteMemory* const> memories);

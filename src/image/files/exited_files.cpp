@@ -71,7 +71,7 @@ Result<> add_unknown_kinds(const std::string& notes, FileList& local) {
         std::ranges::count(local.files, samples.front().device, &File::device) > 0)
       continue;
     local.files.emplace_back(samples.front()).networked = true;
-    std::ranges::move(describe_work(top, samples, notes), std::back_inserter(local.local.served));
+    std::ranges::move(describe_work(top, samples, notes), std::back_inserter(local.served));
   }
   return {};
 }
@@ -86,29 +86,16 @@ Result<> sync_exited_files(const Fd& notes, const std::string& working_directory
   std::set<std::string> file_systems = FERRY_TRY(noted_file_systems(path_to(notes.get())));
   file_systems.insert(working_directory);
   FERRY_TRY(sync_file_systems(file_systems));
-  NotedPaths noted = FERRY_TRY(read_held_notes(path_to(notes.get())));
-  for (const File& file : FERRY_TRY(find_static_output(notes))) noted.written.insert(file.path);
-  std::set<std::string> paths;
   local.boot_id = boot_id();
-  for (struct stat status{}; const std::string& path : noted.written) {
-    if (lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
-    paths.insert(path);
-    if (std::ranges::count(local.files, status.st_dev, &File::device) == 0)
-      local.files.push_back(file_from(path, status));
-  }
-  FERRY_TRY(add_unknown_kinds(path_to(notes.get()), local));
-  return sync_files(paths).and_then([&] { return noted.all_readable; });
+  return add_unknown_kinds(path_to(notes.get()), local);
 }
 
 std::vector<std::uint64_t> devices_seen_here(const FileList& local) {
   std::vector<std::uint64_t> devices;
-  for (const File& file : local.files) {
-    if (!file.networked && is_seen_here(file, local)) devices.push_back(file.device);
-  }
   const auto is_equal_here = [](const ChangeTime& each) {
     return time_of_change(each.path) == each.time;
   };
-  for (const ServedFile& served : local.local.served) {
+  for (const ServedFile& served : local.served) {
     if (!served.directory.networked || std::ranges::any_of(served.others, is_equal_here))
       devices.push_back(served.directory.device);
   }

@@ -1,4 +1,4 @@
-// What a process that has ended has written. No move will take that along. All these calls block.
+// What a process that has ended has written outside the host's own disks. All these calls block.
 #pragma once
 
 #include "base/fd.h"
@@ -10,9 +10,8 @@ namespace ferry::image {
 // does not block.
 Fd hold_notes(int keeper_pid);
 
-// Syncs its network file systems and its files on this host's own disks. Adds one of those files to
-// `local` for each file system that has any, and for each that it has written and that may be the
-// host's own.
+// Syncs its network file systems. Adds a file to `local` for each that it has written and that may be
+// the host's own.
 Result<> sync_exited_files(const Fd& notes, const std::string& working_directory, FileList& local);
 
 // On another host: the devices of those files that it sees too.

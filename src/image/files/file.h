@@ -67,6 +67,7 @@ struct File {
   Usage usage;
   std::uint32_t seals = 0;
   bool networked = false;
+  bool carried = false;  // it comes with the local files of its group
   bool written = false;   // the process can write it
   bool executed = false;  // a program or a library
   bool mapped_shared = false;

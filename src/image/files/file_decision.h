@@ -2,7 +2,6 @@
 #pragma once
 
 #include <vector>
-#include <functional>
 
 #include "image/files/directory_tree.h"
 #include "image/files/served.h"
@@ -27,21 +26,16 @@ struct UnverifiedCopy {
 // The destination's answer to a FileList. The process goes on with a copy of each of these files.
 struct FileRequest {
   std::vector<FileIndex> wanted;           // nameless; the source must send the contents
-  std::vector<FileIndex> carried;          // they have come with the local files of its group
-  std::vector<FileIndex> matched;          // the destination has its own
+  std::vector<FileIndex> matched;          // the destination has a copy
   std::vector<UnverifiedCopy> unverified;  // among those matched; the source must compare them
 };
-
-// Whether what the process has under that path comes with the local files of its group.
-using IsCarried = std::function<bool(const std::string& path)>;
 
 // The other users who own a listed file or directory, or a directory above one.
 std::vector<PathOwner> owners_of(int pid, const FileList& list);
 
 enum class FileDecision : std::uint8_t {
   same_file,        // both hosts see it
-  carried,          // see IsCarried
-  equal_copy,       // this host has its own, and the process only reads it
+  equal_copy,       // it is carried, or this host has its own and the process only reads it
   unverified_copy,  // likewise, if the source finds the same digest
   nameless,         // it travels by itself
 };

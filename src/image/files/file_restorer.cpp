@@ -31,14 +31,14 @@ Result<Fd> duplicate(const Fd& file) {
 
 }  // namespace
 
-Result<> FileRestorer::receive(Stream& stream, const FileList& list, const IsCarried& is_carried) {
+Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
   list_ = list;
   tree_.emplace(restore_target_.pid(), list.owners);
   FERRY_TRY(check_served(list.served, list.boot_id, policy_.accepted, Look::frozen));
   FERRY_TRY(receive_scratch_directory(stream));
   for (const HeldDirectory& held : list.held_directories)
     held_directories_[held.file.path] = FERRY_TRY(open_held_directory(held, list, *tree_));
-  const FileRequest request = FERRY_TRY(place_all(is_carried));
+  const FileRequest request = FERRY_TRY(place_all());
   FERRY_TRY(send_message(stream, request));
   for (const FileIndex index : request.wanted)
     FERRY_TRY(receive_contents(stream, places_[index].entry.descriptor.get(), places_[index].file));
@@ -55,16 +55,13 @@ Result<> FileRestorer::receive_scratch_directory(Stream& stream) {
   return receive_scratch(stream, scratch_, restore_target_.pid());
 }
 
-Result<FileRequest> FileRestorer::place_all(const IsCarried& is_carried) {
+Result<FileRequest> FileRestorer::place_all() {
   FileRequest request;
   SpaceNeeds needs;
   for (FileIndex index = 0; index < list_.files.size(); ++index) {
-    const Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index], is_carried)));
+    const Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index])));
     switch (placed.decision) {
       case FileDecision::same_file:
-        break;
-      case FileDecision::carried:
-        request.carried.push_back(index);
         break;
       case FileDecision::unverified_copy:
         request.unverified.push_back(
@@ -92,15 +89,15 @@ Result<> FileRestorer::check_room(const SpaceNeeds& needs) const {
               bytes / mebibyte, free / mebibyte);
 }
 
-Result<FileRestorer::Place> FileRestorer::place(const File& file, const IsCarried& is_carried) {
+Result<FileRestorer::Place> FileRestorer::place(const File& file) {
   const bool is_named = file.kind == FileKind::named;
   if (!is_named && file.kind != FileKind::scratch) return place_nameless(file);
-  if (is_named && !is_carried(file.path)) {
+  if (is_named && !file.carried) {
     auto [decision, entry] = FERRY_TRY(decide(file, list_, *tree_));
     return Place{file, decision, std::move(entry)};
   }
   const DirectoryPtr directory = FERRY_TRY(tree_->open(parent_of(file.path)));
-  return Place{file, is_named ? FileDecision::carried : FileDecision::same_file,
+  return Place{file, is_named ? FileDecision::equal_copy : FileDecision::same_file,
                FERRY_TRY(open_entry(*directory, base_name(file.path)))};
 }
 

@@ -19,7 +19,7 @@ class FileRestorer {
         free_memory_(std::move(free_memory)) {}
 
   // Receives the scratch directory, tells the source which files it must send, and receives them.
-  Result<> receive(Stream& stream, const FileList& list, const IsCarried& is_carried);
+  Result<> receive(Stream& stream, const FileList& list);
 
   // These open exactly the file that receive() has checked, even if its name has changed.
   Result<Fd> open(FileIndex index, int flags) const;
@@ -52,10 +52,10 @@ class FileRestorer {
   };
 
   Result<Fd> open_by_name(const Place& place, int flags) const;
-  Result<Place> place(const File& file, const IsCarried& is_carried);
+  Result<Place> place(const File& file);
   Result<Place> place_nameless(const File& file);
   Result<> receive_scratch_directory(Stream& stream);
-  Result<FileRequest> place_all(const IsCarried& is_carried);
+  Result<FileRequest> place_all();
   Result<> check_room(const SpaceNeeds& needs) const;
 
   const Kept& restore_target_;

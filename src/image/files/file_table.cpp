@@ -266,16 +266,8 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
   return errors.check(files_, accepted);
 }
 
-Result<> FileTable::send(Stream& stream, const FileRequest& request,
-                         std::span<const NeighbourRank> neighbours,
-                         const AcceptedLosses& accepted) const {
-  std::vector<File> carried;
-  for (const FileIndex index : request.carried) {
-    if (index >= files_.size()) return fail("the destination names a file that is not listed");
-    carried.push_back(files_[index]);
-  }
-  FERRY_TRY(check_unshared(pid_, carried, neighbours, accepted));
-  for (const FileIndex index : request.wanted) {
+Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) const {
+  for (const FileIndex index : wanted) {
     if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
     const Fd source = FERRY_TRY(open_source(index, O_RDONLY));
     FERRY_TRY(send_contents(stream, source.get(), files_[index]));
@@ -295,7 +287,7 @@ Result<Fd> FileTable::open_source(FileIndex index, int flags) const {
 
 Result<> FileTable::check_unchanged(const FileRequest& request) const {
   struct stat now{};
-  for (const auto* indexes : {&request.wanted, &request.matched, &request.carried}) {
+  for (const auto* indexes : {&request.wanted, &request.matched}) {
     for (const FileIndex index : *indexes) {
       if (index >= files_.size()) return fail("the destination names a file that is not listed");
       const File& file = files_[index];

@@ -8,7 +8,6 @@
 #include "base/stream.h"
 #include "image/files/file_decision.h"
 #include "image/files/write_errors.h"
-#include "image/neighbour_rank.h"
 
 namespace ferry::image {
 
@@ -78,10 +77,8 @@ class FileTable {
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
 
-  // The contents of the files that the destination has asked for. An error if another process
-  // shares one of the carried files.
-  Result<> send(Stream& stream, const FileRequest& request, std::span<const NeighbourRank> neighbours,
-                const AcceptedLosses& accepted) const;
+  // The contents of the files that the destination has asked for.
+  Result<> send(Stream& stream, const std::vector<FileIndex>& wanted) const;
 
   // An error if somebody has renamed one of the directories since they were listed, or has changed
   // a file of which the destination has a copy, or if that copy proves to differ.

@@ -67,8 +67,10 @@ Mounts parse_mounts(std::string_view mountinfo) {
     const auto words = words_of(line);
     const auto dash = std::ranges::find(words, "-");
     if (dash - words.begin() < 6 || words.end() - dash < 2) continue;
+    // The kernel adds that mark when what is mounted loses its name.
+    const std::string_view root = words[3].substr(0, words[3].rfind("//deleted"));
     mounts.push_back(
-        {unescape(words[4]), std::string(dash[1]), std::string(words[2]), std::string(words[3])});
+        {unescape(words[4]), std::string(dash[1]), std::string(words[2]), std::string(root)});
   }
   return mounts;
 }

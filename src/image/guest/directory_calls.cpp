@@ -1,5 +1,5 @@
 // Preloaded into the program: the C library's ways to list a directory or walk a tree, with virtual
-// inode numbers. A process is moved in the middle of a listing only if
+// inode numbers and without the stores of other ranks. A process is moved in the middle of a listing only if
 // both hosts see the directory.
 #include <dirent.h>
 #include <fts.h>
@@ -7,16 +7,30 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstdlib>
+#include <cstring>
 #include <utility>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
 #include "image/guest/tree_walk.h"
+#include "image/local/store_name.h"
 
 using namespace ferry::image;
 
 namespace {
+
+template <class Entry>
+bool is_store(const Entry* entry) {
+  return entry != nullptr && std::string_view(entry->d_name).starts_with(local::store_prefix);
+}
+
+// For the path of an entry below the root of a walk.
+bool is_in_store(std::string_view path) {
+  const std::size_t place = path.rfind(local::store_prefix);
+  return place != path.npos && place > 0 && path[place - 1] == '/';
+}
 
 template <class Entry>
 Entry* translated(int directory, const char* name, Entry* entry) {
@@ -44,8 +58,16 @@ int scan_translated(int directory, const char* name, Entry*** entries, Scan scan
   const FreshPath fresh(directory, name);
   const int count = scan();
   if (count >= 0) record_listed({directory, name});
-  for (int i = 0; i < count; ++i) translated(directory, name, (*entries)[i]);
-  return count;
+  int kept = std::min(count, 0);
+  for (int i = 0; i < count; ++i) {
+    Entry* const entry = (*entries)[i];
+    if (is_store(entry)) {
+      std::free(entry);
+    } else {
+      (*entries)[kept++] = translated(directory, name, entry);
+    }
+  }
+  return kept;
 }
 
 // ftw and nftw pass no context to their callback.
@@ -55,6 +77,7 @@ struct Visitor {
   static inline thread_local Function current = nullptr;
 
   static int visit(const char* path, const Status* real, Rest... rest) {
+    if (is_in_store(path)) return 0;
     Status status = *real;
     const FileId id = to_virtual({status.st_dev, status.st_ino});
     status.st_dev = id.device;
@@ -107,10 +130,13 @@ Entry* with_virtual_id(int options, Entry* entry) {
 #define FERRY_DIRECTORY_CALLS(size)                                                                \
   dirent##size* readdir##size(DIR* listing) {                                                      \
     dirent##size* entry = FERRY_NEXT(readdir##size)(listing);                                      \
+    while (is_store(entry)) entry = FERRY_NEXT(readdir##size)(listing);                            \
     return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;                     \
   }                                                                                                \
   int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
-    const int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
+    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
+    while (error == 0 && is_store(*entry))                                                         \
+      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                 \
     if (error == 0) translated(dirfd(listing), "", *entry);                                        \
     return error;                                                                                  \
   }                                                                                                \
@@ -141,7 +167,10 @@ Entry* with_virtual_id(int options, Entry* entry) {
     return open_walk(roots, [&] { return FERRY_NEXT(fts##size##_open)(roots, options, order); });  \
   }                                                                                                \
   FTSENT##size* fts##size##_read(FTS##size* walk) {                                                \
-    return with_virtual_id(walk->fts_options, FERRY_NEXT(fts##size##_read)(walk));                                              \
+    FTSENT##size* entry = FERRY_NEXT(fts##size##_read)(walk);                                      \
+    while (entry != nullptr && is_in_store(entry->fts_path))                                    \
+      entry = FERRY_NEXT(fts##size##_read)(walk);                                                  \
+    return with_virtual_id(walk->fts_options, entry);                                              \
   }                                                                                                \
   int fts##size##_close(FTS##size* walk) {                                                         \
     end_tree_walk();                                                                               \
@@ -166,14 +195,21 @@ void rewinddir(DIR* listing) noexcept {
 }
 
 ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
-  const ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
+  ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
   if (size <= 0) return size;
   record_listed({directory});
   for (ssize_t offset = 0; offset < size;) {
     auto* const entry = reinterpret_cast<dirent64*>(static_cast<char*>(buffer) + offset);
-    offset += translated(directory, "", entry)->d_reclen;
+    const ssize_t bytes = entry->d_reclen;
+    if (is_store(entry)) {
+      size -= bytes;
+      std::memmove(entry, reinterpret_cast<char*>(entry) + bytes, size - offset);
+    } else {
+      translated(directory, "", entry);
+      offset += bytes;
+    }
   }
-  return size;
+  return size > 0 ? size : getdents64(directory, buffer, capacity);
 }
 }
 #pragma GCC visibility pop

@@ -15,7 +15,6 @@
 
 #include <filesystem>
 #include <functional>
-#include <ranges>
 #include <sstream>
 
 #include "base/codec.h"
@@ -82,10 +81,10 @@ class Keeper {
   void clean_up() {
     do kill_children();
     while (wait(nullptr) > 0);
-    for (const auto& [path, is_directory] : std::views::reverse(remove_at_exit_))
-      unlinkat(AT_FDCWD, path.c_str(), is_directory ? AT_REMOVEDIR : 0);
-    if (!scratch_lock_) return;
-    clear_scratch_directory(orders_.scratch_directory, leftovers_);
+    if (!scratch_lock_ || fchdir(host_root_.get()) != 0) return;
+    const std::string& temporary = leftovers_.temporary;
+    clear_scratch_directory("." + orders_.scratch_directory, leftovers_.fate,
+                            temporary.empty() ? "" : "." + temporary);
   }
 
  private:
@@ -110,6 +109,7 @@ class Keeper {
   Result<> make_scratch_directory() {
     const std::filesystem::path path = orders_.scratch_directory;
     const std::string parent = path.parent_path();
+    host_root_ = FERRY_TRY(open_file("/", O_PATH | O_DIRECTORY));
     for (int attempt = 0; attempt < 3; ++attempt) {
       FERRY_TRY(make_private_directories(parent));
       scratch_lock_.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
@@ -168,11 +168,7 @@ class Keeper {
         Overloaded{
             [&](const AccessPidCounter& request) { answer(request, packet.descriptors.at(0)); },
             [&](const Signal& signal) { signal_child(signal.number); },
-            [&](const RemoveAtExit& remove_at_exit) { remove_at_exit_.push_back(remove_at_exit); },
-            [&](SetLeftovers request) { leftovers_ = request.fate; },
-            [&](KeepDirectories) {
-              std::erase_if(remove_at_exit_, std::mem_fn(&RemoveAtExit::is_directory));
-            }},
+            [&](const SetLeftovers& request) { leftovers_ = request; }},
         FERRY_TRY(decode<Request>(packet.bytes)));
     return {};
   }
@@ -211,12 +207,12 @@ class Keeper {
 
   Orders orders_;
   Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
-  Leftovers leftovers_ = Leftovers::remove;
+  Fd host_root_;  // in these namespaces a store may cover the scratch directory
+  SetLeftovers leftovers_;
   int child_ = 0;  // until it has ended
   int group_ = 0;
   std::optional<PidRange> pid_range_;
   Fd pid_requests_;
-  std::vector<RemoveAtExit> remove_at_exit_;
 };
 
 // The host checks the layout that results.

@@ -63,19 +63,10 @@ struct Signal {
   std::int32_t number = 0;
 };
 
-// A file or an empty directory to remove at the end, if it is still there.
-struct RemoveAtExit {
-  std::string path;
-  bool is_directory = false;
-};
-
-// The directories in earlier RemoveAtExit requests must stay, because other processes may be using
-// them.
-struct KeepDirectories {};
-
 // What becomes of the files in the scratch directory, however the host ends. At first they go.
 struct SetLeftovers {
   Leftovers fate = Leftovers::remove;
+  std::string temporary;  // as for clear_scratch_directory()
 };
 
 // Comes with the write end of a pipe, which gets a PidCounterReply.
@@ -90,7 +81,7 @@ struct PidCounter {
 
 using PidCounterReply = std::variant<PidCounter, Error>;
 
-using Request = std::variant<AccessPidCounter, Signal, RemoveAtExit, KeepDirectories, SetLeftovers>;
+using Request = std::variant<AccessPidCounter, Signal, SetLeftovers>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

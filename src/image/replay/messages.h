@@ -48,10 +48,8 @@ struct Prediction {
 
 // What the first stream says is next.
 struct PrecopyRound {};
-struct InputFiles {  // see files/input_digests.h
-  std::vector<std::string> paths;
-};
+struct LocalPass {};  // see source/local_files.h
 using Stage = std::variant<Layout, PrecopyRound, TreeImage, ReplayRequest, Snapshot, LogChunk,
-                           DigestRequest, InputFiles>;
+                           DigestRequest, LocalPass>;
 
 }  // namespace ferry::image

@@ -27,6 +27,7 @@
 #include "image/source/replay_source.h"
 #include "image/source/requirements.h"
 #include "image/wire.h"
+#include "image/files/sharers.h"
 
 namespace ferry::image {
 namespace {
@@ -55,6 +56,7 @@ std::vector<int> host_pids_of(const Process::State& rank) {
 
 struct Checkpointer::State {
   Process::State& process;
+  std::shared_ptr<const LocalFiles> local_files;
   int main_pid = 0;  // on this host; known from inspect() or freeze() on
   LockWatch locks;
   ListingWatch listings;
@@ -63,12 +65,8 @@ struct Checkpointer::State {
   SmapsCursors smaps_cursors;
   std::optional<ReplaySource> replay;  // from start_twin() on, unless the snapshot failed
   std::optional<FileTable> files;
-  LeftBehind left_behind;
-  std::vector<LocalSharing> local_sharing;  // as of the last inspection
-  std::set<std::string> file_systems;       // likewise; synced ahead, so that the freeze is short
+  std::set<std::string> file_systems;       // as of the last inspection; synced ahead, so that the freeze is short
   std::map<std::string, std::string> nameless;         // as of inspect()
-  std::optional<FileList> with_unread_input;           // likewise
-  std::optional<std::vector<Bytes>> assumed_arrivals;  // only in a dry run
 
   std::optional<TreeImage> image;
   Freezer freezer{process};
@@ -220,6 +218,16 @@ struct Checkpointer::State {
     return files->sync(process.write_errors, process.accepted);
   }
 
+  Result<> mark_carried_files() {
+    if (!local_files) return {};
+    std::vector<File> carried;
+    for (File& file : image->files.files) {
+      file.carried = file.kind == FileKind::named && local_files->carries(file.path);
+      if (file.carried) carried.push_back(file);
+    }
+    return check_unshared(main_pid, carried, process.neighbours, process.accepted);
+  }
+
   // In a trial the process still has its transient links.
   Result<> capture(bool trial) {
     const int pid = live_members(freezer.tree().members()).front().host_pid;
@@ -239,7 +247,6 @@ struct Checkpointer::State {
         FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial, read_smaps_at_cursors()));
     if (FERRY_TRY(freezer.trace([&] { return freezer.tree().map_all_shared_memory(found); })))
       found = FERRY_TRY(inspect_tree(process, freezer.tree().members(), !trial));
-    local_sharing = found.files.local.sharing;
     TreeImage captured = FERRY_TRY(freezer.trace([&] {
       if (replay) replay->hide_own_mappings(found.processes.front().resources.layout);
       return freezer.tree().capture(found);
@@ -253,20 +260,16 @@ struct Checkpointer::State {
   }
 };
 
-Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory free_memory)
-    : state_(new State{process.state()}) {
+Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory free_memory, std::shared_ptr<const LocalFiles> local_files)
+    : state_(new State{process.state(), std::move(local_files)}) {
   process.state().free_memory = std::move(free_memory);
   process.state().accepted = std::move(accepted);
 }
 
 Checkpointer::~Checkpointer() = default;
 
-void Checkpointer::set_neighbours(std::vector<LocalNeighbour> neighbours) {
-  Process::State& process = state_->process;
-  process.neighbours.clear();
-  process.exited_neighbours.clear();
-  for (LocalNeighbour& each : neighbours)
-    (each.held_notes ? process.exited_neighbours : process.neighbours).push_back(std::move(each));
+void Checkpointer::set_neighbours(std::vector<NeighbourRank> neighbours) {
+  state_->process.neighbours = std::move(neighbours);
 }
 
 Result<Manifest> Checkpointer::inspect() {
@@ -283,25 +286,16 @@ Result<Manifest> Checkpointer::inspect() {
   process.cpu = requirements.cpu;
   state_->nameless = nameless_network_files(found.files.files);
   FERRY_TRY(state_->sync_file_systems_of(found.files));
-  state_->local_sharing = found.files.local.sharing;
-  if (has_unread_input(found.files)) state_->with_unread_input = found.files;
   state_->early = early_part_of(found.processes.front().resources.layout);
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
   state_->observe();
   requirements.clocks = read_clocks(process.identity->clocks);
-  requirements.files.local.planned_arrivals =
-      state_->assumed_arrivals.value_or(std::vector<Bytes>());
+  if (state_->local_files) requirements.local = FERRY_TRY(state_->local_files->offer());
   Manifest manifest{memory_to_book(found), encode(requirements)};
-  if (state_->assumed_arrivals) manifest.local_use = encode_local_use(requirements.files);
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail(
-      "the list of its files and of their copies on earlier nodes has {} bytes, and may have {}; "
-      "use a shared file system",
+      "the list of its open and mapped files has {} bytes, and may have {}",
       manifest.requirements.size(), requirements_bytes_max);
-}
-
-void Checkpointer::assume_arrivals(std::vector<Bytes> local_uses) {
-  state_->assumed_arrivals = std::move(local_uses);
 }
 
 Result<> Checkpointer::try_capture() {
@@ -318,16 +312,6 @@ Result<> Checkpointer::try_dirty_tracking() {
   for (const Range& mapping : memory) FERRY_TRY(tracker.protect(mapping));
   if (tracker.unwritten(memory).empty()) return fail("the kernel reports every page as dirty");
   return {};
-}
-
-Result<> Checkpointer::digest_input(Stream& stream) {
-  const std::optional<FileList> forecast = std::exchange(state_->with_unread_input, {});
-  if (!forecast) return {};
-  return digest_all_input(state_->process, *forecast, [&](auto paths) {
-    return send_message(stream, Stage(InputFiles{std::move(paths)})).and_then([&] {
-      return receive_message<std::vector<std::uint32_t>>(stream);
-    });
-  });
 }
 
 Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_progress,
@@ -403,8 +387,6 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
   files.nameless =
       state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;
-  for (const LocalSharing& each : state_->local_sharing)
-    files.local_sharers.insert(each.neighbour.rank);
   if (!state_->image) return files;
   for (const Descriptor& descriptor : all_descriptors(*state_->image)) {
     for (const Lock& lock : descriptor.locks) {
@@ -415,11 +397,6 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
 }
 
 Result<> Checkpointer::send(Streams streams) {
-  FileAnswer unwatched;
-  return send(streams, unwatched);
-}
-
-Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
   FERRY_CHECK(state_->image && !streams.empty());
   const int pid = state_->process.kept->pid();
   Stream& stream = *streams.front();
@@ -428,26 +405,16 @@ Result<> Checkpointer::send(Streams streams, FileAnswer& answer) {
                         ? FERRY_TRY(state_->compare_with_twin(stream))
                         : state_->take_precopied_memory(processes.front().resources.layout);
   FERRY_TRY(state_->sync_frozen());
+  FERRY_TRY(state_->mark_carried_files());
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
   FERRY_TRY(send_scratch(stream, pid, state_->process.identity->scratch_path));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
-  answer.needs_neighbours = request.needs_neighbours;
-  answer.creates_names = request.creates_names;
-  FERRY_TRY(
-      send_listing(stream, state_->process, state_->image->files.local, request.unshared_areas));
-  FERRY_TRY(
-      state_->files->send(stream, request.wanted, state_->local_sharing, state_->process.accepted));
-  FERRY_TRY(send_unrecorded_files(stream, state_->process, *state_->image,
-                                  state_->freezer.tree().host_pids(), request.unshared_areas));
+  FERRY_TRY(state_->files->send(stream, request.wanted));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
   for (const Image& other : std::span(processes).subspan(1))
     FERRY_TRY(state_->send_memory(other, {}, streams));
   FERRY_TRY(state_->files->check_unchanged(request));
-  std::vector<FileIndex> travelled = request.wanted;
-  std::ranges::copy(request.brought, std::back_inserter(travelled));
-  state_->left_behind =
-      list_left_behind(pid, state_->image->files, travelled, request.unshared_areas);
   return send_message(stream, given_up);
 }
 
@@ -467,10 +434,6 @@ Bytes Checkpointer::late_signals() {
     return late.empty() ? Bytes() : encode(late);
   };
   return state_->freezer.trace(read).value_or(Bytes());
-}
-
-Checkpointer::LeftBehind Checkpointer::left_behind() const {
-  return state_->left_behind;
 }
 
 void Checkpointer::abandon() {

@@ -26,7 +26,7 @@ void Destination::on_booked(Instant now) {
 void Destination::on_prepared(Instant now, Prepared prepared) {
   if (step_ != Step::preparing) return;
   warning_ = std::move(prepared.warning);
-  needs_neighbours_ = prepared.needs_neighbours;
+  disks_ = std::move(prepared.disks);
   streams_max_ = prepared.streams_max;
   twin_obstacle_ = std::move(prepared.twin_obstacle);
   announce(Step::prepared, now);
@@ -188,7 +188,7 @@ void Destination::tell_state() {
     case Step::preparing:
       return tell_source(Booked{});
     case Step::prepared:
-      return tell_source(Prepared{warning_, needs_neighbours_, twin_obstacle_, streams_max_});
+      return tell_source(Prepared{warning_, disks_, twin_obstacle_, streams_max_});
     case Step::ready:
       return tell_source(Ready{warning_});
     case Step::requesting:

@@ -124,7 +124,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                  [&](const Prepared& prepared) {
                    if (step_ != Step::preparing) return;
                    outcome_.warning = prepared.warning;
-                   needs_neighbours_ = prepared.needs_neighbours;
+                   destination_disks_ = prepared.disks;
                    twin_obstacle_ = prepared.twin_obstacle;
                    enter(Step::opening, now);
                    actions_.emplace_back(OpenStreams{prepared.streams_max});

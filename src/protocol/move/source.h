@@ -94,7 +94,7 @@ class Source {
   MoveReport report() const;
   const Plan& plan() const { return plan_; }
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
-  bool needs_neighbours() const { return needs_neighbours_; }
+  const Bytes& destination_disks() const { return destination_disks_; }
   const std::string& twin_obstacle() const { return twin_obstacle_; }
   bool is_destination_ready() const { return ready_; }
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
@@ -172,7 +172,7 @@ class Source {
   Instant invitation_ends_ = never;  // never, unless one is invited
   std::optional<RegisteredWitness> witness_;
 
-  bool needs_neighbours_ = false;  // set once, from the destination's Prepared
+  Bytes destination_disks_;  // set once, from the destination's Prepared
   std::string twin_obstacle_;      // likewise
 
   bool has_destination_lost_stream_ = false;  // and its abort has ended the move

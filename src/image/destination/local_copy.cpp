@@ -1,0 +1,56 @@
+#include "image/destination/local_copy.h"
+
+#include <map>
+
+namespace ferry::image {
+
+std::shared_ptr<LocalCopy> LocalCopy::find_or_add(std::uint64_t id, const local::Scope& scope) {
+  static std::mutex mutex;
+  static std::map<std::uint64_t, std::weak_ptr<LocalCopy>> copies;
+  const std::scoped_lock lock(mutex);
+  std::erase_if(copies, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<LocalCopy> copy = copies[id].lock();
+  if (!copy) copies[id] = copy = std::make_shared<LocalCopy>(scope);
+  return copy;
+}
+
+LocalCopy::LocalCopy(const local::Scope& scope)
+    : arrival_(scope, [this] { return free_memory_ ? free_memory_() : UINT64_MAX; }) {}
+
+Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory) {
+  const std::scoped_lock lock(mutex_);
+  if (arrival_.is_complete()) return fail("the source has sent local files after the last pass");
+  free_memory_ = std::move(free_memory);
+  return arrival_.receive(stream);
+}
+
+Result<> LocalCopy::mount_for(int pid) {
+  const std::scoped_lock lock(mutex_);
+  return arrival_.mount_for(pid);
+}
+
+Result<std::span<const local::CopiedFile>> LocalCopy::copied_files() {
+  const std::scoped_lock lock(mutex_);
+  if (!arrival_.is_complete()) return fail_transient("its local files have not all arrived");
+  if (!copied_files_) copied_files_ = arrival_.copied_files();
+  return std::span<const local::CopiedFile>(*copied_files_);
+}
+
+std::set<std::string> LocalCopy::warnings() {
+  const std::scoped_lock lock(mutex_);
+  return arrival_.warnings();
+}
+
+Result<> LocalCopy::activate() {
+  const std::scoped_lock lock(mutex_);
+  if (!activated_) activated_ = arrival_.activate();
+  return *activated_;
+}
+
+std::shared_ptr<local::Store> LocalCopy::commit() {
+  const std::scoped_lock lock(mutex_);
+  if (!store_) store_ = arrival_.commit();
+  return *store_;
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,37 @@
+// The copy of their local files that the ranks of one LocalOffer share. Each rank's thread may call
+// it. It is removed with its last owner, unless one has called commit().
+#pragma once
+
+#include <mutex>
+
+#include "image/local/arrival.h"
+#include "image/process.h"
+
+namespace ferry::image {
+
+class LocalCopy {
+ public:
+  static std::shared_ptr<LocalCopy> find_or_add(std::uint64_t id, const local::Scope& scope);
+  explicit LocalCopy(const local::Scope& scope);
+
+  Result<> receive(Stream& stream, FreeMemory free_memory);
+  Result<> mount_for(int pid);
+
+  // An error unless the last pass has come. The list lasts as long as this object.
+  Result<std::span<const local::CopiedFile>> copied_files();
+  std::set<std::string> warnings();
+
+  // As local::Arrival's. Only the first call of each has an effect.
+  Result<> activate();
+  std::shared_ptr<local::Store> commit();
+
+ private:
+  std::mutex mutex_;
+  FreeMemory free_memory_;  // of the pass that is under way
+  local::Arrival arrival_;
+  std::optional<std::vector<local::CopiedFile>> copied_files_;
+  std::optional<Result<>> activated_;
+  std::optional<std::shared_ptr<local::Store>> store_;
+};
+
+}  // namespace ferry::image

@@ -1,0 +1,36 @@
+#include "image/source/local_files.h"
+
+#include "base/random.h"
+#include "image/replay/messages.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+
+LocalFiles::LocalFiles(const local::Scope& scope, const std::shared_ptr<const local::Store>& store)
+    : offer_{.id = random_number(), .group = scope.group, .has_store = store != nullptr},
+      departure_(scope, store) {}
+
+Result<LocalOffer> LocalFiles::offer() const {
+  LocalOffer offer = offer_;
+  offer.disks = FERRY_TRY(local::describe_disks());
+  return offer;
+}
+
+Result<> LocalFiles::send_ahead(Stream& stream, std::span<const int> keepers) {
+  FERRY_TRY(send_message(stream, Stage(LocalPass{})));
+  return departure_.send_ahead(stream, keepers);
+}
+
+Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
+  FERRY_TRY(send_message(stream, Stage(LocalPass{})));
+  FERRY_TRY(departure_.capture(stream, keepers));
+  is_captured_ = true;
+  return {};
+}
+
+Result<> LocalFiles::inspect(ByteView disks, std::span<const int> keepers) const {
+  FERRY_TRY(departure_.inspect(FERRY_TRY(decode<local::Disks>(disks)), keepers));
+  return {};
+}
+
+}  // namespace ferry::image

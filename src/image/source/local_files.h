@@ -1,0 +1,40 @@
+// The local files of the ranks that leave for one host together. They travel once, on the stream of
+// one of those ranks. All calls but the constructor block.
+#pragma once
+
+#include "image/local/departure.h"
+
+namespace ferry::image {
+
+// What the destination of each of those ranks is told.
+struct LocalOffer {
+  std::uint64_t id = 0;  // equal for the ranks that get one copy
+  std::uint32_t group = 0;
+  local::Disks disks;
+  bool has_store = false;  // which travels whatever the destination sees
+};
+
+class LocalFiles {
+ public:
+  // `store` is null for ranks that see this host's real paths.
+  LocalFiles(const local::Scope& scope, const std::shared_ptr<const local::Store>& store);
+
+  Result<LocalOffer> offer() const;
+
+  // `keepers` are those of the ranks. Each call meets a Restorer that is receiving.
+  Result<> send_ahead(Stream& stream, std::span<const int> keepers);  // while the ranks run
+  Result<> capture(Stream& stream, std::span<const int> keepers);     // once all are stopped
+
+  // For a dry run. `disks` is the destination's Restorer::disks().
+  Result<> inspect(ByteView disks, std::span<const int> keepers) const;
+
+  // After capture().
+  bool carries(const std::string& path) const { return is_captured_ && departure_.carries(path); }
+
+ private:
+  LocalOffer offer_;
+  local::Departure departure_;
+  std::atomic<bool> is_captured_ = false;
+};
+
+}  // namespace ferry::image
