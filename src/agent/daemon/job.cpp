@@ -239,7 +239,7 @@ struct Job::Parts {
   }
 
   void leave_if_finished() {
-    if (!moves_ended || leaving || ranks.any_alive() || !output.settled()) return;
+    if (leaving || ranks.any_alive() || !output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
   }
@@ -299,7 +299,6 @@ struct Job::Parts {
   const bool rejoins;
   net::Task on_over;
   bool ending = false;
-  bool moves_ended = false;
   bool leaving = false;
   bool quitting = false;     // finish_soon() was called
   bool others_stay = false;  // as the root said since: some agent is not quitting

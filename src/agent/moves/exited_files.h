@@ -38,6 +38,7 @@ class ExitedFiles {
   struct Synced {
     image::FileList local;
     std::string failure;
+    std::vector<StorePtr> removed;  // they had no changes
     std::string only_copy;  // the path of a local file that has changed
   };
   enum class Step : std::uint8_t { idle, syncing, synced };

@@ -12,7 +12,7 @@ bool LocalStores::on_arrived(Rank rank, const StorePtr& store) {
 }
 
 void LocalStores::on_exited(Rank rank) {
-  exited_.insert(rank);
+  if (ever_exited_.insert(rank).second) exited_.insert(rank);
 }
 
 StorePtr LocalStores::store_of(Rank rank) const {
@@ -26,9 +26,12 @@ std::set<Rank> LocalStores::exited_with(const StorePtr& store) const {
   return ranks;
 }
 
-std::map<StorePtr, Rank> LocalStores::left_by_exited() const {
+std::map<StorePtr, Rank> LocalStores::left_by_exited(const std::vector<protocol::RankReport>& ranks) const {
   std::map<StorePtr, Rank> left;
   for (const Rank rank : exited_) left.emplace(store_of(rank), rank);
+  for (const protocol::RankReport& report : ranks) {
+    if (!report.exited) left.erase(store_of(report.rank));
+  }
   return left;
 }
 

@@ -177,7 +177,7 @@ Result<> check_no_server_locks(int pid, const std::vector<File>& files,
                                            each.stamp.inode, suffix);
       return read_link(seen_by(pid, note)).has_value();
     };
-    if (!each.held || !each.networked || accepted.has(Loss::attributes)) continue;
+    if (!true || !each.networked || accepted.has(Loss::attributes)) continue;
     if (has_note(server_lock_suffix)) {
       return accepted.check(Loss::attributes,
                             "it has locked {} at a FUSE server, where ferry can neither see a lock "

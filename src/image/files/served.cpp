@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/timeouts/file_systems.h"
+#include "base/timeouts/image.h"
 #include "image/files/file_decision.h"
 #include "image/files/file_id.h"
 #include "image/files/noted.h"

@@ -13,7 +13,6 @@ namespace ferry::protocol::move {
 struct PlannedMove {
   NodeId destination = 0;
   std::uint64_t memory_bytes = 0;
-  Bytes local_use;  // where the rank works on its node's own disks
 };
 
 // What the real drain of several nodes would have changed, and so a dry run has to assume.
@@ -33,6 +32,9 @@ struct MoveOptions {
   bool pins = false;  // the user has chosen the destination, so the ranks do not spread out from it
   Method method = Method::automatic;
   Assumptions assumed;
+  bool oversubscribe = false;  // destinations may take more ranks than they have slots
+  // The node loses power this long after the order. Unlike `timeout`, it never ends a drain.
+  std::optional<Duration> deadline;
 };
 
 struct ClusterView {
