@@ -8,6 +8,7 @@
 #include "image/destination/target_tree.h"
 #include "image/destination/twin_host.h"
 #include "image/files/client_cache.h"
+#include "image/files/old_pages.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
 #include "image/proc.h"
@@ -36,19 +37,6 @@ constexpr std::string_view first_to_be_killed = "1000";
 void adjust_kill_order(int pid, std::string_view adjustment) {
   if (const auto file = open_file(proc_path(pid, "oom_score_adj"), O_WRONLY))
     std::ignore = write_all(file->get(), as_bytes(adjustment));
-}
-
-// While a file is mapped, no other can get its inode number.
-Result<> check_deleted_mappings(const FileList& list, const GroupFiles& group,
-                                const AcceptedLosses& accepted) {
-  for (const File& file : list.files) {
-    if (file.kind != FileKind::shared_memory || !file.deleted) continue;
-    const FileId id{file.deleted->first, file.deleted->second};
-    if (std::ranges::count(group.copied, id, &local::CopiedFile::source) == 0) continue;
-    FERRY_TRY(accepted.check(Loss::nameless_files,
-                             "it has a shared mapping of {}, which has another name now", file.path));
-  }
-  return {};
 }
 
 }  // namespace
@@ -114,10 +102,9 @@ struct Restorer::State {
     return {};
   }
 
-  Result<GroupFiles> open_local_copy(const FileList& list) {
+  Result<GroupFiles> open_local_copy() {
     if (!local_copy) return GroupFiles{origin};
     const GroupFiles group{origin, FERRY_TRY(local_copy->copied_files())};
-    FERRY_TRY(check_deleted_mappings(list, group, process->accepted));
     FERRY_TRY(mount_local_copy());
     process->warnings.merge(local_copy->warnings());
     return group;
@@ -303,9 +290,11 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   Stream& stream = *streams.front();
   const NearMemory near(state.process->cpus, state.node_map);
   TreeImage image = FERRY_TRY(state.await_image(streams, near));
-  const GroupFiles group = FERRY_TRY(state.open_local_copy(image.files));
+  const GroupFiles group = FERRY_TRY(state.open_local_copy());
   revalidate_paths(image.files);
   FERRY_TRY(state.files->receive(stream, image.files));
+  FERRY_TRY(check_no_old_pages(state.process->kept->pid(), image.files.files,
+                               state.process->identity->started, state.process->accepted));
   state.space.promises.clear();
   FERRY_TRY(state.make_room(image));
   FERRY_TRY(state.receive_memory(image, streams, near));
@@ -331,6 +320,13 @@ bool Restorer::is_whole() const {
 bool Restorer::needs_source_locks() const {
   return std::ranges::any_of(state_->image->processes, [this](const Image& each) {
     return state_->tree.process(each).needs_source_locks();
+  });
+}
+
+Result<> Restorer::share_locks(const LockNews& news) {
+  return state_->for_each(*state_->image, [&](RestoreTarget& restore_target, const Image&) {
+    restore_target.share_remaining_locks(news);
+    return Result<>();
   });
 }
 
