@@ -2,14 +2,15 @@
 
 **Symptom.** With no move, a rank was printing a large table to a slow reader. The job was suspended and continued, or got a signal that it handles. 67,388 of 10,000,000 lines arrived, and the status was 0.
 
-**Cause.** ferry sets `PYTHONUNBUFFERED`, in place of `mpirun`'s terminal. Python then writes straight to the descriptor, and ignores a short count.
+**Cause.** ferry set `PYTHONUNBUFFERED`, in place of `mpirun`'s terminal. Python then writes straight to the descriptor, and ignores a short count.
 
-**Fix.** In the rank's own command and in a process that has started MPI, if it has had Python in it from its start, ferry's `write` finishes a short write to descriptor 1 or 2. Python has no variable for line buffering.
+**Fix.** ferry no longer sets it. While Python starts, and only to Python's own code, `isatty` says yes for descriptors 1 and 2. Python then buffers by line, and its buffer finishes every write and runs handlers meanwhile.
 
-**Still open.** Any other Python process. Finishing its writes too was tried, and [hung a job](python-write-ignores-signal.md).
+Two other ways were weighed. A wrapper of `write` that finished short writes came first; it missed helpers and a Python from `dlopen`, and to extend it [hung a job](python-write-ignores-signal.md). To say yes to every caller, as Open MPI's terminal does,
+was not built: `ls` would print columns and logs would get colours, for users whose launcher has never given them a terminal.
 
-**Cost.** A handler that is written in Python runs only when that write has ended.
+**Cost.** As under `mpirun`, text without a newline waits in the buffer. A Python without ferry's library, or with only the older kind of symbol hash table, buffers by block.
 
-**Test.** `process/python-short-write`. `process/python-helper-short-write` and `process/python-by-dlopen-short-write` are expected to fail.
+**Test.** `process/python-short-write`, `process/python-helper-short-write`, `process/python-by-dlopen-short-write` and `process/python-prints-by-line`.
 
 **Found by.** A tester of the MPI layer.

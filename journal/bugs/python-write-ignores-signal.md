@@ -4,7 +4,7 @@
 
 **Cause.** ferry [finished the short write](python-short-write.md), and Python runs its handlers only when that has returned.
 
-**Fix.** Only the rank's own command and a process that has started MPI get whole writes, and not their forked children. Their reader is the agent or a filter, which waits for no handler.
+**Fix.** At first, only the rank's own command got whole writes. Now [no process needs them](python-short-write.md).
 
 **Cost.** None.
 

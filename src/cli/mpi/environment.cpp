@@ -66,8 +66,6 @@ Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec,
   } else {
     select_provider(variables);
   }
-  // Under mpirun, Python's output is a terminal, and so appears line by line.
-  variables.suggest("PYTHONUNBUFFERED", "1");
   set_up_open_mpi(spec, variables);
   set_up_mpich(spec, variables);
   set_up_intel_mpi(spec, variables);

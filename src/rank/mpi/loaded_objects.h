@@ -53,17 +53,22 @@ struct Object {
 
   // True for any name if the object has only the older kind of hash table.
   bool may_define(std::string_view name) const {
-    if (entry(DT_GNU_HASH) == 0) return true;
+    return entry(DT_GNU_HASH) == 0 || address_of(name) != 0;
+  }
+
+  // Of its own definition. Zero if there is none, or only the older kind of hash table.
+  std::uintptr_t address_of(std::string_view name) const {
+    if (entry(DT_GNU_HASH) == 0) return 0;
     const auto* const hashes = table<const std::uint32_t>(DT_GNU_HASH);
     const std::span buckets(hashes + 4 + 2 * std::size_t{hashes[2]}, hashes[0]);
     std::uint32_t hash = 5381;
     for (const unsigned char letter : name) hash = hash * 33 + letter;
-    if (buckets.empty() || buckets[hash % buckets.size()] == 0) return false;
+    if (buckets.empty() || buckets[hash % buckets.size()] == 0) return 0;
     for (std::uint32_t index = buckets[hash % buckets.size()];; ++index) {
       const Elf64_Sym& symbol = table<const Elf64_Sym>(DT_SYMTAB)[index];
       if (symbol.st_shndx != SHN_UNDEF && name == table<const char>(DT_STRTAB) + symbol.st_name)
-        return true;
-      if ((buckets.data()[buckets.size() + index - hashes[1]] & 1) != 0) return false;
+        return base + symbol.st_value;
+      if ((buckets.data()[buckets.size() + index - hashes[1]] & 1) != 0) return 0;
     }
   }
 

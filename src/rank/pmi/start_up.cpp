@@ -18,7 +18,6 @@ namespace ferry::rank::pmi {
 namespace {
 
 std::atomic<bool> launcher_found = false;
-std::atomic<pid_t> finder = 0;  // a forked child inherits the flag
 std::atomic<bool> channels_found = false;
 std::atomic<bool> expects_hydra = false;
 std::atomic<bool> left = false;
@@ -53,11 +52,6 @@ void buffer_output_by_line() {
 
 void note_launcher_found() {
   launcher_found = true;
-  finder = getpid();
-}
-
-bool has_found_launcher() {
-  return finder == getpid();
 }
 
 void note_hydra_expected() {

@@ -7,7 +7,6 @@
 namespace ferry::rank::pmi {
 
 void note_launcher_found();
-bool has_found_launcher();
 void note_channels_found();
 
 void name_library(std::string_view name);  // for refuse_library()

@@ -18,7 +18,6 @@
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
-#include "rank/pmi/whole_writes.h"
 
 namespace ferry::rank::pmi {
 namespace {
@@ -114,9 +113,7 @@ FERRY_EXPORT ssize_t write(int descriptor, const void* data, std::size_t bytes) 
     if (line.starts_with("cmd=abort ")) handle_abort(line);
   }
   if (descriptor == protocol::unserved_pmi_descriptor) stop_if_wrappers_were_missed();
-  const auto next = FERRY_NEXT(write);
-  if (!needs_whole_writes(descriptor)) return next(descriptor, data, bytes);
-  return write_whole(next, descriptor, static_cast<const char*>(data), bytes);
+  return FERRY_NEXT(write)(descriptor, data, bytes);
 }
 
 }  // namespace ferry::rank::pmi
