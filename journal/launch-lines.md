@@ -63,7 +63,7 @@ The prefix goes round the agent, since a rank that makes a mount namespace of it
 ## chgrp
 
 A user namespace without root can map one group. The others still give their rights, but `chgrp` to one fails with `EINVAL`. `newgidmap` maps only ranges from `/etc/subgid`.
-Having the agent make the call would need every form of `chown` intercepted, and `stat` would still show `nogroup`. So `ferry check` names the groups and two ways round.
+Having the agent make the call would need every form of `chown` intercepted, and `stat` would still show `nogroup`. So at first `ferry check` named the groups and two ways round. Now [a process outside the namespace](groups-and-acls.md) answers both.
 
 ## gdb
 

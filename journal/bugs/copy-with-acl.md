@@ -5,10 +5,10 @@
 **Cause.** In the rank's user namespace the other users and groups of an ACL have no ids, so the kernel refuses an ACL that was
 read there.
 
-**Fix.** If the copy has inherited entries of the same kinds and rights, the wrapper of `setxattr` only sets its mode, and
-succeeds. Any other such ACL still gives `EINVAL`.
+**Fix.** A process outside the namespace [reads and writes the ACL](../groups-and-acls.md). The first fix only set the mode of a copy that had inherited similar entries,
+and [could not tell groups apart](copy-with-other-acl.md).
 
-**Cost.** The library [cannot tell unmapped groups apart](copy-with-other-acl.md).
+**Cost.** One exchange with that process for each ACL.
 
 **Test.** `process/copy-with-acl`.
 

@@ -6,15 +6,11 @@ different groups. `cp -p` succeeded, and the copy kept the entry that it had inh
 **Cause.** In the rank's user namespace all other users and groups have one id. So the wrapper of `setxattr` took the two ACLs
 for equal, and reported success.
 
-**Fix.** A wrapper of `getxattr` notes where an ACL with such ids was read. The wrapper of `setxattr` reports success only if both files lie
-below one directory, from which every directory on the way has a default ACL of that shape. Otherwise the kernel's `EINVAL` stands, and `cp` says so.
+**Fix.** A process outside the namespace [reads and writes the ACL](../groups-and-acls.md). An earlier fix compared the directories that the two files had inherited from, and
+took two groups with equal rights for one. A descriptor that was opened outside the namespace was tried too, and does not help: the kernel translates the ids for the caller.
 
-**Still open.** A directory within such a tree may name another group with the same rights. Only a process outside the namespace could tell,
-and the rank's children have no way to ask one. That would take a process for each rank, or a service of the agent's, and has not been built. To succeed only within one directory
-would make `cp -rp` fail in every project's tree. A descriptor that was opened outside the namespace was tried, and does not help: the kernel translates the ids for the caller, and gives -1.
+**Cost.** One exchange with that process for each ACL that is read, or that the kernel has refused.
 
-**Cost.** `cp -p` between two such trees now fails even if they name the same group. Reading or setting such an ACL costs a call for each directory above the file that has one.
-
-**Test.** `process/copy-with-other-acl`. `process/copy-with-nested-acl` is expected to fail.
+**Test.** `process/copy-with-other-acl` and `process/copy-with-nested-acl`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

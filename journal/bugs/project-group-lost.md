@@ -4,10 +4,10 @@
 
 **Cause.** The rank's user namespace [can map only one group](../launch-lines.md#chgrp). `stat` shows all others as one id, `chown` to it fails, and these tools go on in silence.
 
-**Fix.** None was tried. A wrapper of `chown` cannot learn which group was meant, and no process in the namespace can name it. A directory with the setgid bit hands its group down without `chown`.
+**Fix.** A process outside the namespace [tells `stat` the true group, and repeats `chown`](../groups-and-acls.md).
 
-**Cost.** None.
+**Cost.** About 35 µs for a `stat` of a file of another group, if the user has more than one.
 
-**Test.** `process/project-group-lost`, which is expected to fail.
+**Test.** `process/project-group-lost` and `process/project-group-across-moves`.
 
 **Found by.** A tester of real programs.

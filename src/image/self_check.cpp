@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/random.h"
+#include "image/keeper/owner_requests.h"
 #include "image/local_route.h"
 #include "image/proc.h"
 #include "image/process_state.h"
@@ -33,19 +34,16 @@ class Trial {
     return hear_echo();
   }
 
-  // A user namespace has room for only one of the user's groups.
+  // A user namespace has room for only one of the user's groups. The others need the owner service.
   Result<> use_groups() const {
     const std::string map = FERRY_TRY(read_file(fmt::format("/proc/{}/gid_map", process_->pid())));
-    if (map == FERRY_TRY(read_file("/proc/self/gid_map"))) return {};
-    std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
-    groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
-    std::erase(groups, getegid());
-    if (groups.empty()) return {};
-    return fail(
-        "ranks have the rights of your groups {} but cannot chgrp to them, as the kernel maps only "
-        "one group into their user namespace; make the directory setgid (chmod g+s), or start the "
-        "job under `sg GROUP`",
-        fmt::join(groups, ", "));
+    if (map == FERRY_TRY(read_file("/proc/self/gid_map")) ||
+        access(seen_by(process_->pid(), keeper::owner_service_path).c_str(), W_OK) == 0)
+      return {};
+    return fail_errno(
+        "ranks have the rights of your other groups but cannot chgrp to them; make the directory "
+        "setgid (chmod g+s), or start the job under `sg GROUP`. Cannot reach {}",
+        keeper::owner_service_path);
   }
 
   Result<> track_dirty_pages() { return Checkpointer(*process_).try_dirty_tracking(); }

@@ -202,13 +202,13 @@ def test_an_interrupted_drain_says_that_it_continues(ferry):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose a user's groups")
 @pytest.mark.privileged
-@pytest.mark.parametrize("user, works", [(0, True), (65534, False)])
-def test_check_tells_whether_ranks_can_use_a_supplementary_group(ferry, user, works):
+@pytest.mark.parametrize("user", [0, 65534])
+def test_check_tells_whether_ranks_can_use_a_supplementary_group(ferry, user):
     for path in ferry.root, ferry.home, ferry.directory, ferry.temporary:
         os.chown(path, user, user)
     as_user = ["setpriv", f"--reuid={user}", f"--regid={user}", "--groups=4321", FERRY]
     run = ferry.execute(*as_user, "run", "sh", "-c", "touch data && chgrp 4321 data")
     (groups,) = (check for check in ferry.execute(*as_user, "check", "--json").ok().json()["checks"]
                  if check["name"] == "groups")
-    assert (run.status == 0, groups["ok"]) == (works, works)
-    assert works or ("4321" in groups["detail"] and "chgrp" in groups["detail"])
+    assert (run.status, groups["ok"]) == (0, True)
+    assert (ferry.directory / "data").stat().st_gid == 4321

@@ -195,6 +195,7 @@ Result<std::vector<FdInfo>> list_descriptors(const TreeMember& member, int pidfd
     if (!found && !frozen) continue;  // it was just closed
     FdInfo seen = FERRY_TRY(std::move(found));
     seen.own_pid = member.node.pid;
+    if (!frozen && is_call_to_owner_service(seen)) continue;
     if (!is_lent(seen, external_fds)) {
       all.push_back(std::move(seen));
     } else if (frozen && member.is_main) {
@@ -216,7 +217,8 @@ Result<> check_descriptors(int pid, const std::vector<ExternalFdMark>& external_
   std::vector<FdInfo> all;
   for (const int number : numbers) {
     Result<FdInfo> seen = read_fd_info(pid, pidfd.get(), number);
-    if (seen && !is_lent(*seen, external_fds)) all.push_back(std::move(*seen));
+    if (seen && !is_lent(*seen, external_fds) && !is_call_to_owner_service(*seen))
+      all.push_back(std::move(*seen));
   }
   std::set<Inode> replacements;
   FileTable unused(pid, scratch_mount, replacements);

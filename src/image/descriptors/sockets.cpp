@@ -16,6 +16,7 @@
 #include "base/transient.h"
 #include "image/borrow.h"
 #include "image/files/notes.h"
+#include "image/keeper/owner_requests.h"
 #include "image/proc.h"
 #include "image/process.h"
 #include "image/threads/clocks.h"
@@ -76,6 +77,17 @@ bool is_half_of_a_pair(int socket) {
   if (!own || !peer || (!own->empty() && !peer->empty())) return false;
   const std::string& name = own->empty() ? *peer : *own;
   return name.empty() || (is_in_scratch(name) && option_of(socket, SO_TYPE) != SOCK_DGRAM);
+}
+
+bool leads_to_owner_service(int socket) {
+  return unix_name(socket, getpeername) == keeper::owner_service_path;
+}
+
+// Also before it is connected: a program has no use for such a socket until then.
+bool is_for_owner_service(int socket) {
+  return leads_to_owner_service(socket) ||
+         (option_of(socket, SO_TYPE) == SOCK_SEQPACKET && unix_name(socket, getsockname) == "" &&
+          !unix_name(socket, getpeername));
 }
 
 // What only the kernel's socket diagnostics know.
@@ -233,6 +245,27 @@ bool is_transient(const FdInfo& seen) {
                 : socket.error().error_number == EBADF;
 }
 
+bool is_call_to_owner_service(const FdInfo& seen) {
+  if (!S_ISSOCK(seen.status.st_mode)) return false;
+  const Result<Fd> socket = borrow(seen.pidfd, seen.number);
+  return socket && leads_to_owner_service(socket->get());
+}
+
+bool is_calling_owner_service(int pid) {
+  if (access(seen_by(pid, keeper::owner_service_path).c_str(), F_OK) != 0) return false;
+  const Result<Fd> pidfd = open_pidfd(pid);
+  const auto numbers = list_proc(pid, "fd");
+  // To close a duplicate of a file could write that file out.
+  return pidfd && numbers && std::ranges::any_of(*numbers, [&](int number) {
+           if (!read_link(proc_path(pid, fmt::format("fd/{}", number)))
+                    .value_or("")
+                    .starts_with("socket:"))
+             return false;
+           const Result<Fd> socket = borrow(pidfd->get(), number);
+           return socket && is_for_owner_service(socket->get());
+         });
+}
+
 Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen) {
   const Fd socket = FERRY_TRY(borrow(seen.pidfd, seen.number));
   const auto foreign = [&] {
@@ -242,6 +275,9 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
   const std::string name = unix_name(socket.get(), getsockname).value_or("");
   if (is_in_scratch(name) && option_of(socket.get(), SO_ACCEPTCONN) != 0)
     return capture_listener(seen, socket.get(), name);
+  if (is_for_owner_service(socket.get()))
+    return fail_transient("it has a Unix socket in a call that has yet to end (descriptor {})",
+                          seen.number);
   if (!is_half_of_a_pair(socket.get())) return foreign();
   const Diagnosis found = FERRY_TRY(diagnose(seen.status.st_ino));
   SocketEnd end{.self = seen.status.st_ino,

@@ -13,6 +13,10 @@ namespace ferry::image {
 // Whether mark_transient() was called on it.
 bool is_transient(const FdInfo& seen);
 
+// A process has such a socket for some microseconds, and cannot be captured meanwhile.
+bool is_call_to_owner_service(const FdInfo& seen);
+bool is_calling_owner_service(int pid);
+
 // An error for any other socket.
 Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen);
 

@@ -91,6 +91,11 @@ void ferry::image::before_attribute_change(const char* name, int flags) {
   note_if(changes_attribute, AT_FDCWD, name, flags);
 }
 
+void ferry::image::before_owner_change(int directory, const char* name, int flags, uid_t user,
+                                       gid_t group) {
+  note_if(changes_owner_to(user, group), directory, name, flags);
+}
+
 // `parameters` has a `name`.
 #define FERRY_CHANGING_CALL(function, changes, parameters, ...) \
   int function parameters noexcept {                            \
@@ -115,13 +120,9 @@ FERRY_CHANGING_CALL(truncate, changes_size_to(size), (const char* name, off_t si
 FERRY_CHANGING_CALL(truncate64, changes_size_to(size), (const char* name, off64_t size), size)
 FERRY_CHANGING_CALL(utime, changes_times, (const char* name, const utimbuf* times), times)
 FERRY_CHANGING_CALL(utimes, changes_times, (const char* name, const timeval times[2]), times)
-FERRY_CHANGING_CALL(chown, changes_owner_to(user, group),
-                    (const char* name, uid_t user, gid_t group), user, group)
 FERRY_CHANGING_CALL(removexattr, changes_attribute, (const char* name, const char* key), key)
 FERRY_CHANGING_LINK_CALL(lchmod, changes_mode_to(mode), (const char* name, mode_t mode), mode)
 FERRY_CHANGING_LINK_CALL(lutimes, changes_times, (const char* name, const timeval times[2]), times)
-FERRY_CHANGING_LINK_CALL(lchown, changes_owner_to(user, group),
-                         (const char* name, uid_t user, gid_t group), user, group)
 FERRY_CHANGING_LINK_CALL(lremovexattr, changes_attribute, (const char* name, const char* key), key)
 
 int fchmodat(int directory, const char* name, mode_t mode, int flags) noexcept {
@@ -140,17 +141,6 @@ int futimesat(int directory, const char* name, const timeval times[2]) noexcept 
   const FreshPath fresh(directory, name);
   note_if(changes_times, directory, name, AT_EMPTY_PATH);
   return FERRY_NEXT(futimesat)(directory, name, times);
-}
-
-int fchownat(int directory, const char* name, uid_t user, gid_t group, int flags) noexcept {
-  const FreshPath fresh(directory, name);
-  note_if(changes_owner_to(user, group), directory, name, flags);
-  return FERRY_NEXT(fchownat)(directory, name, user, group, flags);
-}
-
-int fchown(int descriptor, uid_t user, gid_t group) noexcept {
-  note_if(changes_owner_to(user, group), descriptor);
-  return FERRY_NEXT(fchown)(descriptor, user, group);
 }
 
 int fremovexattr(int descriptor, const char* key) noexcept {

@@ -5,6 +5,7 @@
 
 #include "base/hidden_rdma_devices.h"
 #include "image/guest/next.h"
+#include "image/guest/owner_calls.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
@@ -45,6 +46,14 @@ mode_t mode_of(const struct statx& status) {
   return status.stx_mode;
 }
 
+gid_t& group_of(struct stat& status) {
+  return status.st_gid;
+}
+
+gid_t& group_of(struct statx& status) {
+  return status.stx_gid;
+}
+
 // On x86-64 these are one type under two names.
 struct stat* plain(struct stat64* status) {
   static_assert(sizeof(struct stat) == sizeof(struct stat64));
@@ -69,6 +78,8 @@ int translated(const Location& location, Status* status, Ask ask) {
     const std::uint64_t moves = move_count();
     const int result = ask();
     if (result == 0) {
+      gid_t& group = group_of(*status);
+      group = true_group_of(location, group);
       const FileTimes times =
           to_virtual(times_of(*status), id_of(*status), S_ISDIR(mode_of(*status)));
       if (times != times_of(*status)) set_times(*status, times);

@@ -25,6 +25,7 @@
 #include "image/files/leftovers.h"
 #include "image/keeper/child.h"
 #include "image/keeper/namespaces.h"
+#include "image/keeper/owner_service.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
 #include "protocol/topic.h"
@@ -125,6 +126,7 @@ class Keeper {
   // Continues in a new process. That process is the init of the namespaces, and a child of the host
   // like this one.
   Result<> isolate() {
+    owner_service_ = FERRY_TRY(start_owner_service());
     FERRY_TRY(make_namespaces(*orders_.identity));
     Pipe turn = FERRY_TRY(make_pipe());
     const long init = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
@@ -137,6 +139,7 @@ class Keeper {
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
     FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.scratch_directory));
+    FERRY_TRY(publish_owner_service(owner_service_));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
     pid_requests_ = FERRY_TRY(open_pid_requests());
     return orders_.arguments.empty() ? Result<>() : start_pid_counter(*pid_range_);
@@ -216,6 +219,7 @@ class Keeper {
   int group_ = 0;
   std::optional<PidRange> pid_range_;
   Fd pid_requests_;
+  Fd owner_service_;
   std::vector<RemoveAtExit> remove_at_exit_;
 };
 

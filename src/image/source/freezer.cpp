@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/timeouts/image.h"
+#include "image/descriptors/sockets.h"
 #include "image/proc.h"
 #include "image/replay/remote_control.h"
 #include "image/trace/calls.h"
@@ -57,12 +58,20 @@ Result<> Freezer::begin_stop() {
   return {};
 }
 
+// Between calls to the owner service, if it can.
 Result<> Freezer::stop() {
+  constexpr int stops_max = 100;
   const std::scoped_lock lock(mutex_);
-  FERRY_TRY(begin_stop());
-  Result<> stopped = trace([this] { return tree_->stop(sleepers_); });
-  if (!stopped) thaw();
-  return stopped;
+  for (int stops = 1;; ++stops) {
+    FERRY_TRY(begin_stop());
+    Result<> stopped = trace([this] { return tree_->stop(sleepers_); });
+    if (stopped &&
+        (stops == stops_max || std::ranges::none_of(tree_->host_pids(), is_calling_owner_service)))
+      return {};
+    thaw();
+    FERRY_TRY(stopped);
+    std::this_thread::sleep_for(timeouts::lock_stop_pause_min);
+  }
 }
 
 Result<Frozen*> Freezer::stop_one(int pid) {

@@ -1,0 +1,110 @@
+#include "image/guest/owner_calls.h"
+
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <string_view>
+
+#include "image/guest/kept_errno.h"
+
+namespace ferry::image {
+namespace {
+
+using keeper::OwnerCall;
+using keeper::OwnerReply;
+
+bool exists(const char* path) {
+  const KeptErrno kept;
+  return syscall(SYS_access, path, F_OK) == 0;
+}
+
+// Raw calls throughout, since the C library's are points of cancellation.
+bool send_request(long socket, keeper::OwnerRequest request, int file, std::span<const char> data) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::ranges::copy(std::string_view(keeper::owner_service_path), address.sun_path);
+  if (TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, sizeof address)) != 0) return false;
+  std::array<iovec, 2> parts{
+      {{&request, sizeof request}, {const_cast<char*>(data.data()), data.size()}}};
+  const cmsghdr header{CMSG_LEN(sizeof file), SOL_SOCKET, SCM_RIGHTS};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof file)> control{};
+  std::memcpy(control.data(), &header, sizeof header);
+  std::memcpy(&control[CMSG_LEN(0)], &file, sizeof file);
+  const msghdr message{.msg_iov = parts.data(),
+                       .msg_iovlen = parts.size(),
+                       .msg_control = &control,
+                       .msg_controllen = file < 0 ? 0 : sizeof control};
+  return TEMP_FAILURE_RETRY(syscall(SYS_sendmsg, socket, &message, MSG_NOSIGNAL)) > 0;
+}
+
+OwnerReply receive_reply(long socket, std::span<char> room) {
+  OwnerReply reply = -EIO;
+  std::array<iovec, 2> parts{{{&reply, sizeof reply}, {room.data(), room.size()}}};
+  msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, socket, &message, 0));
+  return !room.empty() && (message.msg_flags & MSG_TRUNC) != 0 ? -ERANGE : reply;
+}
+
+OwnerReply exchange(keeper::OwnerRequest request, int file, std::span<const char> data,
+                    std::span<char> room) {
+  const long socket = syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+  if (socket < 0) return -errno;
+  const OwnerReply reply =
+      send_request(socket, request, file, data) ? receive_reply(socket, room) : -errno;
+  syscall(SYS_close, socket);
+  return reply;
+}
+
+OwnerReply exchange_about(Location file, keeper::OwnerRequest request, std::span<const char> data,
+                          std::span<char> room) {
+  const bool has_name = file.name != nullptr && *file.name != '\0';
+  if (!has_name && file.directory != AT_FDCWD) return exchange(request, file.directory, data, room);
+  const long opened = syscall(SYS_openat, file.directory, has_name ? file.name : ".",
+                              O_PATH | O_CLOEXEC | (file.follows_link ? 0 : O_NOFOLLOW));
+  if (opened < 0) return -errno;
+  const OwnerReply reply = exchange(request, static_cast<int>(opened), data, room);
+  syscall(SYS_close, opened);
+  return reply;
+}
+
+}  // namespace
+
+std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optional<Location> file,
+                                      std::span<const char> data, std::span<char> room) {
+  if (!exists(keeper::owner_service_path)) return std::nullopt;
+  const OwnerReply reply =
+      file ? exchange_about(*file, request, data, room) : exchange(request, -1, data, room);
+  if (reply < 0) errno = static_cast<int>(-reply);
+  return std::max<OwnerReply>(reply, -1);
+}
+
+gid_t true_group_of(Location file, gid_t shown) {
+  if (shown != keeper::overflow_id || !exists(keeper::unmapped_groups_path)) return shown;
+  const KeptErrno kept;
+  const OwnerReply group = exchange_about(file, {OwnerCall::get_group}, {}, {});
+  return group < 0 ? shown : static_cast<gid_t>(group);
+}
+
+// Only root may give a file away, and the overflow id stands for a group that is not the user's.
+int finish_chown(int result, Location file, uid_t user, gid_t group) {
+  const bool keeps_user = user == static_cast<uid_t>(-1) || user == geteuid();
+  if (result == 0 || errno != EINVAL || !keeps_user || group == keeper::overflow_id) return result;
+  return static_cast<int>(ask_owner_service({OwnerCall::set_group, group}, file).value_or(result));
+}
+
+}  // namespace ferry::image
+
+// Programs compare a file's group with these, to tell their rights.
+extern "C" [[gnu::visibility("default")]] int getgroups(int count, gid_t* groups) noexcept {
+  using namespace ferry::image;
+  const long shown = syscall(SYS_getgroups, count, groups);
+  if (shown > 0 && count > 0 && exists(keeper::unmapped_groups_path)) {
+    const KeptErrno kept;
+    exchange({OwnerCall::list_groups}, -1, {},
+             {reinterpret_cast<char*>(groups), shown * sizeof(gid_t)});
+  }
+  return static_cast<int>(shown);
+}

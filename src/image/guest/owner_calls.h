@@ -1,0 +1,24 @@
+// The calls that the owner service repeats outside the user namespace: see owner_requests.h.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <span>
+
+#include "image/guest/state.h"
+#include "image/keeper/owner_requests.h"
+
+namespace ferry::image {
+
+// Returns as a system call does. Nothing, and errno stays, if the process has no such service.
+std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optional<Location> file,
+                                      std::span<const char> data = {}, std::span<char> room = {});
+
+// `shown` is what stat has given. The result differs only for one of the user's other groups.
+gid_t true_group_of(Location file, gid_t shown);
+
+// `result` is that of a chown, which is repeated if the namespace could not name the group.
+int finish_chown(int result, Location file, uid_t user, gid_t group);
+
+}  // namespace ferry::image

@@ -1,0 +1,39 @@
+// An ordinary user's namespace can map only one user and one group. In it every other id reads as
+// one number, and cannot be written. So the preloaded library passes the file to a process outside
+// the namespace, the owner service, which repeats the call with the user's own rights.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace ferry::image::keeper {
+
+// These are in `guest_mount`. The first is a socket, with a connection for each request.
+constexpr const char* owner_service_path = "/var/local/ferry-guest/owners";
+// An empty file, if the user has groups that the namespace does not map.
+constexpr const char* unmapped_groups_path = "/var/local/ferry-guest/unmapped-groups";
+
+// What the kernel shows in place of an id that is not mapped.
+constexpr std::uint32_t overflow_id = 65534;
+
+inline constexpr std::array acl_names{"system.posix_acl_access", "system.posix_acl_default"};
+
+enum class OwnerCall : std::uint32_t {
+  list_groups,  // the reply has them
+  get_group,    // the result is the file's group, if it is one of the user's
+  set_group,
+  get_acl,  // the reply has it
+  set_acl,  // the request has it
+};
+
+// Its data follow it in one packet, which carries the file's descriptor.
+struct OwnerRequest {
+  OwnerCall call = OwnerCall::list_groups;
+  std::uint32_t argument = 0;  // the group, or an index into `acl_names`
+  std::int32_t flags = 0;      // of setxattr
+};
+
+// A result or a negated errno. Its data follow it in one packet.
+using OwnerReply = std::int64_t;
+
+}  // namespace ferry::image::keeper

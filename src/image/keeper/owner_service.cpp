@@ -1,0 +1,154 @@
+#include "image/keeper/owner_service.h"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/packet.h"
+#include "image/keeper/owner_requests.h"
+
+namespace ferry::image::keeper {
+namespace {
+
+bool may_make_namespaces() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, 2> sets{};
+  syscall(SYS_capget, &header, sets.data());
+  return (sets[0].effective & CAP_TO_MASK(CAP_SYS_ADMIN)) != 0;
+}
+
+std::vector<gid_t> list_groups() {
+  std::vector<gid_t> groups(std::max(getgroups(0, nullptr), 0));
+  groups.resize(std::max(getgroups(static_cast<int>(groups.size()), groups.data()), 0));
+  return groups;
+}
+
+OwnerReply or_errno(ssize_t result) {
+  return result < 0 ? -errno : result;
+}
+
+// The caller has just asked the file's server.
+OwnerReply get_group(int file) {
+  struct statx status{};
+  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_GID, &status) != 0) return -errno;
+  return group_member(status.stx_gid) != 0 ? status.stx_gid : OwnerReply{-EINVAL};
+}
+
+// `data` is that of the request, and becomes that of the reply.
+OwnerReply execute(const OwnerRequest& request, int file, Bytes& data) {
+  const Bytes given = std::exchange(data, {});
+  // The calls for attributes take no descriptor that has only a path.
+  const std::string path = fmt::format("/proc/self/fd/{}", file);
+  const char* const acl = acl_names[request.argument % acl_names.size()];
+  switch (request.call) {
+    case OwnerCall::list_groups: {
+      const std::vector<gid_t> groups = list_groups();
+      std::ranges::copy(std::as_bytes(std::span(groups)), std::back_inserter(data));
+      return std::ssize(groups);
+    }
+    case OwnerCall::get_group:
+      return get_group(file);
+    case OwnerCall::set_group:
+      return or_errno(fchownat(file, "", -1, request.argument, AT_EMPTY_PATH));
+    case OwnerCall::get_acl: {
+      data.resize(XATTR_SIZE_MAX);
+      const OwnerReply size = or_errno(getxattr(path.c_str(), acl, data.data(), data.size()));
+      data.resize(std::max<OwnerReply>(size, 0));
+      return size;
+    }
+    case OwnerCall::set_acl:
+      return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
+  }
+  return -EINVAL;
+}
+
+// A request that is malformed gets no reply.
+void answer(int connection) {
+  static std::array<std::byte, XATTR_SIZE_MAX> room;
+  OwnerRequest request;
+  std::array<iovec, 2> parts{{{&request, sizeof request}, {room.data(), room.size()}}};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = parts.data(),
+                 .msg_iovlen = parts.size(),
+                 .msg_control = control.data(),
+                 .msg_controllen = CMSG_LEN(sizeof(int))};
+  const ssize_t size = recvmsg(connection, &message, MSG_DONTWAIT);
+  int number = -1;
+  if (const cmsghdr* const header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr)
+    std::memcpy(&number, CMSG_DATA(header), sizeof number);
+  Fd file(number);
+  if (size < ssize_t{sizeof request} || (message.msg_flags & MSG_TRUNC) != 0) return;
+  Bytes data(room.begin(), room.begin() + (size - sizeof request));
+  OwnerReply reply = execute(request, file.get(), data);
+  file.reset();  // the caller may go on to remove it, or to unmount its disk
+  parts = {{{&reply, sizeof reply}, {data.data(), data.size()}}};
+  message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  sendmsg(connection, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+// A caller may be stopped between its connection and its request, so none is waited for.
+void serve(int keeper) {
+  const auto packet = receive_packet(keeper);
+  if (!packet || (*packet)->descriptors.empty()) return;
+  const int listener = (*packet)->descriptors.front().get();
+  std::vector<pollfd> events{{keeper, POLLIN}, {listener, POLLIN}};
+  while (events[0].revents == 0) {
+    if (poll(events.data(), events.size(), -1) < 0) continue;
+    for (auto connection = events.end() - 1; connection > events.begin() + 1; --connection) {
+      if (connection->revents == 0) continue;
+      answer(connection->fd);
+      close(connection->fd);
+      connection = events.erase(connection);
+    }
+    const int accepted = events[1].revents != 0 ? accept(listener, nullptr, nullptr) : -1;
+    if (accepted >= 0) events.push_back({accepted, POLLIN});
+  }
+}
+
+[[noreturn]] void become_service(int keeper) {
+  dup2(keeper, STDIN_FILENO);
+  closefrom(STDERR_FILENO + 1);
+  if (chdir("/") == 0) serve(STDIN_FILENO);
+  _exit(0);
+}
+
+// In the namespace, all groups but the mapped one look alike.
+bool has_unmapped_groups = false;
+
+}  // namespace
+
+Result<Fd> start_owner_service() {
+  if (may_make_namespaces()) return Fd();
+  has_unmapped_groups =
+      std::ranges::any_of(list_groups(), [](gid_t group) { return group != getegid(); });
+  auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
+  const pid_t pid = fork();
+  if (pid < 0) return fail_errno("cannot start the service for groups and ACLs");
+  if (pid == 0) become_service(theirs.get());
+  return std::move(ours);
+}
+
+Result<> publish_owner_service(const Fd& service) {
+  if (!service) return {};
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::ranges::copy(std::string_view(owner_service_path), address.sun_path);
+  const Fd listener(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
+      chmod(owner_service_path, S_IRUSR | S_IWUSR) != 0 || listen(listener.get(), SOMAXCONN) != 0)
+    return fail_errno("cannot make {}", owner_service_path);
+  if (has_unmapped_groups && mknod(unmapped_groups_path, S_IFREG, 0) != 0)
+    return fail_errno("cannot make {}", unmapped_groups_path);
+  FERRY_TRY(send_packet(service.get(), as_bytes("listener"), std::array{listener.get()}));
+  return {};
+}
+
+}  // namespace ferry::image::keeper
