@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "rank/mpi/buffered_sends.h"
+#include "rank/mpi/dist_graph.h"
 #include "rank/mpi/libraries.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
@@ -34,6 +35,7 @@ void prepare_mpich(std::string_view version) {
   // Without remote reads, MPICH cuts its long messages into pieces, and sometimes crashes on them.
   // Intel MPI always uses remote reads.
   if (version.starts_with("MPICH")) setenv("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "1", 1);
+  if (version.starts_with("MPICH")) take_over_dist_graph_create();
 }
 
 }  // namespace ferry::rank::mpi
