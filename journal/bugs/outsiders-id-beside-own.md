@@ -4,14 +4,12 @@
 
 **Cause.** Code counted only if it had no call that gets an id.
 
-**Fix.** The program counts with such a call too, unless it is in `/usr/bin`.
+**Fix.** The guess from symbols is gone: Perl has all the calls whether a script uses them or not, and Python shows none. Any object that the user may use [refuses the move](outsiders-semaphore-id.md).
+The destination decides, so nodes that share one IPC namespace never refuse for this. Root counts as an ordinary user here, or each daemon's object would bar its moves.
+To stop the job at a later use of an old id was not built, since a drain must not end a job.
 
-**Still open.** A library or an interpreter that has both calls, or finds them at run time. No fix is possible. The id is only a number in memory. Perl has all the calls whether a script uses
-them or not, and Python shows none. Nor can a later use be stopped: every node numbers from 0,
-so an id from the old node looks like one that a neighbour has just made on the new one.
+**Cost.** An object that an earlier job has left, or that another job of the user has, bars a drain until `ipcrm` or `--accept ipc-objects`.
 
-**Cost.** Such a program needs `--accept ipc-objects` while the node has any object of that kind that the user may use.
-
-**Test.** `limits/outsiders-id-beside-own`, and `limits/semaphore-of-another-job` for the ranks that must still move. `limits/outsiders-id-in-perl` is expected to fail.
+**Test.** `limits/outsiders-id-beside-own`, `limits/outsiders-id-in-perl`, `limits/semaphore-of-another-job` and `limits/semaphore-beside-stand-ins`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

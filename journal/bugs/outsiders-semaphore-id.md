@@ -4,12 +4,10 @@
 
 **Cause.** An id that has not been used is only a number in memory.
 
-**Fix.** Code that has `semop`, `msgsnd`, `msgrcv` or `shmat` among its dynamic symbols, and not the call that gets such an id, can only have it from elsewhere. If the node has an object of that kind
-that the user may use, the move needs `--accept ipc-objects`. For `shmat` only the program counts, since UCX divides the two calls between its libraries.
+**Fix.** If the node has an object that the user may use, a move to another kernel or IPC namespace needs `--accept ipc-objects`. The first fix asked for that only if the code's dynamic symbols
+showed a call that takes an id, [which cannot be made exact](outsiders-id-beside-own.md).
 
-Code that has both calls may use an outsider's id too: see [outsiders-id-beside-own](outsiders-id-beside-own.md).
-
-**Cost.** Three reads in `/proc` for each process and inspection, and one of each library's symbol names if the node has such an object; not measured.
+**Cost.** Three reads in `/proc` before the move, and three in the freeze.
 
 **Test.** `limits/outsiders-semaphore-id`.
 

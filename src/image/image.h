@@ -15,6 +15,7 @@
 #include "image/memory/address_space.h"
 #include "image/memory/needs.h"
 #include "image/process_state.h"
+#include "image/properties/usable_ipc.h"
 #include "image/threads/attributes.h"
 #include "image/threads/clocks.h"
 #include "image/threads/cpu_times.h"
@@ -50,6 +51,7 @@ struct TreeImage {
   std::vector<Image> processes;  // the main one first, and no zombies
   FileList files;
   std::int32_t last_pid = 0;  // that its namespace has given to a thread or child
+  UsableIpc ipc;
 };
 
 // Of all its processes.
@@ -63,6 +65,7 @@ struct HostNeeds {
   Properties inherited;
   Limits limits;
   Mounts network_mounts;
+  UsableIpc ipc;
 };
 
 // Manifest::requirements.

@@ -108,6 +108,7 @@ Result<> check_host(const HostNeeds& needs, const Process::State& restore_target
   FERRY_TRY(check_credentials(needs.inherited, inherited, restore_target.accepted));
   FERRY_TRY(
       check_mounted(needs.network_mounts, restore_target.first_mounts, restore_target.accepted));
+  FERRY_TRY(check_ipc_reachable(needs.ipc, restore_target.accepted));
   return raise_limits(restore_target.kept->pid(), needs.limits, restore_target.accepted);
 }
 

@@ -238,6 +238,7 @@ Result<> TargetTree::make_sockets(const TreeImage& image) {
 
 Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
                             const std::vector<ExternalFd>& external_fds, const NodeMap& node_map) {
+  FERRY_TRY(check_ipc_reachable(image.ipc, rank_.accepted));
   TreeDescriptors descriptors = std::exchange(descriptors_, {});
   std::vector<const RemoteMemory*> memories;
   FERRY_TRY(for_each(image, [&](RestoreTarget& restore_target, const Image& each) {

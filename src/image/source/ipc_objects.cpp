@@ -11,7 +11,6 @@
 
 #include "image/files/notes.h"
 #include "image/proc.h"
-#include "image/source/borrowed_ipc_ids.h"
 
 namespace ferry::image {
 namespace {
@@ -60,13 +59,8 @@ std::string find_object(int pid) {
 
 Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted) {
   const std::string object = find_object(pid);
-  if (!object.empty())
-    return accepted.check(Loss::ipc_objects, "it uses the {}, which stays on its node", object);
-  const std::string unused = find_object_for_borrowed_id(pid);
-  if (unused.empty()) return {};
-  return accepted.check(
-      Loss::ipc_objects,
-      "it has calls that take an id, and may know the {}, which stays on its node", unused);
+  if (object.empty()) return {};
+  return accepted.check(Loss::ipc_objects, "it uses the {}, which stays on its node", object);
 }
 
 Result<> check_no_ipc_objects(const NeighbourRank& neighbour, const AcceptedLosses& accepted) {

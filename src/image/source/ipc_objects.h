@@ -6,8 +6,8 @@
 
 namespace ferry::image {
 
-// Fails if an object still exists that the process or its children have made or looked up, or one
-// whose id it may have been given.
+// Fails if an object still exists that the process or its children have made or looked up. For
+// those whose ids they may have been given, see usable_ipc.h.
 Result<> check_no_ipc_objects(int pid, const AcceptedLosses& accepted);
 
 // A rank may have an id or a name from a neighbour, and not have used it yet.

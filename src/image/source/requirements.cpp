@@ -63,6 +63,7 @@ Result<Requirements> requirements_of(const Process::State& rank, const Inspectio
   needs.memory.topology = read_topology(rank.cpus);
   needs.host.inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
   needs.host.network_mounts = network_mounts(FERRY_TRY(read_mounts(keeper_pid)));
+  needs.host.ipc = find_usable_ipc();
   needs.scratch = measure_scratch(main.host_pid, rank.identity->scratch_path);
   needs.lineage = FERRY_TRY(lineage_of(found, rank.identity->pid));
   for (const InspectedProcess& process : found.processes)

@@ -16,13 +16,13 @@ class _Namespace:
 
     def __init__(self, host_name):
         self._holder = subprocess.Popen(
-            ["unshare", "--net", "--mount", "--uts", "sh", "-c",
+            ["unshare", "--net", "--mount", "--uts", "--ipc", "sh", "-c",
              f"hostname {host_name} && ip link set lo up && echo && exec cat"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE,
             start_new_session=True)  # Ctrl-C must leave it for those who clear up
         assert self._holder.stdout.readline(), "cannot make a namespace"
         self.pid = self._holder.pid
-        self.inside = ["nsenter", f"--target={self.pid}", "--net", "--mount", "--uts"]
+        self.inside = ["nsenter", f"--target={self.pid}", "--net", "--mount", "--uts", "--ipc"]
 
     def shell(self, script):
         return subprocess.run([*self.inside, "sh", "-ec", script], check=True, text=True,
