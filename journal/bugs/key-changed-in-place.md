@@ -4,9 +4,11 @@
 
 **Cause.** [The check for keys](own-keyring.md) compares their ids, and an update keeps the id. It does not look into keyrings within the inherited ones either.
 
-**Fix.** None was tried. The kernel does not show who has changed a key, and some kinds cannot be read at all. A comparison of contents would also refuse the ranks of every login whose
-ticket has been renewed.
+**Fix.** The agent digests each key of its login, through keyrings at any depth, when the rank arrives and in the freeze. A key that is new, changed or gone needs `--accept credentials`.
+A key that cannot be read, such as one of the type `logon`, counts only by its id: the program cannot read it either.
 
-**Test.** `limits/key-changed-in-place`, which is expected to fail.
+**Cost.** The kernel does not show who has changed a key. So a ticket in these keyrings that someone else has renewed needs the option too.
+
+**Test.** `limits/key-changed-in-place` and `limits/key-in-nested-keyring`.
 
 **Found by.** A review of the manual.

@@ -39,7 +39,7 @@ struct Process::State {
   std::vector<int> cpus;
   CpuNeeds cpu;
   Mounts first_mounts;  // the host's mounts when the keeper copied them
-  KeyIds first_keys = inherited_keys();
+  Keys first_keys = inherited_keys();
   std::vector<LeftCopy> left_copies;
   std::vector<LeftDirectory> left_directories;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses

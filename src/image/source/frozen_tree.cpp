@@ -103,6 +103,7 @@ Result<TreeImage> FrozenTree::capture(Inspection& found) {
   }
   FERRY_TRY(capture_usage_of_children(image));
   image.files = std::move(found.files);
+  FERRY_TRY(check_keys_unchanged(rank_.first_keys, rank_.accepted));
   image.ipc = find_usable_ipc();
   image.last_pid = FERRY_TRY(rank_.kept->pid_counter()).last_pid;
   return image;
