@@ -8,9 +8,11 @@ At the source, dirty tracking marked only the writable parts.
 **Fix.** `memory/joinable.h` finds the neighbours that may have been one mapping. The destination maps them as one, writes to it, and then gives each part its advice and protection.
 The tracker registers a mapping together with all that adjoins it.
 
-**Cost.** A few more system calls for each such mapping; not measured. Not covered: a mapping that takes the place of several others during the pre-copy and is then divided.
+Of the parts that [a probe](mremap-over-strangers.md) shows to join, the destination keeps only those that it had made from one mapping in the pre-copy. The others are sent again.
+That rule was not extended to parts that differ in their advice: an array that fills the gap between two others could then cost their pre-copy. If such a mapping took the place of several during the pre-copy, a later `mremap` of the whole can fail with `EFAULT`.
 
-**Test.** `limits/mremap-after-mprotect` and `limits/mremap-after-pre-copy`. The differential fuzzer now grows mappings that were divided.
-`limits/mremap-of-replaced-mappings` is expected to fail.
+**Cost.** A few more system calls for each such mapping; not measured.
+
+**Test.** `limits/mremap-after-mprotect`, `limits/mremap-after-pre-copy` and `limits/mremap-of-replaced-mappings`. The differential fuzzer now grows mappings that were divided.
 
 **Found by.** The reviews of 0432b01.

@@ -256,8 +256,7 @@ Result<> lay_out(Tracee& restore_target, const Layout& layout, const Ranges& kep
     }
   }
   Ranges mapped;
-  for (const Range& whole :
-       layout.joinable.empty() ? find_joinable(layout.mappings) : layout.joinable) {
+  for (const Range& whole : joinable_of(layout)) {
     FERRY_TRY(map_joinable(calls, whole, layout, kept, lender));
     append(mapped, whole);
   }

@@ -23,7 +23,7 @@ bool continues_its_file(const Mapping& lower, const Mapping& upper) {
 bool may_be_joined(const Mapping& lower, const Mapping& upper) {
   return lower.range.end() == upper.range.start && may_be_a_part(lower) && may_be_a_part(upper) &&
          lower.flags == upper.flags && lower.vm_flags != upper.vm_flags &&
-         continues_its_file(lower, upper);
+         upper.joint != Joint::apart && continues_its_file(lower, upper);
 }
 
 // The dynamic loader divides each library's data, and never joins or remaps it.
@@ -37,15 +37,24 @@ bool follows_its_code(std::span<const Mapping> mappings, std::size_t index) {
 
 }  // namespace
 
+bool may_join_lower(std::span<const Mapping> mappings, std::size_t index) {
+  return may_be_joined(mappings[index - 1], mappings[index]) &&
+         !follows_its_code(mappings, index - 1);
+}
+
 std::vector<Range> find_joinable(const std::vector<Mapping>& mappings) {
   std::vector<Range> found;
   for (std::size_t i = 1; i < mappings.size(); ++i) {
     const Range lower = mappings[i - 1].range;
-    if (!may_be_joined(mappings[i - 1], mappings[i]) || follows_its_code(mappings, i - 1)) continue;
+    if (!may_join_lower(mappings, i)) continue;
     if (found.empty() || found.back().end() != lower.end()) found.push_back(lower);
     found.back().size += mappings[i].range.size;
   }
   return found;
+}
+
+std::vector<Range> joinable_of(const Layout& layout) {
+  return layout.joinable.empty() ? find_joinable(layout.mappings) : layout.joinable;
 }
 
 }  // namespace ferry::image

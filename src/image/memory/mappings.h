@@ -15,6 +15,9 @@ enum class Contents : std::uint8_t { none, changed_pages, all_pages };
 // number.
 using DescriptorId = std::pair<std::int32_t, std::int32_t>;
 
+// Whether a mapping would become one with that below it, if they had one protection.
+enum class Joint : std::uint8_t { unknown, joins, apart };
+
 struct Mapping {
   Range range;
   std::int32_t protection = 0;
@@ -30,6 +33,7 @@ struct Mapping {
   Ranges holes;                            // filled in by find_holes()
   NumaPolicy numa_policy;                  // known only in the freeze
   std::optional<DescriptorId> descriptor;  // likewise: the open one that it was made from
+  Joint joint = Joint::unknown;            // likewise
   Contents contents = Contents::none;
   std::uint64_t bytes_sent_whole = 0;  // for all_pages: the bytes up to the end of its file
   std::uint64_t used_bytes = 0;        // what its pages will take at the destination

@@ -33,12 +33,23 @@ Range largest_part_in(const Layout& early, const Mapping& mapping) {
 struct Survivor {
   Range whole;
   Range kept;
+  Address chain = 0;  // where the mappings begin that are known to join its own
 };
 
 // A new part between two kept parts may merge with the wrong neighbour, and so split its own
 // mapping.
 bool would_split(const Survivor& lower, const Survivor& upper) {
   return lower.whole.end() == upper.whole.start && lower.kept.end() != upper.kept.start;
+}
+
+// Kept parts that must join later need one ancestry. So they were one early mapping, or were made
+// from one.
+bool would_stay_apart(const Survivor& lower, const Survivor& upper, const Ranges& ancestries) {
+  const Range both{lower.kept.start, upper.kept.end() - lower.kept.start};
+  const auto holds_both = [&](Range each) {
+    return each.contains(both.start) && each.contains(both.end() - 1);
+  };
+  return lower.chain == upper.chain && std::ranges::none_of(ancestries, holds_both);
 }
 
 }  // namespace
@@ -58,16 +69,22 @@ Layout early_part_of(const Layout& layout) {
 }
 
 Ranges still_mapped(const Layout& early, const Layout& layout) {
+  Ranges ancestries = joinable_of(early);
+  for (const Mapping& mapping : early.mappings) ancestries.push_back(mapping.range);
   std::vector<Survivor> survivors;
+  Address chain = 0;
   for (const Mapping& mapping : layout.mappings) {
+    if (mapping.joint != Joint::joins) chain = mapping.range.start;
     const Survivor next{mapping.range,
-                        is_plain(mapping) ? largest_part_in(early, mapping) : Range()};
+                        is_plain(mapping) ? largest_part_in(early, mapping) : Range(), chain};
+    const auto conflicts = [&] {
+      return !survivors.empty() && (would_split(survivors.back(), next) ||
+                                    would_stay_apart(survivors.back(), next, ancestries));
+    };
     if (next.kept.size == 0) continue;
-    if (survivors.empty() || !would_split(survivors.back(), next)) {
-      survivors.push_back(next);
-    } else if (next.kept.size > survivors.back().kept.size) {
-      survivors.back() = next;
-    }
+    if (conflicts() && next.kept.size <= survivors.back().kept.size) continue;
+    while (conflicts()) survivors.pop_back();
+    survivors.push_back(next);
   }
   Ranges kept;
   for (const Survivor& survivor : survivors) append(kept, survivor.kept);

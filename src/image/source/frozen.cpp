@@ -7,6 +7,7 @@
 
 #include "image/borrow.h"
 #include "image/memory/future_locking.h"
+#include "image/memory/joint_probe.h"
 #include "image/memory/shared_holes.h"
 #include "image/memory/shared_memory_views.h"
 #include "image/properties/compare.h"
@@ -164,6 +165,7 @@ Result<> Frozen::finish_layout(Image& image, const FileList& files) {
   layout.locks_future_mappings = FERRY_TRY(locks_future_mappings(tracee_));
   const auto policies = FERRY_TRY(read_policies(tracee_, starts_of(layout)));
   for (std::size_t i = 0; i < policies.size(); ++i) layout.mappings[i].numa_policy = policies[i];
+  FERRY_TRY(probe_joints(tracee_, layout.mappings));
   return find_holes(tracee_, layout);
 }
 
