@@ -24,7 +24,29 @@ ranks keep 125 pids between them even in the last case. A limit between the two 
 between the hosts of a job, so it counts as 32,768. Where a range would have under 1,000 pids, they are now [cut otherwise](bugs/pid-ranges-overlap.md).
 
 The kernel has no lower bound for a namespace. So the preloaded library looks at the counter before it starts a child, and has
-the keeper [set it back](bugs/pid-range-used-up.md) once it has left the range.
+the keeper [set it back](bugs/pid-range-used-up.md) before it leaves the range.
+
+## Static programs
+
+A static program does not ask. In `limits/pids-of-static-program` its children ran on into the next rank's range, and the job exited 0.
+
+| Option | Why not |
+|---|---|
+| A `pid_max` for each namespace, from Linux 6.14 | At the limit the kernel goes on from 300, in every rank alike. And the ranges are small only on older kernels |
+| One namespace for the ranks of a node | A rank could no longer move alone, or join another node's |
+| A seccomp filter or ptrace, to see each fork | A filter cannot be taken along, and a tracer keeps debuggers out |
+| Process accounting, or perf events | The first needs root, and many sites forbid the second |
+| The keeper looks by itself, and stops the job if that was too late | Chosen |
+
+The last eighth of a range is now a reserve. The counter is set back when it gets there: on request as before, and whenever the keeper looks. It looks often enough for 20,000 children a second,
+but at most ten times a second. That is every 6.5 s for 4 ranks with the large `pid_max`. It also looks when the rank ends or moves. If the counter is then beyond the range, the job stops with 125 and names the `sysctl`.
+So a collision is not prevented in every case, but the job does not end with 0 after one. A rank that started alone on its node is not watched.
+
+The keeper cannot tell afterwards whether a thread or a process took a pid. Threads were free to run beyond the range, which would now have stopped the job. So `pthread_create` asks too.
+On a busy machine, to start and join a thread took 22 to 37 µs before, and 28 to 108 µs with that, in three runs each.
+
+A rank with more live threads than its range has pids must give them ids beyond it, and is not stopped for that. A child that it starts just then gets such a pid as well, unnoticed.
+That needs a `pid_max` of 32,768, and over 200 threads in one of 128 ranks.
 
 ## Moves
 

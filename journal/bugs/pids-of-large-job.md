@@ -7,11 +7,10 @@
 **Fix.** There are at least as many ranges as ranks start on the fullest node, and the ranks take them node by node. So ranks that start together never share one.
 Ranks from different nodes may, as under `mpirun`.
 
-**Still open.** A static program does not ask for the counter to be set back, so its children run on into the next range. No fix is possible: the kernel has no upper bound for a
-namespace's pids before Linux 6.14, and tells the keeper of no fork. From 6.14 on a range has 1,000 pids or more for up to 4,096 ranks.
+A static program does not ask for the counter to be set back. The keeper [looks by itself, and stops the job if that was too late](../child-pids.md#static-programs).
 
 **Cost.** With over 128 ranks on a node, the ranges are smaller than 250. A rank's identity, which is part of a move's messages, has two more fields.
 
-**Test.** `limits/pids-of-large-job`. `limits/pids-of-static-program` is expected to fail.
+**Test.** `limits/pids-of-large-job`, `limits/pids-of-static-program` and `limits/pids-of-patient-static-program`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/timeouts/job.h"
+#include "image/keeper/pid_range.h"
 
 namespace ferry::agent {
 
@@ -13,6 +14,13 @@ using protocol::JobExit;
 
 std::optional<JobExit> job_exit_for_exit(std::string_view who, protocol::RankStage stage,
                                          int wait_status) {
+  if (wait_status == image::keeper::wait_status_of_pid_overrun) {
+    return JobExit{protocol::exit_stopped_by_ferry,
+                   fmt::format("{} has run out of pids, so its children may have had those of "
+                               "another rank's: a static program has started them too fast, or too "
+                               "many ran at once; run `sysctl kernel.pid_max=4194304` on all nodes",
+                               who)};
+  }
   if (WIFSIGNALED(wait_status)) {
     const int number = WTERMSIG(wait_status);
     return JobExit{128 + number,

@@ -11,6 +11,7 @@
 #include "image/borrow.h"
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
+#include "image/keeper/pid_range.h"
 
 namespace ferry::agent {
 
@@ -19,6 +20,7 @@ using protocol::RankStage;
 namespace {
 
 bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
+  if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
   return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
 }
 

@@ -149,4 +149,9 @@ constexpr Duration digest_head_start = 150ms;
 // does nothing else, so this passes only if it is stopped or starved.
 constexpr Duration pid_counter_reset = 10s;
 
+// A static program does not ask for that, so the keeper looks by itself: before one that starts
+// children at this pace has used up its reserve of pids, but not so often as to disturb the ranks.
+constexpr Duration time_for_each_pid = 50us;
+constexpr Duration pid_counter_look_min = 100ms;
+
 }  // namespace ferry::timeouts

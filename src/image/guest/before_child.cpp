@@ -37,13 +37,13 @@ std::int32_t last_pid() {
 }
 
 // The range does not hold for a pid namespace that the program has made.
-bool has_left_pid_range() {
+bool has_reached_reserve() {
   Line text = target_of(keeper::pid_range_path);
   char* rest = text.data();
   const auto next = [&] { return static_cast<std::int32_t>(std::strtol(rest, &rest, 10)); };
   const keeper::PidRange range{next(), next(), next()};
   const std::int32_t last = range.count > 0 ? last_pid() : 0;
-  return last > 0 && !range.contains(last + 1) &&
+  return last > 0 && !range.is_before_reserve(last + 1) &&
          std::strcmp(rest + 1, target_of("/proc/self/ns/pid").data()) == 0;
 }
 
@@ -63,9 +63,13 @@ bool ask_keeper() {
 void before_child() {
   fork_gate::pass();
   record_any_seen();  // the child's own records end with it
+  before_new_pid();
+}
+
+void before_new_pid() {
   const KeptErrno kept;
   constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
-  for (int look = 0; look < looks_max && has_left_pid_range(); ++look) {
+  for (int look = 0; look < looks_max && has_reached_reserve(); ++look) {
     if (!ask_keeper()) return;
     // Unlike the C library's sleep, this is no cancellation point.
     const timespec pause = to_timespec(timeouts::fork_gate_poll_interval);

@@ -1,5 +1,5 @@
 // The C library's ways to start a child process, each of which waits at the fork gate. Those that
-// start a program too are in exec_calls.cpp.
+// start a program too are in exec_calls.cpp. A new thread takes a pid too, but passes no gate.
 #include <pthread.h>
 #include <unistd.h>
 
@@ -28,6 +28,12 @@ extern "C" [[gnu::used]] void* ferry_before_vfork() {
       "call ferry_before_vfork\n"
       "add $8, %rsp\n"
       "jmp *%rax");
+}
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
+                   void* argument) noexcept {
+  ferry::image::before_new_pid();
+  return FERRY_NEXT(pthread_create)(thread, attributes, start, argument);
 }
 
 #pragma GCC visibility pop

@@ -142,22 +142,49 @@ class Keeper {
     FERRY_TRY(publish_owner_service(owner_service_));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
     pid_requests_ = FERRY_TRY(open_pid_requests());
-    return orders_.arguments.empty() ? Result<>() : start_pid_counter(*pid_range_);
+    if (orders_.arguments.empty()) return {};
+    watch_for_overrun();
+    return start_pid_counter(*pid_range_);
+  }
+
+  // Under mpirun, too, ranks on different nodes have children with equal pids.
+  void watch_for_overrun() {
+    if (orders_.identity->seat.neighbours > 1) overrun_watch_.emplace(*pid_range_);
+  }
+
+  // The preloaded library asks for this by SIGCHLD, or by a request.
+  void look_at_pid_counter() {
+    if (overrun_watch_ && overrun_watch_->has_overrun()) {
+      if (std::exchange(child_, 0) != 0) tell_host(wait_status_of_pid_overrun);
+      kill_children();
+    }
+    if (pid_range_) std::ignore = keep_pid_counter_in(*pid_range_);
+  }
+
+  // A counter that comes from another host may lie in a range that was cut otherwise.
+  void access(const AccessPidCounter& request, const Fd& pipe) {
+    if (overrun_watch_) look_at_pid_counter();
+    answer(request, pipe);
+    if (!request.new_last_pid || !pid_range_) return;
+    std::ignore = keep_pid_counter_in(*pid_range_);
+    watch_for_overrun();
   }
 
   void serve(const Fd& deaths) {
     std::array<pollfd, 3> events{
         {{host_socket, POLLIN}, {deaths.get(), POLLIN}, {pid_requests_.get(), POLLIN}}};
     for (;;) {
-      if (poll(events.data(), events.size(), -1) < 0) continue;
+      const auto wait_ms = overrun_watch_ ? static_cast<int>(overrun_watch_->interval() / 1ms) : -1;
+      const int ready = poll(events.data(), events.size(), wait_ms);
+      if (ready == 0) look_at_pid_counter();
+      if (ready <= 0) continue;
       if (events[0].revents != 0 && !execute()) return;
       signalfd_siginfo death{};
       if (read(deaths.get(), &death, sizeof death) <= 0 &&
           (events[2].revents == 0 || read(pid_requests_.get(), &death, sizeof death) <= 0))
         continue;
+      look_at_pid_counter();
       reap();
-      // The preloaded library asks for this by SIGCHLD, or by a request.
-      if (pid_range_) std::ignore = keep_pid_counter_in(*pid_range_);
     }
   }
 
@@ -169,7 +196,7 @@ class Keeper {
     const Packet packet = *FERRY_TRY(std::move(received));
     std::visit(
         Overloaded{
-            [&](const AccessPidCounter& request) { answer(request, packet.descriptors.at(0)); },
+            [&](const AccessPidCounter& request) { access(request, packet.descriptors.at(0)); },
             [&](const Signal& signal) { signal_child(signal.number); },
             [&](const RemoveAtExit& remove_at_exit) { remove_at_exit_.push_back(remove_at_exit); },
             [&](SetLeftovers request) { leftovers_ = request.fate; },
@@ -218,6 +245,7 @@ class Keeper {
   int child_ = 0;  // until it has ended
   int group_ = 0;
   std::optional<PidRange> pid_range_;
+  std::optional<OverrunWatch> overrun_watch_;
   Fd pid_requests_;
   Fd owner_service_;
   std::vector<RemoveAtExit> remove_at_exit_;

@@ -4,10 +4,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <filesystem>
 
 #include "base/fd.h"
+#include "base/timeouts/image.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -25,6 +28,20 @@ Result<> write_last_pid(std::int32_t pid) {
   const Fd file = FERRY_TRY(open_file(last_pid_path, O_WRONLY));
   if (write_all(file.get(), as_bytes(std::to_string(pid)))) return {};
   return fail_errno("cannot write {} to {}", pid, last_pid_path);
+}
+
+// A directory of tasks has a link for each, and two of its own.
+std::int32_t count_further_threads() {
+  std::int32_t threads = 0;
+  std::error_code error;
+  std::filesystem::directory_iterator entry("/proc", error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
+    struct stat tasks{};
+    if (std::isdigit(entry->path().filename().native().front()) != 0 &&
+        stat((entry->path() / "task").c_str(), &tasks) == 0)
+      threads += std::max(0, static_cast<std::int32_t>(tasks.st_nlink) - 3);
+  }
+  return threads;
 }
 
 }  // namespace
@@ -49,9 +66,22 @@ Result<Fd> open_pid_requests() {
 }
 
 Result<> keep_pid_counter_in(const PidRange& range) {
-  return range.contains(FERRY_TRY(read_number(last_pid_path)) + 1)
+  return range.is_before_reserve(FERRY_TRY(read_number(last_pid_path)) + 1)
              ? Result<>()
              : write_last_pid(range.first - 1);
+}
+
+// Threads that do not all fit into the range must take ids beyond it, and no file is named after
+// those. The counter is just before the range once it has been set back.
+bool OverrunWatch::has_overrun() {
+  const std::int32_t last = read_number(last_pid_path).value_or(range_.first);
+  if (range_.is_before_reserve(last + 1)) return false;
+  threads_max_ = std::max(threads_max_, count_further_threads());
+  return range_.offset_of(last) >= std::max(range_.count, threads_max_ + range_.reserve());
+}
+
+Duration OverrunWatch::interval() const {
+  return std::max(timeouts::pid_counter_look_min, range_.reserve() * timeouts::time_for_each_pid);
 }
 
 Result<> start_pid_counter(const PidRange& range) {

@@ -11,8 +11,23 @@ Result<PidRange> publish_pid_range(const Identity& identity);
 
 Result<Fd> open_pid_requests();
 
-// Sets the counter to the start of the range if it is outside.
+// Sets the counter to the start of the range if it has reached the reserve.
 Result<> keep_pid_counter_in(const PidRange& range);
+
+// Finds out whether the namespace has given out pids that belong to another rank's range.
+class OverrunWatch {
+ public:
+  explicit OverrunWatch(const PidRange& range) : range_(range) {}
+
+  // Call this before the counter is set back.
+  bool has_overrun();
+
+  Duration interval() const;
+
+ private:
+  PidRange range_;
+  std::int32_t threads_max_ = 0;  // seen alive at once, without each process's first
+};
 
 Result<> start_pid_counter(const PidRange& range);
 

@@ -52,18 +52,26 @@ inline std::int32_t first_pid_of_range(JobPids job, std::uint32_t index, std::in
                   common_pid_max(pid_max));
 }
 
-// The kernel knows no such range. Before it starts a child, the preloaded library has the keeper
-// set a counter back that has left it.
+// The kernel knows no such range. Before it starts a child or a thread, the preloaded library has
+// the keeper set a counter back that has reached the range's last eighth, its reserve. A static
+// program does not ask, and lives on the reserve until the keeper looks by itself.
 struct PidRange {
   std::int32_t first = 0;
   std::int32_t count = 0;
   std::int32_t pid_max = 0;
   std::int32_t start = first;  // where a new rank begins
 
-  bool contains(std::int32_t pid) const {
-    return pid >= first ? pid - first < count : pid + pid_max - pid_after_wrap - first < count;
+  std::int32_t reserve() const { return count / 8; }
+  std::int32_t offset_of(std::int32_t pid) const {
+    return pid >= first ? pid - first : pid + pid_max - pid_after_wrap - first;
   }
+  bool contains(std::int32_t pid) const { return offset_of(pid) < count; }
+  bool is_before_reserve(std::int32_t pid) const { return offset_of(pid) < count - reserve(); }
 };
+
+// The keeper reports this in place of a wait status, if it has ended a rank that has had pids
+// beyond its range. It reads as an exit with 125.
+constexpr int wait_status_of_pid_overrun = 1 << 16 | 125 << 8;
 
 // In a small range a rank's children soon have the pids of its earlier ones, so a large job has
 // fewer ranges than ranks. Ranks that start on one node never share one. Those that do begin at

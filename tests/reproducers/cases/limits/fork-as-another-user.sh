@@ -2,8 +2,11 @@
 # Rule: the job does what it does under mpirun, where no child waits for seconds.
 cat >program.py <<'END'
 import os
-with open("/proc/sys/kernel/ns_last_pid", "w") as counter:
-    counter.write(str(os.getpid()))  # the pids of the job's first processes are in no range
+if "FERRY_SCRATCH" in os.environ:
+    first, count, pid_max = map(int, os.readlink("/var/local/ferry-guest/pids").split()[:3])
+    with open("/proc/sys/kernel/ns_last_pid", "w") as counter:
+        last = first + count - 1
+        counter.write(str(last if last < pid_max else last - pid_max + 300))
 os.setuid(65534)
 for child in range(20):
     os.waitpid(os.fork() or os._exit(0), 0)

@@ -1,4 +1,4 @@
-# NO DRAIN: root's rank becomes another user in a session of its own, as under su, when its pid counter has reached another rank's range.
+# NO DRAIN: root's rank becomes another user in a session of its own, as under su, when its pid counter is about to reach another rank's range.
 # Rule: the job does what it does under mpirun, where the children of two ranks have different pids.
 cat >program.py <<'END'
 import os, time
@@ -13,7 +13,9 @@ else:
     while not first.exists():
         time.sleep(0.01)
     if "FERRY_SCRATCH" in os.environ:
-        counter.write_text(first.read_text())
+        start, count, pid_max = map(int, os.readlink("/var/local/ferry-guest/pids").split()[:3])
+        last = start + count - 1
+        counter.write_text(str(last if last < pid_max else last - pid_max + 300))
     os.setsid()
     os.setuid(65534)
 for _ in range(20):
