@@ -7,10 +7,11 @@
 **Fix.** Files and directories carry their flags. If the destination cannot set `d`, `A`, `S` or `D`, the move is refused with `file-attributes`. The others say only how one kind of file system stores data, so their loss
 is a warning. The reserved extents follow a file's contents, also those beyond its end. They come from `FIEMAP`, and on tmpfs from `cachestat`.
 
-**Still open.** Where neither answers, as on tmpfs before Linux 6.5, only a wholly reserved file stays so. `mincore` and `SEEK_DATA` both pass over a reserved page, and `st_blocks` also counts huge pages.
+Where neither answers, as on tmpfs before Linux 6.5, a file that has more blocks than data is reserved whole. That can take more room than at the source, and so refuse a move.
+Space beyond the end counts there only as far as the file has more blocks than length. `mincore` and `SEEK_DATA` both pass over a reserved page.
 
 **Cost.** An `open` and an `ioctl` more for each local file at each inspection. The image and the stream of contents have changed.
 
-**Test.** `process/chattr-flag-lost`, `process/partly-reserved-file` and `process/reserved-and-flagged`.
+**Test.** `process/chattr-flag-lost`, `process/partly-reserved-file`, `process/reserved-and-flagged` and `OldKernel.WithoutCachestatAFileThatIsPartlyReservedIsReservedWhole`.
 
 **Found by.** A review of the manual's list of what a move does not keep.

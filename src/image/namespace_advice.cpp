@@ -41,7 +41,7 @@ std::string namespace_advice(const Error& denial, std::string_view settings_root
       return fmt::format("ask root to run: sysctl {}={}", setting, fix_value);
   }
   if (is_set("kernel/apparmor_restrict_unprivileged_userns", "1")) return apparmor_advice();
-  return "moves need Linux 5.6; in a container, allow namespaces and leave /proc unmasked";
+  return "moves need Linux 5.13; in a container, allow namespaces and leave /proc unmasked";
 }
 
 }  // namespace ferry::image

@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <limits>
 #include <span>
 
@@ -66,6 +67,14 @@ bool add_cached_holes(int descriptor, off_t size, std::vector<Extent>& extents) 
   }
 }
 
+// In whole pages.
+off_t count_data_bytes(int descriptor, off_t size) {
+  off_t bytes = 0;
+  for (Extent data; (data = next_extent(descriptor, data.end, size)).size() > 0;)
+    bytes += (data.size() + page_size_bytes - 1) / page_size_bytes * page_size_bytes;
+  return bytes;
+}
+
 // XFS reserves space behind a growing file by itself, and takes it back later.
 bool has_asked_xfs(int descriptor) {
   fsxattr attributes{};
@@ -86,9 +95,9 @@ std::vector<Extent> reserved_extents(int descriptor) {
   if (kind.f_type == TMPFS_MAGIC ? add_cached_holes(descriptor, size, extents)
                                  : add_unwritten(descriptor, extents))
     return extents;
-  if (status.st_blocks * S_BLKSIZE < size || next_extent(descriptor, 0, size).size() == size)
-    return {};
-  return {{0, size}};
+  const off_t allocated = status.st_blocks * S_BLKSIZE;
+  if (allocated <= count_data_bytes(descriptor, size)) return {};
+  return {{0, std::max(size, allocated)}};
 }
 
 }  // namespace ferry::image

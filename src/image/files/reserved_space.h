@@ -8,7 +8,7 @@
 namespace ferry::image {
 
 // It may lie beyond the file's end. Where the file system does not tell, this is the whole file if
-// that has all its blocks, and otherwise nothing.
+// that has more blocks than data, and otherwise nothing.
 std::vector<Extent> reserved_extents(int descriptor);
 
 }  // namespace ferry::image

@@ -18,12 +18,16 @@ namespace {
 constexpr std::uint64_t thread_flags =
     CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
 
-// Before Linux 5.13 the kernel does not report it, and the C libraries of that time register none.
-RseqArea rseq_area_of(int thread) {
+// The C library registers one on older kernels too, which do not report it.
+Result<RseqArea> rseq_area_of(int thread) {
   constexpr int get_rseq_configuration = 0x420f;
   RseqArea area;
-  std::ignore = trace(get_rseq_configuration, thread, sizeof area, &area);
-  return area;
+  const Result<> told = trace(get_rseq_configuration, thread, sizeof area, &area);
+  if (told) return area;
+  if (told.error().error_number != EIO) return tl::unexpected(told.error());
+  // A kernel that is built without the call has nothing to report.
+  if (syscall(SYS_rseq, nullptr, 0, 0, 0) != 0 && errno == ENOSYS) return area;
+  return fail("the kernel does not tell a thread's restartable sequences; moves need Linux 5.13");
 }
 
 // What only the thread itself can ask for.
@@ -84,7 +88,7 @@ Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Regi
     Range code;
     Address abort_handler;
   };
-  const Address area = rseq_area_of(thread).address;
+  const Address area = FERRY_TRY(rseq_area_of(thread)).address;
   const Address current = area == 0 ? 0 : FERRY_TRY(memory.load<Address>(area + 8));
   if (current == 0) return {};
   const Sequence sequence = FERRY_TRY(memory.load<Sequence>(current));
@@ -98,7 +102,7 @@ Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int
                 .registers = std::bit_cast<decltype(Thread::registers)>(context.registers),
                 .vector_registers = FERRY_TRY(capture_vector_registers(host_id)),
                 .blocked_signals = context.blocked_signals,
-                .rseq = rseq_area_of(host_id),
+                .rseq = FERRY_TRY(rseq_area_of(host_id)),
                 .cpu_places = capture_binding(host_id, cpus),
                 .niceness = getpriority(PRIO_PROCESS, host_id),
                 .scheduling = FERRY_TRY(capture_scheduling(host_id))};
