@@ -7,6 +7,6 @@
 **No fix is possible** for all of these, since no call sets a process's CPU time. Nothing shows at the move whether a rank will ask, so a refusal would bar every move.
 Rewriting the text for the C library's `open` was not tried.
 
-**Test.** `process/cpu-time-in-proc`, which is expected to fail.
+**Test.** None. This is [a limit](../harmless-changes.md).
 
 **Found by.** A review of the manual.

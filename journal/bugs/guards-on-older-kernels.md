@@ -6,7 +6,7 @@
 
 **Fix.** The preloaded library notes `MADV_GUARD_INSTALL`. All mappings of such a process are searched, and if the kernel cannot do that, the move needs `--accept guard-pages`.
 
-**Cost.** Those kernels search such a process's page tables in the freeze; not measured. Guards from a raw system call are still missed there.
+**Cost.** Those kernels search such a process's page tables in the freeze; not measured. Guards from a raw system call are still missed there, which is [a limit](../harmless-changes.md).
 
 **Test.** `MemoryLosses.GuardsThatTheProgramHasInstalledAreFoundWithoutTheKernelsHint`. The refusal on 6.13 and 6.14 has no test.
 

@@ -11,6 +11,6 @@ No flag of `open` hides it from inotify. To give twins no files at all would end
 
 **Cost.** None.
 
-**Test.** `test_nobody_sees_a_twin_read_a_file`, which is expected to fail.
+**Test.** `test_a_twins_read_shows_as_any_readers_would_and_changes_nothing`. This is [a limit](../harmless-changes.md).
 
 **Found by.** A review of replay.

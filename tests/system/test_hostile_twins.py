@@ -182,16 +182,15 @@ def test_a_twin_has_no_effect_outside(ferry):
     assert_predicted([move])
 
 
-class ReadSeen(Exception):
-    """The only failure that the next test expects."""
-
-
-@pytest.mark.xfail(strict=True, raises=ReadSeen, reason="twin-reads-are-real: any open of a file shows")
 @pytest.mark.parametrize("watcher", ["lease", "inotify"])
-def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
-    opened, in_open = [], 0x20
+def test_a_twins_read_shows_as_any_readers_would_and_changes_nothing(ferry, watcher):
+    opened, before, in_open = [], {}, 0x20
+
+    def state(path):
+        return path.read_bytes(), path.stat().st_mtime_ns, path.stat().st_ctime_ns
 
     def watch(outside):
+        before[outside.path / "read"] = state(outside.path / "read")
         if watcher == "lease":
             opened.append(outside.enter_context(open(outside.path / "read", "rb")))
             fcntl.fcntl(opened[0], fcntl.F_SETSIG, signal.SIGURG)  # which is ignored
@@ -204,9 +203,9 @@ def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
     with opened[0] as file:
         seen = (fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK if watcher == "lease"
                 else select.select([file], [], [], 0)[0])
+    assert seen
+    assert {path: state(path) for path in before} == before
     attack.finish()
-    if seen:
-        raise ReadSeen
 
 
 def test_a_twin_takes_none_of_the_ranks_input(ferry):
