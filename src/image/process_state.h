@@ -39,7 +39,7 @@ struct Process::State {
   std::vector<int> cpus;
   CpuNeeds cpu;
   Mounts first_mounts;  // those that the host has given it
-  KeyIds first_keys = inherited_keys();
+  Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   std::set<Inode> nameless_mappings;  // as of the last inspection; see check_nameless_mappings()

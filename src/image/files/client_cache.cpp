@@ -38,7 +38,7 @@ bool has_client_cache(std::string_view type) {
 }
 
 bool is_held_at_server(const File& file) {
-  return file.networked && file.held && !file.executed &&
+  return file.networked && !file.executed &&
          (file.kind == FileKind::named || is_hidden_by_nfs(file.path));
 }
 
