@@ -9,6 +9,7 @@
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
 #include "image/proc.h"
+#include "image/file_ids/listing_order.h"
 
 namespace ferry::image {
 namespace {
@@ -147,6 +148,7 @@ Result<> restore_file_ids(const Process::State& rank,
   const std::vector<IdPair> known = FERRY_TRY(match_files(guests, files, image.files));
   for (const auto& [process, memory, state] : guests)
     FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, known));
+  FERRY_TRY(record_listing_order(pid, group.copied, at_source));
   const IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
   const Duration revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
   return write_tables(pid, guests, FERRY_TRY(encode_id_table(map, revalidate_until)));

@@ -16,6 +16,7 @@
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
+#include "image/files/listing_order.h"
 
 namespace ferry::image {
 namespace {
@@ -38,7 +39,7 @@ bool is_same_inode(const File& file, const struct stat& status) {
 }  // namespace
 
 FileKind FileTable::kind_at(const std::string& path) const {
-  const bool travels_whole = path.starts_with(scratch_path_ + "/") || path == lock_gate_path;
+  const bool travels_whole = path.starts_with(scratch_path_ + "/") || path == lock_gate_path || path == listing_order_path;
   return travels_whole ? FileKind::scratch : FileKind::named;
 }
 

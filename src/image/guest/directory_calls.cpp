@@ -16,6 +16,7 @@
 #include "image/guest/state.h"
 #include "image/guest/tree_walk.h"
 #include "image/local/store_name.h"
+#include "image/guest/ordered_listing.h"
 
 using namespace ferry::image;
 
@@ -46,15 +47,37 @@ Entry* translated(int directory, const char* name, Entry* entry) {
   return entry;
 }
 
+// On x86-64 the two kinds of entry are one type under two names.
+dirent64* read_entry(DIR* listing) {
+  static_assert(sizeof(dirent) == sizeof(dirent64));
+  dirent64* entry = FERRY_NEXT(readdir64)(listing);
+  while (is_store(entry)) entry = FERRY_NEXT(readdir64)(listing);
+  return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;
+}
+
+dirent64* next_entry(DIR* listing) {
+  OrderedListing* const ordered = OrderedListing::begin(listing, read_entry);
+  return ordered != nullptr ? ordered->next() : read_entry(listing);
+}
+
+template <class Entry>
+Entry* copy_entry(const dirent64* entry, Entry* room) {
+  if (entry == nullptr) return nullptr;
+  std::memcpy(room, entry, offsetof(dirent64, d_name) + std::strlen(entry->d_name) + 1);
+  return room;
+}
+
 // A listing that has a position prevents a move away from the directory. So the directory is
 // recorded only when the listing ends.
 void end_listing(DIR* listing) {
   DIR* const volatile unknown = listing;  // or the compiler trusts the header's `nonnull`
-  if (unknown != nullptr) record_listed({dirfd(listing)});
+  if (unknown == nullptr) return;
+  record_listed({dirfd(listing)});
+  OrderedListing::end(listing);
 }
 
 template <class Entry, class Scan>
-int scan_translated(int directory, const char* name, Entry*** entries, Scan scan) {
+int scan_translated(int directory, const char* name, Entry*** entries, bool is_sorted, Scan scan) {
   const FreshPath fresh(directory, name);
   const int count = scan();
   if (count >= 0) record_listed({directory, name});
@@ -67,6 +90,8 @@ int scan_translated(int directory, const char* name, Entry*** entries, Scan scan
       (*entries)[kept++] = translated(directory, name, entry);
     }
   }
+  if (!is_sorted && kept > 0)
+    sort_listing(directory, name, {reinterpret_cast<dirent64**>(*entries), std::size_t(kept)});
   return kept;
 }
 
@@ -128,23 +153,23 @@ Entry* with_virtual_id(int options, Entry* entry) {
 }  // namespace
 
 #define FERRY_DIRECTORY_CALLS(size)                                                                \
-  dirent##size* readdir##size(DIR* listing) {                                                      \
-    dirent##size* entry = FERRY_NEXT(readdir##size)(listing);                                      \
-    while (is_store(entry)) entry = FERRY_NEXT(readdir##size)(listing);                            \
-    return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;                     \
-  }                                                                                                \
-  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
-    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
-    while (error == 0 && is_store(*entry))                                                         \
-      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                 \
-    if (error == 0) translated(dirfd(listing), "", *entry);                                        \
-    return error;                                                                                  \
-  }                                                                                                \
+  dirent##size* readdir##size(DIR* listing) { \
+    return reinterpret_cast<dirent##size*>(next_entry(listing)); \
+  } \
+  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) { \
+    if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry)) \
+      return *entry = copy_entry(ordered->next(), room), 0; \
+    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry); \
+    while (error == 0 && is_store(*entry)) \
+      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry); \
+    if (error == 0) translated(dirfd(listing), "", *entry); \
+    return error; \
+  } \
   int scandirat##size(int directory, const char* name, dirent##size*** entries,                    \
                       int (*filter)(const dirent##size*),                                          \
                       int (*order)(const dirent##size**, const dirent##size**)) {                  \
     return in_tree_walk([&] {                                                                      \
-      return scan_translated(directory, name, entries, [&] {                                       \
+      return scan_translated(directory, name, entries, order != nullptr, [&] {                                       \
         return FERRY_NEXT(scandirat##size)(directory, name, entries, filter, order);               \
       });                                                                                          \
     });                                                                                            \
@@ -192,6 +217,16 @@ int closedir(DIR* listing) {
 void rewinddir(DIR* listing) noexcept {
   end_listing(listing);
   FERRY_NEXT(rewinddir)(listing);
+}
+
+long telldir(DIR* listing) noexcept {
+  const OrderedListing* const ordered = OrderedListing::of(listing);
+  return ordered != nullptr ? ordered->position() : FERRY_NEXT(telldir)(listing);
+}
+
+void seekdir(DIR* listing, long position) noexcept {
+  OrderedListing* const ordered = OrderedListing::of(listing);
+  ordered != nullptr ? ordered->seek(position) : FERRY_NEXT(seekdir)(listing, position);
 }
 
 ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {

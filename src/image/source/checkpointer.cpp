@@ -52,6 +52,26 @@ std::vector<int> host_pids_of(const Process::State& rank) {
   return {pids.begin() + 1, pids.end()};
 }
 
+// Only ferry's library shows a process the inode numbers that its files had before the move.
+Result<> check_ids_are_kept(const TreeImage& image, const AcceptedLosses& accepted) {
+  for (const Image& process : image.processes) {
+    if (process.known_files) continue;
+    for (const Descriptor& descriptor : process.resources.descriptors) {
+      const auto* open = std::get_if<OpenFile>(&descriptor.target);
+      if (open == nullptr || !image.files.files.at(open->file).carried) continue;
+      Result<> checked = accepted.check(
+          Loss::file_attributes,
+          "its process {} runs without ferry's library, as a static program does, and has {} open, "
+          "whose inode number would change",
+          process.pid, image.files.files[open->file].path);
+      if (checked) continue;
+      checked.error().transient = true;
+      return checked;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Checkpointer::State {
@@ -225,6 +245,7 @@ struct Checkpointer::State {
       file.carried = file.kind == FileKind::named && local_files->carries(file.path);
       if (file.carried) carried.push_back(file);
     }
+    FERRY_TRY(check_ids_are_kept(*image, process.accepted));
     return check_unshared(main_pid, carried, process.neighbours, process.accepted);
   }
 

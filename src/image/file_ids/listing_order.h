@@ -1,0 +1,13 @@
+// The destination's part of files/listing_order.h.
+#pragma once
+
+#include "image/file_ids/id_map.h"
+#include "image/local/arrival.h"
+
+namespace ferry::image {
+
+// Once the process's notes have arrived. `at_source` gives the ids that it knows.
+Result<> record_listing_order(int pid, std::span<const local::CopiedFile> copied,
+                              const IdMap& at_source);
+
+}  // namespace ferry::image

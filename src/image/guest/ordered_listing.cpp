@@ -1,0 +1,109 @@
+#include "image/guest/ordered_listing.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstring>
+#include <ranges>
+
+#include "image/files/listing_order.h"
+#include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
+#include "image/guest/state.h"
+
+// System calls are made directly wherever this library has taken the C library's name.
+namespace ferry::image {
+namespace {
+
+// By descriptor. A listing with a higher one keeps the kernel's order.
+std::array<std::atomic<OrderedListing*>, 4096> listings;
+
+std::atomic<OrderedListing*>* slot_of(DIR* listing) {
+  const auto index = static_cast<std::size_t>(dirfd(listing));
+  return index < listings.size() ? &listings[index] : nullptr;
+}
+
+std::vector<ListedName> read_names(long file, std::uint64_t directory) {
+  constexpr auto record_bytes = static_cast<long>(sizeof(ListedName));
+  const auto directory_at = [&](long index) {
+    ListedName record;
+    syscall(SYS_pread64, file, &record, record_bytes, index * record_bytes);
+    return record.directory;
+  };
+  const auto all = std::views::iota(0L, syscall(SYS_lseek, file, 0, SEEK_END) / record_bytes);
+  const auto found = std::ranges::equal_range(all, directory, {}, directory_at);
+  std::vector<ListedName> names(found.size());
+  if (!names.empty())
+    syscall(SYS_pread64, file, names.data(), names.size() * record_bytes, found[0] * record_bytes);
+  return names;
+}
+
+// Empty if the kernel's order is the one that the ranks know. A move writes the file anew.
+std::vector<ListedName> known_order(int directory, const char* name) {
+  const KeptErrno kept;
+  std::vector<ListedName> names;
+  for (std::uint64_t moves = 0; moves != move_count();) {
+    moves = move_count();
+    const long file = syscall(SYS_openat, AT_FDCWD, listing_order_path, O_RDONLY | O_CLOEXEC);
+    if (file < 0) continue;
+    struct statx status{};
+    syscall(SYS_statx, directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+    names = read_names(file, hash_of(to_virtual(id_of(status))));
+    syscall(SYS_close, file);
+  }
+  if (!names.empty()) names.insert(names.begin(), {{0, note_hash(".")}, {0, note_hash("..")}});
+  return names;
+}
+
+std::uint64_t hash_of_name(const dirent64* entry) {
+  return note_hash(entry->d_name);
+}
+
+}  // namespace
+
+OrderedListing* OrderedListing::of(DIR* listing) {
+  const auto* const slot = move_count() != 0 ? slot_of(listing) : nullptr;
+  OrderedListing* const found = slot != nullptr ? slot->load() : nullptr;
+  return found != nullptr && found->listing_ == listing ? found : nullptr;
+}
+
+OrderedListing* OrderedListing::begin(DIR* listing, Read read) {
+  if (OrderedListing* const begun = of(listing)) return begun;
+  if (move_count() == 0 || slot_of(listing) == nullptr || FERRY_NEXT(telldir)(listing) != 0)
+    return nullptr;
+  const std::vector<ListedName> known = known_order(dirfd(listing), "");
+  if (known.empty()) return nullptr;
+  auto* const made = new OrderedListing;
+  made->listing_ = listing;
+  std::vector<char>& records = made->records_;
+  while (const dirent64* const entry = read(listing)) {
+    const auto* const bytes = reinterpret_cast<const char*>(entry);
+    records.insert(records.end(), bytes, bytes + entry->d_reclen);
+  }
+  const std::size_t size = records.size();
+  records.resize(size + sizeof(dirent64));  // programs copy the last entry at its full size too
+  for (std::size_t offset = 0; offset < size; offset += made->entries_.back()->d_reclen)
+    made->entries_.push_back(reinterpret_cast<dirent64*>(&records[offset]));
+  sort_as_known(std::span(made->entries_), known, hash_of_name);
+  delete slot_of(listing)->exchange(made);
+  return made;
+}
+
+void OrderedListing::end(DIR* listing) {
+  if (of(listing) != nullptr) delete slot_of(listing)->exchange(nullptr);
+}
+
+dirent64* OrderedListing::next() {
+  if (position_ >= entries_.size()) return nullptr;
+  dirent64* const entry = entries_[position_++];
+  entry->d_off = position();
+  return entry;
+}
+
+void sort_listing(int directory, const char* name, std::span<dirent64*> entries) {
+  const std::vector<ListedName> known = known_order(directory, name);
+  if (!known.empty()) sort_as_known(entries, known, hash_of_name);
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,37 @@
+// The library's part of files/listing_order.h. It allocates, as opendir does.
+#pragma once
+
+#include <dirent.h>
+
+#include <span>
+#include <vector>
+
+namespace ferry::image {
+
+// A directory that is read whole, so that it can be given out in the order that the ranks know.
+class OrderedListing {
+ public:
+  using Read = dirent64* (*)(DIR*);
+
+  // Null unless begin() has made one.
+  static OrderedListing* of(DIR* listing);
+
+  // Likewise, but makes one if the listing is at its start and the directory has a known order.
+  static OrderedListing* begin(DIR* listing, Read read);
+  static void end(DIR* listing);
+
+  dirent64* next();
+  long position() const { return static_cast<long>(position_); }
+  void seek(long position) { position_ = position; }
+
+ private:
+  DIR* listing_ = nullptr;
+  std::vector<char> records_;
+  std::vector<dirent64*> entries_;  // into records_
+  std::size_t position_ = 0;
+};
+
+// For scandir without an order of its own. The directory is named as in fstatat.
+void sort_listing(int directory, const char* name, std::span<dirent64*> entries);
+
+}  // namespace ferry::image
