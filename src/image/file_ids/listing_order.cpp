@@ -1,6 +1,7 @@
 #include "image/file_ids/listing_order.h"
 
 #include <fcntl.h>
+#include <sys/vfs.h>
 
 #include <ranges>
 #include <map>

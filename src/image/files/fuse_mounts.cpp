@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 
+#include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/trace/smaps.h"
