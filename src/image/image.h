@@ -1,5 +1,6 @@
 // All of a frozen process tree but the contents of its memory and its files.
 //
+// The passes of local/departure.h, if there are any, come first and just before the image.
 // A pre-copy of the main process, if there is one, begins with an early layout on the first stream.
 // Each of its rounds has pages on all streams, and is acknowledged. Then the first stream carries
 // the image and the scratch directory; back comes the list of files that must travel; their
@@ -15,10 +16,12 @@
 #include "image/memory/address_space.h"
 #include "image/memory/needs.h"
 #include "image/process_state.h"
+#include "image/properties/usable_ipc.h"
 #include "image/threads/attributes.h"
 #include "image/threads/clocks.h"
 #include "image/threads/cpu_times.h"
 #include "image/threads/thread.h"
+#include "image/source/local_files.h"
 
 namespace ferry::image {
 
@@ -50,6 +53,7 @@ struct TreeImage {
   std::vector<Image> processes;  // the main one first, and no zombies
   FileList files;
   std::int32_t last_pid = 0;  // that its namespace has given to a thread or child
+  UsableIpc ipc;
 };
 
 // Of all its processes.
@@ -63,6 +67,7 @@ struct HostNeeds {
   Properties inherited;
   Limits limits;
   Mounts network_mounts;
+  UsableIpc ipc;
 };
 
 // Manifest::requirements.
@@ -77,6 +82,7 @@ struct Requirements {
   Usage scratch;
   std::vector<std::string> paths;  // paths that must exist
   std::int32_t highest_thread_id = 0;
+  std::optional<LocalOffer> local;
   TreeNodes lineage;  // the first process, the wrappers, and last the main process
 };
 

@@ -9,7 +9,6 @@
 #include "base/codec.h"
 #include "base/kernel_time.h"
 #include "image/borrow.h"
-#include "image/files/local_directories.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -148,7 +147,9 @@ void Process::send_signal(int number) {
 }
 
 void Process::set_leftovers(Leftovers fate) {
-  state_->kept->set_leftovers(fate);
+  const bool goes_to_store = state_->store && fate == Leftovers::publish;
+  const std::string temporary = state_->kept->temporary_directory();
+  state_->kept->set_leftovers({fate, goes_to_store ? state_->store->host_path(temporary) : ""});
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {
@@ -170,8 +171,8 @@ std::function<std::set<std::string>()> Process::finder_of_written_paths() const 
   };
 }
 
-std::vector<std::string> Process::left_paths() const {
-  return list_left_paths(state_->left_copies, state_->left_directories);
+std::shared_ptr<local::Store> Process::store() const {
+  return state_->store;
 }
 
 void Process::set_main_pid(int own_pid) {

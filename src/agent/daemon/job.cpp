@@ -232,17 +232,14 @@ struct Job::Parts {
     ending = true;
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
-    moves.end([this] {
-      moves_ended = true;
-      leave_if_finished();
-    });
+    moves.end();
     ranks.end_all();
     if (drain_on_sigterm) moves.rescue_output();
     leave_if_finished();
   }
 
   void leave_if_finished() {
-    if (!moves_ended || leaving || ranks.any_alive() || !output.settled()) return;
+    if (leaving || ranks.any_alive() || !output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
   }
@@ -302,7 +299,6 @@ struct Job::Parts {
   const bool rejoins;
   net::Task on_over;
   bool ending = false;
-  bool moves_ended = false;
   bool leaving = false;
   bool quitting = false;     // finish_soon() was called
   bool others_stay = false;  // as the root said since: some agent is not quitting

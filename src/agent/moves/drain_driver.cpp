@@ -48,8 +48,6 @@ bool DrainDriver::advance() {
   moves_.remove_if([this](const Outgoing& move) {
     if (!move.finished()) return false;
     move_context_.memory.end_replay(move.outcome().rank);
-    if (move.outcome().ending == protocol::move::Ending::planned)
-      machine_.on_planned(move.rank(), move.local_use());
     machine_.on_move_ended(move.outcome(), move.found_child(),
                            move_context_.context.mesh.heard_at(), Clock::now());
     return true;
@@ -130,7 +128,7 @@ void DrainDriver::act(drain::StartMove& start) {
   group->add(start.plan.rank, start.plan.id);
   if (start.is_inseparable) group->make_inseparable(start.plan.rank);
   moves_.emplace_back(move_context_, std::move(start.plan), AcceptedLosses{start.accepted},
-                      std::move(start.node_list), group, std::move(start.remaining));
+                      std::move(start.node_list), group);
 }
 
 void DrainDriver::act(drain::SteerMove steer) {

@@ -38,7 +38,7 @@ bool has_client_cache(std::string_view type) {
 }
 
 bool is_held_at_server(const File& file) {
-  return file.networked && file.held && !file.executed &&
+  return file.networked && !file.executed &&
          (file.kind == FileKind::named || is_hidden_by_nfs(file.path));
 }
 
@@ -64,9 +64,6 @@ void revalidate_paths(const FileList& list) {
     if (file.kind == FileKind::named || is_held_at_server(file)) revalidator.revalidate(file.path);
     if (is_held_at_server(file)) drop_pages(file.path);
   }
-  for (const OwnDirectory& directory : list.own_directories)
-    revalidator.revalidate(directory.file.path);
-  for (const Link& link : list.links) revalidator.revalidate(link.path);
   for (const HeldDirectory& held : list.held_directories) revalidator.revalidate(held.file.path);
 }
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <ranges>
 
-#include "image/files/closed.h"
+#include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/trace/smaps.h"

@@ -4,7 +4,6 @@
 
 #include "image/file_ids/guest_memory.h"
 #include "image/files/scratch.h"
-#include "image/files/sharers.h"
 
 namespace ferry::image {
 namespace {
@@ -58,11 +57,11 @@ Result<Requirements> requirements_of(const Process::State& rank, const Inspectio
   const TreeMember& main = found.processes.front().member;
   const int keeper_pid = rank.kept->keeper_pid();
   Requirements needs{.identity = *rank.identity, .accepted = rank.accepted, .files = found.files};
-  FERRY_TRY(mark_shared(main.host_pid, needs.files, rank.accepted));
   needs.cpu = current_cpu_needs(loaded_processes(found), rank.cpu);
   needs.memory.topology = read_topology(rank.cpus);
   needs.host.inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
   needs.host.network_mounts = network_mounts(FERRY_TRY(read_mounts(keeper_pid)));
+  needs.host.ipc = find_usable_ipc();
   needs.scratch = measure_scratch(main.host_pid, rank.identity->scratch_path);
   needs.lineage = FERRY_TRY(lineage_of(found, rank.identity->pid));
   for (const InspectedProcess& process : found.processes)

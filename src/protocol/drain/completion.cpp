@@ -84,7 +84,7 @@ void DrainTask::complete(const NodeState& node) {
     if (!completion.failure.empty()) break;  // the real drain would move nothing
     if (outcome.ending != Ending::planned || !node.running.contains(outcome.rank)) continue;
     completion.planned.push_back(
-        {outcome.destination, node.memory_bytes(outcome.rank), local_uses_[outcome.rank]});
+        {outcome.destination, node.memory_bytes(outcome.rank)});
   }
   std::string summary = summarize(completion.failure, node);
   summary.empty() ? log(LogLevel::info, "done") : log(LogLevel::warning, "failed: {}", summary);
