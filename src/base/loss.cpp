@@ -29,7 +29,7 @@ constexpr std::array table{
     Row{Loss::removed_files, "removed-files"},
     Row{Loss::limits, "limits"},
     Row{Loss::local_files, "local-files"},
-    Row{Loss::local_sharing, "local-sharing"},
+    Row{Loss::local_sharing, local_sharing_name},
     Row{Loss::deleted_mappings, "deleted-mappings"},
     Row{Loss::guard_pages, "guard-pages"},
     Row{Loss::mseal, "mseal"},

@@ -39,6 +39,9 @@ enum class Loss : std::uint8_t {
 
 std::string_view name_of(Loss loss);
 
+// For the state machines, which link to no table.
+constexpr std::string_view local_sharing_name = "local-sharing";
+
 struct AcceptedLosses {
   std::vector<std::string> names;
 

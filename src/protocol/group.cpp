@@ -1,5 +1,6 @@
 #include "protocol/group.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/loss.h"
@@ -22,7 +23,7 @@ std::vector<Group> groups_of(const JobSpec& spec, std::span<const Rank> ranks) {
 }
 
 bool may_part_groups(const JobSpec& spec, const std::vector<std::string>& accepted) {
-  return spec.independent_ranks || AcceptedLosses{accepted}.has(Loss::local_sharing);
+  return spec.independent_ranks || std::ranges::count(accepted, local_sharing_name) > 0;
 }
 
 std::uint32_t largest_group(const JobSpec& spec, std::span<const Rank> ranks) {

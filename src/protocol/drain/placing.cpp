@@ -25,7 +25,7 @@ std::string how_to_part() {
   return fmt::format(
       "if they share nothing there, give --accept {}, or start the job with "
       "--independent-ranks",
-      name_of(Loss::local_sharing));
+      local_sharing_name);
 }
 
 }  // namespace

@@ -108,6 +108,8 @@ class DrainTask {
 
   void amend(const move::MoveOptions& options,
              Instant now);  // options that are not set keep their values
+  // That node is chosen only if no other has room.
+  void avoid(NodeId node) { avoided_.insert(node); }
   void cancel(const std::string& reason);
   void advance(const NodeState& node, Instant now);
   void tick(const NodeState& node, Instant now);
