@@ -10,6 +10,7 @@
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
 #include "cli/rejoin/agent_restart.h"
+#include "cli/seconds.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
