@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "protocol/ids.h"
 #include "protocol/move_phase.h"
 
@@ -68,6 +69,13 @@ struct NetworkUse {
   bool operator==(const NetworkUse&) const = default;
 };
 
+// What a drain would carry now, and how long the fastest method would take.
+struct DrainEstimate {
+  std::uint64_t bytes = 0;
+  Duration time{};
+  bool operator==(const DrainEstimate&) const = default;
+};
+
 struct NodeReport {
   NodeId node = 0;
   Incarnation incarnation = 0;
@@ -85,6 +93,7 @@ struct NodeReport {
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
   std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
+  DrainEstimate drain_estimate;
   bool operator==(const NodeReport&) const = default;
 };
 

@@ -1,5 +1,6 @@
 // What the decisions of a DrainTask and of the Handover do.
 #include "base/overloaded.h"
+#include "base/timeouts/moves.h"
 #include "simulator/agent.h"
 
 namespace ferry::simulator {
@@ -55,7 +56,12 @@ drain::NodeState Moves::sample() const {
         source.replaying(),
 
         move.twin,
-        move.link_bytes_per_second};
+        move.link_bytes_per_second,
+        source.plan().destination,
+        source.has_destination_answered(),
+        source.awaits_method(),
+        source.preparation(),
+        move.memory_bytes};
   }
   node.memory_bytes = [this](Rank rank) { return cluster_.process(rank).exited() ? 0 : 1; };
   node.profile = [this](Rank) {
@@ -84,6 +90,7 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
               work(*find_outgoing(order.rank),
                    [](Outgoing& it) { it.link_bytes_per_second = 1e9; });
             },
+            [&](drain::ProbePath probe) { probe_path(task, probe.node); },
             [&](drain::StartTwin& order) { start_twin(*find_outgoing(order.rank)); },
             [&](drain::EndReplay& order) { find_outgoing(order.rank)->replay_is_over = true; },
             [&](drain::AbortMove& abort) {
@@ -121,10 +128,27 @@ void Moves::ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t 
   });
 }
 
+// One path in eight is slow, the same for a whole run.
+void Moves::probe_path(const std::shared_ptr<DrainTask>& task, NodeId node) {
+  ++stage_.tally["paths probed"];
+  Network& network = cluster_.network;
+  const bool passes = cluster_.agent(node) != nullptr && network.passes(agent_.self, node) &&
+                      network.passes(node, agent_.self);
+  const auto [rate, is_new] = path_rates_.try_emplace(node, 1e9);
+  if (is_new && stage_.dice.percent(12)) rate->second = 1e6;
+  agent_.later(passes ? work_time() : timeouts::path_probe_dial,
+               [node, found = passes ? std::optional(rate->second) : std::nullopt,
+                asker = std::weak_ptr(task)] {
+                 if (const auto alive = asker.lock()) alive->on_probe(node, found);
+               });
+}
+
 void Moves::start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan) {
   require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
   std::erase(plan.witnesses, launcher_node);  // there is none here
-  launch(std::move(plan)).task = task;
+  Outgoing& move = launch(std::move(plan));
+  move.task = task;
+  move.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
 }
 
 void Moves::start_twin(Outgoing& move) {
@@ -148,6 +172,9 @@ void Moves::start_twin(Outgoing& move) {
 void Moves::steer(drain::SteerMove order) {
   using enum drain::SteerMove::Kind;
   Outgoing& move = *find_outgoing(order.rank);
+  if (order.kind == skip_precopy) ++stage_.tally["pre-copies skipped for a deadline"];
+  if (order.kind == allow_precopy || order.kind == skip_precopy)
+    return move.machine.choose_method(order.kind == allow_precopy, stage_.now());
   if (order.kind == keep_waiting) return move.machine.keep_waiting(stage_.now());
   if (order.kind == cut_precopy_short) return move.machine.on_precopied(stage_.now());
   for (const auto& [id, other] : outgoing_) {

@@ -65,6 +65,7 @@ class Moves {
     std::shared_ptr<DrainTask> task;   // null if it came from start()
     std::shared_ptr<MoveGroup> group;  // likewise
     bool awaits_group = false;
+    std::uint64_t memory_bytes = 0;  // as its task sees it
   };
   using HarmedRank = std::pair<Rank, std::weak_ptr<DrainTask>>;
   struct Incoming {
@@ -94,6 +95,7 @@ class Moves {
   void ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t stall);
   void request_cluster_view(const std::shared_ptr<DrainTask>& task);
   void start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan);
+  void probe_path(const std::shared_ptr<DrainTask>& task, NodeId node);
   void start_twin(Outgoing& move);
   void steer(protocol::drain::SteerMove order);
   bool hand_over(const std::shared_ptr<DrainTask>& task);
@@ -135,7 +137,8 @@ class Moves {
   protocol::move::Witness witness_;
   std::uint64_t voter_ids_issued_ = 0;
   Instant probe_cooldown_until_;
-  Instant hung_until_;  // a file system of this node
+  Instant hung_until_;                   // a file system of this node
+  std::map<NodeId, double> path_rates_;  // in bytes a second
   std::map<MoveId, Outgoing> outgoing_;
   std::map<MoveId, Incoming> incoming_;
 

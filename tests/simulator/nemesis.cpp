@@ -65,6 +65,7 @@ protocol::move::MoveOptions Nemesis::draw_options() {
   protocol::move::MoveOptions options;
   if (dice_.percent(30)) options.only = {choose_destination(), choose_destination()};
   if (dice_.percent(20)) options.timeout = dice_.span(1ms, 10s);
+  if (dice_.percent(20)) options.deadline = dice_.span(1ms, 10s);
   using enum protocol::move::Method;
   options.method = dice_.one_of({automatic, automatic, automatic, replay, replay, stop_and_copy});
   return options;

@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import threading
+import time
 
 import pytest
 
@@ -81,6 +82,66 @@ def test_only_a_reclaim_notice_for_this_machine_asks_for_a_drain(ferry, cloud):
         service.header = ("Refuses", "all")
         assert ferry.execute(RECLAIM, cloud, service.url).status == CANNOT_CHECK
     assert ferry.execute(RECLAIM, cloud, service.url).status == CANNOT_CHECK
+
+
+AWS = "/latest/meta-data/"
+AWS_EVENTS = AWS + "events/maintenance/scheduled"
+AWS_REBALANCE = AWS + "events/recommendations/rebalance"
+
+
+def in_seconds(seconds, layout):
+    return time.strftime(layout, time.gmtime(time.time() + seconds))
+
+
+def aws_events(*events):
+    return json.dumps([{"NotBefore": in_seconds(seconds, "%d %b %Y %H:%M:%S GMT"), "Code": code,
+                        "Description": "scheduled *", "State": state} for code, state, seconds in events], indent=2)
+
+
+def azure_event(**fields):
+    return json.dumps({"Events": [{"EventType": "Reboot", "Resources": ["vm0", "vm1"], **fields}]})
+
+
+def announced(ferry, cloud, pages):
+    """The script's status, and the earliest deadline that it prints."""
+    with MetadataService(cloud) as service:
+        service.pages.update(pages)
+        result = ferry.execute(RECLAIM, cloud, service.url)
+    return result.status, min(map(int, re.findall(r"^ferry-deadline: (\d+)$", result.stdout, re.M)), default=None)
+
+
+@pytest.mark.parametrize("cloud, path, page", [
+    ("aws", AWS + "spot/instance-action",
+     lambda: json.dumps({"action": "terminate", "time": in_seconds(900, "%Y-%m-%dT%H:%M:%SZ")})),
+    ("aws", AWS_EVENTS, lambda: aws_events(("system-reboot", "canceled", 5), ("instance-stop", "active", 900),
+                                           ("instance-retirement", "active", 90000))),
+    ("azure", AZURE_EVENTS, lambda: azure_event(NotBefore=in_seconds(900, "%a, %d %b %Y %H:%M:%S GMT"))),
+], ids=["spot", "aws-event", "azure"])
+def test_the_time_that_a_cloud_announces_is_passed_on(ferry, cloud, path, page):
+    began = time.time()
+    status, seconds = announced(ferry, cloud, {path: page()})
+    assert status == DRAIN
+    assert 897 - (time.time() - began) <= seconds < 900
+
+
+def test_notices_without_a_time_ahead(ferry):
+    assert announced(ferry, "aws", {AWS_REBALANCE: '{"noticeTime": "2020-10-27T08:22:00Z"}'}) == (DRAIN, 120)
+    assert announced(ferry, "aws", {AWS_EVENTS: aws_events(("system-reboot", "active", -60))}) == (DRAIN, 0)
+    assert announced(ferry, "aws", {AWS_EVENTS: aws_events(("system-reboot", "completed", -60))}) == (HEALTHY, None)
+    assert announced(ferry, "aws", {AWS_EVENTS: "[]"}) == (HEALTHY, None)
+    assert announced(ferry, "aws", CLOUDS["aws"][2]) == (DRAIN, None)
+    assert announced(ferry, "azure", {AZURE_EVENTS: azure_event(EventStatus="Started", NotBefore="")}) == (DRAIN, 0)
+
+
+def test_an_empty_url_is_not_taken_for_the_default(ferry):
+    """The only curl on the path is a stand-in, so nothing is sent even if this test fails."""
+    curl = ferry.directory / "curl"
+    curl.write_text("#!/bin/sh\n: >called\n")
+    curl.chmod(0o755)
+    for url in [], [""]:
+        result = ferry.execute("env", f"PATH={ferry.directory}", RECLAIM, "aws", *url)
+        assert (result.status, result.stdout) == (CANNOT_CHECK, "the URL of the metadata service is empty\n")
+    assert not (ferry.directory / "called").exists()
 
 
 def test_a_reclaim_notice_drains_its_node(ferry):

@@ -1,8 +1,8 @@
 #include "agent/health/health_command.h"
 
+#include "agent/health/health_output.h"
 #include "agent/run_program.h"
 #include "base/installation.h"
-#include "base/text.h"
 #include "base/timeouts/health.h"
 
 namespace ferry::agent {
@@ -38,16 +38,15 @@ void HealthCommand::start_clock() {
     running_time_ += timeouts::health_command_tick;
     if (running_time_ < timeouts::health_command) return;
     running_time_ = {};
-    drain(fmt::format("it has not ended in {:g} s", to_seconds(timeouts::health_command)));
+    drain(fmt::format("it has not ended in {:g} s", to_seconds(timeouts::health_command)), {});
   });
 }
 
 void HealthCommand::handle_result(const Result<std::string>& output) {
   timer_.after(context_.spec.auto_drain_config.health_period, [this] { run(); });
   if (output) return;
-  const auto lines = split(output.error().message, "\n");
-  const std::string_view reason = lines.empty() ? "it gave no reason" : lines.back();
-  if (output.error().error_number == 0) return drain(reason);
+  const auto [deadline, reason] = parse_health_output(output.error().message);
+  if (output.error().error_number == 0) return drain(reason, deadline);
   // The command could not be run. That is no reason to drain, or a typing error would drain every
   // node.
   if (std::exchange(told_missing_, true)) return;
@@ -55,13 +54,28 @@ void HealthCommand::handle_result(const Result<std::string>& output) {
       Note{Note::Kind::stayed, fmt::format("its health command cannot be run: {}", reason), true});
 }
 
-void HealthCommand::drain(std::string_view reason) {
-  if (moves_.is_drained() || Clock::now() < next_drain_) return;
+// A notice that names no time may have come at any moment since the command's last run.
+move::MoveOptions HealthCommand::plan_drain(std::optional<Duration> announced) const {
+  const protocol::AutoDrainConfig& config = context_.spec.auto_drain_config;
+  if (announced > timeouts::announced_deadline_max) return {};
+  if (announced) return {.deadline = announced};
+  return {.deadline = config.notice,
+          .deadline_doubt = std::min(config.health_period, config.notice / 2)};
+}
+
+// A deadline that has come nearer goes to the drain under way, or starts one without delay.
+void HealthCommand::drain(std::string_view reason, std::optional<Duration> announced) {
+  move::MoveOptions options = plan_drain(announced);
+  const Instant now = Clock::now();
+  const Instant power_off = options.deadline ? now + *options.deadline : never;
+  const bool is_nearer = power_off < power_off_ - timeouts::announced_deadline_jitter;
+  if (moves_.is_drained() || (now < next_drain_ && !is_nearer)) return;
   next_drain_ = never;
-  moves_.drain_unasked(
-      {.cause = fmt::format("health command: {}", reason),
-       .deadline = context_.spec.auto_drain_config.notice},
-      [this](const std::string&) { next_drain_ = Clock::now() + timeouts::health_drain_retry; });
+  power_off_ = power_off;
+  options.cause = fmt::format("health command: {}", reason);
+  moves_.drain_unasked(options, [this](const std::string&) {
+    next_drain_ = Clock::now() + timeouts::health_drain_retry;
+  });
 }
 
 }  // namespace ferry::agent

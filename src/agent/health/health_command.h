@@ -13,7 +13,8 @@ class HealthCommand {
   void run();
   void start_clock();
   void handle_result(const Result<std::string>& output);
-  void drain(std::string_view reason);
+  move::MoveOptions plan_drain(std::optional<Duration> announced) const;
+  void drain(std::string_view reason, std::optional<Duration> announced);
 
   Context& context_;
   Tree& tree_;
@@ -22,6 +23,7 @@ class HealthCommand {
   net::Timer timer_;
   Duration running_time_{};
   Instant next_drain_;
+  Instant power_off_ = never;  // as the last drain was told
   bool told_missing_ = false;
 };
 

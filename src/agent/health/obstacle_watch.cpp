@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "agent/rounds.h"
 #include "base/kernel_time.h"
 #include "base/text.h"
 #include "base/timeouts/health.h"
@@ -10,9 +11,6 @@ namespace ferry::agent {
 namespace {
 
 using protocol::history::Note;
-
-// The time between two rounds is at least this multiple of a round's CPU time.
-constexpr int idle_factor = 250;
 
 constexpr std::size_t announcements_max = 16;
 
@@ -31,13 +29,8 @@ void ObstacleWatch::on_rank_change(Rank rank) {
     announce(rank, movable.error().message);
 }
 
-// A round may take a core from a rank, and the whole job then waits for that rank. So all nodes
-// begin their rounds together, at multiples of a power of two seconds on the wall clock.
 void ObstacleWatch::schedule(Duration last_cpu_time) {
-  Duration period = timeouts::obstacle_check_interval_min;
-  while (period < std::min(idle_factor * last_cpu_time, timeouts::obstacle_check_interval_max))
-    period *= 2;
-  timer_.after(period - unix_time() % period, [this] { check_ranks(); });
+  timer_.after(time_to_next_round(last_cpu_time), [this] { check_ranks(); });
 }
 
 // Only a poll of the job can tell whether ranks on other nodes write an NFS file, and only a move

@@ -78,12 +78,23 @@ drain::NodeState DrainDriver::sample() const {
   }
   for (const auto& [rank, move] : move_context_.leaving) {
     const move::Source& source = move->machine();
-    node.leaving[rank] = {
-        source.preparing(),    source.precopying(),          source.prepared() && move->at_rest(),
-        move->has_flushed(),   move->precopy_state(),        source.replaying(),
+    node.leaving[rank] = {source.preparing(),
+                          source.precopying(),
+                          source.prepared() && move->at_rest(),
+                          move->has_flushed(),
+                          move->precopy_state(),
+                          source.replaying(),
 
-        move->twin_progress(), move->link_bytes_per_second()};
+                          move->twin_progress(),
+                          move->link_bytes_per_second(),
+                          source.plan().destination,
+                          source.has_destination_answered(),
+                          source.awaits_method(),
+                          source.preparation(),
+                          move->progress().memory_bytes};
   }
+  node.local_files = move_context_.local_files;
+  node.link_limit = link_limit_;
   node.memory_bytes = [this](Rank rank) {
     return private_memory_bytes(move_context_.ranks.find(rank)->pid);
   };
@@ -128,9 +139,24 @@ void DrainDriver::act(drain::StartMove& start) {
 void DrainDriver::act(drain::SteerMove steer) {
   using enum drain::SteerMove::Kind;
   Outgoing& move = move_of(steer.rank);
+  if (steer.kind == allow_precopy || steer.kind == skip_precopy) {
+    move.feed([precopies = steer.kind == allow_precopy](move::Source& source, Instant now) {
+      source.choose_method(precopies, now);
+    });
+  }
   if (steer.kind == keep_waiting) move.keep_waiting();
   if (steer.kind == cut_precopy_short) move.cut_precopy_short();
   if (steer.kind == freeze) move.proceed();
+}
+
+void DrainDriver::act(drain::ProbePath probe) {
+  probes_.erase(probe.node);
+  probes_.try_emplace(probe.node, move_context_.context, move_context_.link_broker.paths(),
+                      move_context_.throttle, probe.node, probe.bytes_max,
+                      [this, node = probe.node](std::optional<double> bytes_per_second) {
+                        machine_.on_probe(node, bytes_per_second);
+                        move_context_.on_change();
+                      });
 }
 
 void DrainDriver::act(const drain::AbortMove& abort) {

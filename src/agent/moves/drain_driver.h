@@ -8,6 +8,7 @@
 #include "agent/moves/exited_files_trial.h"
 #include "agent/moves/handover_driver.h"
 #include "agent/moves/outgoing.h"
+#include "agent/moves/path_probes.h"
 #include "protocol/drain/task.h"
 
 namespace ferry::agent {
@@ -42,6 +43,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(drain::StartMove& start);
   void act(drain::SteerMove steer);
   void act(drain::MeasureLink order) { move_of(order.rank).measure_link(order.bytes_max); }
+  void act(drain::ProbePath probe);
   void act(const drain::StartTwin& order) { move_of(order.rank).start_twin(order.plan); }
   void act(const drain::EndReplay& order) { move_of(order.rank).end_replay(order.limits); }
   void act(const drain::AbortMove& abort);
@@ -58,6 +60,8 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
   std::list<Outgoing> moves_;
+  std::map<NodeId, PathProbe> probes_;  // the latest to each node
+  const double link_limit_ = interface_bytes_per_second();
   std::map<NodeId, std::shared_ptr<drain::MoveGroup>> new_groups_;  // empty between events
   std::shared_ptr<DrainDriver*> alive_ = std::make_shared<DrainDriver*>(this);
 };

@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "net/file_worker.h"
 #include "protocol/directory/holders.h"
+#include "protocol/drain/deadline.h"
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
@@ -50,6 +51,7 @@ struct MoveContext {
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LeftCopies left_copies;
+  protocol::drain::Cargo local_files;  // as of the DrainForecast's last look
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;

@@ -139,6 +139,7 @@ void Moves::receive_as_destination(NodeId from, move::MoveId id,
 }
 
 void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
+  if (ticket == path_probe_ticket) return probe_sink_.take(std::move(stream));
   if (ticket == exited_rank_ticket) {
     exited_rank_receivers_.emplace_back(move_context_, std::move(stream));
     return;
@@ -181,6 +182,7 @@ void Moves::describe(protocol::NodeReport& report) const {
   report.cordon = move_context_.cordon;
   report.drain_under_way = std::ranges::any_of(tasks_, &DrainDriver::is_drain);
   report.stalls_ready = stalls_ready();
+  report.drain_estimate = forecast_.estimate();
   report.free_slots = bookings_.free_slots();
   report.free_memory_bytes = bookings_.free_memory_bytes();
   for (const auto& [rank, outgoing] : move_context_.leaving) {

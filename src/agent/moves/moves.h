@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/moves/drain_driver.h"
+#include "agent/moves/drain_forecast.h"
 
 namespace ferry::agent {
 
@@ -79,6 +80,8 @@ class Moves {
   std::map<move::MoveId, Incoming> incoming_;
   std::list<ExitedRankReceiver> exited_rank_receivers_;
   HandoverDriver handover_;
+  PathProbeSink probe_sink_{move_context_.context.loop};
+  DrainForecast forecast_{move_context_};
   std::optional<OutputRescue> output_rescue_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max

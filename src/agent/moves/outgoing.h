@@ -29,7 +29,10 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
 
   void proceed();
   void keep_waiting();
-  void cut_precopy_short() { worker_state_->precopy_progress.cut_short = true; }
+  void cut_precopy_short() {
+    worker_state_->precopy_progress.cut_short = true;
+    meter_->yielding = false;
+  }
   void measure_link(std::uint64_t bytes_max);
   void start_twin(const move::TwinPlan& plan);
   void end_replay(const move::ReplayLimits& limits);

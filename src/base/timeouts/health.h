@@ -17,6 +17,14 @@ constexpr Duration health_command_tick = 1s;
 constexpr Duration empty_node_exit = 3s;
 // The delay after a failed drain for the health command. Each attempt may stall the job.
 constexpr Duration health_drain_retry = 30s;
+// An announced deadline that is further off than this does not count yet. Until it does, the drain
+// may fail as any other, and crowds no node.
+constexpr Duration announced_deadline_max = 1h;
+// A deadline that is announced again differs by its rounding and the command's delay.
+constexpr Duration announced_deadline_jitter = 2s;
+// The interval between measurements of the link for the estimate of a drain. Each takes the link
+// from the job for up to half a second.
+constexpr Duration drain_forecast_probe_interval = 30min;
 // The delay before an agent that got SIGTERM drains, and the interval between its checks. If all
 // agents got the signal, they learn that meanwhile and move nothing.
 constexpr Duration sigterm_check_interval = 300ms;

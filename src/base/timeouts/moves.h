@@ -143,6 +143,27 @@ constexpr Duration exited_rank_transfer = 30s;
 // The delay before the next node is tried, so that refusals do not spin.
 constexpr Duration exited_rank_retry = 200ms;
 
+// ---- Deadlines, and the trial of destinations.
+
+// What a drain leaves of its deadline for the flush, the vote and the handover.
+constexpr Duration deadline_margin = 1500ms;
+// A pre-copy or a replay that would have to end sooner than this is not begun.
+constexpr Duration precopy_worthwhile = 1s;
+// The longest that a drain's moves wait for one round of probes. A sound path needs half of it.
+constexpr Duration spare_trial_round = 500ms;
+// A slow destination is left only if that saves this much, since the moves then begin anew.
+constexpr Duration spare_change_gain = 2s;
+// How long a probe tries to connect. It allows for one lost packet.
+constexpr Duration path_probe_dial = 1500ms;
+// The start of a probe is not measured, because TCP speeds up and buffers fill meanwhile.
+constexpr Duration path_probe_warm_up = 100ms;
+// How long a probe then measures. The drain waits for it.
+constexpr Duration path_probe_length = 150ms;
+// The interval between a probe's looks at its connection, so that a fast path is soon done.
+constexpr Duration path_probe_sample_interval = 2ms;
+// How long a node reads a probe whose sender has not ended it.
+constexpr Duration path_probe_abandoned = 10s;
+
 // ---- Fences, which hold other ranks back from a moving rank's files.
 
 // The delay before a request for a fence is first repeated. The move waits meanwhile.

@@ -74,6 +74,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"unmovable", "{0} could not be drained now: {1}"},
     {"rejoined", "{0} has rejoined the job as a spare"},
     {"fallback", "{0} falls back from RDMA to TCP: {1}"},
+    {"long_drain", "a drain of {0} would outlast its notice: {1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

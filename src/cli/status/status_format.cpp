@@ -7,6 +7,7 @@
 #include "base/json.h"
 #include "base/text.h"
 #include "cli/status/suspension.h"
+#include "cli/units.h"
 
 namespace ferry::cli {
 namespace {
@@ -39,6 +40,7 @@ struct Node {
   std::string name;
   std::string_view state;
   std::vector<Rank> ranks;  // that have not exited
+  protocol::DrainEstimate drain;
 };
 
 std::string_view node_state(const protocol::NodeView& view, bool has_ranks, bool launched) {
@@ -56,6 +58,7 @@ std::vector<Node> describe_nodes(const agent::Contact& job, const Overview& over
   }
   for (NodeId id = 0; id < nodes.size(); ++id) {
     nodes[id].name = job.nodes[id].name;
+    if (!nodes[id].ranks.empty()) nodes[id].drain = overview.nodes[id].report.drain_estimate;
     nodes[id].state =
         node_state(overview.nodes[id], !nodes[id].ranks.empty(), overview.facts.launched);
   }
@@ -111,6 +114,22 @@ std::string node_lines(std::vector<Node> nodes) {
                         node.ranks.empty() ? "-" : compress_ranges(node.ranks));
   }
   return text;
+}
+
+// Like the table, it sums up a large job: by the node whose drain takes longest.
+std::string drain_time_line(std::vector<Node> nodes) {
+  const bool is_large = nodes.size() > lines_of_single_nodes_max;
+  std::erase_if(nodes, [](const Node& node) { return node.drain.bytes == 0; });
+  if (nodes.empty()) return "";
+  if (is_large) nodes = {std::ranges::max(nodes, {}, [](const Node& it) { return it.drain.time; })};
+  std::vector<std::string> parts;
+  parts.reserve(nodes.size());
+  for (const auto& [name, state, ranks, drain] : nodes) {
+    parts.push_back(
+        fmt::format("{} {:.1f} s ({})", name, to_seconds(drain.time), format_bytes(drain.bytes)));
+  }
+  return fmt::format("{}: {}\n", is_large ? "longest drain" : "time to drain",
+                     fmt::join(parts, ", "));
 }
 
 std::string move_lines(const agent::Contact& job, const Overview& overview) {
@@ -248,6 +267,8 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
                     {"drain_stopped", has_stopped_draining(view)},
                     {"message_interfaces", view.report.networks.messages},
                     {"state_interfaces", view.report.networks.state},
+                    {"drain_bytes", node.drain.bytes},
+                    {"drain_seconds", to_seconds(node.drain.time)},
                     {"in_touch", view.in_touch},
                     {"free_slots", view.report.free_slots},
                     {"free_memory_bytes", view.report.free_memory_bytes}});
@@ -289,9 +310,10 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
-         network_lines(job, overview) + rdma_lines(overview) + move_lines(job, overview) +
-         obstacle_lines(overview) + suspect_lines(job, overview) +
-         must_stay_on_lines(job, overview) + stopped_drain_line(job, overview);
+         drain_time_line(describe_nodes(job, overview)) + network_lines(job, overview) +
+         rdma_lines(overview) + move_lines(job, overview) + obstacle_lines(overview) +
+         suspect_lines(job, overview) + must_stay_on_lines(job, overview) +
+         stopped_drain_line(job, overview);
 }
 
 std::string status_json(const agent::Contact& job, const Overview& overview) {

@@ -72,7 +72,7 @@ Result<> Precopy::send_clean(Streams streams, PrecopyProgress& precopy_progress)
     if (precopy_progress.cut_short) return {};
     const PageDigests::Entries clean = sampler_->clean_in(piece);
     watch(clean);
-    FERRY_TRY(send(sender, clean));
+    FERRY_TRY(send(sender, clean, precopy_progress));
     precopy_progress.unsent_bytes -= clean.size() * page_bytes;
     return prefault(sender, sampler_->pages_in(piece));
   };
@@ -86,7 +86,7 @@ Result<> Precopy::send_written(Streams streams, const PrecopyProgress& precopy_p
     PageDigests::Entries entries = page_digests_.entries_in({span_of(pieces[piece])});
     watch(entries);
     std::erase_if(entries, [](const PageDigests::Entry* entry) { return entry->watched; });
-    return send(sender, entries);
+    return send(sender, entries, precopy_progress);
   };
   return send_batches(streams, PageSender::Compression::never, pieces.size(), send_piece);
 }
@@ -114,8 +114,10 @@ Ranges Precopy::seemingly_unchanged() const {
 }
 
 // Skips a batch if one of its pages has just been unmapped.
-Result<> Precopy::send(PageSender& sender, const PageDigests::Entries& entries) {
+Result<> Precopy::send(PageSender& sender, const PageDigests::Entries& entries,
+                       const PrecopyProgress& precopy_progress) {
   for (const Batch batch : batches_of(entries)) {
+    if (precopy_progress.cut_short) break;
     const Ranges pages = pages_of(batch);
     if (!sender.read(memory_, pages)) continue;
     auto next = batch.begin();

@@ -33,7 +33,8 @@ class Precopy {
   Result<> send_written(Streams streams, const PrecopyProgress& precopy_progress);
   void update_progress(PrecopyProgress& precopy_progress);
 
-  Result<> send(PageSender& sender, const PageDigests::Entries& entries);
+  Result<> send(PageSender& sender, const PageDigests::Entries& entries,
+                const PrecopyProgress& precopy_progress);
   Result<> prefault(PageSender& sender, const Ranges& pages);
   void watch(const PageDigests::Entries& entries);
 

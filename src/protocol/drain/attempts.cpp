@@ -156,7 +156,8 @@ void DrainTask::start_move(Rank rank, NodeId destination, std::span<const NodeVi
                                    options_.dry_run,
                                    {},
                                    precopies,
-                                   std::move(assumed_arrivals)},
+                                   std::move(assumed_arrivals),
+                                   !options_.dry_run && precopies},
                                   options_.accepted,
                                   fence::node_list_of(nodes),
                                   remaining(node)});

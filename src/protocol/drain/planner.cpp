@@ -90,6 +90,7 @@ void Planner::choose(const PlannerInput& input) {
   const auto rank = std::ranges::find_if(
       ranks_, [&](const auto& entry) { return input.twins.contains(entry.first); });
   std::string reason = is_forced() ? "" : rule_out_twins(ranks_);
+  if (began_ + timeouts::precopy_worthwhile >= input.latest_freeze) reason = "the deadline is near";
   if (method_ == Method::stop_and_copy || method_ == Method::precopy)
     reason = fmt::format("the method is {}", name_of(method_));
   if (rank == ranks_.end()) reason = "their moves have ended";
@@ -178,7 +179,7 @@ std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, I
     return "no twin has worked so far";
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))
-    return "the timeout is near";
+    return input.due == never ? "the deadline is near" : "the timeout is near";
   const move::TwinPlan plan = plan_for(next);
   std::uint64_t needed = profile.snapshot_bytes + plan.log_bytes + plan.memory_reserve;
   for (const auto& [rank, twin] : twins_) needed += plan_for(rank).log_bytes;
@@ -262,18 +263,23 @@ Duration Planner::frozen_copy_time(const PlannerInput& input) const {
 
 // For other nodes. If the link was not measured, the copy may need most of the time that is left.
 Instant Planner::end_of_waiting(const PlannerInput& input, Instant now) const {
-  if (input.due == never) return never;
-  if (node_.link_bytes_per_second == 0) return began_ + (input.due - began_) / 10;
+  if (input.due == never) return input.latest_freeze;
+  if (node_.link_bytes_per_second == 0)
+    return std::min(began_ + (input.due - began_) / 10, input.latest_freeze);
   return now + time_to_spare(input, now) - timeouts::drain_tick;
 }
 
 // Every twin may turn out wrong, so there must always be time left to copy all ranks.
 Duration Planner::time_to_spare(const PlannerInput& input, Instant now) const {
-  if (input.due == never) return Duration::max() / 4;
+  const Duration before_deadline =
+      input.latest_freeze == never
+          ? Duration::max() / 4
+          : input.latest_freeze - now - scaled(largest_lag(input), margin_for_copies);
+  if (input.due == never) return before_deadline;
   std::uint64_t bytes = 0;
   for (const auto& [rank, profile] : ranks_) bytes += profile.dirty_bytes;
   const Duration worst = scaled(largest_lag(input) + copy_time(bytes), margin_for_copies);
-  return input.due - now - worst - timeouts::precopy_margin;
+  return std::min(before_deadline, input.due - now - worst - timeouts::precopy_margin);
 }
 
 }  // namespace ferry::protocol::drain

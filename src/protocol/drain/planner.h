@@ -38,7 +38,8 @@ struct PlannerInput {
   bool must_wait = false;  // other moves of the same freeze are not ready; the twins run on
   // Whether other nodes' drains let this stall begin, as in CommonStalls.
   std::function<bool(std::uint32_t stall, Instant latest)> may_stall = [](auto...) { return true; };
-  Instant due = never;  // when the ranks must be gone
+  Instant due = never;            // when the ranks must be gone
+  Instant latest_freeze = never;  // as in Deadline
 };
 
 class Planner {

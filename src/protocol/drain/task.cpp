@@ -43,7 +43,7 @@ void DrainTask::amend(const move::MoveOptions& options, Instant now) {
   for (const std::string& loss : options.accepted) {
     if (std::ranges::count(options_.accepted, loss) == 0) options_.accepted.push_back(loss);
   }
-  if (options.deadline) power_off_ = std::min(power_off_, now + *options.deadline);
+  if (options.deadline) power_off_.tighten(now + *options.deadline, options.deadline_doubt, now);
   if (!options.timeout) return;
   options_.timeout = options.timeout;
   due_ = now + *options.timeout;
@@ -64,7 +64,10 @@ void DrainTask::advance(const NodeState& node, Instant now) {
     awaits_cluster_view_ = true;
     actions_.emplace_back(RequestClusterView{});
   }
-  if (!cancelled() && !awaits_cluster_view_) freeze_together(node, now);
+  if (!cancelled() && try_spares(node, now)) {
+    choose_methods(node, now);
+    if (!awaits_cluster_view_) freeze_together(node, now);
+  }
   if (moving_.empty() && !awaits_cluster_view_) common_stalls_.go_on_alone();
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
@@ -97,7 +100,8 @@ std::vector<Rank> DrainTask::remaining(const NodeState& node) const {
 
 // Most ranks reach MPI_Init soon, and what they do on the way would make moves fail.
 bool DrainTask::awaits_mpi_init(const RankReport& rank, Instant now) const {
-  return rank.stage == RankStage::started && (rank.pid == 0 || now < began_ + timeouts::mpi_init);
+  const Instant until = std::min(began_ + timeouts::mpi_init, power_off_.end_of_patience());
+  return rank.stage == RankStage::started && (rank.pid == 0 || now < until);
 }
 
 std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
@@ -138,11 +142,13 @@ void DrainTask::supervise_precopies(const NodeState& node, Instant now) {
     for (const Rank rank : moving_) actions_.emplace_back(SteerMove{rank, keep_waiting});
     return;
   }
-  const auto kind = move::has_time_to_precopy(states, now, due_) ? keep_waiting : cut_precopy_short;
+  const bool is_deadline_near = now >= latest_freeze(node) && !spare_trial_.is_under_way();
+  const bool has_time = !is_deadline_near && move::has_time_to_precopy(states, now, due_);
+  const auto kind = has_time ? keep_waiting : cut_precopy_short;
   if (kind == cut_precopy_short) {
     common_stalls_.go_on_alone();
-    log(LogLevel::warning, "ranks {}: ending pre-copy, as the timeout is near",
-        compress_ranges(moving_));
+    log(LogLevel::warning, "ranks {}: ending pre-copy, as the {} is near", compress_ranges(moving_),
+        is_deadline_near ? "deadline" : "timeout");
   }
   for (const Rank rank : moving_) actions_.emplace_back(SteerMove{rank, kind});
 }
@@ -152,8 +158,10 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
   const auto awaits_freeze = [&](Rank rank) { return node.leaving.at(rank).awaits_freeze(); };
   if (std::ranges::none_of(planned_, awaits_freeze)) planner_.reset();
   if (!planner_ && (must_wait || std::ranges::none_of(moving_, awaits_freeze))) return false;
-  PlannerInput input{
-      .free_memory_bytes = node.free_memory_bytes, .must_wait = must_wait, .due = due_};
+  PlannerInput input{.free_memory_bytes = node.free_memory_bytes,
+                     .must_wait = must_wait,
+                     .due = due_,
+                     .latest_freeze = latest_freeze(node)};
   input.may_stall = [&](std::uint32_t stall, Instant latest) {
     if (stall != all_stalls && has_snapshot_under_way(node)) return false;
     return common_stalls_.may_begin(stall, latest, now);

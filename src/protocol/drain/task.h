@@ -6,6 +6,7 @@
 // deadline(), and advance() after every other event and whenever the NodeState may have changed.
 //
 // task.cpp has the moves under way, attempts.cpp placement and retries, completion.cpp the end.
+// in_time.cpp has deadlines and bad destinations.
 #pragma once
 
 #include <functional>
@@ -15,7 +16,9 @@
 
 #include "base/log.h"
 #include "protocol/drain/common_stalls.h"
+#include "protocol/drain/deadline.h"
 #include "protocol/drain/planner.h"
+#include "protocol/drain/spare_trial.h"
 #include "protocol/fence/polls.h"
 #include "protocol/job_spec.h"
 #include "protocol/move/orders.h"
@@ -36,6 +39,11 @@ struct NodeState {
     bool replaying = false;
     move::TwinProgress twin;
     std::optional<double> link_bytes_per_second;  // once a MeasureLink has been answered
+    NodeId destination = 0;
+    bool has_destination_answered = false;
+    bool awaits_method = false;      // as in move::Source; implies preparing
+    Duration preparation{};          // that it took to get there
+    std::uint64_t memory_bytes = 0;  // 0 until it is inspected
 
     bool awaits_freeze() const { return can_freeze || replaying; }
   };
@@ -51,6 +59,8 @@ struct NodeState {
   std::uint32_t cpus = 1;
   std::function<bool()> has_spare_cpus = [] { return true; };
   bool has_exited_ranks = false;
+  Cargo local_files;
+  double link_limit = 0;  // in bytes a second, by the drivers of its interfaces; 0 if unknown
 };
 
 // Each action names the event that answers it, if one does.
@@ -62,13 +72,20 @@ struct StartMove {             // on_move_ended(); until then the rank is in Nod
   std::vector<Rank> remaining;  // all that the order has yet to move
 };
 struct SteerMove {
-  enum class Kind : std::uint8_t { keep_waiting, cut_precopy_short, freeze };
+  enum class Kind : std::uint8_t {
+    allow_precopy,
+    skip_precopy,
+    keep_waiting,
+    cut_precopy_short,
+    freeze
+  };
   Rank rank = 0;
   Kind kind = Kind::keep_waiting;
 };
 struct AbortMove {
   Rank rank = 0;
   std::string reason;
+  move::RetryPolicy retry_policy = move::RetryPolicy::none;
 };
 struct RenewForkGate {
   Rank rank = 0;
@@ -94,7 +111,7 @@ struct Complete {  // once, last
 };
 using Action = std::variant<RequestClusterView, StartMove, SteerMove, AbortMove, RenewForkGate,
                             RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
-                            MeasureLink, StartTwin, EndReplay, AskForStall>;
+                            MeasureLink, StartTwin, EndReplay, AskForStall, ProbePath>;
 
 class DrainTask {
  public:
@@ -122,6 +139,9 @@ class DrainTask {
   void on_stall_answer(std::uint32_t stall, StallReadiness readiness) {
     common_stalls_.on_answer(stall, readiness);
   }
+  void on_probe(NodeId node, std::optional<double> bytes_per_second) {
+    spare_trial_.on_probe(node, bytes_per_second);
+  }
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);
@@ -129,7 +149,7 @@ class DrainTask {
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return cancelled() ? next_tick_ : std::min(next_tick_, due_); }
   // While this holds, the task does not give up, and takes a crowded destination over none.
-  bool is_before_deadline(Instant now) const { return power_off_ != never && now < power_off_; }
+  bool is_before_deadline(Instant now) const { return power_off_.is_ahead(now); }
   bool is_drain() const { return !ranks_ && !options_.dry_run; }
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
@@ -186,6 +206,15 @@ class DrainTask {
   bool plan_retry(const move::Outcome& outcome, Instant now);
   void publish(move::Outcome outcome);
 
+  // in_time.cpp
+  std::uint64_t bytes_of(Rank rank, const NodeState& node) const;
+  std::map<NodeId, SpareTrial::Load> find_loads(const NodeState& node) const;
+  std::optional<Duration> copy_time(const NodeState& node) const;  // of everything that is left
+  Instant latest_freeze(const NodeState& node) const;
+  bool try_spares(const NodeState& node, Instant now);
+  void leave(const LeaveNode& bad, const NodeState& node);
+  void choose_methods(const NodeState& node, Instant now);
+
   // completion.cpp
   void complete_if_due(const NodeState& node, Instant now);
   std::string find_obstacle(const NodeState& node, Instant now) const;
@@ -198,9 +227,9 @@ class DrainTask {
   const std::optional<std::vector<Rank>> ranks_;
   move::MoveOptions options_;  // dry_run and cause never change; `accepted` includes the spec's
   const Instant began_;
-  Instant due_ = never;        // when options_.timeout ends; never if there is no timeout
-  Instant power_off_ = never;  // the earliest deadline of all orders; the task outlasts it
-  Instant next_tick_;          // at most timeouts::drain_tick ahead
+  Instant due_ = never;  // when options_.timeout ends; never if there is no timeout
+  Deadline power_off_;   // of all orders; the task outlasts it
+  Instant next_tick_;    // at most timeouts::drain_tick ahead
   // Has every rank that the task has tried to place. Entries are never removed.
   std::map<Rank, Attempts> attempts_;
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in
@@ -213,6 +242,9 @@ class DrainTask {
   // Of the next common freeze, from the end of the pre-copies until no move awaits that freeze. A
   // move that starts meanwhile joins the freeze, and gets no twin.
   std::optional<Planner> planner_;
+  SpareTrial spare_trial_;
+  std::vector<NodeId> alternatives_;
+  void avoid(NodeId) {}
   std::map<Rank, Bytes> local_uses_;     // from on_planned()
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows

@@ -19,12 +19,13 @@ struct Note {
     stayed,  // the node should be drained, but is not
     cut,     // the node cannot connect to another node
     mended,
-    stalled,    // the node connects to another node, but its ranks get no data across
-    unmovable,  // one of the node's ranks has a lasting obstacle
-    rejoined,   // the node has a new agent
-    fallback,   // a link of one of the node's ranks takes TCP, because RDMA has failed
+    stalled,     // the node connects to another node, but its ranks get no data across
+    unmovable,   // one of the node's ranks has a lasting obstacle
+    rejoined,    // the node has a new agent
+    fallback,    // a link of one of the node's ranks takes TCP, because RDMA has failed
+    long_drain,  // the node's drain would take longer than the job's notice
   };
-  static constexpr std::size_t kind_count = 13;
+  static constexpr std::size_t kind_count = 14;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -33,8 +34,8 @@ struct Note {
 
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
-      "draining", "drained", "drain_failed", "reopened",  "suspected", "cleared", "stayed",
-      "cut",      "mended",  "stalled",      "unmovable", "rejoined",  "fallback"};
+      "draining", "drained", "drain_failed", "reopened",  "suspected", "cleared",  "stayed",
+      "cut",      "mended",  "stalled",      "unmovable", "rejoined",  "fallback", "long_drain"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

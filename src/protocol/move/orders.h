@@ -35,6 +35,7 @@ struct MoveOptions {
   Assumptions assumed;
   // The node loses power this long after the order. Unlike `timeout`, it never ends a drain.
   std::optional<Duration> deadline;
+  Duration deadline_doubt{};  // the power may go this much earlier, as the notice was seen late
 };
 
 struct ClusterView {

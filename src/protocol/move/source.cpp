@@ -36,12 +36,19 @@ void Source::on_inspected(MemoryNeeds memory, Bytes requirements, Instant now) {
 void Source::on_streams_open(Instant now) {
   if (step_ != Step::opening) return;
   silence_ = {now};
+  preparation_ = now - phase_began_;
   enter(Step::registering, now);
   precopy_if_registered(now);
 }
 
+void Source::choose_method(bool precopies, Instant now) {
+  if (!std::exchange(plan_.awaits_method, false)) return;
+  plan_.precopies &= precopies;
+  precopy_if_registered(now);
+}
+
 void Source::precopy_if_registered(Instant now) {
-  if (step_ != Step::registering || invited_) return;
+  if (step_ != Step::registering || invited_ || plan_.awaits_method) return;
   // A dry run keeps its booking until the drain's other moves have theirs, as a real move does.
   if (plan_.dry_run || !plan_.precopies) return enter(Step::gathering, now);
   enter(Step::precopying, now);

@@ -26,6 +26,7 @@ class Source {
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
     std::vector<Bytes> assumed_arrivals;  // the local_use of a dry run's earlier moves there
+    bool awaits_method = false;           // the pre-copy waits for choose_method()
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered
@@ -78,6 +79,10 @@ class Source {
   bool precopying() const { return step_ == Step::precopying; }
   bool replaying() const { return step_ == Step::replaying; }
   bool prepared() const { return step_ == Step::gathering || step_ == Step::replayed; }
+  bool awaits_method() const {
+    return step_ == Step::registering && !invited_ && plan_.awaits_method;
+  }
+  void choose_method(bool precopies, Instant now);
   void replay(Instant now);  // at most once, before proceed()
   void proceed(Instant now);
   void keep_waiting(Instant now);  // restarts that wait
@@ -96,6 +101,8 @@ class Source {
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
   bool needs_neighbours() const { return needs_neighbours_; }
   const std::string& twin_obstacle() const { return twin_obstacle_; }
+  bool has_destination_answered() const { return destination_.has_value(); }
+  Duration preparation() const { return preparation_; }  // 0 until the streams are open
   bool is_destination_ready() const { return ready_; }
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
   bool stays() const { return step_ > Step::withdrawing && outcome_.ending != Ending::committed; }
@@ -162,6 +169,7 @@ class Source {
   Instant phase_began_;                   // the time before this is in outcome_.phase_times
   Silence silence_;                       // reset by each message or heartbeat from the destination
   Retry retry_;                           // repeats ask(); stopped by each new step
+  Duration preparation_{};                // set once the streams are open
   std::optional<Prepare> request_;        // set from booking on
   std::optional<VoterId> destination_;    // set from preparing on, and never changed
   std::optional<Instant> flush_began_;    // set from flushing on, which a dry run never reaches

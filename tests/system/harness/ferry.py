@@ -81,6 +81,7 @@ class Ferry:
         self.home, self.temporary, self.directory, self._logs = (
             self.make_directory(self.root / name) for name in ("home", "tmp", "work", "logs"))
         self.environment = {**os.environ, "FERRY_HOME": str(self.home), "HOME": str(self.directory),
+                            "FERRY_METADATA_URL": "",  # so that no test asks a real cloud's service
                             "TMPDIR": str(self.temporary), "FERRY_TEST": str(self.root),
                             "PATH": "/usr/sbin:/usr/bin:/sbin:/bin", "OMP_NUM_THREADS": "1"}
         self._owned = contextlib.ExitStack()

@@ -1,0 +1,131 @@
+#include "agent/moves/drain_forecast.h"
+
+#include "agent/moves/memory.h"
+#include "agent/rounds.h"
+#include "image/proc.h"
+#include "protocol/drain/spare_trial.h"
+
+namespace ferry::agent {
+namespace {
+
+// Less than this leaves within seconds on any link that a job can use, so the link is not probed.
+constexpr std::uint64_t probed_bytes_min = 32 * mebibyte;
+
+// A gigabit, for a link that has not been measured and whose driver does not tell.
+constexpr double assumed_bytes_per_second = 125e6;
+
+constexpr std::size_t peers_max = 2;
+
+// Memory changes all the time, and each change of a report has to go to the root.
+bool is_far_off(std::uint64_t known_bytes, std::uint64_t bytes) {
+  const auto [low, high] = std::minmax(known_bytes, bytes);
+  return high - low > high / 16;
+}
+
+std::uint64_t memory_below(int keeper_pid) {
+  std::uint64_t bytes = 0;
+  for (const int pid : image::with_descendants(keeper_pid)) {
+    if (pid != keeper_pid) bytes += private_memory_bytes(pid);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+DrainForecast::DrainForecast(MoveContext& move_context)
+    : move_context_(move_context),
+      bytes_per_second_(interface_bytes_per_second()),
+      next_peer_(move_context.context.loop),
+      next_round_(move_context.context.loop),
+      worker_(move_context.context.loop) {
+  if (bytes_per_second_ == 0) bytes_per_second_ = assumed_bytes_per_second;
+  if (!move_context.context.spec.native)
+    next_round_.after(time_to_next_round({}), [this] { look(); });
+}
+
+protocol::drain::Cargo DrainForecast::cargo() const {
+  if (move_context_.running_ranks() == 0) return {};
+  protocol::drain::Cargo cargo = move_context_.local_files;
+  for (const auto& [rank, bytes] : memory_bytes_)
+    cargo.bytes += move_context_.hosts(rank) ? bytes : 0;
+  return cargo;
+}
+
+protocol::DrainEstimate DrainForecast::estimate() const {
+  const protocol::drain::Cargo all = cargo();
+  return {all.bytes, all.copy_time(bytes_per_second_)};
+}
+
+void DrainForecast::look() {
+  std::map<Rank, int> keepers;
+  for (const protocol::RankReport& report : move_context_.ranks.reports()) {
+    if (const auto process = move_context_.ranks.process(report.rank))
+      keepers[report.rank] = process->keeper_pid();
+  }
+  worker_.run(
+      [keepers]() -> Result<Round> {
+        const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
+        Sizes sizes;
+        for (const auto& [rank, pid] : keepers) sizes[rank] = memory_below(pid);
+        return Round{std::move(sizes), read_clock(CLOCK_THREAD_CPUTIME_ID) - began};
+      },
+      [this](const Result<Round>& round) {
+        next_round_.after(time_to_next_round(round.value_or(Round()).cpu_time), [this] { look(); });
+        if (round) take(round->memory_bytes);
+      });
+}
+
+void DrainForecast::take(const Sizes& memory_bytes) {
+  std::erase_if(memory_bytes_, [&](const auto& each) { return !move_context_.hosts(each.first); });
+  for (const auto& [rank, bytes] : memory_bytes) {
+    if (is_far_off(memory_bytes_[rank], bytes)) memory_bytes_[rank] = bytes;
+  }
+  const bool is_at_rest = move_context_.cordon == protocol::Cordon::open &&
+                          move_context_.leaving.empty() && !move_context_.ended;
+  if (!is_at_rest || next_probe_ == never) return;
+  if (Clock::now() < next_probe_ || cargo().bytes < probed_bytes_min) return warn_if_late();
+  next_probe_ = never;
+  probe(choose_peers(), {});
+}
+
+// The next nodes in a ring, so that no node gets many probes. Those on other hosts come first.
+std::vector<NodeId> DrainForecast::choose_peers() const {
+  const Context& context = move_context_.context;
+  std::vector<NodeId> peers;
+  for (NodeId step = 1; step < context.spec.node_count(); ++step)
+    peers.push_back((context.self + step) % context.spec.node_count());
+  const auto is_here = [&](NodeId node) { return context.spec.share_a_host(node, context.self); };
+  if (!std::ranges::all_of(peers, is_here)) std::erase_if(peers, is_here);
+  peers.resize(std::min(peers.size(), peers_max));
+  return peers;
+}
+
+void DrainForecast::probe(std::vector<NodeId> peers, std::optional<double> best) {
+  probe_.reset();
+  if (peers.empty()) {
+    next_probe_ = Clock::now() + timeouts::drain_forecast_probe_interval;
+    if (best) bytes_per_second_ = std::max(*best, 1.0);
+    is_measured_ |= best.has_value();
+    return warn_if_late();
+  }
+  const NodeId peer = peers.back();
+  peers.pop_back();
+  probe_.emplace(
+      move_context_.context, move_context_.link_broker.paths(), std::make_shared<Throttle>(), peer,
+      protocol::drain::probe_bytes_for(cargo().bytes), [=, this](std::optional<double> rate) {
+        next_peer_.after(0s, [=, this] { probe(peers, std::max(best, rate)); });
+      });
+}
+
+void DrainForecast::warn_if_late() {
+  const Duration notice = move_context_.context.spec.auto_drain_config.notice;
+  const auto [bytes, time] = estimate();
+  if (!is_measured_ || time <= notice || std::exchange(has_warned_, true)) return;
+  move_context_.tree.record(Note{
+      Note::Kind::long_drain,
+      fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",
+                  to_seconds(time), bytes / mebibyte, bytes_per_second_ / 1e6, to_seconds(notice)),
+      true});
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,97 @@
+// How a DrainTask gets its ranks away in time: it follows its SpareTrial and its Deadline.
+#include <algorithm>
+
+#include "base/hostlist.h"
+#include "base/overloaded.h"
+#include "base/timeouts/moves.h"
+#include "protocol/drain/task.h"
+
+namespace ferry::protocol::drain {
+
+// The size from a move's inspection includes the rank's other processes, so it replaces the guess.
+std::uint64_t DrainTask::bytes_of(Rank rank, const NodeState& node) const {
+  const auto move = node.leaving.find(rank);
+  if (move != node.leaving.end() && move->second.memory_bytes > 0) return move->second.memory_bytes;
+  return node.running.contains(rank) ? node.memory_bytes(rank) : 0;
+}
+
+std::map<NodeId, SpareTrial::Load> DrainTask::find_loads(const NodeState& node) const {
+  std::map<NodeId, SpareTrial::Load> loads;
+  for (const Rank rank : moving_) {
+    const NodeState::Move& move = node.leaving.at(rank);
+    if (!move.preparing && !move.awaits_freeze()) continue;
+    loads[move.destination].bytes += bytes_of(rank, node);
+    loads[move.destination].has_answered |= move.has_destination_answered;
+  }
+  for (auto& [destination, load] : loads) load.bytes += node.local_files.bytes / loads.size();
+  return loads;
+}
+
+std::optional<Duration> DrainTask::copy_time(const NodeState& node) const {
+  const std::optional<double> rate = spare_trial_.rate_for(find_loads(node));
+  if (!rate) return std::nullopt;
+  Cargo cargo = node.local_files;
+  for (const Rank rank : remaining(node)) cargo.bytes += bytes_of(rank, node);
+  const auto cap = static_cast<double>(options_.bytes_per_second);
+  return cargo.copy_time(cap > 0 ? std::min(cap, *rate) : *rate);
+}
+
+// Over a path that could not be measured, no gentle method is surely done in time.
+Instant DrainTask::latest_freeze(const NodeState& node) const {
+  if (!power_off_.is_set()) return never;
+  const std::optional<Duration> copy = copy_time(node);
+  Duration preparation{};
+  for (const Rank rank : moving_)
+    preparation = std::max(preparation, node.leaving.at(rank).preparation);
+  return copy ? power_off_.latest_freeze(*copy, preparation) : began_;
+}
+
+// Returns whether the moves may go on.
+bool DrainTask::try_spares(const NodeState& node, Instant now) {
+  if (options_.dry_run) return true;
+  const auto cap = static_cast<double>(options_.bytes_per_second);
+  const auto copy = power_off_.is_set() ? copy_time(node) : std::nullopt;
+  const double limit = node.link_limit;
+  spare_trial_.advance({.loads = find_loads(node),
+                        .candidates = alternatives_,
+                        .link_limit = cap > 0 && limit > 0 ? std::min(cap, limit) : cap + limit,
+                        .has_deadline = power_off_.is_set(),
+                        .may_compare = !copy || !power_off_.leaves_no_time_to_search(*copy, now)},
+                       now);
+  bool has_left = false;
+  for (const SpareTrial::Action& action : spare_trial_.take_actions()) {
+    has_left |= std::holds_alternative<LeaveNode>(action);
+    std::visit(Overloaded{[&](ProbePath probe) { actions_.emplace_back(probe); },
+                          [&](AvoidNode bad) { avoid(bad.node); },
+                          [&](const LeaveNode& bad) { leave(bad, node); }},
+               action);
+  }
+  return !has_left && !spare_trial_.is_under_way();
+}
+
+void DrainTask::leave(const LeaveNode& bad, const NodeState& node) {
+  for (const Rank rank : moving_) {
+    const NodeState::Move& move = node.leaving.at(rank);
+    if (move.destination == bad.node && !move.flushed)
+      actions_.emplace_back(AbortMove{rank, bad.reason, move::RetryPolicy::try_later});
+  }
+}
+
+void DrainTask::choose_methods(const NodeState& node, Instant now) {
+  std::vector<Rank> ranks = moving_;
+  std::erase_if(ranks, [&](Rank rank) { return !node.leaving.at(rank).awaits_method; });
+  if (ranks.empty()) return;
+  const Instant latest = latest_freeze(node);
+  const bool has_time = now + timeouts::precopy_worthwhile < latest;
+  if (const auto copy = power_off_.is_set() ? copy_time(node) : std::nullopt) {
+    log(LogLevel::info, "ranks {}: a copy of everything takes {:.1f} s, so the deadline leaves {}",
+        compress_ranges(ranks), to_seconds(*copy),
+        has_time ? fmt::format("{:.1f} s until the freeze", to_seconds(latest - now))
+                 : "no time for a pre-copy");
+  }
+  using enum SteerMove::Kind;
+  for (const Rank rank : ranks)
+    actions_.emplace_back(SteerMove{rank, has_time ? allow_precopy : skip_precopy});
+}
+
+}  // namespace ferry::protocol::drain

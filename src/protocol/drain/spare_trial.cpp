@@ -1,0 +1,173 @@
+#include "protocol/drain/spare_trial.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/timeouts/moves.h"
+
+namespace ferry::protocol::drain {
+namespace {
+
+// A smaller load is gone before a probe could tell much.
+constexpr std::uint64_t load_bytes_min = 16 * mebibyte;
+
+// A destination's first probe sends at most this share of its load.
+constexpr std::uint64_t load_bytes_per_probe_byte = 32;
+constexpr std::uint64_t probe_bytes_min = 2 * mebibyte;
+
+// More probes than this would measure the source's CPUs.
+constexpr std::size_t destinations_max = 8;
+
+// Far slower: by this factor than the source's link, and by the second than the best candidate.
+// Connections that share a link get unequal parts of it, so the second factor cannot stand alone.
+constexpr double far_slower_than_link = 4;
+constexpr double far_slower_than_candidate = 2;
+
+double seconds_for(std::uint64_t bytes, double rate) {
+  return static_cast<double>(bytes) / rate;
+}
+
+}  // namespace
+
+std::uint64_t probe_bytes_for(std::uint64_t load_bytes) {
+  return std::max(probe_bytes_min, load_bytes / load_bytes_per_probe_byte);
+}
+
+void SpareTrial::advance(const Input& input, Instant now) {
+  const auto is_over = [&](const auto& nodes) {
+    return now >= step_ends_ ||
+           std::ranges::none_of(nodes, [&](NodeId node) { return unanswered_.contains(node); });
+  };
+  if (step_ == Step::idle) begin(input, now);
+  if (step_ == Step::measuring && is_over(on_trial_)) end_measuring(input, now);
+  if (step_ == Step::comparing && is_over(on_trial_) && is_over(candidates_)) judge(input);
+  if (step_ == Step::idle) on_trial_.clear();
+}
+
+void SpareTrial::on_probe(NodeId node, std::optional<double> rate) {
+  if (unanswered_.erase(node) == 0) return;
+  if (!rate && candidates_.contains(node)) actions_.emplace_back(AvoidNode{node});
+  if (!rate) return;
+  side_by_side_[node] = std::max(*rate, 1.0);
+  rates_[node] = std::max(rates_[node], side_by_side_[node]);
+}
+
+// A small load needs no rate unless there is a deadline. Its destination is tried only once it has
+// been silent for a while, and then to find out which candidates answer.
+void SpareTrial::begin(const Input& input, Instant now) {
+  std::erase_if(silent_since_, [&](const auto& each) { return !input.loads.contains(each.first); });
+  const bool has_choice = !input.candidates.empty();
+  bool needs_rate = input.has_deadline;
+  bool is_silent = false;
+  for (const auto& [node, load] : input.loads) {
+    if (tried_.contains(node)) continue;
+    if (on_trial_.size() < destinations_max) on_trial_.insert(node);
+    needs_rate |= has_choice && load.bytes >= load_bytes_min;
+    const Instant since = silent_since_.try_emplace(node, now).first->second;
+    is_silent |= has_choice && !load.has_answered && now >= since + timeouts::spare_trial_round;
+  }
+  if (on_trial_.empty() || (!needs_rate && !is_silent)) return;
+  for (const auto& [node, load] : input.loads) tried_.insert(node);
+  if (!needs_rate) return compare(input, probe_bytes_min, now);
+  step_ = Step::measuring;
+  step_ends_ = now + timeouts::spare_trial_round;
+  for (const NodeId node : on_trial_) probe(node, probe_bytes_for(input.loads.at(node).bytes));
+}
+
+void SpareTrial::end_measuring(const Input& input, Instant now) {
+  step_ = Step::idle;
+  const auto is_in_doubt = [&](NodeId node) {
+    if (!input.loads.contains(node)) return false;
+    return rates_.contains(node) ? input.may_compare && seems_slow(node, input) : true;
+  };
+  if (!input.candidates.empty() && std::ranges::any_of(on_trial_, is_in_doubt))
+    compare(input, UINT64_MAX, now);
+}
+
+bool SpareTrial::seems_slow(NodeId node, const Input& input) const {
+  const double rate = rates_.at(node);
+  const double fair_share = input.link_limit / static_cast<double>(on_trial_.size());
+  return seconds_for(input.loads.at(node).bytes, rate) > to_seconds(timeouts::spare_change_gain) &&
+         (input.link_limit == 0 || far_slower_than_link * rate < fair_share);
+}
+
+void SpareTrial::compare(const Input& input, std::uint64_t bytes_max, Instant now) {
+  step_ = Step::comparing;
+  step_ends_ = now + timeouts::spare_trial_round;
+  side_by_side_.clear();
+  candidates_.clear();
+  for (const NodeId node : input.candidates) {
+    if (!input.loads.contains(node)) candidates_.insert(node);
+  }
+  for (const NodeId node : on_trial_) probe(node, bytes_max);
+  for (const NodeId node : candidates_) probe(node, bytes_max);
+}
+
+void SpareTrial::judge(const Input& input) {
+  step_ = Step::idle;
+  std::vector<LeaveNode> left;
+  for (const NodeId node : on_trial_) {
+    std::string fault = input.loads.contains(node) ? find_fault(node, input) : "";
+    if (!fault.empty()) left.push_back({node, std::move(fault)});
+  }
+  if (left.empty()) return;
+  for (const NodeId node : candidates_) {
+    const double rate = side_by_side_.contains(node) ? side_by_side_.at(node) : 0;
+    if (far_slower_than_link * rate < best_candidate_rate()) actions_.emplace_back(AvoidNode{node});
+  }
+  for (LeaveNode& leave : left) {
+    actions_.emplace_back(AvoidNode{leave.node});
+    actions_.emplace_back(std::move(leave));
+  }
+}
+
+// Without a deadline, a silent destination is left to its moves, which wait longer for an agent
+// that only lacks a CPU. The rank runs meanwhile.
+std::string SpareTrial::find_fault(NodeId node, const Input& input) const {
+  const double best = best_candidate_rate();
+  const Load& load = input.loads.at(node);
+  if (best == 0) return "";
+  if (!rates_.contains(node)) {
+    const bool is_silent = input.has_deadline && !load.has_answered;
+    return is_silent ? "the destination does not answer, and another node does" : "";
+  }
+  const double rate = rates_.at(node);
+  double link = 0;
+  for (const auto& [each, share] : side_by_side_) link += share;
+  const double fair_share = link / static_cast<double>(on_trial_.size());
+  const double gain = seconds_for(load.bytes, rate) - seconds_for(load.bytes, fair_share);
+  if (far_slower_than_link * rate >= fair_share || far_slower_than_candidate * rate >= best ||
+      gain < to_seconds(timeouts::spare_change_gain))
+    return "";
+  return fmt::format("the path to the destination carries {:.3g} MB/s, and this node's link {:.0f}",
+                     rate / 1e6, link / 1e6);
+}
+
+double SpareTrial::best_candidate_rate() const {
+  double best = 0;
+  for (const auto& [node, rate] : side_by_side_) {
+    if (candidates_.contains(node)) best = std::max(best, rate);
+  }
+  return best;
+}
+
+// Paths that were not probed share the link with those that were, so they add nothing to the rate.
+std::optional<double> SpareTrial::rate_for(const std::map<NodeId, Load>& loads) const {
+  double bytes = 0;
+  double seconds = 0;
+  for (const auto& [node, load] : loads) {
+    if (!rates_.contains(node)) continue;
+    const std::uint64_t load_bytes = std::max<std::uint64_t>(load.bytes, 1);
+    bytes += static_cast<double>(load_bytes);
+    seconds = std::max(seconds, seconds_for(load_bytes, rates_.at(node)));
+  }
+  return seconds > 0 ? std::optional(bytes / seconds) : std::nullopt;
+}
+
+void SpareTrial::probe(NodeId node, std::uint64_t bytes_max) {
+  if (unanswered_.insert(node).second) actions_.emplace_back(ProbePath{node, bytes_max});
+}
+
+}  // namespace ferry::protocol::drain
