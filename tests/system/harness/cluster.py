@@ -13,8 +13,8 @@ PORT = 7600
 class Cluster:
     """Nodes host0, host1, ... and hosts without agents for the launcher and the commands.
 
-    `slots` is one number for all nodes, or a list with one for each. At `disk_directory` each node has
-    a Disk of its own, which loses power with the node.
+    `slots` is one number for all nodes, or a list with one for each; None states no slots.
+    At `disk_directory` each node has a Disk of its own, which loses power with the node.
     """
 
     def __init__(self, ferry, node_count, slots=16, agent_env=None, logins=("head",),
@@ -29,7 +29,7 @@ class Cluster:
         ferry.give(self._key).chmod(0o600)
         self._hostfile = ferry.root / "hostfile"
         counts = slots if isinstance(slots, list) else [slots] * node_count
-        self._hostfile.write_text("".join(f"{name} slots={count} port={PORT}\n"
+        self._hostfile.write_text("".join(name + f" slots={count}" * (count is not None) + f" port={PORT}\n"
                                           for name, count in zip(self.names, counts)))
         self.network.publish_names(ferry.root / "hosts")
         for name in self.names:
@@ -84,6 +84,16 @@ class Cluster:
         self.kill(name)
         if disk:
             disk.remount()
+
+    def power_off_together(self, names):
+        """No node hears of another's end, or has time to act on it."""
+        self.network.isolate_all(names)
+        for name in names:
+            self.power_off(name)
+
+    def has_drained(self, name):
+        """From the agent's log, so that asking costs the job nothing."""
+        return "event drained" in (self.ferry.home / f"logs/{name}.log").read_text()
 
     def restart(self, name):
         self.kill(name)

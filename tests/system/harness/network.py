@@ -59,9 +59,9 @@ class Network:
         host.shell(f"ip address add {self.addresses[name]}/16 dev eth0; ip link set eth0 up")
         self._cap(name, name, "eth0", rate)
 
-    def _cap(self, name, port, interface, rate, burst="1mb"):
+    def _cap(self, name, port, interface, rate, burst="1mb", latency="5ms"):
         if rate:
-            cap = f"root tbf rate {rate} burst {burst} latency 5ms"
+            cap = f"root tbf rate {rate} burst {burst} latency {latency}"
             self._switch.shell(f"tc qdisc add dev {port} {cap}")
             self.hosts[name].shell(f"tc qdisc add dev {interface} {cap}")
 
@@ -132,6 +132,10 @@ class Network:
         mute, deaf = self._isolation(name)
         self._install(self._rules + [mute] * (not heard) + [deaf] * (not hearing))
 
+    def isolate_all(self, names):
+        """In one step, and also from each other."""
+        self._install([*self._rules, *(rule for name in names for rule in self._isolation(name))])
+
     def _isolation(self, name):
         return [f"ip {end} {self.addresses[name]} drop" for end in ("saddr", "daddr")]
 
@@ -147,6 +151,11 @@ class Network:
     def slow_port(self, name, rate):
         """Caps the link of a host that had no cap."""
         self._cap(name, name, "eth0", rate, burst="64kb")
+
+    def cap_links(self, names, rate):
+        """As slow_port(), with a queue in which a full link loses little."""
+        for name in names:
+            self._cap(name, name, "eth0", rate, burst="256k", latency="20ms")
 
     def shrink_port(self, name, mtu):
         """The switch drops larger packets to and from that host, and tells nobody."""
