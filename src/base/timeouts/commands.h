@@ -22,6 +22,8 @@ constexpr Duration status_complete = 750ms;
 constexpr Duration status_in_doubt = 10s;
 // How long to wait for any answer at all, before the job counts as out of reach.
 constexpr Duration status_any = 15s;
+// The status of a large job does not mention drains that would take less than this.
+constexpr Duration notable_drain = 1s;
 // How long to wait for a node to confirm its cordon. A slower node is cordoned a little later, by
 // its own drain.
 constexpr Duration cordon = 2s;

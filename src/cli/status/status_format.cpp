@@ -6,6 +6,7 @@
 #include "base/hostlist.h"
 #include "base/json.h"
 #include "base/text.h"
+#include "base/timeouts/commands.h"
 #include "cli/status/suspension.h"
 #include "cli/units.h"
 
@@ -116,10 +117,12 @@ std::string node_lines(std::vector<Node> nodes) {
   return text;
 }
 
-// Like the table, it sums up a large job: by the node whose drain takes longest.
+// Like the table, it sums up a large job: by the node whose drain takes longest, if that is long.
 std::string drain_time_line(std::vector<Node> nodes) {
   const bool is_large = nodes.size() > lines_of_single_nodes_max;
-  std::erase_if(nodes, [](const Node& node) { return node.drain.bytes == 0; });
+  std::erase_if(nodes, [&](const Node& node) {
+    return node.drain.bytes == 0 || (is_large && node.drain.time < timeouts::notable_drain);
+  });
   if (nodes.empty()) return "";
   if (is_large) nodes = {std::ranges::max(nodes, {}, [](const Node& it) { return it.drain.time; })};
   std::vector<std::string> parts;
