@@ -62,7 +62,7 @@ bool DrainTask::try_spares(const NodeState& node, Instant now) {
   for (const SpareTrial::Action& action : spare_trial_.take_actions()) {
     has_left |= std::holds_alternative<LeaveNode>(action);
     std::visit(Overloaded{[&](ProbePath probe) { actions_.emplace_back(probe); },
-                          [&](AvoidNode bad) { avoid(bad.node); },
+                          [&](AvoidNode bad) { avoided_.insert(bad.node); },
                           [&](const LeaveNode& bad) { leave(bad, node); }},
                action);
   }

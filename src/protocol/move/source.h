@@ -26,7 +26,8 @@ class Source {
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
     std::vector<Bytes> assumed_arrivals;  // the local_use of a dry run's earlier moves there
-    bool awaits_method = false;           // the pre-copy waits for choose_method()
+    bool oversubscribes = false;
+    bool awaits_method = false;  // the pre-copy waits for choose_method()
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered
