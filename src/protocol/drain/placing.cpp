@@ -126,7 +126,9 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
   attempts.holds_freeze = attempts.bars_order = attempts.is_called_off = false;
   std::vector<NodeId> witnesses = placed.witnesses;
   // A node that has just failed as a destination may be dead, though the root still lists it.
-  std::ranges::partition(witnesses, [&](NodeId each) { return !attempts.excluded.contains(each); });
+  std::ranges::partition(witnesses, [&](NodeId each) {
+    return !attempts.excluded.contains(each) && !avoided_.contains(each);
+  });
   // Only an MPI process is sure not to execute another program during its pre-copy.
   const bool precopies = options_.method != move::Method::stop_and_copy &&
                          has_mpi_process(node.running.at(rank).stage);
@@ -144,7 +146,8 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
                                    .dry_run = options_.dry_run,
                                    .precopies = precopies,
                                    .assumed_arrivals = std::move(assumed_arrivals),
-                                   .oversubscribes = placed.oversubscribes},
+                                   .oversubscribes = placed.oversubscribes,
+                                   .awaits_method = precopies && !options_.dry_run},
                                   options_.accepted,
                                   answer.node_list,
                                   remaining(node),
