@@ -65,6 +65,7 @@ class Moves {
     std::shared_ptr<DrainTask> task;   // null if it came from start()
     std::shared_ptr<MoveGroup> group;  // likewise
     bool awaits_group = false;
+    std::uint64_t memory_bytes = 0;  // as its task sees it
     bool is_inseparable = false;
   };
   using HarmedRank = std::pair<Rank, std::weak_ptr<DrainTask>>;
@@ -96,6 +97,7 @@ class Moves {
   void request_placement(const std::shared_ptr<DrainTask>& task,
                          protocol::placement::Request request);
   void start_for(const std::shared_ptr<DrainTask>& task, protocol::drain::StartMove start);
+  void probe_path(const std::shared_ptr<DrainTask>& task, NodeId node);
   void start_twin(Outgoing& move);
   void steer(protocol::drain::SteerMove order);
   bool hand_over(const std::shared_ptr<DrainTask>& task);
@@ -141,7 +143,8 @@ class Moves {
   std::uint64_t placements_asked_ = 0;
   std::uint64_t placements_taken_ = 0;
   Instant probe_cooldown_until_;
-  Instant hung_until_;  // a file system of this node
+  Instant hung_until_;                   // a file system of this node
+  std::map<NodeId, double> path_rates_;  // in bytes a second
   std::map<MoveId, Outgoing> outgoing_;
   std::map<MoveId, Incoming> incoming_;
 
