@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "agent/local_scope.h"
 #include "agent/boot.h"
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
@@ -116,7 +117,11 @@ Result<int> serve(const Options& options) {
     if (daemon(1, 0) != 0) return fail_errno("cannot go into the background");
   }
   const std::string name = node_name(options);
-  const Logging logging(*log_options, name.empty() ? own_host_name() : name);
+  const std::string log_name = name.empty() ? own_host_name() : name;
+  const Logging logging(*log_options, log_name);
+  if (!log_options->directory.empty())
+    agent::keep_on_this_host(fmt::format("{}/{}.log", log_options->directory, log_name));
+  if (options.key_file != "-") agent::keep_on_this_host(options.key_file);
   log_info("agent started: ferry {} on host {}, port {}", FERRY_VERSION, own_host_name(),
            address->port);
   raise_descriptor_limit();

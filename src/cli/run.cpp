@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cli/directory_options.h"
 #include "base/loss.h"
 #include "base/text.h"
 #include "cli/console/standard_input.h"
@@ -46,6 +47,7 @@ struct Options : LaunchLine {
   std::optional<double> notice_seconds;
   std::string event_log;
   std::vector<std::string> accept;
+  DeclaredDirectories directories;
   bool independent_ranks = false;
   std::string interfaces;
 };
@@ -112,6 +114,7 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
   // journal/groups.md.
   syntax.flag("--independent-ranks", options.independent_ranks,
               "The ranks share nothing on a node, so any may move without the others");
+  declare_directory_options(syntax, options.directories);
   // Keeps the events beyond the job's end and the 2,000 that agents remember; no gain in speed.
   // Off, since it needs a file. Give one for a long job. See journal/history.md.
   syntax.option("--event-log", "FILE", options.event_log,
@@ -233,6 +236,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   plan.spec.link = options.link;
   plan.spec.independent_ranks = options.independent_ranks;
+  plan.spec.declared = FERRY_TRY(checked_directories(options.directories));
   plan.spec.accepted = FERRY_TRY(AcceptedLosses::parse(options.accept)).names;
   return plan;
 }

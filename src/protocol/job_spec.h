@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/declared_directories.h"
 #include "base/time.h"
 #include "base/timeouts/job.h"
 #include "protocol/binding.h"
@@ -116,6 +117,7 @@ struct JobSpec {
   RejoinConfig rejoin_config;
   std::vector<std::string> interfaces;  // names or subnets; empty to take the fastest network
   std::vector<std::string> accepted;    // names of the losses that every move may cause
+  DeclaredDirectories declared;
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }

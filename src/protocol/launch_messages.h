@@ -46,6 +46,7 @@ struct AskInterfaces {
   NodeId asker = 0;
 };
 struct AskAddresses {};  // answered by Addresses
+struct AskDisks {};  // answered by Disks
 
 // From a caller with a ticket. Answered by EncryptedKey, Declined, or Serving if the job is not
 // here.
@@ -73,6 +74,10 @@ struct Addresses {
   std::vector<std::string> ips;  // by node: the name server's last answer, if there was one
 };
 
+struct Disks {
+  Bytes encoded;  // an image::local::Disks; empty if the agent cannot tell
+};
+
 struct Cpu {
   std::vector<std::string> features;
 };
@@ -87,8 +92,8 @@ struct Serving {
 };
 
 using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
-                                   AskInterfaces, TryPath, AskAddresses, AskKey>;
+                                   AskInterfaces, TryPath, AskAddresses, AskKey, AskDisks>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
-                                 PathTried, Addresses, EncryptedKey>;
+                                 PathTried, Addresses, EncryptedKey, Disks>;
 
 }  // namespace ferry::protocol

@@ -132,6 +132,7 @@ void DrainDriver::act(drain::AskForStall question) {
 }
 
 void DrainDriver::act(drain::StartMove& start) {
+  move_context_.declared_by_order = start.declared;
   start.plan.id = move_context_.issue_voter_id();
   start.plan.probe_cooldown_until = move_context_.probe_cooldown_until;
   auto& group = new_groups_[start.plan.destination];
@@ -181,6 +182,7 @@ void DrainDriver::act(const drain::ReportProgress& report) {
 }
 
 void DrainDriver::act(const drain::AdvanceHandover& advance) {
+  move_context_.declared_by_order = advance.declared;
   if (!is_drain() && !trial_) trial_.emplace(move_context_);
   Result<std::string> waiting_for =
       trial_ ? trial_->advance({advance.accepted})

@@ -56,15 +56,4 @@ std::vector<StorePtr> LocalStores::stores() const {
   return {distinct.begin(), distinct.end()};
 }
 
-image::local::Scope local_scope(const Context& context, Rank rank, Duration started,
-                                const AcceptedLosses& accepted) {
-  return {.job = context.spec.id,
-          .job_name = context.spec.name,
-          .group = rank,
-          .node = context.spec.nodes[context.self].name,
-          .started = started,
-          .working_directory = context.spec.part_of(rank).working_directory,
-          .accepted = accepted};
-}
-
 }  // namespace ferry::agent

@@ -39,8 +39,4 @@ class LocalStores {
   std::set<Rank> ever_exited_;  // an exit is reported more than once
 };
 
-// `started` is the Unix time at which the rank began.
-image::local::Scope local_scope(const Context& context, Rank rank, Duration started,
-                                const AcceptedLosses& accepted);
-
 }  // namespace ferry::agent

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/local_scope.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/moves/fences.h"
 #include "agent/moves/meter.h"
@@ -57,7 +58,8 @@ struct MoveContext {
   std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths = std::make_shared<std::atomic<bool>>();
   Lifetime lifetime;
   Duration started = unix_time();
-  protocol::drain::Cargo local_files;  // as of the DrainForecast's last look
+  DeclaredDirectories declared_by_order;  // by the one that last started a move or a handover
+  protocol::drain::Cargo local_files;  // as of the LocalSurvey's last look
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
@@ -86,7 +88,9 @@ struct MoveContext {
   }
 
   image::local::Scope local_scope(Rank rank, const AcceptedLosses& accepted = {}) const {
-    return agent::local_scope(context, rank, started, accepted);
+    image::local::Scope scope = agent::local_scope(context, rank, started, accepted);
+    scope.declared.add(declared_by_order);
+    return scope;
   }
 
   void adopt_store(Rank rank, const StorePtr& store) {

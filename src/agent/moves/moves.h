@@ -1,6 +1,7 @@
 // Runs a node's drains and moves, in each of its three roles: source, destination and witness.
 #pragma once
 
+#include "agent/moves/local_survey.h"
 #include "agent/moves/drain_driver.h"
 #include "agent/moves/drain_forecast.h"
 
@@ -84,6 +85,7 @@ class Moves {
   HandoverDriver handover_;
   PathProbeSink probe_sink_{move_context_.context.loop};
   DrainForecast forecast_{move_context_};
+  LocalSurvey local_survey_{move_context_};
   std::optional<OutputRescue> output_rescue_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max

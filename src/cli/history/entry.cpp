@@ -79,6 +79,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"rejoined", "{0} has rejoined the job as a spare"},
     {"fallback", "{0} falls back from RDMA to TCP: {1}"},
     {"long_drain", "a drain of {0} would outlast its notice: {1}"},
+    {"local_files", "a drain of {0} would carry {1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

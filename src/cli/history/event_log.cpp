@@ -32,6 +32,10 @@ void EventLog::add(const protocol::history::Event& event) {
     if (Clock::now() < next_fallback_line_) return;
     next_fallback_line_ = Clock::now() + timeouts::rdma_warning_interval;
     say("{} (no message is lost; `ferry history` lists all such nodes)", describe_entry(entry));
+  } else if (note->kind == protocol::history::Note::Kind::local_files) {
+    if (std::exchange(has_told_local_files_, true)) return;
+    say("{}; --same-everywhere DIR leaves out what every node has, or the job does not use",
+        describe_entry(entry));
   } else if (note->kind == protocol::history::Note::Kind::long_drain) {
     if (std::exchange(has_told_long_drain_, true)) return;
     say("{} (`ferry status` shows every node's time; give the true notice, or use more nodes)",

@@ -28,6 +28,7 @@ class EventLog {
   std::vector<protocol::NodeSpec> nodes_;
   std::set<std::string> obstacles_;  // those already printed; many nodes may report the same one
   Instant next_fallback_line_;
+  bool has_told_local_files_ = false;
   bool has_told_long_drain_ = false;
 };
 

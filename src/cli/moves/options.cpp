@@ -49,6 +49,7 @@ void MoveArguments::declare_move_options(Syntax& syntax) {
   // one if the program is known not to depend on it. See journal/new-refusals.md.
   syntax.option("--accept", "LOSS,...", accept,
                 "Move ranks although they would lose this; a refusal gives the name");
+  declare_directory_options(syntax, directories);
   syntax.option("--reason", "TEXT", reason, "Why, for whoever reads `ferry history`");
 }
 
@@ -59,6 +60,7 @@ Result<move::MoveOptions> MoveArguments::move_options(std::string cause) const {
       .dry_run = dry_run, .cause = std::move(cause), .pins = !to.empty()};
   move_options.oversubscribe = oversubscribe;
   move_options.accepted = FERRY_TRY(AcceptedLosses::parse(accept)).names;
+  move_options.declared = FERRY_TRY(checked_directories(directories));
   move_options.method = FERRY_TRY(parse_method(method));
   if (bandwidth) move_options.bytes_per_second = FERRY_TRY(parse_bandwidth(*bandwidth));
   if (timeout_seconds)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command_line.h"
+#include "cli/directory_options.h"
 #include "cli/moves/dispatch.h"
 
 namespace ferry::cli {
@@ -17,6 +18,7 @@ struct MoveArguments {
   bool oversubscribe = false;
   std::string reason;
   std::vector<std::string> accept;
+  DeclaredDirectories directories;
   std::string method = "auto";
 
   void declare_basics(Syntax& syntax);

@@ -87,6 +87,8 @@ struct Arrival::State {
     std::map<std::string, std::vector<Bind>> views;
     for (NewRoot& root : roots) {
       StoredRoot& stored = root.stored();
+      std::ranges::copy_if(plan->left_out, std::back_inserter(stored.record.left_out),
+                           [&](const auto& path) { return is_within(path, stored.record.root); });
       views[stored.record.root] = FERRY_TRY(prepare_view(stored, left_out, inner_roots));
     }
     for (const Alias& alias : plan->aliases) {

@@ -7,7 +7,4 @@ namespace ferry::image::local {
 
 constexpr std::string_view store_prefix = ".ferry-store-";
 
-// For files on their way home. A walk leaves these directories out too.
-constexpr std::string_view staging_prefix = ".ferry-home-";
-
 }  // namespace ferry::image::local

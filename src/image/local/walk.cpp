@@ -151,7 +151,7 @@ Result<Tree> walk(int top, const WalkRules& rules) {
 bool is_own_name(std::string_view name) {
   using namespace std::string_view_literals;
   return std::ranges::any_of(
-      std::array{store_prefix, staging_prefix, "ferry-rank-"sv, "ferry-key-"sv},
+      std::array{store_prefix, "ferry-rank-"sv, "ferry-key-"sv},
       [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 

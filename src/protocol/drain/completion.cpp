@@ -16,7 +16,7 @@ void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   const bool tries_handover =
       options_.dry_run && !ranks_ && node.has_exited_ranks && find_failure(node).empty();
   if (!tries_handover && (!is_drain() || !find_failure(node).empty())) return complete(node);
-  actions_.emplace_back(AdvanceHandover{options_.accepted});
+  actions_.emplace_back(AdvanceHandover{options_.accepted, options_.declared});
 }
 
 void DrainTask::on_handover(std::string waiting_for, const NodeState& node) {

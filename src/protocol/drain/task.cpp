@@ -38,6 +38,7 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
 void DrainTask::amend(const move::MoveOptions& options, Instant now) {
   if (!options.only.empty()) options_.only = options.only;
   options_.pins |= options.pins;
+  options_.declared.add(options.declared);
   options_.oversubscribe |= options.oversubscribe;
   if (options.bytes_per_second > 0) options_.bytes_per_second = options.bytes_per_second;
   if (options.method != move::Method::automatic) options_.method = options.method;

@@ -70,6 +70,7 @@ struct StartMove {          // on_move_ended(); until then the rank is in NodeSt
   std::vector<std::string> accepted;
   fence::NodeList node_list;
   bool is_inseparable = false;  // from the others that start now towards that node and have this
+  DeclaredDirectories declared;
 };
 struct SteerMove {
   enum class Kind : std::uint8_t {
@@ -100,6 +101,7 @@ struct ReportProgress {
 // In a dry run, the driver only looks whether the exited ranks could be handed over.
 struct AdvanceHandover {  // on_handover() or on_handover_failed(), before any other event
   std::vector<std::string> accepted;
+  DeclaredDirectories declared;
 };
 struct Log {
   LogLevel level = LogLevel::info;

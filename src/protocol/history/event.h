@@ -24,8 +24,9 @@ struct Note {
     rejoined,    // the node has a new agent
     fallback,    // a link of one of the node's ranks takes TCP, because RDMA has failed
     long_drain,  // the node's drain would take longer than the job's notice
+    local_files,  // what the node's drain would carry
   };
-  static constexpr std::size_t kind_count = 14;
+  static constexpr std::size_t kind_count = 15;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -35,7 +36,7 @@ struct Note {
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
       "draining", "drained", "drain_failed", "reopened",  "suspected", "cleared",  "stayed",
-      "cut",      "mended",  "stalled",      "unmovable", "rejoined",  "fallback", "long_drain"};
+      "cut",      "mended",  "stalled",      "unmovable", "rejoined",  "fallback", "long_drain", "local_files"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/declared_directories.h"
 #include "base/bytes.h"
 #include "protocol/move/outcome.h"
 #include "protocol/report.h"
@@ -36,6 +37,7 @@ struct MoveOptions {
   // The node loses power this long after the order. Unlike `timeout`, it never ends a drain.
   std::optional<Duration> deadline;
   Duration deadline_doubt{};  // the power may go this much earlier, as the notice was seen late
+  DeclaredDirectories declared;  // in addition to the job's own
 };
 
 struct ClusterView {

@@ -1,0 +1,55 @@
+#include "agent/local_scope.h"
+
+#include <filesystem>
+
+#include "agent/contact.h"
+#include "image/local/paths.h"
+
+namespace ferry::agent {
+namespace {
+
+std::vector<std::string>& own_files() {
+  static std::vector<std::string> paths;
+  return paths;
+}
+
+std::string absolute(const std::string& path) {
+  std::error_code unknown;  // gives an empty path, which stands for none
+  return std::filesystem::absolute(path, unknown);
+}
+
+std::string path_in_variable(const protocol::Part& part, std::string_view prefix) {
+  for (const std::string& entry : part.environment) {
+    if (entry.starts_with(prefix) && entry[prefix.size()] == '/') return entry.substr(prefix.size());
+  }
+  return "";
+}
+
+}  // namespace
+
+void keep_on_this_host(const std::string& path) {
+  own_files().push_back(absolute(path));
+}
+
+image::local::Scope local_scope(const Context& context, Rank rank, Duration started,
+                                const AcceptedLosses& accepted) {
+  const protocol::JobSpec& spec = context.spec;
+  const protocol::Part& part = spec.part_of(rank);
+  image::local::Scope scope{.job = spec.id,
+                            .job_name = spec.name,
+                            .group = rank,
+                            .node = spec.nodes[context.self].name,
+                            .started = started,
+                            .working_directory = part.working_directory,
+                            .temporary_directory = path_in_variable(part, "TMPDIR="),
+                            .home_directory = path_in_variable(part, "HOME="),
+                            .own_paths = own_files(),
+                            .declared = spec.declared,
+                            .accepted = accepted};
+  if (const std::string home = absolute(ferry_home());
+      !image::local::is_within(part.working_directory, home))
+    scope.own_paths.push_back(home);
+  return scope;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,30 @@
+// Measures the local files that a drain of this node would carry, long before it has to. The
+// launcher prints the first result, and anything about those files that would refuse a drain.
+#pragma once
+
+#include "agent/moves/move_context.h"
+#include "image/local/departure.h"
+
+namespace ferry::agent {
+
+class LocalSurvey {
+ public:
+  explicit LocalSurvey(MoveContext& move_context);
+
+ private:
+  NodeId choose_peer() const;
+  void ask_peer();
+  void measure(const image::local::Disks& peer);
+  void take(const Result<image::local::Estimate>& estimate);
+  void announce(const image::local::Estimate& estimate);
+
+  MoveContext& move_context_;
+  std::optional<image::local::Disks> peer_;
+  bool has_announced_ = false;
+  std::string obstacle_;  // the last that was announced
+  net::Pending question_;
+  net::Timer next_round_;
+  net::FileWorker worker_;
+};
+
+}  // namespace ferry::agent
