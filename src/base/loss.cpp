@@ -23,10 +23,8 @@ constexpr std::array table{
     Row{Loss::credentials, "credentials"},
     Row{Loss::epoll_events, "epoll-events"},
     Row{Loss::ipc_objects, "ipc-objects"},
-    Row{Loss::dangling_links, "dangling-links"},
     Row{Loss::file_attributes, "file-attributes"},
     Row{Loss::nameless_files, "nameless-files"},
-    Row{Loss::removed_files, "removed-files"},
     Row{Loss::limits, "limits"},
     Row{Loss::local_files, "local-files"},
     Row{Loss::local_sharing, "local-sharing"},
@@ -44,6 +42,9 @@ constexpr std::array table{
     Row{Loss::fuse, "fuse"},
     Row{Loss::old_pages, "old-pages"},
 };
+
+// Earlier versions refused moves under these names. Scripts that give them keep working.
+constexpr std::array<std::string_view, 2> retired_names{"dangling-links", "removed-files"};
 
 std::string known_names() {
   std::vector<std::string_view> names(table.size());
@@ -65,6 +66,7 @@ Result<AcceptedLosses> AcceptedLosses::parse(const std::vector<std::string>& wor
   for (const std::string& word : words) {
     std::istringstream list(word);
     for (std::string name; std::getline(list, name, ',');) {
+      if (std::ranges::count(retired_names, name) > 0) continue;
       if (std::ranges::count(table, name, &Row::name) == 0)
         return fail("--accept does not know '{}'; it takes {}", name, known_names());
       accepted.names.push_back(name);

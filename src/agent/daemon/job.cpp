@@ -239,7 +239,7 @@ struct Job::Parts {
   }
 
   void leave_if_finished() {
-    if (leaving || ranks.any_alive() || !output.settled()) return;
+    if (!ending || leaving || ranks.any_alive() || !output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
   }

@@ -40,7 +40,7 @@ void Outgoing::pass_local_files(Step done, net::Task then) {
       [worker_state = worker_state_, files = local_->files, is_last,
        keepers = std::vector(pids.begin(), pids.end()),
        dry_run_to = machine().plan().dry_run ? machine().destination_disks() : Bytes()] {
-        if (!dry_run_to.empty()) return files->inspect(dry_run_to, keepers);
+        if (!dry_run_to.empty()) return files->inspect(dry_run_to);
         Stream& stream = *worker_state->streams.front();
         return is_last ? files->capture(stream, keepers) : files->send_ahead(stream, keepers);
       },

@@ -1,4 +1,5 @@
 #include "image/destination/local_copy.h"
+#include "image/wire.h"
 
 #include <map>
 
@@ -21,7 +22,8 @@ Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory) {
   const std::scoped_lock lock(mutex_);
   if (arrival_.is_complete()) return fail("the source has sent local files after the last pass");
   free_memory_ = std::move(free_memory);
-  return arrival_.receive(stream);
+  FERRY_TRY(arrival_.receive(stream));
+  return arrival_.is_complete() ? send_message(stream, true) : Result<>();
 }
 
 Result<> LocalCopy::mount_for(int pid) {
@@ -39,6 +41,12 @@ Result<std::span<const local::CopiedFile>> LocalCopy::copied_files() {
 std::set<std::string> LocalCopy::warnings() {
   const std::scoped_lock lock(mutex_);
   return arrival_.warnings();
+}
+
+Result<> LocalCopy::sync() {
+  const std::scoped_lock lock(mutex_);
+  if (!synced_) synced_ = arrival_.sync();
+  return *synced_;
 }
 
 Result<> LocalCopy::activate() {

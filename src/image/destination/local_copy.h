@@ -22,6 +22,7 @@ class LocalCopy {
   std::set<std::string> warnings();
 
   // As local::Arrival's. Only the first call of each has an effect.
+  Result<> sync();
   Result<> activate();
   std::shared_ptr<local::Store> commit();
 
@@ -30,6 +31,7 @@ class LocalCopy {
   FreeMemory free_memory_;  // of the pass that is under way
   local::Arrival arrival_;
   std::optional<std::vector<local::CopiedFile>> copied_files_;
+  std::optional<Result<>> synced_;
   std::optional<Result<>> activated_;
   std::optional<std::shared_ptr<local::Store>> store_;
 };

@@ -298,6 +298,7 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   state.space.promises.clear();
   FERRY_TRY(state.make_room(image));
   FERRY_TRY(state.receive_memory(image, streams, near));
+  if (state.local_copy) FERRY_TRY(state.local_copy->sync());
   FERRY_TRY(state.make_ready(image, group));
   state.external_fds.clear();
   state.image = std::move(image);

@@ -2,7 +2,8 @@
 #pragma once
 
 #include "image/file_ids/id_map.h"
-#include "image/local/arrival.h"
+#include "image/local/copied_file.h"
+#include "base/result.h"
 
 namespace ferry::image {
 

@@ -116,8 +116,9 @@ std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
   std::vector<IdPair> pairs;
   pairs.reserve(group.copied.size() + known.size());
   for (const local::CopiedFile& file : group.copied) {
-    pairs.push_back({at_source.to_virtual(file.source), file.source, file.copy, false,
-                     to_virtual(file.times, file.source, false, at_source.files, at_source.arrived)});
+    FileTimes times = to_virtual(file.times, file.source, false, at_source.files, at_source.arrived);
+    times.modified = file.copy_modified;
+    pairs.push_back({at_source.to_virtual(file.source), file.source, file.copy, false, times});
   }
   pairs.insert(pairs.end(), known.begin(), known.end());
   return pairs;

@@ -3,7 +3,7 @@
 
 #include "image/files/file_restorer.h"
 #include "image/image.h"
-#include "image/local/arrival.h"
+#include "image/local/copied_file.h"
 
 namespace ferry::image {
 

@@ -24,13 +24,14 @@ Result<> LocalFiles::send_ahead(Stream& stream, std::span<const int> keepers) {
 Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
   FERRY_TRY(send_message(stream, Stage(LocalPass{})));
   FERRY_TRY(departure_.capture(stream, keepers));
+  FERRY_TRY(receive_message<bool>(stream));  // the other ranks may open their files from now on
   is_captured_ = true;
   return {};
 }
 
-Result<> LocalFiles::inspect(ByteView disks, std::span<const int> keepers) const {
+Result<> LocalFiles::inspect(ByteView disks) const {
   const auto destination = FERRY_TRY(decode<local::Disks>(disks));
-  FERRY_TRY(departure_.inspect(destination, keepers));
+  FERRY_TRY(departure_.inspect(destination));
   return {};
 }
 

@@ -26,7 +26,7 @@ class LocalFiles {
   Result<> capture(Stream& stream, std::span<const int> keepers);     // once all are stopped
 
   // For a dry run. `disks` is the destination's Restorer::disks().
-  Result<> inspect(ByteView disks, std::span<const int> keepers) const;
+  Result<> inspect(ByteView disks) const;
 
   // After capture().
   bool carries(const std::string& path) const { return is_captured_ && departure_.carries(path); }

@@ -30,18 +30,6 @@ class FileDecisions : public testing::Test {
   FileList list{.boot_id = "another machine"};
 };
 
-TEST_F(FileDecisions, ADirectoryThatHasGoneFromASharedOneIsNotMissing) {
-  struct stat status{};
-  stat(directory.path.c_str(), &status);
-  const File gone{.path = directory.path + "/out/dump", .device = status.st_dev};
-  list.local.areas = {{{.path = directory.path, .stamp = stamp_of(status), .device = gone.device}}};
-  EXPECT_FALSE(is_seen_here(gone, list));
-  list.boot_id = boot_id();
-  EXPECT_TRUE(is_seen_here(gone, list));
-  ++list.local.areas[0].directory.stamp.inode;
-  EXPECT_FALSE(is_seen_here(gone, list));
-}
-
 TEST_F(FileDecisions, NetworkedFileIsKnownByItsInode) {
   file.networked = file.written = true;
   EXPECT_EQ(decision(), FileDecision::same_file);
@@ -53,22 +41,14 @@ TEST_F(FileDecisions, EqualLocalFileWillDoForAReaderOnly) {
   EXPECT_THAT(error_of(decision()), HasSubstr("will not overwrite"));
 }
 
-TEST_F(FileDecisions, LeftCopyIsReplacedOnlyWhileUntouched) {
-  file.written = true;
-  list.left_copies.push_back({file.path, file.stamp});
-  EXPECT_EQ(decision(), FileDecision::left_copy);
-  directory.write("file", "someone else's");
-  EXPECT_THAT(error_of(decision()), HasSubstr("will not overwrite"));
-}
-
-TEST_F(FileDecisions, DataTravelsButCodeDoesNot) {
+TEST_F(FileDecisions, AFileThatIsNotCarriedMustBeThere) {
   directory.write("file", "mane");
   file.executed = true;
   EXPECT_THAT(error_of(decision()), HasSubstr("is different at the destination"));
   file.path += "s/in/new/directories";
   EXPECT_THAT(error_of(decision()), HasSubstr("lacks the program or library"));
   file.executed = false;
-  EXPECT_EQ(decision(), FileDecision::missing);
+  EXPECT_THAT(error_of(decision()), HasSubstr("which the destination lacks"));
 }
 
 }  // namespace

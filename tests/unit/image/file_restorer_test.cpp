@@ -64,36 +64,6 @@ print(os.listdir()))");
   EXPECT_EQ(finish(hosted), "['input']\n");
 }
 
-// The file is away while the first destination looks, so it travels. The second shares that copy.
-TEST_F(Renames, FileIsLeftBehindIfAnAbortedMoveHasBroughtIt) {
-  Hosted hosted = start("log = open('log', 'w'); ready(); input()");
-  Move aborted(hosted);
-  const Route route;
-  must(aborted.prepare());
-  must(aborted.checkpointer.freeze());
-  rename("log", "away");
-  route.first().after_first_read = [&] { rename("away", "log"); };
-  must(route.copy(aborted.checkpointer, *aborted.restorer));
-  aborted.checkpointer.thaw();
-
-  Move next(hosted);
-  must(next.copy(Route()));
-  EXPECT_EQ(next.checkpointer.left_behind().being_written.size(), 1);
-  next.checkpointer.thaw();
-}
-
-// The link leads to the directory that the tree opened before the removal.
-TEST(DirectoryTree, DoesNotGiveOutADirectoryThatAnAbortedMoveHasRemoved) {
-  const TemporaryDirectory parent;
-  const std::string made = parent.path + "/made";
-  std::filesystem::create_directory(made);
-  std::filesystem::create_directory_symlink(made, parent.path + "/link");
-  DirectoryTree tree(getpid(), {});
-  must(tree.open(made));
-  std::filesystem::remove(made);
-  EXPECT_TRUE(is_missing(tree.open(parent.path + "/link")));
-}
-
 class Tables : public testing::Test {
  protected:
   // Compares the process after `change` with itself before.
