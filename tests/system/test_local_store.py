@@ -1,0 +1,274 @@
+"""The user's local files travel whole, into a store that only the group sees. Each test runs as root and as nobody."""
+
+import json
+
+import pytest
+
+from harness import Cluster
+from harness.ferry import NOBODY
+from harness.processes import wait_until
+from harness.scripted_ranks import ScriptedRanks
+
+OTHER = 4242  # another user
+
+
+class Nodes(Cluster):
+    """Each has a disk at the working directory, and a tmpfs like /tmp at `scratch`. The last is a spare."""
+
+    def __init__(self, ferry, count=3):
+        super().__init__(ferry, count, slots=2, disk_directory=ferry.directory)
+        self.scratch = ferry.make_directory(ferry.root / "scratch")
+        for name in self.names:
+            self.admin(name, f"mount -t tmpfs -o mode=1777,size=16M scratch {self.scratch}")
+
+    def admin(self, name, script):
+        return self.network.hosts[name].shell(f"cd {self.ferry.directory} || exit; {script}")
+
+    def user(self, name, script):
+        return self.ferry.execute("sh", "-ec", script, inside=self.network.inside(name)).ok().stdout
+
+    def ranks(self, *options, count=1, **others):
+        """One rank on each of the first nodes."""
+        orders = self.ferry.make_directory(self.ferry.root / "orders")
+        return ScriptedRanks(orders, lambda *program: self.start(
+            "-n", count, "--map-by", "ppr:1:node", "--no-spread", *options, *program, **others))
+
+    def stores(self, name):
+        return self.admin(name, f"find . {self.scratch} -maxdepth 1 -name '.ferry-store-*'").split()
+
+
+@pytest.fixture(params=["nobody", pytest.param("root", marks=pytest.mark.privileged)])
+def nodes(ferry, namespaces, request):
+    return ferry.own(Nodes(ferry))
+
+
+def shell(ranks, script, rank=0):
+    """What the script prints when a rank runs it."""
+    statement = f"result = __import__('json').dumps(subprocess.getoutput({script!r}))"
+    return json.loads(ranks.run(rank, statement))
+
+
+def refusal(ranks, *options):
+    drained = ranks.job.ferry("drain", "host0", "--to", "host2", *options)
+    assert drained.status == 1, drained
+    return drained.stderr
+
+
+LISTING = "find . -mindepth 1 -printf '%p %y %m %n %T@ %l\\n' | sort; cat in/*.txt"
+
+
+def test_staged_files_travel_through_three_nodes_and_stay_private(nodes):
+    nodes.user("host0", "mkdir in; echo one >in/a.txt; ln in/a.txt in/b.txt; ln -s in/a.txt link; mkfifo pipe\n"
+                        "touch -d 2001-02-03 in/a.txt; chmod 500 in")
+    nodes.user("host2", "mkdir in; echo theirs >in/a.txt; echo theirs >only-there")
+    theirs = nodes.user("host2", LISTING)
+    ranks = nodes.ranks()
+    before = shell(ranks, LISTING)
+
+    for source, destination in ("host0", "host2"), ("host2", "host1"), ("host1", "host0"):
+        ranks.job.drain(source, "--to", destination)
+        assert shell(ranks, LISTING) == before
+        assert len(nodes.stores(destination)) == 2 and nodes.stores(source) == []
+        ranks.job.ferry("undrain", source).ok()
+
+    assert nodes.user("host2", LISTING) == theirs
+    ranks.finish()
+
+
+def test_joined_groups_keep_their_own_files_of_one_name(nodes):
+    ranks = nodes.ranks(count=2)
+    for rank in 0, 1:
+        shell(ranks, f"echo {rank} >same; echo {rank} >only-{rank}", rank)
+
+    ranks.job.drain("host0", "--to", "host1")
+    for rank in 0, 1:
+        shell(ranks, f"echo {rank} >>later", rank)
+    ranks.job.drain("host1", "--to", "host2")
+
+    for rank in 0, 1:
+        assert shell(ranks, "ls -A; cat same later", rank).split() == ["later", f"only-{rank}", "same", *str(rank) * 2]
+    ranks.finish()
+
+
+def test_other_users_entries_and_mounts_are_the_destinations_own(nodes):
+    scratch = nodes.scratch
+    for name in "host0", "host2":
+        nodes.admin(name, f"cd {scratch}; echo {name} >theirs; mkdir -m 755 dir-of-{name}; chown {OTHER} theirs dir-*\n"
+                          f"mkdir mounted; mount -t tmpfs none mounted; echo {name} >mounted/file\n"
+                          "mount -o remount,ro mounted")
+    nodes.user("host0", f"echo mine >{scratch}/mine")
+    ranks = nodes.ranks()
+
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, f"cd {scratch}; ls -A; cat mine theirs mounted/file").split() == [
+        "dir-of-host2", "mine", "mounted", "theirs", "mine", "host2", "host2"]
+
+    ranks.job.drain("host2", "--to", "host1")
+    assert shell(ranks, f"ls -A {scratch}") == "mine"
+    ranks.finish()
+
+
+def test_input_that_another_user_has_staged_travels(nodes):
+    nodes.admin("host0", f"mkdir -m 755 in; echo data >in/file; chmod 644 in/file; chown -R {OTHER} in")
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, "cat in/file") == "data"
+    ranks.finish()
+
+
+def test_two_paths_to_one_directory_show_one_copy(nodes, ferry):
+    second = ferry.make_directory(ferry.root / "second")
+    for name in nodes.names:
+        nodes.user(name, "mkdir part")
+        nodes.admin(name, f"mount --bind part {second}")
+    ranks = nodes.ranks()
+    for source, destination in ("host0", "host2"), ("host2", "host1"):
+        ranks.job.drain(source, "--to", destination)
+        assert shell(ranks, f"echo {source} >>{second}/file; tail -1 part/file") == source
+    ranks.finish()
+
+
+def test_credentials_stay_behind(nodes):
+    for name in "host0", "host2":
+        nodes.user(name, f"mkdir .ssh; echo secret-of-{name} >.ssh/id")
+    nodes.user("host0", "mkdir .aws; echo secret-of-host0 >.aws/credentials")
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, "cat .ssh/id") == "secret-of-host2"
+    assert nodes.admin("host2", "grep -r secret-of-host0 . || true") == ""
+    ranks.finish()
+
+
+def test_files_without_room_are_refused_until_they_are_the_same_everywhere(nodes):
+    large = nodes.scratch / "large"
+    for name in nodes.names:
+        nodes.user(name, f"mkdir {large}; head -c 10M /dev/zero >{large}/data; echo {name} >{large}/name")
+    ranks = nodes.ranks()
+    ranks.job.wait_for(lambda: "would carry 10.0 MiB in 3 local files" in ranks.job.stderr, "the launcher's notice")
+    assert "--same-everywhere" in ranks.job.stderr
+
+    reason = refusal(ranks)
+    assert "has room for" in reason and "--same-everywhere" in reason
+    wait_until(lambda: not nodes.stores("host2"), "the unfinished store to go")
+
+    ranks.job.drain("host0", "--to", "host2", "--same-everywhere", large)
+    assert shell(ranks, f"cat {large}/name") == "host2"
+    ranks.job.drain("host2", "--to", "host1")
+    assert shell(ranks, f"cat {large}/name") == "host1"
+    ranks.finish()
+
+
+def test_a_directory_that_could_hide_a_root_is_refused_until_it_is_declared(ferry, namespaces):
+    nodes = ferry.own(Nodes(ferry))
+    if not ferry.unprivileged:
+        pytest.skip("root can list every directory")
+    own = nodes.scratch / "users/me"
+    for name in nodes.names:
+        nodes.admin(name, f"chmod 755 {nodes.scratch}; mkdir -p {own}; chown {NOBODY} {own}; chmod 711 {own.parent}")
+    ranks = nodes.ranks()
+    shell(ranks, f"echo result >{own}/file")
+    ranks.job.wait_for(lambda: f"may enter {own.parent} but not list it" in ranks.job.stderr, "the launcher's warning")
+
+    assert "--local-dir" in refusal(ranks)
+
+    ranks.job.drain("host0", "--to", "host2", "--local-dir", own)
+    assert shell(ranks, f"cat {own}/file") == "result"
+    ranks.finish()
+
+
+def test_a_changed_file_outside_the_roots_is_refused(ferry, namespaces):
+    nodes = ferry.own(Nodes(ferry))
+    if not ferry.unprivileged:
+        pytest.skip("each mount is a root for root")
+    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; touch counter; chmod 666 counter")
+    ranks = nodes.ranks()
+    shell(ranks, f"echo 1 >{nodes.scratch}/counter")
+    assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
+    ranks.finish()
+
+
+@pytest.mark.parametrize("spare_has_directory", [False, True])
+def test_a_stop_file_at_the_real_path_reaches_the_ranks(nodes, ferry, spare_has_directory):
+    nodes.user("host0", "mkdir run unrelated; echo step >run/log")
+    nodes.user("host2", "mkdir run" if spare_has_directory else "true")
+    ranks = nodes.ranks(env={"HOME": str(ferry.root)})
+    ranks.must(0, "os.chdir('run')")
+    ranks.job.drain("host0", "--to", "host2")
+
+    if not spare_has_directory:
+        wait_until(lambda: nodes.admin("host2", "cat run/log 2>&1 || true") == "step\n", "a link into the copy")
+    nodes.user("host2", "echo now >run/STOP")
+    wait_until(lambda: shell(ranks, "cat STOP") == "now", "the stop file to show")
+
+    ranks.job.drain("host2", "--to", "host1")
+    assert nodes.admin("host2", "find . -type l") == ""
+    ranks.finish()
+
+
+def test_cleaners_leave_the_store_alone(nodes, ferry):
+    nodes.user("host0", "echo data >input; touch -d 2001-02-03 input")
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+
+    (ferry.root / "cleaner.conf").write_text(f"e {ferry.directory} - - - 0\n")
+    nodes.admin("host2", f"rm -rf ./*; systemd-tmpfiles --clean {ferry.root}/cleaner.conf")
+    if ferry.unprivileged:
+        nodes.user("host2", "find . -mindepth 1 -delete || true")
+
+    assert shell(ranks, "cat input") == "data"
+    ranks.job.drain("host2", "--to", "host1")
+    ranks.finish()
+
+
+def test_a_damaged_store_stops_the_job(nodes):
+    nodes.user("host0", "echo data >input; touch -d 2001-02-03 input")
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+
+    nodes.admin("host2", "find . -type f -mtime +30 -delete")
+
+    ended = ranks.job.wait()
+    assert ended.status == 125 and "is damaged" in ended.stderr
+    assert nodes.user("host0", "cat input") == "data\n"
+
+
+def test_another_busy_job_neither_bars_the_drain_nor_is_harmed(nodes, ferry):
+    script = ("mkdir theirs; cd theirs; i=0; exec 3>log; until [ -e {stop} ]; do i=$((i + 1)); echo $i >&3\n"
+              "mkdir d; seq 2000 >d/new; mv d/new kept; rm -r d; done; seq $i | cmp - log; seq 2000 | cmp - kept")
+    stop = ferry.root / "stop-others"
+    others = [ferry.spawn("sh", "-ec", script.format(stop=stop), inside=nodes.network.inside(name))
+              for name in ("host0", "host2")]
+    ranks = nodes.ranks()
+    shell(ranks, "echo mine >mine")
+
+    for source, destination in ("host0", "host2"), ("host2", "host0"):
+        ranks.job.drain(source, "--to", destination)
+        ranks.job.ferry("undrain", source).ok()
+
+    assert shell(ranks, "cat mine") == "mine"
+    ranks.finish()
+    stop.touch()
+    for other in others:
+        other.wait().ok()
+
+
+def test_the_next_arrival_removes_an_unfinished_store_but_not_one_that_may_be_the_only_copy(nodes):
+    nodes.user("host2", "for s in unfinished record; do mkdir -p .ferry-store-$s/tree; cd .ferry-store-$s\n"
+                        "touch lock $s tree/file; cd ..; done")
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+    stores = nodes.stores("host2")
+    assert "./.ferry-store-record" in stores and "./.ferry-store-unfinished" not in stores
+
+    ranks.job.drain("host2", "--to", "host1")
+    assert shell(ranks, "ls -A") == ""
+    ranks.finish()
+
+
+@pytest.mark.parametrize("options, complaint", [
+    (["--local-dir", ""], "--local-dir is empty"), (["--local-dir", "/"], "cannot be /"),
+    (["--local-dir", "/a/", "--same-everywhere", "/a"], "given to both")])
+def test_bad_declarations_are_bad_usage(ferry, options, complaint):
+    for words in ["run", "--local", 1, *options, "true"], ["drain", *options, "local0"]:
+        ended = ferry.command(*words)
+        assert ended.status == 2 and complaint in ended.stderr
