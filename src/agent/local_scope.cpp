@@ -20,7 +20,8 @@ std::string absolute(const std::string& path) {
 
 std::string path_in_variable(const protocol::Part& part, std::string_view prefix) {
   for (const std::string& entry : part.environment) {
-    if (entry.starts_with(prefix) && entry[prefix.size()] == '/') return entry.substr(prefix.size());
+    if (entry.starts_with(prefix) && entry[prefix.size()] == '/')
+      return entry.substr(prefix.size());
   }
   return "";
 }

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness import Cluster
+from harness.disks import Disk
 from harness.ferry import NOBODY
 from harness.processes import wait_until
 from harness.scripted_ranks import ScriptedRanks
@@ -100,8 +101,9 @@ def test_other_users_entries_and_mounts_are_the_destinations_own(nodes):
     ranks = nodes.ranks()
 
     ranks.job.drain("host0", "--to", "host2")
+    only_there = ["dir-of-host2"] * nodes.ferry.unprivileged  # root might have removed it at the source
     assert shell(ranks, f"cd {scratch}; ls -A; cat mine theirs mounted/file").split() == [
-        "dir-of-host2", "mine", "mounted", "theirs", "mine", "host2", "host2"]
+        *only_there, "mine", "mounted", "theirs", "mine", "host2", "host2"]
 
     ranks.job.drain("host2", "--to", "host1")
     assert shell(ranks, f"ls -A {scratch}") == "mine"
@@ -262,6 +264,18 @@ def test_the_next_arrival_removes_an_unfinished_store_but_not_one_that_may_be_th
 
     ranks.job.drain("host2", "--to", "host1")
     assert shell(ranks, "ls -A") == ""
+    ranks.finish()
+
+
+@pytest.mark.parametrize("host, fault", [("host0", Disk.die), ("host2", Disk.hang)])
+def test_a_failed_disk_that_the_job_never_used_does_not_bar_the_drain(nodes, ferry, host, fault):
+    nodes.user("host0", f"mkdir {nodes.scratch}/run; echo data >{nodes.scratch}/run/input")
+    ranks = nodes.ranks(cwd=nodes.scratch, env={"HOME": str(ferry.root)})
+    ranks.job.wait_for(lambda: "would carry" in ranks.job.stderr, "the node to look at its disks")
+    fault(nodes.disks[host])
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, "cat run/input") == "data"
+    nodes.disks[host].thaw()
     ranks.finish()
 
 

@@ -19,6 +19,7 @@ Result<Estimate> measure_all(const std::map<StorePtr, image::local::Scope>& grou
     sum.bytes += one.bytes;
     sum.files += one.files;
     sum.walk += one.walk;
+    sum.unused_disks = one.unused_disks;
     sum.roots.insert(sum.roots.end(), one.roots.begin(), one.roots.end());
   }
   return sum;
@@ -29,11 +30,13 @@ Result<Estimate> measure_all(const std::map<StorePtr, image::local::Scope>& grou
 LocalSurvey::LocalSurvey(MoveContext& move_context)
     : move_context_(move_context),
       next_round_(move_context.context.loop),
-      worker_(move_context.context.loop) {
-  const protocol::JobSpec& spec = move_context.context.spec;
-  if (!spec.native && spec.node_count() > 1 &&
-      spec.agents.launcher != protocol::Launcher::stand_in)
-    next_round_.after(timeouts::first_local_survey, [this] { ask_peer(); });
+      worker_(move_context.context.loop) {}
+
+void LocalSurvey::start() {
+  const protocol::JobSpec& spec = move_context_.context.spec;
+  if (move_context_.running_ranks() == 0 || std::exchange(has_started_, true)) return;
+  if (!spec.native && spec.node_count() > 1 && spec.agents.launcher != protocol::Launcher::stand_in)
+    ask_peer();
 }
 
 // A spare if there is one, since a drain would go there. The nodes divide themselves among them.
@@ -67,8 +70,9 @@ void LocalSurvey::measure(const image::local::Disks& peer) {
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
     const auto process = move_context_.ranks.process(report.rank);
     if (!process || groups.contains(process->store())) continue;
-    groups[process->store()] =
+    auto& scope = groups[process->store()] =
         local_scope(move_context_.context, report.rank, move_context_.started, accepted);
+    scope.unused_disks = move_context_.unused_disks;
   }
   worker_.run([groups, peer] { return measure_all(groups, peer); },
               [this](const Result<Estimate>& estimate) { take(estimate); });
@@ -81,6 +85,7 @@ void LocalSurvey::take(const Result<Estimate>& estimate) {
   // A move may have removed the store under the walk.
   if (move_context_.running_ranks() == 0 || !move_context_.leaving.empty()) return;
   if (estimate) {
+    move_context_.unused_disks = estimate->unused_disks;
     move_context_.local_files = {estimate->bytes,
                                  2 * walk + estimate->files * timeouts::copy_of_one_file};
     return announce(*estimate);
@@ -94,13 +99,15 @@ void LocalSurvey::take(const Result<Estimate>& estimate) {
 void LocalSurvey::announce(const Estimate& estimate) {
   constexpr std::size_t named_roots_max = 4;
   if (estimate.files == 0 || std::exchange(has_announced_, true)) return;
-  const auto roots = std::span(estimate.roots).first(std::min(estimate.roots.size(), named_roots_max));
-  move_context_.tree.record(Note{
-      Note::Kind::local_files,
-      fmt::format("{:.1f} MiB in {} local {}, from {}{}", static_cast<double>(estimate.bytes) / mebibyte,
-                  estimate.files, estimate.files == 1 ? "file" : "files", fmt::join(roots, ", "),
-                  roots.size() < estimate.roots.size() ? " and others" : ""),
-      true});
+  const auto roots =
+      std::span(estimate.roots).first(std::min(estimate.roots.size(), named_roots_max));
+  move_context_.tree.record(
+      Note{Note::Kind::local_files,
+           fmt::format("{:.1f} MiB in {} local {}, from {}{}",
+                       static_cast<double>(estimate.bytes) / mebibyte, estimate.files,
+                       estimate.files == 1 ? "file" : "files", fmt::join(roots, ", "),
+                       roots.size() < estimate.roots.size() ? " and others" : ""),
+           true});
 }
 
 }  // namespace ferry::agent

@@ -11,6 +11,8 @@ class LocalSurvey {
  public:
   explicit LocalSurvey(MoveContext& move_context);
 
+  void start();  // once a rank runs here; later calls do nothing
+
  private:
   NodeId choose_peer() const;
   void ask_peer();
@@ -20,6 +22,7 @@ class LocalSurvey {
 
   MoveContext& move_context_;
   std::optional<image::local::Disks> peer_;
+  bool has_started_ = false;
   bool has_announced_ = false;
   std::string obstacle_;  // the last that was announced
   net::Pending question_;

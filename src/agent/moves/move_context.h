@@ -60,6 +60,7 @@ struct MoveContext {
   Duration started = unix_time();
   DeclaredDirectories declared_by_order;  // by the one that last started a move or a handover
   protocol::drain::Cargo local_files;  // as of the LocalSurvey's last look
+  std::shared_ptr<const image::local::UnusedDisks> unused_disks;  // likewise
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
@@ -90,6 +91,7 @@ struct MoveContext {
   image::local::Scope local_scope(Rank rank, const AcceptedLosses& accepted = {}) const {
     image::local::Scope scope = agent::local_scope(context, rank, started, accepted);
     scope.declared.add(declared_by_order);
+    scope.unused_disks = unused_disks;
     return scope;
   }
 

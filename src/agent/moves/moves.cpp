@@ -174,6 +174,7 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 }
 
 void Moves::on_rank_change(Rank rank) {
+  local_survey_.start();
   move_context_.on_change();
   if (move_context_.leaving.contains(rank)) move_context_.leaving.at(rank)->on_rank_change();
   if (!stores().empty()) move_context_.review_real_paths();

@@ -33,10 +33,10 @@ constexpr Duration store_check_interval = 1s;
 constexpr Duration canary_renewal_interval = 1h;
 // A store that has had no lock for this long is not still being made.
 constexpr Duration store_creation = 10min;
-// From an agent's start to its first look at the local files, which the launch must not wait for,
-// and the least time between two looks.
-constexpr Duration first_local_survey = 1s;
+// The least time between two of an agent's looks at the local files.
 constexpr Duration local_survey_interval_min = 10s;
+// How long a move waits for a disk on which the job has no files, before it does without it.
+constexpr Duration unused_disk_answer = 5s;
 // For estimates: what a file costs a move, beside its bytes.
 constexpr Duration copy_of_one_file = 150us;
 

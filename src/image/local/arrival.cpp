@@ -1,13 +1,17 @@
 #include "image/local/arrival.h"
 
 #include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <list>
 
 #include "base/check.h"
+#include "base/log.h"
+#include "base/random.h"
 #include "image/local/new_root.h"
 #include "image/local/paths.h"
 #include "image/local/tree_sender.h"
+#include "image/local/unused_disks.h"
 #include "image/local/view.h"
 #include "image/wire.h"
 
@@ -37,13 +41,32 @@ Result<> check_room(const Need& need) {
               need.root, disk.f_favail, fix);
 }
 
+// The name is one that the next arrival removes.
+bool can_store_in(const std::string& root) {
+  const std::string trial = fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
+  if (mkdir(trial.c_str(), 0) == 0) return rmdir(trial.c_str()) == 0;
+  return errno == ENOENT && geteuid() == 0;
+}
+
+Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
+  if (!root.is_unused)
+    return fail_transient("it has begun to use {}, which the destination cannot write", root.path);
+  Bytes buffer;
+  for (int files = is_first && root.generation > 1 ? 2 : 0; files > 0;)
+    files -= FERRY_TRY(receive_block(stream, buffer)).empty() ? 1 : 0;
+  while (!FERRY_TRY(receive_message<step::Batch>(stream)).empty()) {
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Arrival::State {
   Scope scope;
   std::function<std::uint64_t()> free_memory;
-  std::optional<Plan> plan;  // of the last pass
-  std::list<NewRoot> roots;  // one for each of the plan's
+  std::optional<Plan> plan;           // of the last pass
+  std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
+  std::set<std::string> passed_over;  // unused roots that this host cannot store
   std::optional<std::vector<Bind>> binds;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
@@ -51,6 +74,35 @@ struct Arrival::State {
   // An inner root goes first, so that the directories which were made for both can go.
   ~State() {
     while (!roots.empty()) roots.pop_back();
+  }
+
+  Result<> create_roots(const Plan& first) {
+    for (const RootPlan& root : first.roots) {
+      if (root.is_unused && !works_in_time([path = root.path] { return can_store_in(path); })) {
+        log_info("{} cannot be written here; the job has no files in it", root.path);
+        passed_over.insert(root.path);
+      } else {
+        FERRY_TRY(roots.emplace_back(scope, root).create());
+      }
+    }
+    return {};
+  }
+
+  Plan without_passed_over(Plan all) const {
+    std::erase_if(all.roots, [&](const RootPlan& root) { return passed_over.contains(root.path); });
+    std::erase_if(all.aliases,
+                  [&](const Alias& alias) { return is_within_any(alias.original, passed_over); });
+    return all;
+  }
+
+  Result<> receive_roots(Stream& stream, const Plan& all) {
+    auto next = roots.begin();
+    for (const RootPlan& root : all.roots) {
+      FERRY_TRY(passed_over.contains(root.path)
+                    ? discard_pass(stream, root, !plan)
+                    : (next++)->receive(stream, root, {all.accepted, warnings}));
+    }
+    return {};
   }
 
   Result<> check_room_for(const Plan& next) {
@@ -85,11 +137,12 @@ struct Arrival::State {
     left_out.insert(inner_roots.begin(), inner_roots.end());
     for (const Mount& mount : mounts) left_out.insert(mount.point);
     std::map<std::string, std::vector<Bind>> views;
-    for (NewRoot& root : roots) {
+    for (std::size_t index = 0; NewRoot & root : roots) {
       StoredRoot& stored = root.stored();
       std::ranges::copy_if(plan->left_out, std::back_inserter(stored.record.left_out),
                            [&](const auto& path) { return is_within(path, stored.record.root); });
-      views[stored.record.root] = FERRY_TRY(prepare_view(stored, left_out, inner_roots));
+      views[stored.record.root] =
+          FERRY_TRY(prepare_view(stored, plan->roots[index++].known_names, left_out, inner_roots));
     }
     for (const Alias& alias : plan->aliases) {
       const auto root = std::find_if(roots.rbegin(), roots.rend(), [&](NewRoot& each) {
@@ -121,15 +174,14 @@ Result<> Arrival::receive(Stream& stream) {
     const Disks here = FERRY_TRY(describe_disks());
     FERRY_TRY(send_message(stream, here));
   }
-  auto plan = FERRY_TRY(receive_message<Plan>(stream));
-  for (const RootPlan& root : state.plan ? std::vector<RootPlan>() : plan.roots)
-    FERRY_TRY(state.roots.emplace_back(state.scope, root).create());
+  const auto all = FERRY_TRY(receive_message<Plan>(stream));
+  if (!state.plan) FERRY_TRY(state.create_roots(all));
+  Plan plan = state.without_passed_over(all);
   if (plan.roots.size() != state.roots.size()) return fail("the source has changed its roots");
   FERRY_TRY(state.check_room_for(plan));
-  for (std::size_t index = 0; NewRoot & root : state.roots)
-    FERRY_TRY(root.receive(stream, plan.roots[index++], {plan.accepted, state.warnings}));
+  FERRY_TRY(state.receive_roots(stream, all));
   state.plan = std::move(plan);
-  if (state.roots.empty()) return {};
+  if (all.roots.empty()) return {};
   if (!state.binds) FERRY_TRY(state.prepare_binds());
   if (is_complete()) return {};
   FERRY_TRY(sync());

@@ -8,6 +8,7 @@
 #include "image/local/paths.h"
 #include "image/local/plan.h"
 #include "image/local/tree_sender.h"
+#include "image/local/unused_disks.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -27,6 +28,7 @@ struct Sources {
   Roots roots;
   std::vector<Source> all;  // each comes before those below it
   std::set<std::string> left_out;
+  Mounts mounts;
 };
 
 // The directories that the processes work in, and with `has_files` all that they have open.
@@ -68,8 +70,10 @@ WalkRules rules_for_real(const std::string& root, const Sources& sources, const 
 Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination) {
   static const std::vector<StoredRoot> none;
   const std::vector<StoredRoot>& stored = store != nullptr ? store->roots() : none;
-  const Disks here = FERRY_TRY(describe_disks());
+  Disks here = FERRY_TRY(describe_disks());
+  if (scope.unused_disks) scope.unused_disks->leave_out_failed(here);
   Sources sources{FERRY_TRY(find_roots(scope, here, destination, stored))};
+  sources.mounts = here.mounts;
   for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
   for (const StoredRoot& root : stored) {
     sources.all.push_back({root.record.root, &root});
@@ -125,6 +129,20 @@ std::uint64_t room_for(const Status& status) {
   return std::max(status.allocated_bytes, std::min(status.size, page_bytes));
 }
 
+bool may_remove_any_name(int top, const Directory& directory) {
+  const uid_t user = geteuid();
+  return faccessat(top, directory.path.c_str(), W_OK, AT_EACCESS) == 0 &&
+         (user == 0 || directory.status.owner == user || (directory.status.mode & S_ISVTX) == 0);
+}
+
+KnownNames known_names_in(int top, const std::string& path) {
+  KnownNames known{path};
+  const auto names = list_names(open_below(top, path, O_RDONLY | O_DIRECTORY).get());
+  for (const Name& name : names.value_or(std::vector<Name>())) known.names.push_back(name.text);
+  std::ranges::sort(known.names);
+  return known;
+}
+
 Result<> send_file_of_store(Stream& stream, const std::string& path) {
   const std::string text = FERRY_TRY(read_file(path));
   for (ByteView rest = as_bytes(text);;) {
@@ -156,13 +174,20 @@ struct Departure::State {
               record.started};
     }
     for (const Directory& directory : tree) {
-      if (directory.is_shared) plan.shared_directories.push_back(directory.path);
+      if (!directory.is_shared) continue;
+      plan.shared_directories.push_back(directory.path);
+      if (!source.sender && may_remove_any_name(source.top.get(), directory))
+        plan.known_names.push_back(known_names_in(source.top.get(), directory.path));
     }
     for_each_file(tree, [&](const Directory&, const Entry& entry) {
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
     plan.oldest = oldest_times_in(tree);
+    const auto is_in_root = [&](const std::string& path) { return is_within(path, source.path); };
+    plan.is_unused = (source.stored == nullptr || source.stored->record.was_unused) &&
+                     is_unused(tree, arrived()) &&
+                     std::ranges::none_of(sources->roots.work_directories, is_in_root);
     return plan;
   }
 
@@ -197,6 +222,7 @@ struct Departure::State {
       sources = FERRY_TRY(open_sources(scope, store.get(), destination));
     }
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, arrived(), scope.accepted));
+    FERRY_TRY(check_left_out_disks());
     const Writers writers = is_last || sources->all.empty() ? Writers() : Writers(pids);
     std::vector<Tree> trees;
     for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source)));
@@ -207,9 +233,41 @@ struct Departure::State {
     return {};
   }
 
+  // A disk that has been left out stays unused only as long as the earlier watches say so.
+  Result<std::shared_ptr<const UnusedDisks>> watch_unused(Sources& found,
+                                                          const std::vector<Tree>& trees) const {
+    if (std::ranges::count(found.mounts, "", &Mount::type) > 0) return scope.unused_disks;
+    const auto unused = std::make_shared<UnusedDisks>();
+    const auto point_of = [&](const std::string& path) {
+      const Mount* const mount = mount_at(path, found.mounts);
+      return mount != nullptr ? mount->point : "";
+    };
+    for (const std::string& path : found.roots.searched) unused->add_disk(point_of(path));
+    for (const std::string& path : found.roots.writable_outside) unused->mark_used(point_of(path));
+    for (std::size_t index = 0; Source & source : found.all) {
+      const Tree& tree = trees[index++];
+      const bool is_real = source.stored == nullptr;
+      if (is_real && is_unused(tree, arrived())) {
+        unused->watch(point_of(source.path), source.path, tree);
+        const Tree again = FERRY_TRY(walk_source(source));
+        if (again.size() == tree.size() && is_unused(again, arrived())) continue;
+      }
+      unused->mark_used(point_of(source.path));
+    }
+    return unused;
+  }
+
+  // The ranks run on after the first pass, and might begin to use a disk that has been left out.
+  Result<> check_left_out_disks() const {
+    for (const Mount& mount : sources->mounts) {
+      if (mount.type.empty() && !scope.unused_disks->is_still_unused(mount.point))
+        return fail_transient("it has begun to use {}, which did not answer", mount.point);
+    }
+    return {};
+  }
+
   // Gives the root's bytes.
-  Result<std::uint64_t> add_to(Estimate& estimate, Source& source) const {
-    const Tree tree = FERRY_TRY(walk_source(source));
+  Result<std::uint64_t> add_to(Estimate& estimate, const Source& source, const Tree& tree) const {
     std::uint64_t bytes = 0;
     Result<> readable;
     for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
@@ -244,13 +302,16 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
   const Instant start = Clock::now();
   Estimate estimate;
   std::multimap<std::uint64_t, std::string, std::greater<>> by_size;
+  std::vector<Tree> trees;
   for (Source& source : sources.all) {
     const std::uint64_t files_before = estimate.files;
-    const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source));
+    trees.push_back(FERRY_TRY(walk_source(source)));
+    const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source, trees.back()));
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
   for (const auto& [bytes, path] : by_size) estimate.roots.push_back(path);
   estimate.walk = Clock::now() - start;
+  estimate.unused_disks = FERRY_TRY(state_->watch_unused(sources, trees));
   return estimate;
 }
 

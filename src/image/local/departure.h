@@ -17,8 +17,9 @@ struct Estimate {
   std::uint64_t files = 0;
   std::uint64_t changed_files = 0;  // since the job began, or since the store came
   std::string changed_example;
-  std::vector<std::string> roots;  // that hold any file, the largest first
-  Duration walk{};                 // how long it took to look at them all
+  std::vector<std::string> roots;                   // that hold any file, the largest first
+  Duration walk{};                                  // how long it took to look at them all
+  std::shared_ptr<const UnusedDisks> unused_disks;  // among those of the real paths
 };
 
 class Departure {

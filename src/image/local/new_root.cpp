@@ -103,6 +103,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
     FERRY_TRY(receive_file(stream, baseline_.get()));
   }
   stored().record.shared_directories = plan.shared_directories;
+  stored().record.was_unused = plan.is_unused;
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));

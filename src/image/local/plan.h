@@ -10,6 +10,13 @@
 
 namespace ferry::image::local {
 
+// A shared directory from which the job can have removed other users' entries. These must not come
+// back, so the destination shows only those of its own whose names the source has too.
+struct KnownNames {
+  std::string directory;
+  std::vector<std::string> names;
+};
+
 struct RootPlan {
   std::string path;
   std::string home_node;
@@ -20,6 +27,8 @@ struct RootPlan {
   std::uint64_t bytes = 0;  // that the whole copy takes
   std::uint64_t files = 0;
   OldestTimes oldest;
+  std::vector<KnownNames> known_names;  // in the first pass
+  bool is_unused = false;  // so a destination that cannot store it may show its own instead
 };
 
 struct Plan {

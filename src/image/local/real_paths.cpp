@@ -13,6 +13,7 @@
 #include "base/timeouts/file_systems.h"
 #include "image/files/file.h"
 #include "image/local/canary.h"
+#include "image/local/events.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
 
@@ -118,15 +119,11 @@ class RealPaths::Watcher {
   }
 
   void take_events(bool is_alone) {
-    alignas(inotify_event) std::array<char, 16 * kibibyte> buffer{};
-    const ssize_t size = read(events_.get(), buffer.data(), buffer.size());
-    for (ssize_t at = 0; at < size;) {
-      const auto* const event = reinterpret_cast<const inotify_event*>(buffer.data() + at);
-      at += static_cast<ssize_t>(sizeof *event + event->len);
-      const auto watched = watched_.find(event->wd);
-      if (is_alone && watched != watched_.end() && event->len > 0)
-        on_event(watched->second, event->mask, &event->name[0]);
-    }
+    for_each_event(events_.get(), [&](const Event& event) {
+      const auto watched = watched_.find(event.watch);
+      if (is_alone && watched != watched_.end() && !event.name.empty())
+        on_event(watched->second, event.mask, event.name);
+    });
   }
 
   static void on_event(Watched& watched, std::uint32_t mask, const std::string& name) {

@@ -77,7 +77,8 @@ struct Record {
   std::vector<std::string> shared_directories;  // other users', which the copy has for their names
   std::vector<Placeholder> placeholders;
   std::vector<Alias> aliases;
-  std::vector<std::string> left_out;  // at which the ranks see each host's own
+  bool was_unused = false;                     // in every move so far
+  std::vector<std::string> left_out;           // at which the ranks see each host's own
   std::vector<std::string> bound_directories;  // other users' on this host, which the ranks see
   std::vector<std::string> made_directories;   // real ones that lead to the root, deepest first
 };

@@ -150,7 +150,9 @@ class RootFinder {
       return {};
     const WorkingAt working(path);
     const std::optional<Status> status = status_at(AT_FDCWD, path);
-    if (!status || !S_ISDIR(status->mode)) return {};
+    if (!status) return check_is_absent(path);
+    if (!S_ISDIR(status->mode)) return {};
+    roots_.searched.push_back(path);
     const bool is_system_top = path == "/" || std::ranges::count(system_directories, path) > 0;
     if (is_root_user_ && !is_system_top && (is_named || !is_the_systems(path))) {
       found_.insert(path);
@@ -184,14 +186,21 @@ class RootFinder {
         stored_.contains(path) || std::ranges::count(unsearched_directories, path) > 0)
       return {};
     const std::optional<Status> status = status_at(AT_FDCWD, path);
-    if (status && S_ISDIR(status->mode)) return search(path, *status);
-    if (status && S_ISREG(status->mode) && !is_system && may(path, W_OK))
+    if (!status) return is_system ? Result<>() : check_is_absent(path);
+    if (S_ISDIR(status->mode)) return search(path, *status);
+    if (S_ISREG(status->mode) && !is_system && may(path, W_OK))
       roots_.writable_outside.push_back(path);
     return {};
   }
 
+  // After a call on the path has failed.
+  Result<> check_is_absent(const std::string& path) const {
+    return has_vanished(errno) || errno == EACCES ? Result<>()
+                                                  : refuse_unreadable(path, scope_.accepted);
+  }
+
   Result<> check_hides_nothing(const std::string& path) const {
-    if (errno != EACCES) return fail_errno("cannot list {}", path);
+    if (errno != EACCES) return check_is_absent(path);
     const auto is_below = [&](const std::string& other) { return is_within(other, path); };
     if (!may(path, X_OK) || std::ranges::any_of(declared_, is_below)) return {};
     return scope_.accepted.check(

@@ -13,6 +13,7 @@ namespace ferry::image::local {
 struct Roots {
   std::vector<std::string> paths;  // each comes before those below it
   std::vector<Alias> aliases;
+  std::vector<std::string> searched;  // where the search has started
   // What the user may change outside the roots and the system's directories. It does not travel.
   std::vector<std::string> writable_outside;
   std::set<std::string> staying;           // see staying_paths()

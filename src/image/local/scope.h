@@ -1,6 +1,7 @@
 // Whose local files move, and what the job has said about them.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,8 @@
 #include "base/time.h"
 
 namespace ferry::image::local {
+
+class UnusedDisks;
 
 // Each end of a move fills in its own. All paths are absolute, or empty if there is none.
 struct Scope {
@@ -23,6 +26,7 @@ struct Scope {
   std::vector<std::string> own_paths;  // ferry's files and directories on this host, which stay
   DeclaredDirectories declared;        // the destination takes the source's
   AcceptedLosses accepted;             // likewise
+  std::shared_ptr<const UnusedDisks> unused_disks;  // from an earlier Estimate, if there is one
 };
 
 }  // namespace ferry::image::local

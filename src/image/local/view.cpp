@@ -43,11 +43,14 @@ class ViewMaker {
     return {};
   }
 
-  Result<> show_other_users(const std::string& path, const std::set<std::string>& left_out) {
+  Result<> show_other_users(const std::string& path, const std::set<std::string>& left_out,
+                            const KnownNames* only) {
     const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     for (const Name& name : list_names(directory.get()).value_or(std::vector<Name>())) {
       const std::string entry = joined(path, name.text);
-      if (is_own_name(name.text) || left_out.contains(entry)) continue;
+      if (is_own_name(name.text) || left_out.contains(entry) ||
+          (only != nullptr && !std::ranges::binary_search(only->names, name.text)))
+        continue;
       const std::optional<Status> status = status_at(directory.get(), name.text);
       if (status && status->owner != geteuid() && FERRY_TRY(show_own(entry)))
         record_.bound_directories.push_back(entry);
@@ -122,13 +125,17 @@ Result<Fd> open_namespace(int pid, const char* name) {
 
 }  // namespace
 
-Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::set<std::string>& left_out,
+Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<KnownNames>& known,
+                                       const std::set<std::string>& left_out,
                                        const std::set<std::string>& inner_roots) {
   const std::string& top = root.record.root;
   const WorkingAt working(top);
   ViewMaker maker(root, FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY)));
-  for (const std::string& path : root.record.shared_directories)
-    FERRY_TRY(maker.show_other_users(joined(top, path), left_out));
+  for (const std::string& path : root.record.shared_directories) {
+    const auto only = std::ranges::find(known, path, &KnownNames::directory);
+    FERRY_TRY(maker.show_other_users(joined(top, path), left_out,
+                                     only != known.end() ? &*only : nullptr));
+  }
   for (const std::string& path : left_out) {
     if (path == top || !is_within(path, top)) continue;
     if (inner_roots.contains(path)) FERRY_TRY(maker.show_way_to(path));

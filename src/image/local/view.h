@@ -16,7 +16,8 @@ struct Bind {
 // Makes placeholders in the copy, and notes them in its record. The ranks get this host's own for
 // the `left_out` paths, and for other users' entries in the shared directories. `inner_roots` are
 // the paths at which later binds will be made.
-Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::set<std::string>& left_out,
+Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<KnownNames>& known,
+                                       const std::set<std::string>& left_out,
                                        const std::set<std::string>& inner_roots);
 
 // In the mount namespace of that process.

@@ -150,13 +150,15 @@ Result<Tree> walk(int top, const WalkRules& rules) {
 
 bool is_own_name(std::string_view name) {
   using namespace std::string_view_literals;
-  return std::ranges::any_of(
-      std::array{store_prefix, "ferry-rank-"sv, "ferry-key-"sv},
-      [&](std::string_view prefix) { return name.starts_with(prefix); });
+  return std::ranges::any_of(std::array{store_prefix, "ferry-rank-"sv, "ferry-key-"sv},
+                             [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 
 Result<> refuse_unreadable(const std::string& path, const AcceptedLosses& accepted) {
-  if (errno != EACCES) return fail_errno("cannot read {}", path);
+  if (errno != EACCES) {
+    return fail_errno("its node cannot read {0}, which --same-everywhere {0} would leave out",
+                      path);
+  }
   return accepted.check(Loss::local_files,
                         "{0} is on its node's own disk, and cannot travel because the user may not "
                         "read it; change its mode, or leave it out with --same-everywhere {0}",
