@@ -18,6 +18,7 @@ int main(int count, char** arguments) {
       {"cancel", "Call off drains and moves; the ranks run on", declare_cancel},
       {"stop", "End a job", declare_stop},
       {"attach", "Take over the output and the signals of a job", declare_attach},
+      {"recover", "Finish bringing the local files of a job that has ended back", declare_recover},
       {"status", "Show a job's nodes and ranks", declare_status},
       {"history", "List a job's moves, drains and slow nodes", declare_history},
       {"trace", "Print a job's history as a timeline for Perfetto", declare_trace},

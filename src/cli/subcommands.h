@@ -14,6 +14,7 @@ Action declare_move(Syntax& syntax);
 Action declare_cancel(Syntax& syntax);
 Action declare_stop(Syntax& syntax);
 Action declare_attach(Syntax& syntax);
+Action declare_recover(Syntax& syntax);
 Action declare_status(Syntax& syntax);
 Action declare_history(Syntax& syntax);
 Action declare_trace(Syntax& syntax);

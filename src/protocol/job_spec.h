@@ -73,6 +73,7 @@ struct AgentOptions {
   std::vector<std::string> step_options;    // for srun
   std::string step_name;                    // of every step that carries agents of this job
   std::optional<std::string> munge_socket;  // if Slurm uses MUNGE; empty for its default
+  std::string key_file;                     // of standing agents; empty for the default
 };
 
 // How nodes leave the job and return to it without a command.

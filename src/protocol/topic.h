@@ -22,6 +22,7 @@ enum class Topic : std::uint8_t {
   stop,          // a command ends the job
   fence,         // keeping ranks from a lock that changes hosts
   late_signals,  // signals that arrived after a move took the image
+  home,          // local files return to their first node
 };
 
 }  // namespace ferry::protocol

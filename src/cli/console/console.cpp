@@ -219,6 +219,15 @@ bool Console::knows_the_end() const {
   return state_->membership->facts().ending.has_value();
 }
 
+std::vector<NodeId> Console::holders_of_files() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [agent, row] : state_->membership->table().rows()) {
+    const bool is_listed = !nodes.empty() && nodes.back() == agent.node;
+    if (row.record.report.holds_files && !is_listed) nodes.push_back(agent.node);
+  }
+  return nodes;
+}
+
 void Console::agent_died(NodeId node) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.agent_died(node, now); });

@@ -47,6 +47,9 @@ class Console {
   bool sees_every_rank() const;
   bool knows_the_end() const;
 
+  // The nodes whose last report says that they hold local files, in order.
+  std::vector<NodeId> holders_of_files() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

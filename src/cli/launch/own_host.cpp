@@ -31,15 +31,15 @@ std::set<std::string> own_ips() {
   return ips;
 }
 
-bool is_loopback_ip(const std::string& ip) {
-  return ip.starts_with("127.") || ip == "::1";
-}
-
 std::string without_domain(const std::string& name) {
   return name.substr(0, name.find('.'));
 }
 
 }  // namespace
+
+bool is_loopback_ip(const std::string& ip) {
+  return ip.starts_with("127.") || ip == "::1";
+}
 
 // The names count too, since a host may be listed by an address that is translated on the way. But
 // names that all match, as mpi.a and mpi.b do, tell nothing.

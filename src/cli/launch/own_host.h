@@ -7,6 +7,8 @@
 
 namespace ferry::cli {
 
+bool is_loopback_ip(const std::string& ip);
+
 // Empty if all are, because they then only stand in for machines.
 std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes);
 

@@ -33,23 +33,6 @@ Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
   return entries;
 }
 
-Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job) {
-  AgentOptions agents{launcher, FERRY_TRY(split_shell_words(options.agent_prefix)),
-                      options.log_directory, options.ssh};
-  if (launcher == Launcher::none && !agents.prefix.empty()) {
-    return fail("--launcher none starts no agent; drop --agent-prefix, and start each under it");
-  }
-  const char* usual_ssh = std::getenv("FERRY_SSH");
-  if (agents.ssh.empty())
-    agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";
-  agents.allocation = slurm::variable("SLURM_JOB_ID");
-  agents.step_options = options.step_options;
-  agents.step_name = slurm::step_name_of(job);
-  if (launcher == Launcher::slurm)
-    agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
-  return agents;
-}
-
 std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& nodes) {
   if (nodes.launcher == Launcher::none) return {};
   if (nodes.launcher == Launcher::stand_in) return stand_in_commands(nodes.hosts, agents);
@@ -156,6 +139,24 @@ void note_differences(const RunOptions& options, const Nodes& nodes,
 }
 
 }  // namespace
+
+Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job) {
+  AgentOptions agents{launcher, FERRY_TRY(split_shell_words(options.agent_prefix)),
+                      options.log_directory, options.ssh};
+  if (launcher == Launcher::none && !agents.prefix.empty()) {
+    return fail("--launcher none starts no agent; drop --agent-prefix, and start each under it");
+  }
+  const char* usual_ssh = std::getenv("FERRY_SSH");
+  if (agents.ssh.empty())
+    agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";
+  agents.allocation = slurm::variable("SLURM_JOB_ID");
+  agents.step_options = options.step_options;
+  agents.step_name = slurm::step_name_of(job);
+  if (launcher == Launcher::slurm)
+    agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
+  if (!options.key_file.empty()) agents.key_file = std::filesystem::absolute(options.key_file);
+  return agents;
+}
 
 Result<Plan> make_plan(const RunOptions& options) {
   const std::vector<RankFileEntry> rank_file = FERRY_TRY(read_rank_file(options.rank_file));

@@ -16,6 +16,8 @@ struct Plan {
   std::vector<std::string> notes;  // where the original launcher would have done otherwise
 };
 
+Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job);
+
 // Every error is the user's: options that do not fit together, a bad host file, too few slots.
 Result<Plan> make_plan(const RunOptions& options);
 

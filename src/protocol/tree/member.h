@@ -60,6 +60,7 @@ class Member {
   void agent_died(NodeId node, Instant now);
   // While this is set, the launcher never gives up on a job that it cannot reach.
   void keep_waiting(bool waits) { state_.keeps_waiting = waits; }
+  const NodeTable& table() const { return state_.table; }  // a copy of the root's
 
   // Before any other event, with those that the offer names. A new agent may be the root at once,
   // and would believe the old table of such an agent.

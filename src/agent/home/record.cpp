@@ -1,0 +1,170 @@
+#include "agent/home/record.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/contact.h"
+#include "base/directories.h"
+#include "base/fd.h"
+#include "base/json.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "base/timeouts/home.h"
+#include "image/files/sync.h"
+
+namespace ferry::protocol {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Launcher, {{Launcher::none, "none"},
+                                        {Launcher::stand_in, "local"},
+                                        {Launcher::ssh, "ssh"},
+                                        {Launcher::slurm, "slurm"}})
+
+}  // namespace ferry::protocol
+
+namespace ferry::agent::home {
+namespace {
+
+constexpr int record_format = 1;
+
+std::string records_directory() {
+  return ferry_home() + "/returns";
+}
+
+Result<> update_record(const Record& record, NodeId writer) {
+  const std::string path =
+      fmt::format("{}/{}.{}.json", records_directory(), format_job_id(record.job),
+                  writer == launcher_node ? "launcher" : std::to_string(writer));
+  if (record.holders.empty()) {
+    unlink(path.c_str());
+    return {};
+  }
+  FERRY_TRY(make_private_directories(records_directory()));
+  FERRY_TRY(replace_file(path, to_text(record)));
+  return image::sync_files({path, records_directory()});
+}
+
+// Checks the owner, because the record names commands to run.
+Result<Record> read_record(const std::string& path) {
+  const Fd file = FERRY_TRY(open_file(path, O_RDONLY | O_NONBLOCK));
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || status.st_uid != geteuid())
+    return fail("{} belongs to another user", path);
+  Result<Record> record = parse_record(FERRY_TRY(read_to_end(file.get())));
+  if (record) return record;
+  return fail("cannot use {}: {}; remove it, and name the job's nodes with --host", path,
+              record.error().message);
+}
+
+}  // namespace
+
+std::string to_text(const Record& record) {
+  Json nodes = Json::array();
+  for (const protocol::NodeSpec& node : record.nodes) {
+    nodes.push_back({{"name", node.name},
+                     {"host", node.address.host},
+                     {"ip", node.address.ip_at_launch},
+                     {"port", node.address.port},
+                     {"user", node.user}});
+  }
+  const protocol::AgentOptions& agents = record.agents;
+  return to_line({{"format", record_format},
+                  {"id", format_job_id(record.job)},
+                  {"job", record.name},
+                  {"launcher", agents.launcher},
+                  {"agent_prefix", agents.prefix},
+                  {"log_directory", agents.log_directory},
+                  {"ssh", agents.ssh},
+                  {"key_file", agents.key_file},
+                  {"allocation", agents.allocation},
+                  {"nodes", nodes},
+                  {"holders", record.holders}});
+}
+
+Result<Record> parse_record(std::string_view text) try {
+  const Json json = Json::parse(text);
+  if (json.at("format") != record_format) {
+    return fail("it has format {}, and this ferry reads format {}", json.at("format").dump(),
+                record_format);
+  }
+  const auto job = parse_number<JobId>(json.at("id").get<std::string>(), 16);
+  if (!job) return fail("its job's id is malformed");
+  Record record{.job = *job,
+                .name = json.at("job"),
+                .agents = {.launcher = json.at("launcher"),
+                           .prefix = json.at("agent_prefix"),
+                           .log_directory = json.at("log_directory"),
+                           .ssh = json.at("ssh"),
+                           .allocation = json.at("allocation"),
+                           .key_file = json.at("key_file")},
+                .holders = json.at("holders")};
+  for (const Json& node : json.at("nodes")) {
+    const auto port = parse_number<std::uint16_t>(node.at("port").dump());
+    if (!port) return fail("a node's port is out of range");
+    record.nodes.push_back({.name = node.at("name"),
+                            .address = {node.at("host"), *port, node.at("ip")},
+                            .user = node.at("user")});
+  }
+  if (std::ranges::any_of(record.holders, [&](NodeId node) { return node >= record.nodes.size(); }))
+    return fail("it names a node that the job does not have");
+  return record;
+} catch (const Json::exception& error) {
+  return fail("{}", error.what());
+}
+
+std::vector<Result<Record>> read_records() {
+  std::vector<Result<Record>> records;
+  std::error_code no_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(records_directory(), no_directory)) {
+    if (entry.path().extension() == ".json") records.push_back(read_record(entry.path()));
+  }
+  return records;
+}
+
+void remove_records(JobId job) {
+  std::error_code no_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(records_directory(), no_directory)) {
+    if (entry.path().filename().string().starts_with(format_job_id(job)))
+      unlink(entry.path().c_str());
+  }
+}
+
+RecordKeeper::RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer)
+    : loop_(loop),
+      record_{spec.id, spec.name, spec.nodes, spec.agents},
+      writer_(writer),
+      deadline_(loop) {}
+
+net::Worker& RecordKeeper::worker() {
+  return worker_ ? *worker_ : worker_.emplace(loop_);
+}
+
+void RecordKeeper::note_holders(std::vector<NodeId> holders) {
+  if (holders == record_.holders) return;
+  record_.holders = std::move(holders);
+  worker().run([record = record_, writer = writer_] { return update_record(record, writer); },
+               [](const Result<>& updated) {
+                 if (updated) return;
+                 log_warning("files: `ferry recover` would need --host: {}", updated.error().message);
+               });
+}
+
+void RecordKeeper::remove_all(const net::Task& done) {
+  deadline_.after(timeouts::home_record_removal, [this, done] {
+    worker_.reset();
+    done();
+  });
+  worker().run(
+      [job = record_.job]() -> Result<> {
+        remove_records(job);
+        return {};
+      },
+      [this, done](const Result<>&) {
+        deadline_.cancel();
+        done();
+      });
+}
+
+}  // namespace ferry::agent::home

@@ -1,0 +1,48 @@
+// $FERRY_HOME/returns/ID.WRITER.json: what `ferry recover` needs to find the stores of a job whose
+// end was cut short. The launcher and each node with a store keep one, since they may not share
+// that directory. It holds no key.
+#pragma once
+
+#include "net/worker.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::agent::home {
+
+struct Record {
+  JobId job = 0;
+  std::string name;
+  std::vector<protocol::NodeSpec> nodes;
+  protocol::AgentOptions agents;
+  std::vector<NodeId> holders;  // those that the writer knows to have a store
+};
+
+std::string to_text(const Record& record);
+Result<Record> parse_record(std::string_view text);
+
+// A file that cannot be read is an error in the list.
+std::vector<Result<Record>> read_records();
+void remove_records(JobId job);
+
+// Keeps one writer's record of a job, without ever waiting for the disk.
+class RecordKeeper {
+ public:
+  // `writer` is a node, or launcher_node.
+  RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer);
+
+  // Writes the record if these have changed, and removes it if there are none.
+  void note_holders(std::vector<NodeId> holders);
+
+  // Removes the records of all writers. `done` is called once, even if the disk hangs.
+  void remove_all(const net::Task& done);
+
+ private:
+  net::Worker& worker();
+
+  net::Loop& loop_;
+  Record record_;
+  NodeId writer_;
+  std::optional<net::Worker> worker_;  // most jobs never need its thread
+  net::Timer deadline_;
+};
+
+}  // namespace ferry::agent::home

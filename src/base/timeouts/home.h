@@ -1,0 +1,22 @@
+// Durations: bringing a job's local files back to their first nodes.
+#pragma once
+
+#include "base/time.h"
+
+namespace ferry::timeouts {
+
+// How long to wait for a connection to a node that should take or give files. A node that does not
+// answer in that time counts as gone.
+constexpr Duration home_dial = 5s;
+// The interval between the signs of life of two processes that wait for each other's work on files.
+constexpr Duration home_beat = 1s;
+// The silence after which such a process gives the other up. The work itself may take hours.
+constexpr Duration home_silence = 20s;
+// How long after a job's end an agent that has held its files waits for the launcher's question.
+constexpr Duration home_linger = 40s;
+// The interval between the launcher's looks at which nodes hold files, for its record of them.
+constexpr Duration home_record_interval = 1s;
+// For that record to be removed. Nothing outwaits a file server.
+constexpr Duration home_record_removal = 2s;
+
+}  // namespace ferry::timeouts

@@ -1,0 +1,103 @@
+#include "cli/home/gathering.h"
+
+#include <algorithm>
+
+#include "cli/slurm/query.h"
+
+namespace ferry::cli {
+namespace {
+
+using namespace protocol::home;
+
+// Bounds this process's children, and what a login server has to take at once.
+constexpr std::size_t calls_at_once_max = 64;
+
+}  // namespace
+
+Gathering::Gathering(net::Loop& loop, CallSetting setting, std::optional<JobId> job,
+                     std::vector<NodeId> holders, std::function<void(Reports)> done)
+    : loop_(loop),
+      setting_(std::move(setting)),
+      job_(job),
+      holders_(std::move(holders)),
+      done_(std::move(done)),
+      next_step_(loop) {
+  for (const NodeId holder : holders_) reports_.push_back({setting_.spec.nodes.at(holder).name});
+  call(holders_, [this] { ask_holders([this] { call_first_nodes(); }); });
+}
+
+void Gathering::call_first_nodes() {
+  std::vector<NodeId> nodes;
+  for (const HolderReport& report : reports_)
+    std::ranges::copy(first_nodes_of(report), std::back_inserter(nodes));
+  const auto finish = [this] { done_(std::move(reports_)); };
+  if (nodes.empty()) return finish();
+  call(nodes, [this, finish] { ask_holders(finish); });
+}
+
+// Those to which the holder still has to bring files.
+std::vector<NodeId> Gathering::first_nodes_of(const HolderReport& report) const {
+  const std::vector<protocol::NodeSpec>& nodes = setting_.spec.nodes;
+  std::vector<NodeId> found;
+  for (const Outcome& outcome : report.outcomes) {
+    const auto node = std::ranges::find(nodes, outcome.first_node, &protocol::NodeSpec::name);
+    if (!outcome.is_done() && node != nodes.end()) found.push_back(node - nodes.begin());
+  }
+  return found;
+}
+
+void Gathering::call(const std::vector<NodeId>& nodes, net::Task then) {
+  then_ = std::move(then);
+  for (const NodeId node : nodes) {
+    if (!calls_.contains(node)) uncalled_.insert(node);
+  }
+  call_more();
+}
+
+void Gathering::call_more() {
+  for (; !uncalled_.empty() && awaited_ < calls_at_once_max; ++awaited_) {
+    const NodeId node = uncalled_.extract(uncalled_.begin()).value();
+    calls_.try_emplace(node, loop_, setting_, node, [this] {
+      --awaited_;
+      call_more();
+    });
+  }
+  finish_step();
+}
+
+void Gathering::ask_holders(net::Task then) {
+  then_ = std::move(then);
+  for (std::size_t index = 0; index < holders_.size(); ++index) {
+    HolderReport& report = reports_[index];
+    Gather gather{job_};
+    for (const NodeId node : first_nodes_of(report))
+      gather.first_nodes.push_back(calls_.at(node).node());
+    const bool has_answered = report.failure || !report.outcomes.empty();
+    if (has_answered && gather.first_nodes.empty()) continue;
+    ++awaited_;
+    calls_.at(holders_[index]).ask(gather, [this, &report](NodeCall::Outcomes outcomes) {
+      if (outcomes) report.outcomes = std::move(*outcomes);
+      if (!outcomes) report.failure = outcomes.error().message;
+      --awaited_;
+      finish_step();
+    });
+  }
+  finish_step();
+}
+
+void Gathering::finish_step() {
+  if (awaited_ == 0) next_step_.after(0s, std::exchange(then_, nullptr));
+}
+
+std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec) {
+  if (spec.agents.launcher != protocol::Launcher::slurm) return {};
+  const std::set<std::string> allocated =
+      slurm::parse_nodes(slurm::query(slurm::nodes_arguments(spec.agents.allocation)));
+  std::set<std::string> outside;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (!allocated.empty() && !allocated.contains(node.name)) outside.insert(node.name);
+  }
+  return outside;
+}
+
+}  // namespace ferry::cli

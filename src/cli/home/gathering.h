@@ -1,0 +1,41 @@
+// The command's part in bringing local files back; see protocol/home/messages.h.
+#pragma once
+
+#include "cli/home/node_call.h"
+#include "protocol/home/verdict.h"
+
+namespace ferry::cli {
+
+class Gathering {
+ public:
+  // Takes the stores of `job`, or without it of all jobs that have ended, from these nodes. `done`
+  // gets a report for each, in the same order.
+  using Reports = std::vector<protocol::home::HolderReport>;
+  Gathering(net::Loop& loop, CallSetting setting, std::optional<JobId> job,
+            std::vector<NodeId> holders, std::function<void(Reports)> done);
+
+ private:
+  void call(const std::vector<NodeId>& nodes, net::Task then);
+  void call_more();
+  void ask_holders(net::Task then);
+  void finish_step();
+  std::vector<NodeId> first_nodes_of(const protocol::home::HolderReport& report) const;
+  void call_first_nodes();
+
+  net::Loop& loop_;
+  const CallSetting setting_;
+  std::optional<JobId> job_;
+  std::vector<NodeId> holders_;
+  std::function<void(Reports)> done_;
+  Reports reports_;
+  std::set<NodeId> uncalled_;
+  std::map<NodeId, NodeCall> calls_;
+  std::size_t awaited_ = 0;  // calls or answers, in the present step
+  net::Task then_;
+  net::Timer next_step_;
+};
+
+// The nodes of a Slurm job that are not in its allocation now. None if Slurm does not answer.
+std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec);
+
+}  // namespace ferry::cli

@@ -1,0 +1,67 @@
+#include "cli/home/homecoming.h"
+
+#include "agent/contact.h"
+#include "base/log.h"
+#include "base/timeouts/home.h"
+
+namespace ferry::cli {
+
+using namespace protocol::home;
+
+Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
+                       const net::Credentials& credentials, const Console& console)
+    : loop_(loop),
+      spec_(spec),
+      credentials_(credentials),
+      console_(console),
+      record_(loop, spec, launcher_node),
+      record_timer_(loop) {
+  record_timer_.every(timeouts::home_record_interval,
+                      [this] { record_.note_holders(console_.holders_of_files()); });
+}
+
+// A node that Slurm has taken out of the allocation is beyond the reach of the job's script too.
+CallSetting Homecoming::setting() const {
+  CallSetting setting{spec_, credentials_};
+  setting.gone = nodes_outside_allocation(spec_);
+  return setting;
+}
+
+int Homecoming::finish(int job_status) {
+  record_timer_.cancel();
+  const std::vector<NodeId> holders = console_.holders_of_files();
+  record_.note_holders(holders);
+  if (holders.empty()) return job_status;
+
+  std::optional<Verdict> verdict;
+  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](const auto& reports) {
+    verdict = judge(reports, Detail::surprises);
+    loop_.stop();
+  });
+  run_until([&] { return verdict.has_value(); });
+  if (!verdict) {
+    verdict = {{"stopped waiting for the job's local files; `ferry recover` brings them back"},
+               false};
+  }
+  for (const std::string& line : verdict->lines) say("{}", line);
+  if (verdict->is_complete) {
+    bool is_removed = false;
+    record_.remove_all([&] {
+      is_removed = true;
+      loop_.stop();
+    });
+    while (!is_removed) loop_.run();
+  }
+  return exit_status_after(*verdict, job_status);
+}
+
+void Homecoming::run_until(const std::function<bool()>& is_done) {
+  while (!is_done() && !is_interrupted_) loop_.run();
+}
+
+void Homecoming::interrupt() {
+  is_interrupted_ = true;
+  loop_.stop();
+}
+
+}  // namespace ferry::cli

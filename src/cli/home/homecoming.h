@@ -1,0 +1,37 @@
+// The launcher's part in bringing a job's local files back to their first nodes.
+#pragma once
+
+#include "agent/home/record.h"
+#include "cli/console/console.h"
+#include "cli/home/gathering.h"
+
+namespace ferry::cli {
+
+class Homecoming {
+ public:
+  // From now on, it keeps the launcher's record for `ferry recover`. `spec` and `console` must
+  // outlive it.
+  Homecoming(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
+             const Console& console);
+
+  // Once the job is over: runs the loop until the files are back, tells the user what was not as
+  // expected, and returns the status to exit with.
+  int finish(int job_status);
+
+  // From a handler: ends finish() at once.
+  void interrupt();
+
+ private:
+  CallSetting setting() const;
+  void run_until(const std::function<bool()>& is_done);
+
+  net::Loop& loop_;
+  const protocol::JobSpec& spec_;
+  net::Credentials credentials_;
+  const Console& console_;
+  agent::home::RecordKeeper record_;
+  net::Timer record_timer_;
+  bool is_interrupted_ = false;
+};
+
+}  // namespace ferry::cli

@@ -1,0 +1,243 @@
+#include "image/home/apply.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <ranges>
+
+#include "base/directories.h"
+#include "base/hang_watch.h"
+#include "base/kernel_time.h"
+#include "image/files/sync.h"
+#include "image/local/changes.h"
+
+namespace ferry::image::home {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Step::Kind;
+
+constexpr std::size_t rewrite_block_bytes = 8 * mebibyte;
+
+Result<std::optional<Found>> look(const std::string& path) {
+  FERRY_TRY(check_not_abandoned());
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status)) {
+    if (errno == ENOENT) return std::nullopt;
+    return fail_errno("cannot look at {}", path);
+  }
+  Result<std::optional<FileState>> state = local::read_state(path);
+  // A file that may not be read, such as another user's, equals no other.
+  if (!state && state.error().error_number == EACCES)
+    state = FileState{.mode = status.stx_mode, .owner = status.stx_uid, .size = UINT64_MAX};
+  if (!FERRY_TRY(Result<std::optional<FileState>>(state))) return std::nullopt;
+  Found found{**state};
+  if ((status.stx_mask & STATX_BTIME) != 0)
+    found.born = 1s * status.stx_btime.tv_sec + 1ns * status.stx_btime.tv_nsec;
+  return found;
+}
+
+Result<std::vector<std::string>> list(const std::string& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(directory, error))
+    names.push_back(entry.path().filename());
+  if (error) return fail("cannot list {}: {}", directory, error.message());
+  return names;
+}
+
+// The kernel grants no lease while some process has the file open for writing.
+bool has_writer(const std::string& path) {
+  const Result<Fd> file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  // An open within the moment of the lease sends a signal, and SIGIO would be fatal.
+  if (!file || fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
+  return fcntl(file->get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+}
+
+Result<> rewrite(const std::string& source, const std::string& target) {
+  const Fd from = FERRY_TRY(open_file(source, O_RDONLY | O_NOFOLLOW));
+  const Fd to = FERRY_TRY(open_file(target, O_WRONLY | O_NOFOLLOW));
+  ssize_t count = 0;
+  while ((count = sendfile(to.get(), from.get(), nullptr, rewrite_block_bytes)) > 0)
+    FERRY_TRY(check_not_abandoned());
+  struct stat status{};
+  if (count < 0 || fstat(from.get(), &status) != 0 || ftruncate(to.get(), status.st_size) != 0 ||
+      fchmod(to.get(), status.st_mode & ALLPERMS) != 0 ||
+      futimens(to.get(), std::array{status.st_atim, status.st_mtim}.data()) != 0)
+    return fail_errno("cannot write {}", target);
+  return {};
+}
+
+class Applier {
+ public:
+  Applier(std::string root, std::string files, const Staging& staging)
+      : root_(std::move(root)), files_(std::move(files)), staging_(staging) {}
+
+  Result<> take(const Step& step) {
+    FERRY_TRY(check_not_abandoned());
+    if (step.kind != Kind::adjust) open_parent(step.path);
+    switch (step.kind) {
+      case Kind::remove:
+        return remove(step);
+      case Kind::put:
+        return put(step);
+      case Kind::set_aside:
+        return set_aside(step);
+      case Kind::make_directory:
+        if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
+          return failure("make", step.path);
+        break;
+      case Kind::adjust:
+        break;
+    }
+    last_[step.path] = step;
+    return {};
+  }
+
+  // Modes and times come last, and deepest first, since a directory's may bar the other steps.
+  Result<> finish() {
+    Result<> outcome;
+    for (const auto& [path, step] : last_ | std::views::reverse) {
+      if (const Result<> set = set_properties(step); !set) outcome = set;
+    }
+    return outcome;
+  }
+
+ private:
+  std::string real(const std::string& path) const { return root_ + "/" + path; }
+
+  tl::unexpected<Error> failure(const char* verb, const std::string& path) const {
+    const bool has_changed = errno == EEXIST || errno == ENOTEMPTY || errno == ENOENT;
+    auto error = fail_errno("cannot {} {}", verb, real(path));
+    error.value().transient = has_changed;
+    return error;
+  }
+
+  // The job may have made a directory writable for a while.
+  void open_parent(const std::string& path) {
+    const std::string parent = parent_of(path);
+    struct stat status{};
+    if (lstat(real(parent).c_str(), &status) != 0 || (status.st_mode & S_IWUSR) != 0) return;
+    if (chmod(real(parent).c_str(), (status.st_mode & ALLPERMS) | S_IWUSR) != 0) return;
+    Step& restoration = last_.try_emplace(parent, Step{.path = parent}).first->second;
+    if (!restoration.mode) restoration.mode = status.st_mode;
+  }
+
+  // The time of change does not count, since a step on another hard link alters it.
+  Result<> check_as_seen(const std::string& path, const FileState& seen) const {
+    struct stat status{};
+    const bool is_same = lstat(real(path).c_str(), &status) == 0 && status.st_ino == seen.inode &&
+                         (S_ISDIR(seen.mode) || rewritten_.contains(seen.inode) ||
+                          (std::cmp_equal(status.st_size, seen.size) &&
+                           to_duration(status.st_mtim) == seen.modified));
+    if (is_same) return {};
+    return fail_transient("{} keeps changing", real(path));
+  }
+
+  Result<> remove(const Step& step) {
+    FERRY_TRY(check_as_seen(step.path, *step.seen));
+    const int flags = S_ISDIR(step.seen->mode) ? AT_REMOVEDIR : 0;
+    if (unlinkat(AT_FDCWD, real(step.path).c_str(), flags) != 0) return failure("remove", step.path);
+    last_.erase(step.path);
+    return {};
+  }
+
+  Result<> set_aside(const Step& step) const {
+    FERRY_TRY(check_as_seen(step.source, *step.seen));
+    if (rename(real(step.source).c_str(), real(step.path).c_str()) == 0) return {};
+    return failure("rename", step.source);
+  }
+
+  // By links, so that a store which is the source stays whole until all is durable.
+  Result<> put(const Step& step) {
+    const std::string source = files_ + "/" + step.source;
+    const std::string target = real(step.path);
+    if (!step.seen) {
+      if (link(source.c_str(), target.c_str()) == 0) return {};
+      return failure("make", step.path);
+    }
+    FERRY_TRY(check_as_seen(step.path, *step.seen));
+    // After a rename, the output of `ferry run >log` and of its script would go to no name.
+    if (S_ISREG(step.seen->mode) && fs::is_regular_file(fs::symlink_status(source)) &&
+        has_writer(target)) {
+      rewritten_.insert(step.seen->inode);
+      return rewrite(source, target);
+    }
+    const std::string spare = staging_.spare_name();
+    unlink(spare.c_str());  // a rename onto another link of the same file leaves it
+    if (link(source.c_str(), spare.c_str()) == 0 && rename(spare.c_str(), target.c_str()) == 0)
+      return {};
+    return failure("replace", step.path);
+  }
+
+  // A group that the user may not give is left as the kernel chose it.
+  Result<> set_properties(const Step& step) const {
+    const std::string path = real(step.path);
+    if (step.group) std::ignore = lchown(path.c_str(), -1, *step.group);
+    if (step.mode && !S_ISLNK(*step.mode) && chmod(path.c_str(), *step.mode & ALLPERMS) != 0)
+      return failure("set the mode of", step.path);
+    if (!step.modified) return {};
+    const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(*step.modified)};
+    if (utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0) return {};
+    return failure("set the time of", step.path);
+  }
+
+  std::string root_;
+  std::string files_;
+  const Staging& staging_;
+  std::map<std::string, Step> last_;
+  std::set<std::uint64_t> rewritten_;  // inodes
+};
+
+Result<> sync_root(const std::string& root) {
+  return sync_mount_points({root}, IfSilent::fail);
+}
+
+}  // namespace
+
+RealFiles real_files_in(const std::string& root) {
+  return {[root](const std::string& path) { return look(root + "/" + path); },
+          [root](const std::string& path) { return list(root + "/" + path); }};
+}
+
+Result<Staging> Staging::open(const std::string& root, std::uint64_t job) {
+  std::string directory = fmt::format("{}/{}return-{:016x}", root, local::store_prefix, job);
+  FERRY_TRY(make_private_directories(directory));
+  Fd lock = FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
+  struct stat status{};
+  if (fstat(lock.get(), &status) != 0 || status.st_uid != geteuid())
+    return fail("{} belongs to another user", directory);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
+    return fail("another process is bringing the job's files to {}", root);
+  Staging staging(std::move(directory), std::move(lock));
+  std::error_code error;
+  fs::remove_all(staging.tree(), error);
+  if (mkdir(staging.tree().c_str(), S_IRWXU) != 0)
+    return fail_errno("cannot make {}", staging.tree());
+  return staging;
+}
+
+Staging::~Staging() {
+  std::error_code left_for_the_next;
+  if (lock_) fs::remove_all(directory_, left_for_the_next);
+}
+
+Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
+               const Staging& staging) {
+  if (!plan.needed_files().empty()) FERRY_TRY(sync_root(root));
+  Applier applier(root, files, staging);
+  Result<> outcome;
+  for (auto step = plan.steps.begin(); outcome && step != plan.steps.end(); ++step)
+    outcome = applier.take(*step);
+  const Result<> finished = applier.finish();
+  FERRY_TRY(std::move(outcome));
+  FERRY_TRY(Result<>(finished));
+  return sync_root(root);
+}
+
+}  // namespace ferry::image::home

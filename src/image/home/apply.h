@@ -1,0 +1,38 @@
+// Carries out a plan on a node's real files. All these calls block.
+#pragma once
+
+#include "image/home/plan.h"
+
+namespace ferry::image::home {
+
+RealFiles real_files_in(const std::string& root);
+
+// A hidden directory in a root, for files that have no real name yet. It begins empty, and is
+// removed with its owner.
+class Staging {
+ public:
+  // Makes the root too if that is missing.
+  static Result<Staging> open(const std::string& root, std::uint64_t job);
+  Staging(Staging&&) = default;
+  ~Staging();
+
+  std::string tree() const { return directory_ + "/tree"; }
+  std::string spare_name() const { return directory_ + "/next"; }
+
+ private:
+  Staging(std::string directory, Fd lock)
+      : directory_(std::move(directory)), lock_(std::move(lock)) {}
+
+  std::string directory_;
+  Fd lock_;
+};
+
+// The plan's files are below `files`, on the root's file system, and stay there. They are synced
+// before any gets its name, and the names before this returns. So after a loss of power each name
+// has its old file or its new one.
+//
+// The error is transient if a file has changed since the plan was made.
+Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
+               const Staging& staging);
+
+}  // namespace ferry::image::home

@@ -1,0 +1,88 @@
+// Decides what a group's copy of one root does to a node's real files. It compares three versions
+// of each name: as it left the first node, as the group has it, and as the node has it now.
+//
+// Nothing here makes a system call. A plan that was partly carried out can be made again, and then
+// holds only the rest.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "image/local/record.h"
+
+namespace ferry::image::home {
+
+using local::FileState;
+using local::FileStates;
+
+struct Versions {
+  FileStates before;
+  FileStates after;  // equal inodes are hard links
+};
+
+enum class Site : std::uint8_t {
+  kept,     // the first node, in the job's hands all along: what is missing was removed on purpose
+  regained,  // the first node with a new agent: its disk may have been wiped
+  foreign,   // another node, since the first is gone
+};
+
+struct Circumstances {
+  Site site = Site::kept;
+  Duration job_started{};
+  Duration left_home{};
+  std::string tag;  // ends the name of a second version
+  // Names that other copies of the job have changed on this node. Parted ranks have a copy each.
+  std::set<std::string> changed_by_others;
+};
+
+struct Found {
+  FileState state;
+  std::optional<Duration> born;
+};
+
+// The node's real files. Every parent of a path that is asked for is a directory.
+struct RealFiles {
+  std::function<Result<std::optional<Found>>(const std::string& path)> look;
+  std::function<Result<std::vector<std::string>>(const std::string& directory)> list;
+};
+
+struct Step {
+  enum class Kind : std::uint8_t {
+    remove,
+    make_directory,
+    put,        // the group's file `source` gets the name `path`
+    set_aside,  // the node's file `source` gets the name `path`
+    adjust,
+  };
+  Kind kind = Kind::put;
+  std::string path;
+  std::string source;
+  std::optional<FileState> seen;     // the node's file that the step removes, replaces or moves
+  std::optional<std::uint32_t> mode;  // to be set
+  std::optional<Duration> modified;   // likewise
+  std::optional<std::uint32_t> group;  // likewise
+};
+
+// A name of which the node keeps a version that the job does not have.
+struct Clash {
+  std::string path;
+  std::string other_path;  // of the version that does not have the name; empty if the job has none
+  bool job_has_name = false;
+  bool job_is_newer = false;
+};
+
+struct Plan {
+  std::vector<Step> steps;  // in order
+  std::vector<Clash> clashes;
+
+  std::vector<std::string> needed_files() const;
+};
+
+// An error if a path would lead out of the root, or a real file cannot be read.
+Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,
+                       const RealFiles& real);
+
+// "a/b" has the parent "a", and "a" has ".".
+std::string parent_of(const std::string& path);
+
+}  // namespace ferry::image::home

@@ -1,0 +1,118 @@
+// Topic::home: bringing the local files of a job's groups back to their first nodes.
+//
+// A holder is a node with a store. When the job ends it offers each store to the group's first
+// node, by itself. The launcher, or `ferry recover`, then asks each holder how that went, and finds
+// out what has become of the first nodes that were not reached.
+//
+//     command            holder                  first node
+//        |------ Gather --->|                         |
+//        |                  |-------- Bring --------->|
+//        |                  |<------- Turn -----------|   it takes one store at a time
+//        |                  |=== lists and files ====>|   on a stream; staged, synced, renamed
+//        |                  |<------- Applied --------|   the files are durable
+//        |<---- Gathered ---|  the store is removed   |
+//
+// Every step may be repeated, because files are compared by their contents.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::protocol::home {
+
+using Permit = std::array<std::byte, 32>;
+
+// A summary names at most this many files of each kind, and counts all.
+constexpr std::size_t named_files_max = 20;
+
+// A name for which there were two versions.
+struct Conflict {
+  enum class Kind : std::uint8_t {
+    job_beside,   // the node's version stays, and the job's has the other name
+    node_beside,  // the job's version has the name, and the node's older one has the other name
+    not_removed,  // the job has removed the file, and the node has changed it
+  };
+  Kind kind = Kind::job_beside;
+  std::string path;
+  std::string other_path;
+};
+
+// What one store has done to a node's files.
+struct Summary {
+  std::uint64_t written = 0;
+  std::uint64_t removed = 0;
+  std::vector<std::string> paths;  // the highest of those that were written
+  std::uint64_t path_count = 0;
+  std::vector<Conflict> conflicts;
+  std::uint64_t conflict_count = 0;
+  bool leaves_outdated = false;  // a version that stays is older than the job's
+};
+
+struct Outcome {
+  enum class Kind : std::uint8_t {
+    waiting,   // the store has not been offered, or its first node's agent was not reached
+    failed,    // the store stays
+    returned,  // its changes are on the first node
+    settled,   // its files have their real names at the holder
+  };
+  Kind kind = Kind::waiting;
+  JobId job = 0;
+  std::string first_node;
+  std::string reason;               // why it waits or has failed
+  std::vector<std::string> copies;  // the store's directories, while it stays
+  Summary summary;
+
+  bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
+};
+
+struct FirstNode {
+  enum class State : std::uint8_t {
+    serving,   // an agent listens at the address
+    no_agent,  // the node is up, so it may have outdated copies
+    gone,
+  };
+  std::string name;
+  State state = State::serving;
+  Address address;
+  std::string reason;  // why it has no agent
+};
+
+// The caller's first message. Only Refused answers it.
+struct Hello {
+  Permit permit{};   // for an agent that has not served the caller's job, nor was started for it
+  std::string node;  // the name of the node that is called
+};
+
+// Answered by Gathered or Refused. The holder works only on the stores whose first node is listed,
+// so an empty list is a mere question.
+struct Gather {
+  std::optional<JobId> job;  // whose stores; without it, those of all jobs that have ended
+  std::vector<FirstNode> first_nodes;
+};
+struct Gathered {
+  std::vector<Outcome> outcomes;
+};
+
+// Answered by Turn and then Applied, or by Refused.
+struct Bring {
+  JobId job = 0;
+};
+struct Turn {
+  std::uint64_t ticket = 0;  // of the stream
+};
+struct Applied {
+  Summary summary;
+};
+
+struct Refused {
+  std::string reason;
+};
+struct Beat {};  // both ends of a connection send it, for as long as they need each other
+
+using Message = std::variant<Beat, Hello, Gather, Gathered, Bring, Turn, Applied, Refused>;
+
+}  // namespace ferry::protocol::home

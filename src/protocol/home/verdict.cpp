@@ -1,0 +1,87 @@
+#include "protocol/home/verdict.h"
+
+#include <fmt/format.h>
+
+#include "protocol/report.h"
+
+namespace ferry::protocol::home {
+namespace {
+
+std::string describe(const Conflict& conflict, const std::string& node) {
+  switch (conflict.kind) {
+    case Conflict::Kind::job_beside:
+      return fmt::format("{} has another version of {}, so both are kept: the job's is {}", node,
+                         conflict.path, conflict.other_path);
+    case Conflict::Kind::node_beside:
+      return fmt::format("{} had an older version of {}, so both are kept: the older is now {}",
+                         node, conflict.path, conflict.other_path);
+    case Conflict::Kind::not_removed:
+      break;
+  }
+  return fmt::format("the job has removed {}, but it has changed on {} and is kept", conflict.path,
+                     node);
+}
+
+void add_conflicts(const Summary& summary, const std::string& node, Verdict& verdict) {
+  for (const Conflict& conflict : summary.conflicts)
+    verdict.lines.push_back(describe(conflict, node));
+  if (summary.conflict_count > summary.conflicts.size()) {
+    verdict.lines.push_back(fmt::format("{} more files on {} are kept in that way",
+                                        summary.conflict_count - summary.conflicts.size(), node));
+  }
+  if (!summary.leaves_outdated) return;
+  verdict.leaves_outdated = true;
+  verdict.lines.push_back(fmt::format(
+      "a file that stays on {} is older than the job's version; choose between them", node));
+}
+
+std::string list_paths(const Summary& summary) {
+  std::string text = fmt::to_string(fmt::join(summary.paths, ", "));
+  if (summary.path_count > summary.paths.size())
+    text += fmt::format(" and {} more", summary.path_count - summary.paths.size());
+  return text;
+}
+
+void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdict& verdict) {
+  const Summary& summary = outcome.summary;
+  if (!outcome.is_done()) {
+    verdict.is_complete = false;
+    verdict.lines.push_back(fmt::format(
+        "the local files of {} may be outdated: {}. The job's are on {}, in {}; `ferry recover` "
+        "brings them back",
+        outcome.first_node, outcome.reason, holder, fmt::join(outcome.copies, " and ")));
+    return;
+  }
+  const bool is_settled = outcome.kind == Outcome::Kind::settled;
+  if (is_settled && summary.path_count > 0) {
+    verdict.lines.push_back(
+        fmt::format("{} is gone, so its local files are now on {}, under their own names: {}",
+                    outcome.first_node, holder, list_paths(summary)));
+  } else if (detail == Detail::all) {
+    verdict.lines.push_back(fmt::format(
+        "the local files of {} are up to date on {}: {} written, {} removed", outcome.first_node,
+        is_settled ? holder : outcome.first_node, summary.written, summary.removed));
+  }
+  add_conflicts(summary, is_settled ? holder : outcome.first_node, verdict);
+}
+
+}  // namespace
+
+Verdict judge(const std::vector<HolderReport>& reports, Detail detail) {
+  Verdict verdict;
+  for (const HolderReport& report : reports) {
+    for (const Outcome& outcome : report.outcomes) add(outcome, report.holder, detail, verdict);
+    if (!report.failure) continue;
+    verdict.is_complete = false;
+    verdict.lines.push_back(fmt::format(
+        "{} may hold local files of the job's other nodes: {}. `ferry recover` brings them back",
+        report.holder, *report.failure));
+  }
+  return verdict;
+}
+
+std::int32_t exit_status_after(const Verdict& verdict, std::int32_t job_status) {
+  return job_status == 0 && !verdict.is_good() ? exit_stopped_by_ferry : job_status;
+}
+
+}  // namespace ferry::protocol::home
