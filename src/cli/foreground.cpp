@@ -28,6 +28,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                    agent::remove_contact(job_);
                  loop_.stop();
                }),
+      homecoming_(loop, spec, credentials, console_),
       witness_(loop, mesh_, random_number()),
       suspension_(loop) {
   log_.begin(spec);
@@ -41,8 +42,11 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
 
 int Foreground::follow() {
   while (!job_exit_) loop_.run();
-  if (detach_outcome_ == Console::DetachOutcome::job_over) log_.end(*job_exit_);
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
+  if (detach_outcome_ == Console::DetachOutcome::job_over) {
+    job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
+    log_.end(*job_exit_);
+  }
   if (detach_outcome_ == Console::DetachOutcome::lost_touch) {
     say("if it is this host that is cut off, the job goes on and `ferry attach` takes it up");
   }
@@ -73,8 +77,9 @@ void Foreground::interrupt(int number) {
   if (!interrupted_) {
     interrupted_ = Clock::now();
     console_.stop_job(job_exit_of_signal(number));
-  } else if (!job_exit_ && Clock::now() > *interrupted_ + timeouts::repeated_interrupt) {
-    job_exit_ = {128 + number, "stopped waiting for the job to end"};
+  } else if (Clock::now() > *interrupted_ + timeouts::repeated_interrupt) {
+    if (!job_exit_) job_exit_ = {128 + number, "stopped waiting for the job to end"};
+    homecoming_.interrupt();
     loop_.stop();
   }
 }

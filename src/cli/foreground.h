@@ -4,6 +4,7 @@
 #include "agent/moves/witness_post.h"
 #include "cli/console/console.h"
 #include "cli/history/event_log.h"
+#include "cli/home/homecoming.h"
 #include "cli/step_poll.h"
 
 namespace ferry::cli {
@@ -13,7 +14,7 @@ class Foreground {
   Foreground(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
              EventLog log, Incarnation predecessor = 0);
 
-  // Runs the loop until the job has ended, prints the reason, and returns the exit status.
+  // Runs the loop until the job has ended and its local files are back, prints the reason, and returns the exit status.
   int follow();
 
   // Catches the signals that a job in the foreground responds to. Pass them to take_signal().
@@ -36,6 +37,7 @@ class Foreground {
   EventLog log_;
   net::Mesh mesh_;
   Console console_;
+  Homecoming homecoming_;
   agent::WitnessPost witness_;
   std::optional<StepPoll> step_poll_;
   net::Timer suspension_;

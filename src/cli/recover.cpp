@@ -1,5 +1,6 @@
 // ferry recover: finishes bringing the local files of jobs back, after their end was cut short.
 #include <algorithm>
+#include <filesystem>
 #include <numeric>
 
 #include "agent/home/record.h"
@@ -23,6 +24,7 @@ struct Options {
   std::string job;
   RunOptions launch{.parts = {PartOptions{}}};
   std::vector<std::string> gone;
+  std::vector<std::string> directories;
 
   bool names_nodes() const {
     return !launch.parts[0].host_lists.empty() || !launch.parts[0].host_file.empty();
@@ -60,7 +62,9 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
     if (!record || !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
       continue;
     const auto [known, is_new] = jobs.emplace(record->job, *record);
-    if (!is_new) std::ranges::copy(record->holders, std::back_inserter(known->second.holders));
+    if (is_new) continue;
+    std::ranges::copy(record->holders, std::back_inserter(known->second.holders));
+    std::ranges::copy(record->directories, std::back_inserter(known->second.directories));
   }
   std::vector<Record> ended;
   for (auto& [id, record] : jobs) {
@@ -96,6 +100,9 @@ Result<CallSetting> plan_calls(const Options& options, const Record& record) {
       setting.has_agents ? FERRY_TRY(agent::load_root_key(agents.key_file)) : net::Key::random();
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
+  std::set directories(record.directories.begin(), record.directories.end());
+  for (const std::string& path : options.directories) directories.insert(std::filesystem::absolute(path));
+  setting.directories.assign(directories.begin(), directories.end());
   for (const std::string& list : options.gone) {
     for (std::string& name : FERRY_TRY(expand_hostlist(list))) setting.gone.insert(std::move(name));
   }
@@ -160,6 +167,8 @@ Action declare_recover(Syntax& syntax) {
                 "With --host: how agents start. ssh also replaces a job's own way");
   syntax.option("--agent-prefix", "COMMAND", launch.agent_prefix,
                 "With --host: start each agent under this command");
+  syntax.option("--local-dir", "DIR", options->directories,
+                "With --host: search this directory too, such as the job's working directory");
   syntax.option("--ssh", "COMMAND", launch.ssh, "The ssh to use (default the job's)");
   syntax.option("--key", "FILE", launch.key_file,
                 "The key of agents that already run (default the job's)");

@@ -80,7 +80,8 @@ std::string to_text(const Record& record) {
                   {"key_file", agents.key_file},
                   {"allocation", agents.allocation},
                   {"nodes", nodes},
-                  {"holders", record.holders}});
+                  {"holders", record.holders},
+{"directories", record.directories}});
 }
 
 Result<Record> parse_record(std::string_view text) try {
@@ -99,7 +100,8 @@ Result<Record> parse_record(std::string_view text) try {
                            .ssh = json.at("ssh"),
                            .allocation = json.at("allocation"),
                            .key_file = json.at("key_file")},
-                .holders = json.at("holders")};
+                .holders = json.at("holders"),
+.directories = json.at("directories")};
   for (const Json& node : json.at("nodes")) {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     if (!port) return fail("a node's port is out of range");
@@ -141,8 +143,9 @@ net::Worker& RecordKeeper::worker() {
   return worker_ ? *worker_ : worker_.emplace(loop_);
 }
 
-void RecordKeeper::note_holders(std::vector<NodeId> holders) {
-  if (holders == record_.holders) return;
+void RecordKeeper::note_holders(std::vector<NodeId> holders, std::vector<std::string> directories) {
+  if (holders == record_.holders && (holders.empty() || directories == record_.directories)) return;
+  record_.directories = std::move(directories);
   record_.holders = std::move(holders);
   worker().run([record = record_, writer = writer_] { return update_record(record, writer); },
                [](const Result<>& updated) {

@@ -14,6 +14,7 @@ struct Record {
   std::vector<protocol::NodeSpec> nodes;
   protocol::AgentOptions agents;
   std::vector<NodeId> holders;  // those that the writer knows to have a store
+  std::vector<std::string> directories;  // where to search, beside the usual roots
 };
 
 std::string to_text(const Record& record);
@@ -30,7 +31,7 @@ class RecordKeeper {
   RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer);
 
   // Writes the record if these have changed, and removes it if there are none.
-  void note_holders(std::vector<NodeId> holders);
+  void note_holders(std::vector<NodeId> holders, std::vector<std::string> directories);
 
   // Removes the records of all writers. `done` is called once, even if the disk hangs.
   void remove_all(const net::Task& done);

@@ -69,7 +69,7 @@ void Gathering::ask_holders(net::Task then) {
   then_ = std::move(then);
   for (std::size_t index = 0; index < holders_.size(); ++index) {
     HolderReport& report = reports_[index];
-    Gather gather{job_};
+    Gather gather{job_, {}, setting_.directories};
     for (const NodeId node : first_nodes_of(report))
       gather.first_nodes.push_back(calls_.at(node).node());
     const bool has_answered = report.failure || !report.outcomes.empty();

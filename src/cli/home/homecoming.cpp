@@ -1,12 +1,21 @@
 #include "cli/home/homecoming.h"
 
-#include "agent/contact.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
 
 namespace ferry::cli {
 
+namespace {
+
 using namespace protocol::home;
+
+std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
+  std::vector<std::string> directories = spec.declared.local;
+  for (const protocol::Part& part : spec.parts) directories.push_back(part.working_directory);
+  return directories;
+}
+
+}  // namespace
 
 Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
                        const net::Credentials& credentials, const Console& console)
@@ -17,12 +26,13 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
       record_(loop, spec, launcher_node),
       record_timer_(loop) {
   record_timer_.every(timeouts::home_record_interval,
-                      [this] { record_.note_holders(console_.holders_of_files()); });
+                      [this] { record_.note_holders(console_.holders_of_files(), directories_of(spec_)); });
 }
 
 // A node that Slurm has taken out of the allocation is beyond the reach of the job's script too.
 CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
+  setting.directories = directories_of(spec_);
   setting.gone = nodes_outside_allocation(spec_);
   return setting;
 }
@@ -30,11 +40,14 @@ CallSetting Homecoming::setting() const {
 int Homecoming::finish(int job_status) {
   record_timer_.cancel();
   const std::vector<NodeId> holders = console_.holders_of_files();
-  record_.note_holders(holders);
+  record_.note_holders(holders, directories_of(spec_));
   if (holders.empty()) return job_status;
 
   std::optional<Verdict> verdict;
-  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](const auto& reports) {
+  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](Gathering::Reports reports) {
+    for (HolderReport& report : reports) {
+      if (report.outcomes.empty() && !report.failure) report.failure = "its store is not found";
+    }
     verdict = judge(reports, Detail::surprises);
     loop_.stop();
   });

@@ -89,8 +89,7 @@ class Applier {
       case Kind::set_aside:
         return set_aside(step);
       case Kind::make_directory:
-        if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
-          return failure("make", step.path);
+        FERRY_TRY(make_directory(step));
         break;
       case Kind::adjust:
         break;
@@ -145,6 +144,14 @@ class Applier {
     if (unlinkat(AT_FDCWD, real(step.path).c_str(), flags) != 0) return failure("remove", step.path);
     last_.erase(step.path);
     return {};
+  }
+
+  // It gets its mode at once, since a later plan takes a directory that exists as it is.
+  Result<> make_directory(Step step) const {
+    if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
+      return failure("make", step.path);
+    if (step.mode) *step.mode |= S_IRWXU;
+    return set_properties(step);
   }
 
   Result<> set_aside(const Step& step) const {

@@ -53,10 +53,9 @@ class Planner {
 
   Result<Plan> run() {
     restores_ = given_.site != Site::kept || FERRY_TRY(was_emptied());
-    if (given_.site != Site::foreign) {
-      for (const auto& [path, state] : before_ | std::views::reverse)
-        FERRY_TRY(plan_removal(path, state));
-    }
+    plan_.history = given_.earlier;
+    for (const auto& [path, state] : before_ | std::views::reverse)
+      FERRY_TRY(plan_removal(path, state));
     for (const auto& [path, state] : after_)
       FERRY_TRY(is_directory(&state) ? plan_directory(path, state) : plan_file(path, state));
     FERRY_TRY(keep_hard_links());
@@ -89,21 +88,34 @@ class Planner {
   }
 
   bool should_restore(const std::string& path) const {
-    return restores_ && !given_.changed_by_others.contains(path);
+    return restores_ && !given_.earlier.changed.contains(path);
+  }
+
+  bool was_restored(const std::string& path, const FileState& here) const {
+    return is_unchanged(here, find(given_.earlier.restored, path));
+  }
+
+  // Whether the node's file is only an earlier version of the group's. A foreign node's files are
+  // its own, however alike.
+  bool may_replace(const std::string& path, const FileState& here) const {
+    return was_restored(path, here) ||
+           (given_.site != Site::foreign && is_unchanged(here, find(before_, path)));
   }
 
   Result<> plan_removal(const std::string& path, const FileState& before) {
     const FileState* after = find(after_, path);
     if (path == "." || (after && is_directory(after) == is_directory(&before))) return {};
+    plan_.history.changed.insert(path);
     const Found* here = FERRY_TRY(at(path));
     if (here == nullptr) return {};
-    const bool may_go = is_directory(&before)
-                            ? is_directory(&here->state) && FERRY_TRY(will_be_empty(path))
-                            : is_unchanged(here->state, &before);
+    const bool is_foreign = given_.site == Site::foreign;
+    const bool may_go = is_directory(&before) ? !is_foreign && is_directory(&here->state) &&
+                                                    FERRY_TRY(will_be_empty(path))
+                                              : may_replace(path, here->state);
     if (may_go) {
       plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = here->state});
       view_[path].reset();
-    } else if (after == nullptr && !is_directory(&before)) {
+    } else if (after == nullptr && !is_directory(&before) && !is_foreign) {
       plan_.clashes.push_back({.path = path});
     }
     return {};
@@ -182,7 +194,11 @@ class Planner {
     const bool is_changed = before == nullptr || !have_equal_contents(after, *before) ||
                             after.attributes_digest != before->attributes_digest ||
                             after.group != before->group;
-    if (is_changed) return bring(path, after, before);
+    if (is_changed) {
+      plan_.history.changed.insert(path);
+      plan_.history.restored.erase(path);
+      return bring(path, after, before);
+    }
     const bool is_touched = after.mode != before->mode || after.modified != before->modified;
     if (!is_touched && !should_restore(path)) return {};
     const Found* here = FERRY_TRY(at(path));
@@ -190,13 +206,16 @@ class Planner {
       adjust(path, here->state, after, before);
       return {};
     }
-    if (!should_restore(path) || (here != nullptr && !is_only_copy(after, *here))) return {};
+    if (!should_restore(path) || (here != nullptr && !is_only_copy(path, *here))) return {};
+    if (here == nullptr || was_restored(path, here->state)) plan_.history.restored[path] = after;
     return bring(path, after, before);
   }
 
   // For a file that the group has not changed since it left, and that differs on the node. The
   // node's is either the same file at a later stage, or was put in the place of one that was lost.
-  bool is_only_copy(const FileState& after, const Found& here) const {
+  bool is_only_copy(const std::string& path, const Found& here) const {
+    const FileState& after = after_.at(path);
+    if (was_restored(path, here.state)) return after.modified > here.state.modified;
     if (given_.site == Site::foreign) return true;
     return after.modified >= given_.job_started && !(here.born && *here.born <= given_.left_home);
   }
@@ -217,21 +236,23 @@ class Planner {
     const Found* found = FERRY_TRY(at(target));
     if (found == nullptr) return put(path, target);
     const FileState here = found->state;
-    const bool is_the_jobs = given_.site != Site::foreign || given_.changed_by_others.contains(path);
     const bool is_there = have_equal_contents(here, after);
     const bool is_whole = is_there && here.mode == after.mode && here.group == after.group &&
                           here.attributes_digest == after.attributes_digest &&
                           here.modified == after.modified;
-    if (!is_whole && is_the_jobs && is_unchanged(here, before)) return put(path, target, here);
+    if (!is_whole && may_replace(path, here)) return put(path, target, here);
     if (is_there) return {};
-    return takes_name(after, before, here) ? displace(path, target, here)
+    return takes_name(path, here) ? displace(path, target, here)
                                            : put_beside(path, target, here);
   }
 
-  // On a foreign node, the job's output goes before what was there when the job began, such as
+  // Ranks that were parted after a move have outdated duplicates of each other's files, so the later
+  // of two copies' versions goes first. On a foreign node, the job's output goes before what was there when the job began, such as
   // staged input. It never goes before the output of that node's own ranks.
-  bool takes_name(const FileState& after, const FileState* before, const FileState& here) const {
-    const bool is_output = !is_unchanged(after, before) || after.modified >= given_.job_started;
+  bool takes_name(const std::string& path, const FileState& here) const {
+    const FileState& after = after_.at(path);
+    if (is_unchanged(here, find(given_.earlier.written, path))) return after.modified > here.modified;
+    const bool is_output = !is_unchanged(after, find(before_, path)) || after.modified >= given_.job_started;
     return given_.site == Site::foreign && is_output && !is_directory(&here) &&
            here.owner == after.owner && here.changed < given_.job_started;
   }
@@ -258,7 +279,9 @@ class Planner {
     plan_.steps.push_back({Kind::put, target, path, replaced});
     view_[target] = Found{after_.at(path)};
     brought_.insert(path);
-    if (target == path) brought_inodes_.insert(after_.at(path).inode);
+    if (target != path) return {};
+    brought_inodes_.insert(after_.at(path).inode);
+    if (plan_.history.changed.contains(path)) plan_.history.written[path] = after_.at(path);
     return {};
   }
 

@@ -26,13 +26,19 @@ enum class Site : std::uint8_t {
   foreign,   // another node, since the first is gone
 };
 
+// What copies of one root have done to a node. Parted ranks have a copy each.
+struct History {
+  std::set<std::string> changed;  // names that ranks have changed or removed
+  FileStates written;             // the versions that ranks have given those names
+  FileStates restored;            // files that were missing, and are as they left the first node
+};
+
 struct Circumstances {
   Site site = Site::kept;
   Duration job_started{};
   Duration left_home{};
   std::string tag;  // ends the name of a second version
-  // Names that other copies of the job have changed on this node. Parted ranks have a copy each.
-  std::set<std::string> changed_by_others;
+  History earlier;
 };
 
 struct Found {
@@ -74,6 +80,7 @@ struct Clash {
 struct Plan {
   std::vector<Step> steps;  // in order
   std::vector<Clash> clashes;
+  History history;  // the earlier one, and this plan
 
   std::vector<std::string> needed_files() const;
 };

@@ -7,7 +7,7 @@
 //     command            holder                  first node
 //        |------ Gather --->|                         |
 //        |                  |-------- Bring --------->|
-//        |                  |<------- Turn -----------|   it takes one store at a time
+//        |                  |<------- Ticket ---------|
 //        |                  |=== lists and files ====>|   on a stream; staged, synced, renamed
 //        |                  |<------- Applied --------|   the files are durable
 //        |<---- Gathered ---|  the store is removed   |
@@ -49,7 +49,7 @@ struct Summary {
   std::uint64_t path_count = 0;
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
-  bool leaves_outdated = false;  // a version that stays is older than the job's
+  bool has_older_in_place = false;  // a version that keeps its name is older than the job's
 };
 
 struct Outcome {
@@ -92,17 +92,19 @@ struct Hello {
 struct Gather {
   std::optional<JobId> job;  // whose stores; without it, those of all jobs that have ended
   std::vector<FirstNode> first_nodes;
+  // For an agent that must search its disks: directories that the job has declared or worked in.
+  std::vector<std::string> directories;
 };
 struct Gathered {
   std::vector<Outcome> outcomes;
 };
 
-// Answered by Turn and then Applied, or by Refused.
+// Answered by Ticket and then Applied, or by Refused.
 struct Bring {
   JobId job = 0;
 };
-struct Turn {
-  std::uint64_t ticket = 0;  // of the stream
+struct Ticket {
+  std::uint64_t number = 0;  // of the stream
 };
 struct Applied {
   Summary summary;
@@ -113,6 +115,6 @@ struct Refused {
 };
 struct Beat {};  // both ends of a connection send it, for as long as they need each other
 
-using Message = std::variant<Beat, Hello, Gather, Gathered, Bring, Turn, Applied, Refused>;
+using Message = std::variant<Beat, Hello, Gather, Gathered, Bring, Ticket, Applied, Refused>;
 
 }  // namespace ferry::protocol::home

@@ -29,10 +29,6 @@ void add_conflicts(const Summary& summary, const std::string& node, Verdict& ver
     verdict.lines.push_back(fmt::format("{} more files on {} are kept in that way",
                                         summary.conflict_count - summary.conflicts.size(), node));
   }
-  if (!summary.leaves_outdated) return;
-  verdict.leaves_outdated = true;
-  verdict.lines.push_back(fmt::format(
-      "a file that stays on {} is older than the job's version; choose between them", node));
 }
 
 std::string list_paths(const Summary& summary) {
@@ -63,6 +59,12 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
         is_settled ? holder : outcome.first_node, summary.written, summary.removed));
   }
   add_conflicts(summary, is_settled ? holder : outcome.first_node, verdict);
+  // The files of a node that only stands in for the first one are no copies of the group's.
+  if (is_settled || !summary.has_older_in_place) return;
+  verdict.leaves_outdated = true;
+  verdict.lines.push_back(
+      fmt::format("a version that stays on {} is older than the job's; choose between them",
+                  outcome.first_node));
 }
 
 }  // namespace

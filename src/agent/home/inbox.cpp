@@ -1,0 +1,72 @@
+#include "agent/home/inbox.h"
+
+#include <algorithm>
+
+namespace ferry::agent::home {
+namespace {
+
+using namespace protocol::home;
+using image::home::Clash;
+using image::home::Plan;
+using Kind = image::home::Step::Kind;
+
+void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
+  std::set<std::string> made;
+  for (const image::home::Step& step : plan.steps) {
+    summary.removed += step.kind == Kind::remove ? 1 : 0;
+    summary.written += step.kind == Kind::put ? 1 : 0;
+    if (step.kind == Kind::make_directory) made.insert(step.path);
+    const bool is_new = step.kind == Kind::put || step.kind == Kind::make_directory;
+    if (!is_new || made.contains(image::home::parent_of(step.path))) continue;
+    if (++summary.path_count <= named_files_max) summary.paths.push_back(root + "/" + step.path);
+  }
+}
+
+void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
+  summary.has_older_in_place |= clash.job_is_newer && !clash.job_has_name;
+  if (++summary.conflict_count > named_files_max) return;
+  using enum Conflict::Kind;
+  const Conflict::Kind beside = clash.job_has_name ? node_beside : job_beside;
+  summary.conflicts.push_back({clash.other_path.empty() ? not_removed : beside,
+                               root + "/" + clash.path, root + "/" + clash.other_path});
+}
+
+}  // namespace
+
+Summary summarize(const image::home::Recipient::Plans& plans) {
+  Summary summary;
+  for (const auto& [root, plan] : plans) {
+    add_steps(root, plan, summary);
+    for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
+  }
+  return summary;
+}
+
+template <class Work>
+void Inbox::run(Work work, OnDone done) {
+  if (!worker_) worker_.emplace(loop_);
+  ++unfinished_;
+  worker_->run([recipient = recipient_, work] { return work(*recipient).map(summarize); },
+               [this, done = std::move(done)](Result<Summary> summary) {
+                 --unfinished_;
+                 done(std::move(summary));
+               });
+}
+
+void Inbox::receive(Address address, std::shared_ptr<Stream> stream, OnDone done) {
+  run([address = std::move(address), stream = std::move(stream)](
+          auto& recipient) { return recipient.receive(address, *stream); },
+      std::move(done));
+}
+
+void Inbox::take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
+  run([address = std::move(address),
+       parcel = std::move(parcel)](auto& recipient) { return recipient.take(address, *parcel); },
+      std::move(done));
+}
+
+void Inbox::forget(JobId job) {
+  if (worker_) worker_->run([recipient = recipient_, job] { recipient->forget(job); });
+}
+
+}  // namespace ferry::agent::home

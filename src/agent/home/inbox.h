@@ -1,0 +1,36 @@
+// Gives the files of stores their real names on this node, one store at a time.
+#pragma once
+
+#include "image/home/parcel.h"
+#include "net/file_worker.h"
+#include "protocol/home/messages.h"
+
+namespace ferry::agent::home {
+
+class Inbox {
+ public:
+  using Address = image::home::Recipient::Address;
+  using OnDone = std::function<void(Result<protocol::home::Summary>)>;
+
+  explicit Inbox(net::Loop& loop) : loop_(loop) {}
+
+  // The caller keeps the stream, and cancels it to give up.
+  void receive(Address address, std::shared_ptr<Stream> stream, OnDone done);
+  void take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
+
+  void forget(JobId job);
+  bool is_busy() const { return unfinished_ > 0; }
+
+ private:
+  template <class Work>
+  void run(Work work, OnDone done);
+
+  net::Loop& loop_;
+  std::shared_ptr<image::home::Recipient> recipient_ = std::make_shared<image::home::Recipient>();
+  std::optional<net::FileWorker> worker_;  // most agents never need its thread
+  std::size_t unfinished_ = 0;
+};
+
+protocol::home::Summary summarize(const image::home::Recipient::Plans& plans);
+
+}  // namespace ferry::agent::home

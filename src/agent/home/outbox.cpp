@@ -1,0 +1,176 @@
+#include "agent/home/outbox.h"
+
+#include <algorithm>
+
+#include "agent/contact.h"
+#include "base/log.h"
+
+namespace ferry::agent::home {
+namespace {
+
+namespace local = image::local;
+using image::home::Parcel;
+using image::home::Site;
+using Kind = Outcome::Kind;
+
+Result<Outbox::Stores> take_left_stores(const Gather& gather) {
+  const local::Scope scope{.own_paths = {ferry_home()}, .declared = {.local = gather.directories}};
+  return image::home::take_left_stores(scope, gather.job);
+}
+
+}  // namespace
+
+Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<Site(JobId)> site_for)
+    : loop_(loop), inbox_(inbox), site_for_(std::move(site_for)), next_(loop) {}
+
+net::FileWorker& Outbox::worker() {
+  return worker_ ? *worker_ : worker_.emplace(loop_);
+}
+
+// A root that the group first met on a later node has that node as its first.
+void Outbox::add(const Stores& stores) {
+  for (const auto& store : stores) {
+    std::map<std::string, Item> by_first_node;
+    for (const local::StoredRoot& root : store->roots()) {
+      Item& item = by_first_node[root.record.home_node];
+      item.outcome.job = root.record.job;
+      item.outcome.first_node = root.record.home_node;
+      item.outcome.reason = "its first node is not among those that were named";
+      item.outcome.copies.push_back(root.tree());
+      item.roots.push_back(root);
+      item.store = store;
+    }
+    for (auto& [node, item] : by_first_node) items_.push_back(std::move(item));
+  }
+}
+
+std::vector<Outcome> Outbox::outcomes(std::optional<JobId> job) const {
+  std::vector<Outcome> found;
+  for (const Item& item : items_) {
+    if (!job || item.outcome.job == job) found.push_back(item.outcome);
+  }
+  return found;
+}
+
+void Outbox::forget_done(std::optional<JobId> job) {
+  items_.remove_if([&](const Item& item) {
+    return item.outcome.is_done() && (!job || item.outcome.job == job);
+  });
+}
+
+void Outbox::run(Round round) {
+  rounds_.push_back(std::move(round));
+  if (rounds_.size() == 1) next_.after(0s, [this] { begin_round(); });
+}
+
+void Outbox::begin_round() {
+  if (!rounds_.front().searches) return queue_items();
+  worker().run([gather = rounds_.front().gather] { return take_left_stores(gather); },
+               [this](const Result<Stores>& stores) {
+                 if (!stores) return end_round(tl::unexpected(stores.error()));
+                 add(*stores);
+                 queue_items();
+               });
+}
+
+void Outbox::queue_items() {
+  const std::optional<JobId> job = rounds_.front().gather.job;
+  for (Item& item : items_) {
+    if (!item.outcome.is_done() && (!job || item.outcome.job == job) && first_node_of(item))
+      queue_.push_back(&item);
+  }
+  unreached_.clear();
+  take_next();
+}
+
+FirstNode* Outbox::first_node_of(const Item& item) {
+  std::vector<FirstNode>& nodes = rounds_.front().gather.first_nodes;
+  const auto node = std::ranges::find(nodes, item.outcome.first_node, &FirstNode::name);
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+void Outbox::take_next() {
+  next_.after(0s, [this] {
+    shipment_.reset();
+    if (queue_.empty()) return end_round({});
+    Item& item = *queue_.front();
+    queue_.pop_front();
+    item.parcel ? deliver(item) : survey(item);
+  });
+}
+
+void Outbox::end_round(Result<> outcome) {
+  const auto done = std::move(rounds_.front().done);
+  rounds_.pop_front();
+  if (!rounds_.empty()) next_.after(0s, [this] { begin_round(); });
+  done(std::move(outcome));
+}
+
+// The store's links at the real paths go first, since files may get those names.
+void Outbox::survey(Item& item) {
+  worker().run(
+      [store = item.store, roots = item.roots] {
+        store->stop_watching();
+        return image::home::survey(roots);
+      },
+      [this, &item](Result<Parcel> parcel) {
+        if (!parcel) return keep(item, Kind::failed, parcel.error().message);
+        item.parcel = std::make_shared<Parcel>(std::move(*parcel));
+        deliver(item);
+      });
+}
+
+// A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
+// may have lost its own copies, so the group's are kept as if it were gone.
+void Outbox::deliver(Item& item) {
+  if (item.parcel->empty()) return conclude(item, Kind::returned, Summary{});
+  FirstNode& to = *first_node_of(item);
+  const bool is_here = to.name == rounds_.front().self;
+  if (!is_here && to.state == FirstNode::State::serving) return ship(item, to);
+  const bool has_changes = std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::has_changes);
+  if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
+    return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
+  const JobId job = item.outcome.job;
+  inbox_.take({job, to.name, is_here ? site_for_(job) : Site::foreign}, item.parcel,
+              std::bind_front(&Outbox::conclude, this, std::ref(item),
+                              is_here ? Kind::returned : Kind::settled));
+}
+
+void Outbox::ship(Item& item, FirstNode& to) {
+  if (unreached_.contains(to.name)) return keep(item, Kind::waiting, unreached_[to.name]);
+  log_info("files: bringing {} back to {}", item.roots.front().directory, to.name);
+  shipment_.emplace(loop_, worker(), rounds_.front().authority, to, item.outcome.job, item.parcel,
+                    [this, &item](const Result<Summary>& summary) {
+                      if (summary || shipment_->has_reached_agent())
+                        return conclude(item, Kind::returned, summary);
+                      unreached_[item.outcome.first_node] = summary.error().message;
+                      keep(item, Kind::waiting, summary.error().message);
+                    });
+}
+
+// A store that cannot be removed does no harm: its return would change nothing more.
+void Outbox::conclude(Item& item, Kind kind, const Result<Summary>& summary) {
+  if (!summary) return keep(item, Kind::failed, summary.error().message);
+  log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
+           item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
+           summary->removed, summary->conflict_count);
+  worker().run(
+      [store = item.store, roots = item.roots]() -> Result<> {
+        for (const local::StoredRoot& root : roots) FERRY_TRY(local::remove_stored_root(root));
+        return {};
+      },
+      [this, &item, kind, summary = *summary](const Result<>& removed) {
+        if (!removed) log_warning("files: a store is left: {}", removed.error().message);
+        item = {{kind, item.outcome.job, item.outcome.first_node, "", {}, summary}};
+        take_next();
+      });
+}
+
+void Outbox::keep(Item& item, Kind kind, std::string reason) {
+  log_warning("files: those of {} stay in their store: {}", item.outcome.first_node, reason);
+  item.outcome.kind = kind;
+  item.outcome.reason = std::move(reason);
+  take_next();
+}
+
+}  // namespace ferry::agent::home

@@ -1,0 +1,72 @@
+// The stores on this node whose job has ended, and what has become of each.
+//
+// It sends one at a time. A first node takes one at a time too, and so never waits for a sender
+// that waits for another node.
+#pragma once
+
+#include <list>
+
+#include "agent/home/inbox.h"
+#include "agent/home/shipment.h"
+#include "image/local/store.h"
+
+namespace ferry::agent::home {
+
+class Outbox {
+ public:
+  using Stores = std::vector<std::shared_ptr<image::local::Store>>;
+
+  // A try to bring some stores to their first nodes.
+  struct Round {
+    Authority authority;
+    std::string self;  // this node's name
+    Gather gather;
+    bool searches = false;  // the disks, for stores that no agent holds
+    std::function<void(Result<>)> done;  // an error is the search's
+  };
+
+  // `site_for` says what this node is to a job that it was a first node of.
+  Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Site(JobId)> site_for);
+
+  void add(const Stores& stores);  // no rank of theirs may be running
+  void run(Round round);
+
+  // Of that job, or of all.
+  std::vector<Outcome> outcomes(std::optional<JobId> job) const;
+  void forget_done(std::optional<JobId> job);
+
+  bool is_busy() const { return !rounds_.empty(); }
+
+ private:
+  struct Item {
+    Outcome outcome;
+    std::vector<image::local::StoredRoot> roots;
+    std::shared_ptr<image::local::Store> store;         // has the locks; null once it is removed
+    std::shared_ptr<const image::home::Parcel> parcel;  // null until it has been surveyed
+  };
+
+  net::FileWorker& worker();
+  void begin_round();
+  void queue_items();
+  void take_next();
+  void end_round(Result<> outcome);
+  FirstNode* first_node_of(const Item& item);
+  void survey(Item& item);
+  void deliver(Item& item);
+  void ship(Item& item, FirstNode& to);
+  void conclude(Item& item, Outcome::Kind kind, const Result<Summary>& summary);
+  void keep(Item& item, Outcome::Kind kind, std::string reason);
+
+  net::Loop& loop_;
+  Inbox& inbox_;
+  std::function<image::home::Site(JobId)> site_for_;
+  std::list<Item> items_;
+  std::deque<Round> rounds_;  // the first is under way
+  std::deque<Item*> queue_;   // the rest of that round
+  std::map<std::string, std::string> unreached_;  // in that round: the reason, by node
+  std::optional<net::FileWorker> worker_;
+  std::optional<Shipment> shipment_;
+  net::Timer next_;
+};
+
+}  // namespace ferry::agent::home

@@ -1,0 +1,81 @@
+// An agent's part in bringing local files back; see protocol/home/messages.h. It belongs to the
+// process and not to a job, since its work begins when the job ends, or in an agent that has none.
+#pragma once
+
+#include "agent/home/outbox.h"
+#include "agent/home/record.h"
+
+namespace ferry::agent::home {
+
+class Service {
+ public:
+  // `on_change` is called when is_needed() may have become false.
+  Service(net::Loop& loop, net::Task on_change);
+  ~Service();
+
+  // ---- For a job, in this order. `from_launch` is false on a node that has rejoined it.
+
+  void begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
+                 bool from_launch);
+  void note_stores(JobId job, const Outbox::Stores& stores);  // whenever they may have changed
+
+  // When no rank runs here any more. `done` is called when each store's first node has been tried.
+  [[nodiscard]] net::Pending bring_back(JobId job, const Outbox::Stores& stores, net::Task done);
+  void end_job(JobId job);
+
+  // ---- For the listener.
+
+  // Whether this agent serves the job, or has until a moment ago.
+  bool knows(JobId job) const { return jobs_.contains(job); }
+
+  // The caller has been checked, and has sent `hello`.
+  void adopt(std::shared_ptr<net::Connection> connection, const net::Credentials& credentials,
+             const Hello& hello);
+
+  // Leaves a stream that is not for this service.
+  void offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream);
+
+  bool is_needed() const;
+
+ private:
+  struct KnownJob {
+    KnownJob(net::Loop& loop, const protocol::JobSpec& spec, NodeId node)
+        : self(node), record(loop, spec, node), expiry(loop) {}
+
+    NodeId self;
+    Authority authority;
+    std::vector<FirstNode> nodes;
+    bool from_launch = false;
+    bool has_ended = false;
+    bool is_brought_back = false;  // its stores are in the outbox
+    bool awaits_question = false;  // the launcher has yet to ask about them
+    RecordKeeper record;
+    net::Timer expiry;
+  };
+
+  struct Caller {
+    Authority authority;
+    std::string self;  // this node's name
+    std::optional<Line> line;
+    std::optional<Gather> question;  // the last
+    JobId brought_job = 0;
+    std::uint64_t ticket = 0;
+    std::shared_ptr<Stream> stream;
+  };
+  using CallerPointer = std::shared_ptr<Caller>;
+
+  void hear(const CallerPointer& caller, const Message& message);
+  void gather(const CallerPointer& caller, const Gather& question);
+  void drop(const CallerPointer& caller);
+  void update_records();
+  image::home::Site site_for(JobId job) const;
+
+  net::Loop& loop_;
+  net::Task on_change_;
+  Inbox inbox_;
+  Outbox outbox_;
+  std::map<JobId, KnownJob> jobs_;
+  std::list<CallerPointer> callers_;
+};
+
+}  // namespace ferry::agent::home

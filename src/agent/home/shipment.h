@@ -1,0 +1,45 @@
+// Sends one parcel to the agent of its first node.
+#pragma once
+
+#include "agent/home/line.h"
+#include "image/home/parcel.h"
+#include "net/file_worker.h"
+
+namespace ferry::agent::home {
+
+// How an agent proves that it may bring files.
+struct Authority {
+  net::Credentials credentials;
+  Permit permit{};
+};
+
+class Shipment {
+ public:
+  // `done` may destroy this. With a summary, the files are durable there.
+  Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority, FirstNode to,
+           JobId job, std::shared_ptr<const image::home::Parcel> parcel,
+           std::function<void(Result<Summary>)> done);
+  ~Shipment();
+
+  bool has_reached_agent() const { return line_.has_value(); }
+
+ private:
+  void open_line(std::shared_ptr<net::Connection> connection);
+  void hear(const Message& message);
+  void send(std::shared_ptr<Stream> stream);
+  void finish(Result<Summary> outcome);
+
+  net::Loop& loop_;
+  net::FileWorker& worker_;
+  Authority authority_;
+  FirstNode to_;
+  JobId job_;
+  std::shared_ptr<const image::home::Parcel> parcel_;
+  std::function<void(Result<Summary>)> done_;
+  net::Pending dial_;
+  std::optional<Line> line_;
+  std::shared_ptr<Stream> stream_;
+  std::shared_ptr<void> alive_ = std::make_shared<bool>();  // the worker's callback may come later
+};
+
+}  // namespace ferry::agent::home

@@ -1,0 +1,173 @@
+#include "image/home/parcel.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/hang_watch.h"
+#include "image/home/apply.h"
+#include "image/local/changes.h"
+#include "image/local/copy.h"
+#include "image/wire.h"
+
+namespace ferry::image::home {
+namespace {
+
+// Another process may change a file between the plan and its step. The next plan keeps both.
+constexpr int plans_max = 3;
+
+// On the stream, the recipient speaks first, so that a sender which waits for its turn has nothing
+// unread under way. Then, for each root: its record, both versions, and the recipient's requests.
+struct Request {
+  std::optional<std::vector<std::string>> paths;  // none when the root is done
+};
+
+// A list may be longer than a block.
+template <class Message>
+Result<> send_long(Stream& stream, const Message& message) {
+  const Bytes bytes = encode(message);
+  FERRY_TRY(send_message<std::uint64_t>(stream, bytes.size()));
+  for (ByteView rest = bytes; !rest.empty();) {
+    const ByteView block = rest.first(std::min(rest.size(), block_bytes_max));
+    FERRY_TRY(send_block(stream, block));
+    rest = rest.subspan(block.size());
+  }
+  return {};
+}
+
+template <class Message>
+Result<Message> receive_long(Stream& stream) {
+  const auto size = FERRY_TRY(receive_message<std::uint64_t>(stream));
+  Bytes bytes;
+  for (Bytes buffer; bytes.size() < size;)
+    std::ranges::copy(FERRY_TRY(receive_block(stream, buffer)), std::back_inserter(bytes));
+  return decode<Message>(bytes);
+}
+
+struct NamedState {
+  std::string path;
+  FileState state;
+};
+
+Result<> send_states(Stream& stream, const FileStates& states) {
+  std::vector<NamedState> list;
+  for (const auto& [path, state] : states) list.push_back({path, state});
+  return send_long(stream, list);
+}
+
+Result<FileStates> receive_states(Stream& stream) {
+  FileStates states;
+  for (auto& [path, state] : FERRY_TRY(receive_long<std::vector<NamedState>>(stream)))
+    states.emplace_hint(states.end(), std::move(path), state);
+  return states;
+}
+
+// The files that have not changed have the first node's inode numbers, which cannot show their
+// links to the others.
+Result<> renumber(const std::string& tree, FileStates& states) {
+  for (auto& [path, state] : states) {
+    FERRY_TRY(check_not_abandoned());
+    struct stat status{};
+    state.inode = lstat((tree + "/" + path).c_str(), &status) == 0 ? status.st_ino : 0;
+  }
+  return {};
+}
+
+Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
+  SurveyedRoot root{stored, {.before = FERRY_TRY(local::read_origin(stored))}};
+  auto& [before, after] = root.versions;
+  before.erase(".");
+  after = before;
+  for (const local::Change& change : FERRY_TRY(local::list_changes(stored))) {
+    if (change.path == ".") continue;
+    root.has_changes = true;
+    if (change.now) after[change.path] = *change.now;
+    if (!change.now) after.erase(change.path);
+  }
+  FERRY_TRY(renumber(stored.tree(), after));
+  return root;
+}
+
+Result<> send_root(const SurveyedRoot& root, Stream& stream) {
+  FERRY_TRY(send_long(stream, root.stored.record));
+  FERRY_TRY(send_states(stream, root.versions.before));
+  FERRY_TRY(send_states(stream, root.versions.after));
+  while (const auto paths = FERRY_TRY(receive_long<Request>(stream)).paths) {
+    const auto is_known = [&](const auto& path) { return root.versions.after.contains(path); };
+    if (!std::ranges::all_of(*paths, is_known)) return fail("it asked for a file that is no copy's");
+    FERRY_TRY(local::send_entries(stream, root.stored.tree(), *paths));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
+  Parcel parcel;
+  for (const local::StoredRoot& stored : roots) {
+    SurveyedRoot root = FERRY_TRY(survey_root(stored));
+    if (root.has_changes || !root.versions.before.empty()) parcel.push_back(std::move(root));
+  }
+  return parcel;
+}
+
+Result<> send(const Parcel& parcel, Stream& stream) {
+  FERRY_TRY(receive_long<Request>(stream));
+  FERRY_TRY(send_message<std::uint64_t>(stream, parcel.size()));
+  for (const SurveyedRoot& root : parcel) FERRY_TRY(send_root(root, stream));
+  return {};
+}
+
+Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stream) {
+  const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
+    FERRY_TRY(send_long(stream, Request{paths}));
+    FERRY_TRY(local::receive_entries(stream, staging));
+    return staging;
+  };
+  FERRY_TRY(send_long(stream, Request{}));
+  Plans plans;
+  for (auto left = FERRY_TRY(receive_message<std::uint64_t>(stream)); left > 0; --left) {
+    const auto record = FERRY_TRY(receive_long<local::Record>(stream));
+    Versions versions{.before = FERRY_TRY(receive_states(stream))};
+    versions.after = FERRY_TRY(receive_states(stream));
+    plans[record.root] = FERRY_TRY(update_root(address, record, versions, fetch));
+    FERRY_TRY(send_long(stream, Request{}));
+  }
+  return plans;
+}
+
+Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& parcel) {
+  Plans plans;
+  for (const SurveyedRoot& root : parcel) {
+    const Fetch fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
+    plans[root.stored.record.root] =
+        FERRY_TRY(update_root(address, root.stored.record, root.versions, fetch));
+  }
+  return plans;
+}
+
+Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,
+                                    const Versions& versions, const Fetch& fetch) {
+  History& history = histories_[address.job][{address.first_node, record.root}];
+  const Circumstances circumstances{address.site, record.started, record.left_home,
+                                    fmt::format("ferry-{:08x}", address.job >> 32), history};
+  for (int attempt = 1;; ++attempt) {
+    Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
+    const Result<> applied = carry_out(plan, record, fetch);
+    if (applied) {
+      history = std::move(plan.history);
+      return plan;
+    }
+    if (!applied.error().transient || attempt == plans_max) return tl::unexpected(applied.error());
+  }
+}
+
+// It syncs even after an empty plan, since an agent that was killed may have done the steps.
+Result<> Recipient::carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) {
+  const Staging staging = FERRY_TRY(Staging::open(record.root, record.job));
+  const std::vector<std::string> paths = plan.needed_files();
+  const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.tree()));
+  return apply(plan, record.root, files, staging);
+}
+
+}  // namespace ferry::image::home

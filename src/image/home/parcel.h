@@ -1,0 +1,51 @@
+// The roots of one store that have the same first node, on their way to their real names. All these
+// calls block.
+#pragma once
+
+#include "base/stream.h"
+#include "image/home/plan.h"
+
+namespace ferry::image::home {
+
+struct SurveyedRoot {
+  local::StoredRoot stored;
+  Versions versions;
+  bool has_changes = false;
+};
+using Parcel = std::vector<SurveyedRoot>;
+
+// Leaves out the roots that have never had a file. No rank may be running.
+Result<Parcel> survey(const std::vector<local::StoredRoot>& roots);
+
+// Meets Recipient::receive().
+Result<> send(const Parcel& parcel, Stream& stream);
+
+// Gives files their real names on this node. One thread at a time may use it.
+class Recipient {
+ public:
+  struct Address {
+    std::uint64_t job = 0;
+    std::string first_node;
+    Site site = Site::kept;
+  };
+  using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
+
+  Result<Plans> receive(const Address& address, Stream& stream);
+  Result<Plans> take(const Address& address, const Parcel& parcel);  // from a store on this node
+
+  void forget(std::uint64_t job) { histories_.erase(job); }
+
+ private:
+  // Makes the files available, in the staging directory or elsewhere, and says where.
+  using Fetch = std::function<Result<std::string>(const std::vector<std::string>& paths,
+                                                  const std::string& staging)>;
+
+  Result<Plan> update_root(const Address& address, const local::Record& record,
+                           const Versions& versions, const Fetch& fetch);
+  static Result<> carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch);
+
+  // By job, and then by first node and root.
+  std::map<std::uint64_t, std::map<std::pair<std::string, std::string>, History>> histories_;
+};
+
+}  // namespace ferry::image::home
