@@ -135,7 +135,7 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   return {};
 }
 
-// The locks on FUSE that ferry can see are the kernel's own. See files/fuse_locks.h.
+// The locks on FUSE that ferry can see are the kernel's own.
 std::uint64_t lock_scope(int pid, int descriptor) {
   const std::string path = proc_path(pid, fmt::format("fd/{}", descriptor));
   struct stat status{};
