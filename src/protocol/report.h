@@ -85,7 +85,7 @@ struct NodeReport {
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
   std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
-  bool holds_files = false;      // it has a store of local files, or had one at the job's end
+  bool holds_files = false;      // it has a store of local files, or something to say about one
   bool operator==(const NodeReport&) const = default;
 };
 

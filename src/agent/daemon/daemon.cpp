@@ -92,6 +92,7 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::AgentKey& key, Lifetime li
       key_(key),
       lifetime_(lifetime),
       name_(std::move(name)),
+      home_(loop, [this] { stop_if_done(); }),
       idle_after_(loop),
       listener_(loop, std::move(socket), key, listener_handlers()) {
   if (lifetime == Lifetime::standing) drain_socket_.emplace();
@@ -113,6 +114,7 @@ void Daemon::time_out_after(Duration timeout, const char* what) {
 void Daemon::shut_down(int signal_number) {
   log_info("agent got SIG{}", sigabbrev_np(signal_number));
   lifetime_ = Lifetime::one_job;
+  must_quit_ = true;
   if (job_) return job_->quit(signal_number);
   become_idle();
 }
@@ -133,6 +135,8 @@ net::Listener::Handlers Daemon::listener_handlers() {
       .on_stream =
           [this](const net::Callee& callee, NodeId caller, std::uint64_t ticket,
                  std::unique_ptr<Stream> stream) {
+            home_.offer_stream(ticket, stream);
+            if (!stream) return;
             if (Job* job = serving(callee)) job->adopt_stream(caller, ticket, std::move(stream));
           },
       .on_link =
@@ -172,7 +176,10 @@ void Daemon::adopt_other_command(const net::Callee& callee, ConnectionPointer co
           if (callee.by_ticket) return handle_ticket(callee, *place, *request);
           return handle_launch_request(callee, *place, std::move(*request));
         }
+        const ConnectionPointer caller = *place;
         other_commands_.erase(place);
+        if (topic != net::Topic::home || callee.by_ticket) return;
+        if (const auto message = decode<home::Message>(bytes)) handle_home(callee, caller, *message);
       },
       [this, place](const Error&) { other_commands_.erase(place); });
 }
@@ -219,6 +226,23 @@ void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer 
       request);
 }
 
+// Whoever may bring files may write anywhere. So the key of a job that is long over is not enough.
+void Daemon::handle_home(const net::Callee& callee, ConnectionPointer connection,
+                         const home::Message& message) {
+  const auto* hello = std::get_if<home::Hello>(&message);
+  if (hello == nullptr) return;
+  const bool is_its_job = key_.only_job == callee.job;
+  const bool has_permit =
+      !key_.only_job && net::equal_in_constant_time(hello->permit, key_.key.permit_for(callee.job));
+  auto objection = check_identity(hello->node, callee, *connection);
+  if (!is_its_job && !has_permit && !home_.knows(callee.job))
+    objection = protocol::Declined{"its agent has not served the job"};
+  if (objection)
+    return connection->send(net::Topic::home, home::Message(home::Refused{objection->reason}));
+  home_.adopt(std::move(connection), {callee.job, key_.for_job(callee.job)}, *hello);
+  is_done_ |= is_its_job && !job_;  // it was started for this caller
+}
+
 void Daemon::consider(const net::Callee& callee, ConnectionPointer connection,
                       protocol::Offer offer) {
   if (offer.spec.id != callee.job || !is_sound(offer)) {
@@ -258,6 +282,7 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
     return Declined{fmt::format("its agent is also that of node {}; list each agent once",
                                 first.spec.nodes[first.nodes.first].name)};
   }
+  if (is_done_) return Declined{"its agent is about to exit"};
   if (job_ && job_->ending()) {
     return Declined{fmt::format("its agent keeps the last output of job {0}; take that with "
                                 "`ferry attach --job {0}`",
@@ -332,6 +357,7 @@ void Daemon::answer_parent(const Result<>& outcome) {
 
 void Daemon::serve(protocol::Offer offer) {
   idle_after_.cancel();
+  is_done_ = false;
   const net::Credentials credentials{offer.spec.id, key_.for_job(offer.spec.id)};
   log_info("job {} ({}): {} as node {}; {} ranks, {} nodes, node timeout {:g} s", offer.spec.name,
            format_job_id(offer.spec.id), offer.running ? "rejoining" : "starting",
@@ -339,7 +365,7 @@ void Daemon::serve(protocol::Offer offer) {
            offer.spec.node_count(), to_seconds(offer.spec.node_timeout));
   const bool rejoins = offer.running;
   // The job is destroyed from the loop, and not from within one of its own parts.
-  job_ = std::make_unique<Job>(loop_, std::move(offer), credentials,
+  job_ = std::make_unique<Job>(loop_, std::move(offer), credentials, home_,
                                [this] { idle_after_.after(0s, [this] { become_idle(); }); });
   job_->start();
   // A later `ferry drain --here` finds the job's own socket. A new job starts on an open node.
@@ -361,8 +387,14 @@ void Daemon::become_idle() {
     if (job_->has_left_closed()) left_closed_.insert(last_job_);
     if (drain_socket_) drain_socket_->take_orders();  // the job has had them too
     job_.reset();
+    home_.end_job(last_job_);
   }
-  if (lifetime_ == Lifetime::one_job) loop_.stop();
+  is_done_ = lifetime_ == Lifetime::one_job;
+  stop_if_done();
+}
+
+void Daemon::stop_if_done() {
+  if (is_done_ && (must_quit_ || !home_.is_needed())) loop_.stop();
 }
 
 }  // namespace ferry::agent

@@ -47,6 +47,8 @@ class Daemon {
                      const protocol::LaunchRequest& request);
   void handle_launch_request(const net::Callee& callee, ConnectionPointer connection,
                              protocol::LaunchRequest request);
+  void handle_home(const net::Callee& callee, ConnectionPointer connection,
+                   const home::Message& message);
   void consider(const net::Callee& callee, ConnectionPointer connection, protocol::Offer offer);
   std::optional<protocol::Declined> objection_to(const protocol::Offer& offer) const;
   bool gives_way_to(const protocol::Offer& offer) const;
@@ -59,6 +61,7 @@ class Daemon {
   void answer_parent(const Result<>& outcome);
   void serve(protocol::Offer offer);
   void become_idle();
+  void stop_if_done();
 
   net::Loop& loop_;
   net::AgentKey key_;
@@ -67,7 +70,10 @@ class Daemon {
   // Connections of commands for any other job than the current one.
   std::list<ConnectionPointer> other_commands_;
   std::optional<Reservation> reservation_;
+  home::Service home_;
   std::unique_ptr<Job> job_;
+  bool is_done_ = false;     // with its one job, or with waiting for one
+  bool must_quit_ = false;
   JobId last_job_ = 0;
   Instant last_job_ended_;
   std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained

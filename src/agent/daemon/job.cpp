@@ -46,11 +46,12 @@ protocol::Offer with_tunnel_noted(protocol::Offer offer) {
 
 struct Job::Parts {
   Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
-        Incarnation incarnation, net::Task over)
+        Incarnation incarnation, home::Service& service, net::Task over)
       : spec(std::move(offer.spec)),
         permit(offer.permit),
         rejoins(offer.running),
         on_over(std::move(over)),
+        home_service(service),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
         context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
@@ -71,6 +72,7 @@ struct Job::Parts {
     output.on_settled([this] { leave_if_finished(); });
     mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
     serve_commands();
+    home_service.begin_job(spec, context.self, {credentials, permit}, !rejoins);
     contact_check.every(timeouts::contact_check_interval, [this] { restore_contact(); });
   }
 
@@ -83,6 +85,10 @@ struct Job::Parts {
     commands.subscribe<protocol::StatusRequest>(
         net::Topic::status,
         [this](Caller caller, protocol::StatusRequest) { tell_status(caller); });
+    commands.subscribe<home::Message>(net::Topic::home, [this](Caller caller, const auto& message) {
+      const auto* hello = std::get_if<home::Hello>(&message);
+      if (hello && !caller.expired()) home_service.adopt(caller.lock(), context.credentials, *hello);
+    });
     commands.subscribe<protocol::HistoryRequest>(net::Topic::history, [this](Caller caller, auto) {
       if (const auto connection = caller.lock())
         connection->send(net::Topic::history, tree.history());
@@ -127,6 +133,7 @@ struct Job::Parts {
     report.ranks = ranks.reports();
     report.quitting = quitting || drain_on_sigterm.has_value();
     report.networks = link_broker.paths().networks_in_use();
+    report.holds_files = has_tried_home ? home_service.has_news(spec.id) : !moves.stores().empty();
     moves.describe(report);
     slow_node_watch.describe(report);
     return report;
@@ -160,6 +167,7 @@ struct Job::Parts {
     link_broker.on_rank_change(rank);
     moves.on_rank_change(rank);
     obstacle_watch.on_rank_change(rank);
+    home_service.note_stores(spec.id, moves.stores());
     if (ranks.find(rank)) tree.report_now();  // a move itself reports a rank that leaves
     leave_if_finished();
   }
@@ -239,9 +247,20 @@ struct Job::Parts {
   }
 
   void leave_if_finished() {
-    if (!moves_ended || leaving || ranks.any_alive() || !output.settled()) return;
+    if (!ending || leaving || ranks.any_alive()) return;
+    if (!has_tried_home && !moves.stores().empty()) return bring_files_home();
+    if (!output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
+  }
+
+  // The first nodes' agents stay meanwhile, since the root dismisses nobody before all have left.
+  void bring_files_home() {
+    if (homeward) return;
+    homeward = home_service.bring_back(spec.id, moves.stores(), [this] {
+      has_tried_home = true;
+      leave_if_finished();
+    });
   }
 
   void quit(int signal_number) {
@@ -298,8 +317,10 @@ struct Job::Parts {
   const net::Signature permit;
   const bool rejoins;
   net::Task on_over;
+  home::Service& home_service;
+  net::Pending homeward;
+  bool has_tried_home = false;
   bool ending = false;
-  bool moves_ended = false;
   bool leaving = false;
   bool quitting = false;     // finish_soon() was called
   bool others_stay = false;  // as the root said since: some agent is not quitting
@@ -328,9 +349,9 @@ struct Job::Parts {
 };
 
 Job::Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
-         net::Task on_over)
+         home::Service& home_service, net::Task on_over)
     : parts_(std::make_unique<Parts>(loop, with_tunnel_noted(std::move(offer)), credentials,
-                                     random_number(), std::move(on_over))) {}
+                                     random_number(), home_service, std::move(on_over))) {}
 
 Job::~Job() = default;
 

@@ -1,6 +1,7 @@
 // All the parts of an agent that serves a job, and the wiring between them.
 #pragma once
 
+#include "agent/home/service.h"
 #include "base/stream.h"
 #include "net/connection.h"
 #include "protocol/launch_messages.h"
@@ -11,7 +12,7 @@ class Job {
  public:
   // Once `on_over` has been called, the job has left nothing on this node and may be dropped.
   Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
-      net::Task on_over);
+      home::Service& home_service, net::Task on_over);
   ~Job();
 
   const protocol::JobSpec& spec() const;

@@ -33,6 +33,8 @@ class RecordKeeper {
   // Writes the record if these have changed, and removes it if there are none.
   void note_holders(std::vector<NodeId> holders, std::vector<std::string> directories);
 
+  bool has_written() const { return worker_.has_value(); }
+
   // Removes the records of all writers. `done` is called once, even if the disk hangs.
   void remove_all(const net::Task& done);
 

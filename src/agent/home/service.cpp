@@ -45,7 +45,7 @@ void Service::note_stores(JobId id, const Outbox::Stores& stores) {
 net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Task done) {
   note_stores(id, stores);
   KnownJob& job = jobs_.at(id);
-  job.is_brought_back = job.awaits_question = true;
+  job.is_brought_back = true;
   outbox_.add(stores);
   const auto waiter = std::make_shared<net::Task>(std::move(done));
   outbox_.run({.authority = job.authority,
@@ -72,7 +72,14 @@ void Service::end_job(JobId id) {
 
 bool Service::is_needed() const {
   return !callers_.empty() || inbox_.is_busy() || outbox_.is_busy() ||
-         std::ranges::any_of(jobs_, [](const auto& job) { return job.second.awaits_question; });
+         std::ranges::any_of(jobs_, [this](const auto& job) { return has_news(job.first); });
+}
+
+bool Service::has_news(JobId job) const {
+  return knows(job) && !jobs_.at(job).was_asked &&
+         std::ranges::any_of(outbox_.outcomes(job), [](const Outcome& outcome) {
+           return outcome.kind != Outcome::Kind::returned || outcome.summary.conflict_count > 0;
+         });
 }
 
 Site Service::site_for(JobId job) const {
@@ -88,6 +95,11 @@ void Service::update_records() {
 
 void Service::adopt(std::shared_ptr<net::Connection> connection,
                     const net::Credentials& credentials, const Hello& hello) {
+  if (const auto job = jobs_.find(credentials.job); job != jobs_.end()) {
+    const std::string& self = job->second.nodes[job->second.self].name;
+    if (hello.node != self)
+      return connection->send(net::Topic::home, Message(Refused{"its address leads to " + self}));
+  }
   const Authority authority = knows(credentials.job) ? jobs_.at(credentials.job).authority
                                                      : Authority{credentials, hello.permit};
   const CallerPointer& caller = callers_.emplace_back(new Caller{authority, hello.node});
@@ -146,7 +158,7 @@ void Service::drop(const CallerPointer& caller) {
   if (caller->stream) caller->stream->cancel();
   if (const auto& question = caller->question) {
     outbox_.forget_done(question->job);
-    if (question->job && knows(*question->job)) jobs_.at(*question->job).awaits_question = false;
+    if (question->job && knows(*question->job)) jobs_.at(*question->job).was_asked = true;
   }
   callers_.remove(caller);
   on_change_();

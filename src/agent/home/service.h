@@ -21,6 +21,7 @@ class Service {
 
   // When no rank runs here any more. `done` is called when each store's first node has been tried.
   [[nodiscard]] net::Pending bring_back(JobId job, const Outbox::Stores& stores, net::Task done);
+  bool has_news(JobId job) const;  // after that: whether the launcher has to ask
   void end_job(JobId job);
 
   // ---- For the listener.
@@ -48,7 +49,7 @@ class Service {
     bool from_launch = false;
     bool has_ended = false;
     bool is_brought_back = false;  // its stores are in the outbox
-    bool awaits_question = false;  // the launcher has yet to ask about them
+    bool was_asked = false;  // about them
     RecordKeeper record;
     net::Timer expiry;
   };

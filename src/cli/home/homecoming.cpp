@@ -41,35 +41,34 @@ int Homecoming::finish(int job_status) {
   record_timer_.cancel();
   const std::vector<NodeId> holders = console_.holders_of_files();
   record_.note_holders(holders, directories_of(spec_));
-  if (holders.empty()) return job_status;
-
-  std::optional<Verdict> verdict;
-  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](Gathering::Reports reports) {
-    for (HolderReport& report : reports) {
-      if (report.outcomes.empty() && !report.failure) report.failure = "its store is not found";
-    }
-    verdict = judge(reports, Detail::surprises);
-    loop_.stop();
-  });
-  run_until([&] { return verdict.has_value(); });
-  if (!verdict) {
-    verdict = {{"stopped waiting for the job's local files; `ferry recover` brings them back"},
-               false};
-  }
-  for (const std::string& line : verdict->lines) say("{}", line);
-  if (verdict->is_complete) {
-    bool is_removed = false;
-    record_.remove_all([&] {
-      is_removed = true;
-      loop_.stop();
-    });
-    while (!is_removed) loop_.run();
-  }
-  return exit_status_after(*verdict, job_status);
+  const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
+  for (const std::string& line : verdict.lines) say("{}", line);
+  if (verdict.is_complete && record_.has_written()) remove_records();
+  return exit_status_after(verdict, job_status);
 }
 
-void Homecoming::run_until(const std::function<bool()>& is_done) {
-  while (!is_done() && !is_interrupted_) loop_.run();
+Verdict Homecoming::gather(const std::vector<NodeId>& holders) {
+  std::optional<Gathering::Reports> reports;
+  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](Gathering::Reports all) {
+    reports = std::move(all);
+    loop_.stop();
+  });
+  while (!reports && !is_interrupted_) loop_.run();
+  if (!reports)
+    return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
+  for (HolderReport& report : *reports) {
+    if (report.outcomes.empty() && !report.failure) report.failure = "its store is not found";
+  }
+  return judge(*reports, Detail::surprises);
+}
+
+void Homecoming::remove_records() {
+  bool is_done = false;
+  record_.remove_all([&] {
+    is_done = true;
+    loop_.stop();
+  });
+  while (!is_done) loop_.run();
 }
 
 void Homecoming::interrupt() {

@@ -23,7 +23,8 @@ class Homecoming {
 
  private:
   CallSetting setting() const;
-  void run_until(const std::function<bool()>& is_done);
+  protocol::home::Verdict gather(const std::vector<NodeId>& holders);
+  void remove_records();
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;

@@ -1,8 +1,7 @@
 // Topic::home: bringing the local files of a job's groups back to their first nodes.
 //
 // A holder is a node with a store. When the job ends it offers each store to the group's first
-// node, by itself. The launcher, or `ferry recover`, then asks each holder how that went, and finds
-// out what has become of the first nodes that were not reached.
+// node, by itself. The launcher, or `ferry recover`, then asks each holder that has a store left or something to tell, and finds out what has become of the first nodes that were not reached.
 //
 //     command            holder                  first node
 //        |------ Gather --->|                         |
