@@ -23,6 +23,12 @@
 //   source.twin-wait     with the rank frozen, before the twin gets the end of the log
 //   source.comparison    while the destination ends the twin and digests its pages
 //   abort.discard        after an abort, before the move's files are removed
+//
+// These stop the return of local files after the job, likewise in a worker.
+//
+//   home.staged          with the files in the staging directory, before any has its name
+//   home.step            after a name has changed
+//   home.durable         at the holder, before it removes the store
 #pragma once
 
 #include <cstdlib>

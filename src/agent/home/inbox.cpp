@@ -1,6 +1,6 @@
 #include "agent/home/inbox.h"
 
-#include <algorithm>
+#include "agent/hold_point.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -41,6 +41,11 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
   }
   return summary;
 }
+
+Inbox::Inbox(net::Loop& loop)
+    : loop_(loop),
+      recipient_(std::make_shared<image::home::Recipient>(
+          [](std::string_view point) { HoldPoint::block(point); })) {}
 
 template <class Work>
 void Inbox::run(Work work, OnDone done) {

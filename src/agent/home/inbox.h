@@ -12,7 +12,7 @@ class Inbox {
   using Address = image::home::Recipient::Address;
   using OnDone = std::function<void(Result<protocol::home::Summary>)>;
 
-  explicit Inbox(net::Loop& loop) : loop_(loop) {}
+  explicit Inbox(net::Loop& loop);
 
   // The caller keeps the stream, and cancels it to give up.
   void receive(Address address, std::shared_ptr<Stream> stream, OnDone done);
@@ -26,7 +26,7 @@ class Inbox {
   void run(Work work, OnDone done);
 
   net::Loop& loop_;
-  std::shared_ptr<image::home::Recipient> recipient_ = std::make_shared<image::home::Recipient>();
+  std::shared_ptr<image::home::Recipient> recipient_;
   std::optional<net::FileWorker> worker_;  // most agents never need its thread
   std::size_t unfinished_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/contact.h"
+#include "agent/hold_point.h"
 #include "base/log.h"
 
 namespace ferry::agent::home {
@@ -156,6 +157,7 @@ void Outbox::conclude(Item& item, Kind kind, const Result<Summary>& summary) {
            summary->removed, summary->conflict_count);
   worker().run(
       [store = item.store, roots = item.roots]() -> Result<> {
+        HoldPoint::block("home.durable");
         for (const local::StoredRoot& root : roots) FERRY_TRY(local::remove_stored_root(root));
         return {};
       },

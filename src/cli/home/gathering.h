@@ -1,6 +1,8 @@
 // The command's part in bringing local files back; see protocol/home/messages.h.
 #pragma once
 
+#include <map>
+
 #include "cli/home/node_call.h"
 #include "protocol/home/verdict.h"
 

@@ -235,12 +235,14 @@ Staging::~Staging() {
 }
 
 Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
-               const Staging& staging) {
+               const Staging& staging, const std::function<void()>& after_step) {
   if (!plan.needed_files().empty()) FERRY_TRY(sync_root(root));
   Applier applier(root, files, staging);
   Result<> outcome;
-  for (auto step = plan.steps.begin(); outcome && step != plan.steps.end(); ++step)
+  for (auto step = plan.steps.begin(); outcome && step != plan.steps.end(); ++step) {
     outcome = applier.take(*step);
+    after_step();
+  }
   const Result<> finished = applier.finish();
   FERRY_TRY(std::move(outcome));
   FERRY_TRY(Result<>(finished));

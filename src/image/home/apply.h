@@ -33,6 +33,6 @@ class Staging {
 //
 // The error is transient if a file has changed since the plan was made.
 Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
-               const Staging& staging);
+               const Staging& staging, const std::function<void()>& after_step);
 
 }  // namespace ferry::image::home

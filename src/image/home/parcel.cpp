@@ -163,11 +163,12 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
 }
 
 // It syncs even after an empty plan, since an agent that was killed may have done the steps.
-Result<> Recipient::carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) {
+Result<> Recipient::carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) const {
   const Staging staging = FERRY_TRY(Staging::open(record.root, record.job));
   const std::vector<std::string> paths = plan.needed_files();
   const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.tree()));
-  return apply(plan, record.root, files, staging);
+  if (!plan.steps.empty()) at_point_("home.staged");
+  return apply(plan, record.root, files, staging, [this] { at_point_("home.step"); });
 }
 
 }  // namespace ferry::image::home

@@ -30,6 +30,9 @@ class Recipient {
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 
+  // `at_point` is told when the files are staged, and after each step; see agent/hold_point.h.
+  explicit Recipient(std::function<void(std::string_view)> at_point) : at_point_(std::move(at_point)) {}
+
   Result<Plans> receive(const Address& address, Stream& stream);
   Result<Plans> take(const Address& address, const Parcel& parcel);  // from a store on this node
 
@@ -42,8 +45,9 @@ class Recipient {
 
   Result<Plan> update_root(const Address& address, const local::Record& record,
                            const Versions& versions, const Fetch& fetch);
-  static Result<> carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch);
+  Result<> carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) const;
 
+  std::function<void(std::string_view)> at_point_;
   // By job, and then by first node and root.
   std::map<std::uint64_t, std::map<std::pair<std::string, std::string>, History>> histories_;
 };

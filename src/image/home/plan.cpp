@@ -197,7 +197,7 @@ class Planner {
     if (is_changed) {
       plan_.history.changed.insert(path);
       plan_.history.restored.erase(path);
-      return bring(path, after, before);
+      return bring(path, after);
     }
     const bool is_touched = after.mode != before->mode || after.modified != before->modified;
     if (!is_touched && !should_restore(path)) return {};
@@ -208,7 +208,7 @@ class Planner {
     }
     if (!should_restore(path) || (here != nullptr && !is_only_copy(path, *here))) return {};
     if (here == nullptr || was_restored(path, here->state)) plan_.history.restored[path] = after;
-    return bring(path, after, before);
+    return bring(path, after);
   }
 
   // For a file that the group has not changed since it left, and that differs on the node. The
@@ -231,7 +231,7 @@ class Planner {
     if (step.mode || step.modified) plan_.steps.push_back(step);
   }
 
-  Result<> bring(const std::string& path, const FileState& after, const FileState* before) {
+  Result<> bring(const std::string& path, const FileState& after) {
     const std::string target = join(FERRY_TRY(provide_directory(parent_of(path))), name_of(path));
     const Found* found = FERRY_TRY(at(target));
     if (found == nullptr) return put(path, target);

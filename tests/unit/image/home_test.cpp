@@ -1,0 +1,264 @@
+// Plans and their steps, on real directories: `home_` is the node's root, and `copy_` the group's.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "image/home/apply.h"
+#include "image/local/changes.h"
+
+namespace ferry::image::home {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Tree = std::map<std::string, std::string>;
+
+FileStates states_of(const fs::path& root) {
+  FileStates states;
+  for (const auto& entry : fs::recursive_directory_iterator(root))
+    states[entry.path().lexically_relative(root)] = **local::read_state(entry.path());
+  return states;
+}
+
+Tree tree_of(const fs::path& root) {
+  Tree tree;
+  for (const auto& entry : fs::recursive_directory_iterator(root)) {
+    std::string& text = tree[entry.path().lexically_relative(root)];
+    if (entry.is_symlink()) {
+      text = "-> " + fs::read_symlink(entry).string();
+    } else {
+      text = entry.is_directory() ? "/" : *read_file(entry.path());
+    }
+  }
+  return tree;
+}
+
+void run_in(const fs::path& directory, const std::string& script) {
+  const std::string command = fmt::format("set -e; cd {}; {}", directory.string(), script);
+  ASSERT_EQ(std::system(command.c_str()), 0) << script;  // NOLINT(*-env33-c)
+}
+
+class Home : public testing::Test {
+ protected:
+  Home() {
+    std::string pattern = "/dev/shm/ferry-home-XXXXXX";
+    top_ = mkdtemp(pattern.data());
+    home_ = top_ / "home";
+    copy_ = top_ / "copy";
+    fs::create_directory(home_);
+  }
+  ~Home() override {
+    run_in(top_, "chmod -R u+rwX .");
+    fs::remove_all(top_);
+  }
+
+  void leave_after(const std::string& script) {
+    run_in(home_, script);
+    leave();
+  }
+  void leave() {
+    run_in(top_, "rm -rf copy; cp -a home copy");
+    before_ = states_of(home_);
+    given_.left_home = unix_time();
+  }
+
+  Plan plan() { return *make_plan({before_, states_of(copy_)}, given_, real_files_in(home_)); }
+
+  Result<> carry_out(const Plan& steps) {
+    return apply(steps, home_, copy_, FERRY_TRY(Staging::open(home_, 1)), [] {});
+  }
+
+  Plan bring_back() {
+    Plan made = plan();
+    const Result<> applied = carry_out(made);
+    EXPECT_TRUE(applied) << applied.error().message;
+    EXPECT_THAT(plan().steps, IsEmpty());
+    given_.earlier = made.history;
+    return made;
+  }
+
+  fs::path top_, home_, copy_;
+  FileStates before_;
+  Circumstances given_{.tag = "job"};
+};
+
+TEST_F(Home, AppliesChangesRemovalsAndRenames) {
+  leave_after("mkdir -p d/e kind; for f in a b c same d/e/f kind/x file; do printf $f >$f; done");
+  run_in(copy_,
+         "printf new >a; rm b; mv c renamed; mv d moved; rm -r kind file; printf k >kind; "
+         "mkdir file; printf y >file/y; ln -s a link; chmod 600 same; touch -d @5 same");
+  const std::uint64_t inode = before_["same"].inode;
+  EXPECT_THAT(bring_back().clashes, IsEmpty());
+  EXPECT_EQ(tree_of(home_), tree_of(copy_));
+  const FileState same = states_of(home_)["same"];
+  EXPECT_EQ(std::tuple(same.inode, same.mode & 0777, same.modified), std::tuple(inode, 0600U, 5s));
+}
+
+TEST_F(Home, LeavesWhatOnlyTheNodeHasChanged) {
+  leave_after("mkdir d; for f in log gone stays d/a; do printf $f >$f; done");
+  run_in(home_, "printf more >>log; rm gone; printf b >d/b");
+  run_in(copy_, "rm -r d");
+  EXPECT_THAT(bring_back().clashes, IsEmpty());
+  EXPECT_EQ(tree_of(home_), (Tree{{"log", "logmore"}, {"stays", "stays"}, {"d", "/"}, {"d/b", "b"}}));
+}
+
+TEST_F(Home, KeepsBothOfWhatBothHaveChanged) {
+  leave_after("printf 1 >both; printf 1 >removed; printf taken >both.job; touch -r both stamp");
+  run_in(home_, "printf 2 >both; touch -r stamp both; printf 2 >removed; printf 2 >new");
+  run_in(copy_, "printf 3 >both; rm removed; printf 3 >new");
+  EXPECT_EQ(bring_back().clashes.size(), 3);
+  EXPECT_EQ(tree_of(home_), (Tree{{"both", "2"}, {"both.job", "taken"}, {"both.job-2", "3"},
+                                  {"new", "2"}, {"new.job", "3"}, {"removed", "2"}, {"stamp", ""}}));
+}
+
+TEST_F(Home, NeverFollowsALinkThatHasTakenADirectorysName) {
+  leave_after("mkdir elsewhere");
+  run_in(home_, "ln -s elsewhere out");
+  run_in(copy_, "mkdir -p out/deep; printf x >out/deep/x");
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"elsewhere", "/"}, {"out", "-> elsewhere"}, {"out.job", "/"},
+                                  {"out.job/deep", "/"}, {"out.job/deep/x", "x"}}));
+}
+
+TEST_F(Home, KeepsHardLinks) {
+  leave_after("printf a >a");
+  run_in(copy_, "ln a b");
+  bring_back();
+  EXPECT_TRUE(fs::equivalent(home_ / "a", home_ / "b"));
+}
+
+TEST_F(Home, AWriterKeepsItsFile) {
+  leave_after("printf 'one ' >log");
+  const Fd log = *open_file(home_ / "log", O_WRONLY | O_APPEND);
+  run_in(copy_, "printf 'two ' >>log");
+  bring_back();
+  ASSERT_TRUE(write_all(log.get(), as_bytes("three")));
+  EXPECT_EQ(tree_of(home_)["log"], "one two three");
+}
+
+TEST_F(Home, AChangeAfterThePlanIsNotOverwritten) {
+  leave_after("printf 1 >a");
+  run_in(copy_, "printf 2 >a");
+  const Plan outdated = plan();
+  run_in(home_, "printf 33 >a");
+  EXPECT_TRUE(carry_out(outdated).error().transient);
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"a", "33"}, {"a.job", "2"}}));
+}
+
+TEST_F(Home, ANodeThatHasComeBackGetsWhatItHasLost) {
+  leave_after("mkdir out; printf early >out/early; printf 9 >restart; printf 12 >state; printf a >log");
+  given_.site = Site::regained;
+  run_in(home_, "sleep 0.02; rm -r out restart state; printf 9 >restart; printf 9 >state; printf b >>log");
+  run_in(copy_, "printf 18 >restart");
+  bring_back();
+  Tree found = tree_of(home_);
+  if (!(*real_files_in(home_).look("log"))->born) found.erase("log.job");
+  EXPECT_EQ(found, (Tree{{"out", "/"}, {"out/early", "early"}, {"restart", "18"}, {"state", "9"},
+                         {"state.job", "12"}, {"log", "ab"}}));
+}
+
+TEST_F(Home, ARootThatWasEmptiedGetsAllBack) {
+  leave_after("printf early >early");
+  run_in(home_, "rm early");
+  run_in(copy_, "printf late >late");
+  ASSERT_TRUE(carry_out(plan()));
+  EXPECT_EQ(tree_of(home_), tree_of(copy_));
+}
+
+TEST_F(Home, AForeignNodeLosesNothingOfItsOwn) {
+  leave_after("for f in restart notes removed out early; do printf first >$f; done");
+  run_in(home_, "rm *; printf first >restart; printf own >notes; printf first >removed");
+  given_.site = Site::foreign;
+  given_.job_started = unix_time();
+  run_in(home_, "sleep 0.02; printf native >out");
+  run_in(copy_, "printf new >restart; printf guest >out; rm removed");
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "new"}, {"restart.before-job", "first"},
+                                  {"notes", "own"}, {"notes.job", "first"}, {"removed", "first"},
+                                  {"out", "native"}, {"out.job", "guest"}, {"early", "first"}}));
+}
+
+TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
+  for (const bool is_reversed : {false, true}) {
+    run_in(top_, "rm -rf home; mkdir home");
+    leave_after("printf x >dropped");
+    given_ = {.site = Site::regained, .tag = "job"};
+    run_in(top_, "rm home/*; cp -a copy other");
+    run_in(copy_, "rm dropped; printf 12 >a; printf 1 >b; touch -d @1 b");
+    run_in(top_ / "other", "printf 1 >a; printf 12 >b; touch -d @1 a");
+    if (is_reversed) run_in(top_, "mv copy swap; mv other copy; mv swap other");
+    bring_back();
+    run_in(top_, "rm -r copy; mv other copy");
+    for (const Clash& clash : bring_back().clashes) EXPECT_EQ(clash.job_is_newer, clash.job_has_name);
+    Tree found = tree_of(home_);
+    EXPECT_EQ(std::tuple(found["a"], found["b"], found.count("dropped")), std::tuple("12", "12", 0));
+  }
+}
+
+TEST_F(Home, RefusesAPathThatLeavesTheRoot) {
+  for (const char* path : {"../x", "/x", "a/../../x", ""})
+    EXPECT_FALSE(make_plan({{}, {{path, {}}}}, given_, real_files_in(home_))) << path;
+}
+
+// Makes, rewrites, removes and renames among a few names, so that kinds and names often clash.
+void change_at_random(const fs::path& root, std::mt19937& random, int count) {
+  const auto any_path = [&] {
+    fs::path path = root / std::string(1, "abc"[random() % 3]);
+    while (fs::is_directory(fs::symlink_status(path)) && random() % 3 > 0)
+      path /= std::string(1, "abc"[random() % 3]);
+    return path;
+  };
+  for (std::error_code refused; count > 0; --count) {
+    const fs::path path = any_path();
+    const auto choice = random() % 7;
+    if (choice == 0) fs::remove_all(path, refused);
+    if (choice == 1) fs::rename(path, any_path(), refused);
+    if (choice == 2) fs::create_symlink(std::to_string(random()), path, refused);
+    if (choice == 3 || choice == 4) fs::create_directory(path, refused);
+    if (choice >= 5 && !fs::is_symlink(path)) std::ofstream(path) << random();
+  }
+}
+
+std::set<std::string> texts_of(const Tree& tree) {
+  std::set<std::string> texts;
+  for (const auto& [path, text] : tree) texts.insert(text);
+  texts.erase("/");
+  return texts;
+}
+
+TEST_F(Home, AReturnThatIsCutShortIsFinishedAndLosesNothing) {
+  for (unsigned seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    fs::remove_all(home_);
+    fs::create_directory(home_);
+    change_at_random(home_, random, 20);
+    leave();
+    given_.earlier = {};
+    const std::set<std::string> old_texts = texts_of(tree_of(home_));
+    const bool is_disturbed = seed % 2 == 1;
+    change_at_random(home_, random, is_disturbed ? 5 : 0);
+    change_at_random(copy_, random, 12);
+    std::set<std::string> new_texts = texts_of(tree_of(home_));
+    new_texts.merge(texts_of(tree_of(copy_)));
+    std::erase_if(new_texts, [&](const std::string& text) { return old_texts.contains(text); });
+
+    Plan first = plan();
+    first.steps.resize(random() % (first.steps.size() + 1));
+    ASSERT_TRUE(carry_out(first));
+    const Plan second = bring_back();
+    EXPECT_THAT(texts_of(tree_of(home_)), testing::IsSupersetOf(new_texts));
+    if (is_disturbed) continue;
+    EXPECT_THAT(second.clashes, ElementsAre());
+    EXPECT_EQ(tree_of(home_), tree_of(copy_));
+  }
+}
+
+}  // namespace
+}  // namespace ferry::image::home
