@@ -249,6 +249,7 @@ struct Job::Parts {
   void leave_if_finished() {
     if (!ending || leaving || ranks.any_alive()) return;
     if (!has_tried_home && !moves.stores().empty()) return bring_files_home();
+    home_service.note_ranks_gone(spec.id);
     if (!output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });

@@ -14,7 +14,7 @@ using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
 
-Result<Outbox::Stores> take_left_stores(const Gather& gather) {
+Result<image::home::LeftStores> search(const Gather& gather) {
   const local::Scope scope{.own_paths = {ferry_home()}, .declared = {.local = gather.directories}};
   return image::home::take_left_stores(scope, gather.job);
 }
@@ -45,6 +45,15 @@ void Outbox::add(const Stores& stores) {
   }
 }
 
+void Outbox::stop_watching(const Stores& stores, const net::Task& done) {
+  worker().run(
+      [stores]() -> Result<> {
+        for (const auto& store : stores) store->stop_watching();
+        return {};
+      },
+      [done](const Result<>&) { done(); });
+}
+
 std::vector<Outcome> Outbox::outcomes(std::optional<JobId> job) const {
   std::vector<Outcome> found;
   for (const Item& item : items_) {
@@ -55,7 +64,7 @@ std::vector<Outcome> Outbox::outcomes(std::optional<JobId> job) const {
 
 void Outbox::forget_done(std::optional<JobId> job) {
   items_.remove_if([&](const Item& item) {
-    return item.outcome.is_done() && (!job || item.outcome.job == job);
+    return !item.store && (!job || item.outcome.job == job || item.outcome.job == 0);
   });
 }
 
@@ -66,10 +75,12 @@ void Outbox::run(Round round) {
 
 void Outbox::begin_round() {
   if (!rounds_.front().searches) return queue_items();
-  worker().run([gather = rounds_.front().gather] { return take_left_stores(gather); },
-               [this](const Result<Stores>& stores) {
-                 if (!stores) return end_round(tl::unexpected(stores.error()));
-                 add(*stores);
+  worker().run([gather = rounds_.front().gather] { return search(gather); },
+               [this](const Result<image::home::LeftStores>& left) {
+                 if (!left) return end_round(tl::unexpected(left.error()));
+                 add(left->stores);
+                 for (const std::string& reason : left->unreadable)
+                   items_.push_back({{.kind = Kind::failed, .reason = reason}});
                  queue_items();
                });
 }
@@ -107,13 +118,9 @@ void Outbox::end_round(Result<> outcome) {
   done(std::move(outcome));
 }
 
-// The store's links at the real paths go first, since files may get those names.
 void Outbox::survey(Item& item) {
   worker().run(
-      [store = item.store, roots = item.roots] {
-        store->stop_watching();
-        return image::home::survey(roots);
-      },
+      [roots = item.roots] { return image::home::survey(roots); },
       [this, &item](Result<Parcel> parcel) {
         if (!parcel) return keep(item, Kind::failed, parcel.error().message);
         item.parcel = std::make_shared<Parcel>(std::move(*parcel));

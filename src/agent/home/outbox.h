@@ -29,6 +29,7 @@ class Outbox {
   Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Site(JobId)> site_for);
 
   void add(const Stores& stores);  // no rank of theirs may be running
+  void stop_watching(const Stores& stores, const net::Task& done);  // before any later round
   void run(Round round);
 
   // Of that job, or of all.

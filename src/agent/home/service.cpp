@@ -47,6 +47,7 @@ net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Ta
   KnownJob& job = jobs_.at(id);
   job.is_brought_back = true;
   outbox_.add(stores);
+  outbox_.stop_watching(stores, [this, id] { note_ranks_gone(id); });
   const auto waiter = std::make_shared<net::Task>(std::move(done));
   outbox_.run({.authority = job.authority,
                .self = job.nodes[job.self].name,
@@ -59,7 +60,15 @@ net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Ta
   return waiter;
 }
 
+void Service::note_ranks_gone(JobId id) {
+  if (!knows(id) || std::exchange(jobs_.at(id).is_still, true)) return;
+  for (const CallerPointer& caller : callers_) {
+    if (caller->brought_job == id) give_ticket(*caller);
+  }
+}
+
 void Service::end_job(JobId id) {
+  note_ranks_gone(id);
   jobs_.at(id).has_ended = true;
   jobs_.at(id).expiry.after(timeouts::home_linger, [this, id] {
     if (!callers_.empty() || outbox_.is_busy()) return end_job(id);
@@ -113,10 +122,16 @@ void Service::adopt(std::shared_ptr<net::Connection> connection,
 void Service::hear(const CallerPointer& caller, const Message& message) {
   if (const auto* question = std::get_if<Gather>(&message)) return gather(caller, *question);
   const auto* bring = std::get_if<Bring>(&message);
-  if (bring == nullptr || caller->ticket != 0) return;
+  if (bring == nullptr) return;
   caller->brought_job = bring->job;
-  caller->ticket = random_number();
-  caller->line->send(Ticket{caller->ticket});
+  if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
+  caller->patience.emplace(loop_).after(timeouts::home_ranks_end, [waiting = caller.get()] { give_ticket(*waiting); });
+}
+
+void Service::give_ticket(Caller& caller) {
+  if (caller.ticket != 0) return;
+  caller.ticket = random_number();
+  caller.line->send(Ticket{caller.ticket});
 }
 
 // After a failure the stream stays open until the line closes, so that the sender hears the reason

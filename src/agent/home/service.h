@@ -17,12 +17,13 @@ class Service {
 
   void begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
                  bool from_launch);
-  void note_stores(JobId job, const Outbox::Stores& stores);  // whenever they may have changed
+  void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
 
-  // When no rank runs here any more. `done` is called when each store's first node has been tried.
-  [[nodiscard]] net::Pending bring_back(JobId job, const Outbox::Stores& stores, net::Task done);
+  // When no rank runs here any more, one of these. `done` is called when each store's first node has been tried.
+  void note_ranks_gone(JobId id);
+  [[nodiscard]] net::Pending bring_back(JobId id, const Outbox::Stores& stores, net::Task done);
   bool has_news(JobId job) const;  // after that: whether the launcher has to ask
-  void end_job(JobId job);
+  void end_job(JobId id);
 
   // ---- For the listener.
 
@@ -47,6 +48,8 @@ class Service {
     Authority authority;
     std::vector<FirstNode> nodes;
     bool from_launch = false;
+    // Until then no files are taken. Its ranks may still write here, and its stores would pass new files on to theirs.
+    bool is_still = false;
     bool has_ended = false;
     bool is_brought_back = false;  // its stores are in the outbox
     bool was_asked = false;  // about them
@@ -60,6 +63,7 @@ class Service {
     std::optional<Line> line;
     std::optional<Gather> question;  // the last
     JobId brought_job = 0;
+    std::optional<net::Timer> patience;
     std::uint64_t ticket = 0;
     std::shared_ptr<Stream> stream;
   };
@@ -67,6 +71,7 @@ class Service {
 
   void hear(const CallerPointer& caller, const Message& message);
   void gather(const CallerPointer& caller, const Gather& question);
+  static void give_ticket(Caller& caller);
   void drop(const CallerPointer& caller);
   void update_records();
   image::home::Site site_for(JobId job) const;

@@ -12,6 +12,8 @@ constexpr Duration home_dial = 5s;
 constexpr Duration home_beat = 1s;
 // The silence after which such a process gives the other up. The work itself may take hours.
 constexpr Duration home_silence = 20s;
+// How long files wait for the ranks of their first node to end. One that hangs cannot be killed.
+constexpr Duration home_ranks_end = 40s;
 // How long after a job's end an agent that has held its files waits for the launcher's question.
 constexpr Duration home_linger = 40s;
 // The interval between the launcher's looks at which nodes hold files, for its record of them.

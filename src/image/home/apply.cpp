@@ -10,11 +10,15 @@
 #include <filesystem>
 #include <ranges>
 
-#include "base/directories.h"
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
+#include "base/random.h"
+#include "image/files/metadata.h"
 #include "image/files/sync.h"
 #include "image/local/changes.h"
+#include "image/local/left_stores.h"
+#include "image/local/status.h"
+#include "image/local/store.h"
 
 namespace ferry::image::home {
 namespace {
@@ -24,22 +28,16 @@ using Kind = Step::Kind;
 
 constexpr std::size_t rewrite_block_bytes = 8 * mebibyte;
 
-Result<std::optional<Found>> look(const std::string& path) {
+// A store's link at a real path only holds the place of a name, and gives way to it.
+Result<std::optional<FileState>> look(const std::string& path) {
   FERRY_TRY(check_not_abandoned());
-  struct statx status{};
-  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status)) {
-    if (errno == ENOENT) return std::nullopt;
-    return fail_errno("cannot look at {}", path);
-  }
+  if (local::link_target_at(AT_FDCWD, path).starts_with(local::store_prefix)) unlink(path.c_str());
   Result<std::optional<FileState>> state = local::read_state(path);
+  struct stat status{};
+  if (state || state.error().error_number != EACCES || lstat(path.c_str(), &status) != 0)
+    return state;
   // A file that may not be read, such as another user's, equals no other.
-  if (!state && state.error().error_number == EACCES)
-    state = FileState{.mode = status.stx_mode, .owner = status.stx_uid, .size = UINT64_MAX};
-  if (!FERRY_TRY(Result<std::optional<FileState>>(state))) return std::nullopt;
-  Found found{**state};
-  if ((status.stx_mask & STATX_BTIME) != 0)
-    found.born = 1s * status.stx_btime.tv_sec + 1ns * status.stx_btime.tv_nsec;
-  return found;
+  return FileState{.mode = status.st_mode, .owner = status.st_uid, .size = UINT64_MAX};
 }
 
 Result<std::vector<std::string>> list(const std::string& directory) {
@@ -89,13 +87,15 @@ class Applier {
       case Kind::set_aside:
         return set_aside(step);
       case Kind::make_directory:
-        FERRY_TRY(make_directory(step));
+        if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
+          return failure("make", step.path);
         break;
       case Kind::adjust:
         break;
     }
     last_[step.path] = step;
-    return {};
+    // At once, since a later plan takes a directory that exists as it is.
+    return step.source.empty() ? Result<>() : copy_attributes(step);
   }
 
   // Modes and times come last, and deepest first, since a directory's may bar the other steps.
@@ -146,14 +146,6 @@ class Applier {
     return {};
   }
 
-  // It gets its mode at once, since a later plan takes a directory that exists as it is.
-  Result<> make_directory(Step step) const {
-    if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
-      return failure("make", step.path);
-    if (step.mode) *step.mode |= S_IRWXU;
-    return set_properties(step);
-  }
-
   Result<> set_aside(const Step& step) const {
     FERRY_TRY(check_as_seen(step.source, *step.seen));
     if (rename(real(step.source).c_str(), real(step.path).c_str()) == 0) return {};
@@ -182,10 +174,20 @@ class Applier {
     return failure("replace", step.path);
   }
 
-  // A group that the user may not give is left as the kernel chose it.
+  // What this node does not allow, such as a group that the user is not in, is left out.
+  Result<> copy_attributes(const Step& step) const {
+    const std::string source = files_ + "/" + step.source;
+    struct stat status{};
+    if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", source);
+    Metadata metadata = FERRY_TRY(read_metadata(source, status));
+    metadata.mode |= S_IRWXU;
+    const AcceptedLosses none;
+    std::set<std::string> warnings;
+    return apply_metadata({real(step.path), real(step.path)}, metadata, {none, warnings});
+  }
+
   Result<> set_properties(const Step& step) const {
     const std::string path = real(step.path);
-    if (step.group) std::ignore = lchown(path.c_str(), -1, *step.group);
     if (step.mode && !S_ISLNK(*step.mode) && chmod(path.c_str(), *step.mode & ALLPERMS) != 0)
       return failure("set the mode of", step.path);
     if (!step.modified) return {};
@@ -212,26 +214,23 @@ RealFiles real_files_in(const std::string& root) {
           [root](const std::string& path) { return list(root + "/" + path); }};
 }
 
-Result<Staging> Staging::open(const std::string& root, std::uint64_t job) {
-  std::string directory = fmt::format("{}/{}return-{:016x}", root, local::store_prefix, job);
-  FERRY_TRY(make_private_directories(directory));
-  Fd lock = FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
-  struct stat status{};
-  if (fstat(lock.get(), &status) != 0 || status.st_uid != geteuid())
-    return fail("{} belongs to another user", directory);
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
-    return fail("another process is bringing the job's files to {}", root);
-  Staging staging(std::move(directory), std::move(lock));
-  std::error_code error;
-  fs::remove_all(staging.tree(), error);
-  if (mkdir(staging.tree().c_str(), S_IRWXU) != 0)
-    return fail_errno("cannot make {}", staging.tree());
+// It has the name and the lock of a store, and no record. So no walk enters it, and what a loss of
+// power leaves is cleared like the remains of a move.
+Result<Staging> Staging::open(const std::string& root) {
+  std::error_code shows_below;
+  fs::create_directories(root, shows_below);
+  local::remove_unfinished_stores(root);
+  Staging staging(fmt::format("{}/{}return-{:016x}", root, local::store_prefix, random_number()));
+  if (mkdir(staging.directory_.c_str(), S_IRWXU) != 0)
+    return fail_errno("cannot make a directory in {}", root);
+  staging.lock_ = FERRY_TRY(open_file(staging.directory_ + "/lock", O_RDWR | O_CREAT));
+  if (flock(staging.lock_.get(), LOCK_EX) != 0 || mkdir(staging.files().c_str(), S_IRWXU) != 0)
+    return fail_errno("cannot prepare {}", staging.directory_);
   return staging;
 }
 
 Staging::~Staging() {
-  std::error_code left_for_the_next;
-  if (lock_) fs::remove_all(directory_, left_for_the_next);
+  if (!directory_.empty()) std::ignore = local::remove_stored_root({directory_});
 }
 
 Result<> apply(const Plan& plan, const std::string& root, const std::string& files,

@@ -12,16 +12,15 @@ RealFiles real_files_in(const std::string& root);
 class Staging {
  public:
   // Makes the root too if that is missing.
-  static Result<Staging> open(const std::string& root, std::uint64_t job);
-  Staging(Staging&&) = default;
+  static Result<Staging> open(const std::string& root);
+  Staging(Staging&& other) noexcept : directory_(std::exchange(other.directory_, "")), lock_(std::move(other.lock_)) {}
   ~Staging();
 
-  std::string tree() const { return directory_ + "/tree"; }
+  std::string files() const { return directory_ + "/files"; }
   std::string spare_name() const { return directory_ + "/next"; }
 
  private:
-  Staging(std::string directory, Fd lock)
-      : directory_(std::move(directory)), lock_(std::move(lock)) {}
+  explicit Staging(std::string directory) : directory_(std::move(directory)) {}
 
   std::string directory_;
   Fd lock_;

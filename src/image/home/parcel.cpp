@@ -1,13 +1,16 @@
 #include "image/home/parcel.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
 #include "base/hang_watch.h"
+#include "base/log.h"
 #include "image/home/apply.h"
 #include "image/local/changes.h"
-#include "image/local/copy.h"
+#include "image/local/staging.h"
 #include "image/wire.h"
 
 namespace ferry::image::home {
@@ -93,14 +96,29 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
   FERRY_TRY(send_states(stream, root.versions.before));
   FERRY_TRY(send_states(stream, root.versions.after));
   while (const auto paths = FERRY_TRY(receive_long<Request>(stream)).paths) {
-    const auto is_known = [&](const auto& path) { return root.versions.after.contains(path); };
-    if (!std::ranges::all_of(*paths, is_known)) return fail("it asked for a file that is no copy's");
-    FERRY_TRY(local::send_entries(stream, root.stored.tree(), *paths));
+    FERRY_TRY(local::send_files(stream, root.stored, {paths->begin(), paths->end()}));
   }
   return {};
 }
 
 }  // namespace
+
+// Without the lock, a second process could take a store that is being removed for one whose group
+// has removed its files.
+Result<LeftStores> take_left_stores(const local::Scope& scope, std::optional<std::uint64_t> job) {
+  LeftStores left;
+  for (Result<local::StoredRoot>& root : FERRY_TRY(local::find_left_stores(scope))) {
+    if (!root) left.unreadable.push_back(root.error().message);
+    if (!root || (job && root->record.job != job)) continue;
+    Result<Fd> lock = open_file(root->file("lock"), O_RDWR | O_CREAT);
+    if (lock && flock(lock->get(), LOCK_EX | LOCK_NB) != 0) continue;
+    std::vector<local::HeldRoot> held(1);
+    held[0].stored = std::move(*root);
+    held[0].locks.push_back(FERRY_TRY(std::move(lock)));
+    left.stores.push_back(std::make_shared<local::Store>(std::move(held), std::vector<std::string>()));
+  }
+  return left;
+}
 
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
@@ -119,17 +137,18 @@ Result<> send(const Parcel& parcel, Stream& stream) {
 }
 
 Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stream) {
-  const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
-    FERRY_TRY(send_long(stream, Request{paths}));
-    FERRY_TRY(local::receive_entries(stream, staging));
-    return staging;
-  };
   FERRY_TRY(send_long(stream, Request{}));
   Plans plans;
   for (auto left = FERRY_TRY(receive_message<std::uint64_t>(stream)); left > 0; --left) {
     const auto record = FERRY_TRY(receive_long<local::Record>(stream));
     Versions versions{.before = FERRY_TRY(receive_states(stream))};
     versions.after = FERRY_TRY(receive_states(stream));
+    const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
+      FERRY_TRY(send_long(stream, Request{paths}));
+      for (const std::string& warning : FERRY_TRY(local::receive_files(stream, staging, record.root)))
+        log_warning("files: {}", warning);
+      return staging + "/tree";
+    };
     plans[record.root] = FERRY_TRY(update_root(address, record, versions, fetch));
     FERRY_TRY(send_long(stream, Request{}));
   }
@@ -149,7 +168,7 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
 Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,
                                     const Versions& versions, const Fetch& fetch) {
   History& history = histories_[address.job][{address.first_node, record.root}];
-  const Circumstances circumstances{address.site, record.started, record.left_home,
+  const Circumstances circumstances{address.site, record.started,
                                     fmt::format("ferry-{:08x}", address.job >> 32), history};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
@@ -164,9 +183,9 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
 
 // It syncs even after an empty plan, since an agent that was killed may have done the steps.
 Result<> Recipient::carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) const {
-  const Staging staging = FERRY_TRY(Staging::open(record.root, record.job));
+  const Staging staging = FERRY_TRY(Staging::open(record.root));
   const std::vector<std::string> paths = plan.needed_files();
-  const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.tree()));
+  const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.files()));
   if (!plan.steps.empty()) at_point_("home.staged");
   return apply(plan, record.root, files, staging, [this] { at_point_("home.step"); });
 }

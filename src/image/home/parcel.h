@@ -4,6 +4,7 @@
 
 #include "base/stream.h"
 #include "image/home/plan.h"
+#include "image/local/store.h"
 
 namespace ferry::image::home {
 
@@ -13,6 +14,14 @@ struct SurveyedRoot {
   bool has_changes = false;
 };
 using Parcel = std::vector<SurveyedRoot>;
+
+struct LeftStores {
+  std::vector<std::shared_ptr<local::Store>> stores;  // locked, and of one root each
+  std::vector<std::string> unreadable;  // why, for each store whose job is not known
+};
+
+// Those on this host that no process holds: of one job, or of all.
+Result<LeftStores> take_left_stores(const local::Scope& scope, std::optional<std::uint64_t> job);
 
 // Leaves out the roots that have never had a file. No rank may be running.
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots);

@@ -27,6 +27,11 @@ bool have_equal_contents(const FileState& one, const FileState& other) {
          one.contents_digest == other.contents_digest;
 }
 
+bool have_equal_rights(const FileState& one, const FileState& other) {
+  return one.mode == other.mode && one.group == other.group &&
+         one.attributes_digest == other.attributes_digest;
+}
+
 // Times do not count, so that input which was staged anew is still the same input.
 bool is_unchanged(const FileState& now, const FileState* before) {
   return before != nullptr && have_equal_contents(now, *before) && now.mode == before->mode &&
@@ -64,12 +69,12 @@ class Planner {
 
  private:
   // What the node will have at the path after the steps so far. Null if nothing.
-  Result<const Found*> at(const std::string& path) {
+  Result<const FileState*> at(const std::string& path) {
     if (!view_.contains(path)) {
       const std::string parent = parent_of(path);
-      const Found* above = parent == "." ? nullptr : FERRY_TRY(at(parent));
+      const FileState* above = parent == "." ? nullptr : FERRY_TRY(at(parent));
       const bool may_exist =
-          parent == "." || (above && is_directory(&above->state) && !made_.contains(parent));
+          parent == "." || (is_directory(above) && !made_.contains(parent));
       view_[path] = may_exist ? FERRY_TRY(real_.look(path)) : std::nullopt;
     }
     return view_[path] ? &*view_[path] : nullptr;
@@ -106,14 +111,14 @@ class Planner {
     const FileState* after = find(after_, path);
     if (path == "." || (after && is_directory(after) == is_directory(&before))) return {};
     plan_.history.changed.insert(path);
-    const Found* here = FERRY_TRY(at(path));
+    const FileState* here = FERRY_TRY(at(path));
     if (here == nullptr) return {};
     const bool is_foreign = given_.site == Site::foreign;
-    const bool may_go = is_directory(&before) ? !is_foreign && is_directory(&here->state) &&
+    const bool may_go = is_directory(&before) ? !is_foreign && is_directory(here) &&
                                                     FERRY_TRY(will_be_empty(path))
-                                              : may_replace(path, here->state);
+                                              : may_replace(path, *here);
     if (may_go) {
-      plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = here->state});
+      plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
       view_[path].reset();
     } else if (after == nullptr && !is_directory(&before) && !is_foreign) {
       plan_.clashes.push_back({.path = path});
@@ -133,12 +138,12 @@ class Planner {
     if (path == ".") return {};
     const FileState* before = find(before_, path);
     if (!is_directory(before)) return provide_directory(path).map([](const auto&) {});
-    if (after.mode == before->mode && !should_restore(path)) return {};
-    const Found* here = FERRY_TRY(at(path));
+    const bool is_changed = !have_equal_rights(after, *before);
+    if (!is_changed && !should_restore(path)) return {};
+    const FileState* here = FERRY_TRY(at(path));
     if (here == nullptr && should_restore(path)) FERRY_TRY(provide_directory(path));
-    if (here && here->state.mode == before->mode && after.mode != before->mode &&
-        given_.site != Site::foreign)
-      plan_.steps.push_back({.kind = Kind::adjust, .path = path, .mode = after.mode});
+    if (here && is_changed && have_equal_rights(*here, *before) && given_.site != Site::foreign)
+      plan_.steps.push_back({.kind = Kind::adjust, .path = path, .source = path, .mode = after.mode});
     return {};
   }
 
@@ -154,26 +159,27 @@ class Planner {
              (!wanted || state.owner == wanted->owner || is_directory(find(before_, path)));
     };
     const std::string first = join(FERRY_TRY(provide_directory(parent_of(path))), name_of(path));
-    const Found* here = FERRY_TRY(at(first));
+    const FileState* here = FERRY_TRY(at(first));
     std::string target = first;
-    if (here != nullptr && !fits(here->state)) {
+    if (here != nullptr && !fits(*here)) {
       target = FERRY_TRY(second_name(first, given_.tag, fits));
       plan_.clashes.push_back(
-          {first, target, false, wanted && wanted->modified > here->state.modified});
+          {first, target, false, wanted && wanted->modified > here->modified});
     }
-    if (FERRY_TRY(at(target)) == nullptr) make_directory(target, wanted);
+    if (FERRY_TRY(at(target)) == nullptr) make_directory(target, path);
     return directories_[path] = target;
   }
 
-  void make_directory(const std::string& path, const FileState* like) {
+  void make_directory(const std::string& path, const std::string& source) {
+    const FileState* like = find(after_, source);
     Step step{.kind = Kind::make_directory, .path = path};
     if (like != nullptr) {
       step.mode = like->mode;
       step.modified = like->modified;
-      step.group = like->group;
+      step.source = source;
     }
     plan_.steps.push_back(step);
-    view_[path] = Found{like != nullptr ? *like : FileState{.mode = S_IFDIR}};
+    view_[path] = like != nullptr ? *like : FileState{.mode = S_IFDIR};
     made_.insert(path);
   }
 
@@ -184,8 +190,8 @@ class Planner {
       const std::string end = number == 1 ? "." + tag : fmt::format(".{}-{}", tag, number);
       const std::string name = name_of(path).substr(0, NAME_MAX - end.size()) + end;
       const std::string candidate = join(parent_of(path), name);
-      const Found* here = FERRY_TRY(at(candidate));
-      if (here == nullptr || fits(here->state)) return candidate;
+      const FileState* here = FERRY_TRY(at(candidate));
+      if (here == nullptr || fits(*here)) return candidate;
     }
   }
 
@@ -201,23 +207,24 @@ class Planner {
     }
     const bool is_touched = after.mode != before->mode || after.modified != before->modified;
     if (!is_touched && !should_restore(path)) return {};
-    const Found* here = FERRY_TRY(at(path));
-    if (here != nullptr && have_equal_contents(here->state, after)) {
-      adjust(path, here->state, after, before);
+    const FileState* here = FERRY_TRY(at(path));
+    if (here != nullptr && have_equal_contents(*here, after)) {
+      adjust(path, *here, after, before);
       return {};
     }
     if (!should_restore(path) || (here != nullptr && !is_only_copy(path, *here))) return {};
-    if (here == nullptr || was_restored(path, here->state)) plan_.history.restored[path] = after;
+    if (here == nullptr || was_restored(path, *here)) plan_.history.restored[path] = after;
     return bring(path, after);
   }
 
   // For a file that the group has not changed since it left, and that differs on the node. The
   // node's is either the same file at a later stage, or was put in the place of one that was lost.
-  bool is_only_copy(const std::string& path, const Found& here) const {
+  bool is_only_copy(const std::string& path, const FileState& here) const {
     const FileState& after = after_.at(path);
-    if (was_restored(path, here.state)) return after.modified > here.state.modified;
+    if (was_restored(path, here)) return after.modified > here.modified;
     if (given_.site == Site::foreign) return true;
-    return after.modified >= given_.job_started && !(here.born && *here.born <= given_.left_home);
+    const bool is_same_file = here.born != Duration() && here.born == before_.at(path).born;
+    return after.modified >= given_.job_started && !is_same_file;
   }
 
   // Sets what the group has changed, and the node has not.
@@ -233,12 +240,11 @@ class Planner {
 
   Result<> bring(const std::string& path, const FileState& after) {
     const std::string target = join(FERRY_TRY(provide_directory(parent_of(path))), name_of(path));
-    const Found* found = FERRY_TRY(at(target));
+    const FileState* found = FERRY_TRY(at(target));
     if (found == nullptr) return put(path, target);
-    const FileState here = found->state;
+    const FileState here = *found;
     const bool is_there = have_equal_contents(here, after);
-    const bool is_whole = is_there && here.mode == after.mode && here.group == after.group &&
-                          here.attributes_digest == after.attributes_digest &&
+    const bool is_whole = is_there && have_equal_rights(here, after) &&
                           here.modified == after.modified;
     if (!is_whole && may_replace(path, here)) return put(path, target, here);
     if (is_there) return {};
@@ -261,7 +267,7 @@ class Planner {
     const std::string aside =
         FERRY_TRY(second_name(target, "before-" + given_.tag, [](const auto&) { return false; }));
     plan_.steps.push_back({Kind::set_aside, aside, target, here});
-    view_[aside] = Found{here};
+    view_[aside] = here;
     plan_.clashes.push_back({target, aside, true, true});
     return put(path, target);
   }
@@ -277,7 +283,7 @@ class Planner {
   Result<> put(const std::string& path, const std::string& target,
                std::optional<FileState> replaced = {}) {
     plan_.steps.push_back({Kind::put, target, path, replaced});
-    view_[target] = Found{after_.at(path)};
+    view_[target] = after_.at(path);
     brought_.insert(path);
     if (target != path) return {};
     brought_inodes_.insert(after_.at(path).inode);
@@ -291,9 +297,9 @@ class Planner {
       if (given_.site == Site::foreign || is_directory(&after) || brought_.contains(path) ||
           !brought_inodes_.contains(after.inode))
         continue;
-      const Found* here = FERRY_TRY(at(path));
-      if (here != nullptr && is_unchanged(here->state, &after))
-        FERRY_TRY(put(path, path, here->state));
+      const FileState* here = FERRY_TRY(at(path));
+      if (here != nullptr && is_unchanged(*here, &after))
+        FERRY_TRY(put(path, path, *here));
     }
     return {};
   }
@@ -303,7 +309,7 @@ class Planner {
   const Circumstances& given_;
   const RealFiles& real_;
   bool restores_ = false;  // files that the group has not changed may be missing by accident
-  std::map<std::string, std::optional<Found>> view_;
+  std::map<std::string, std::optional<FileState>> view_;
   std::set<std::string> made_;                      // directories
   std::map<std::string, std::string> directories_;  // the node's, by the group's path
   std::set<std::string> brought_;
@@ -321,7 +327,7 @@ std::string parent_of(const std::string& path) {
 std::vector<std::string> Plan::needed_files() const {
   std::vector<std::string> paths;
   for (const Step& step : steps) {
-    if (step.kind == Kind::put) paths.push_back(step.source);
+    if (step.kind != Kind::set_aside && !step.source.empty()) paths.push_back(step.source);
   }
   std::ranges::sort(paths);
   return paths;

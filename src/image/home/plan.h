@@ -36,19 +36,13 @@ struct History {
 struct Circumstances {
   Site site = Site::kept;
   Duration job_started{};
-  Duration left_home{};
   std::string tag;  // ends the name of a second version
   History earlier;
 };
 
-struct Found {
-  FileState state;
-  std::optional<Duration> born;
-};
-
 // The node's real files. Every parent of a path that is asked for is a directory.
 struct RealFiles {
-  std::function<Result<std::optional<Found>>(const std::string& path)> look;
+  std::function<Result<std::optional<FileState>>(const std::string& path)> look;
   std::function<Result<std::vector<std::string>>(const std::string& directory)> list;
 };
 
@@ -62,11 +56,10 @@ struct Step {
   };
   Kind kind = Kind::put;
   std::string path;
-  std::string source;
+  std::string source;  // of a directory: the group's, whose attributes it gets; may be empty
   std::optional<FileState> seen;     // the node's file that the step removes, replaces or moves
   std::optional<std::uint32_t> mode;  // to be set
   std::optional<Duration> modified;   // likewise
-  std::optional<std::uint32_t> group;  // likewise
 };
 
 // A name of which the node keeps a version that the job does not have.

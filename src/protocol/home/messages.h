@@ -60,7 +60,7 @@ struct Outcome {
   };
   Kind kind = Kind::waiting;
   JobId job = 0;
-  std::string first_node;
+  std::string first_node;  // empty if the store cannot be read
   std::string reason;               // why it waits or has failed
   std::vector<std::string> copies;  // the store's directories, while it stays
   Summary summary;

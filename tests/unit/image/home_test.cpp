@@ -64,13 +64,12 @@ class Home : public testing::Test {
   void leave() {
     run_in(top_, "rm -rf copy; cp -a home copy");
     before_ = states_of(home_);
-    given_.left_home = unix_time();
   }
 
   Plan plan() { return *make_plan({before_, states_of(copy_)}, given_, real_files_in(home_)); }
 
   Result<> carry_out(const Plan& steps) {
-    return apply(steps, home_, copy_, FERRY_TRY(Staging::open(home_, 1)), [] {});
+    return apply(steps, home_, copy_, FERRY_TRY(Staging::open(home_)), [] {});
   }
 
   Plan bring_back() {
@@ -158,7 +157,7 @@ TEST_F(Home, ANodeThatHasComeBackGetsWhatItHasLost) {
   run_in(copy_, "printf 18 >restart");
   bring_back();
   Tree found = tree_of(home_);
-  if (!(*real_files_in(home_).look("log"))->born) found.erase("log.job");
+  if (before_["log"].born == Duration()) found.erase("log.job");
   EXPECT_EQ(found, (Tree{{"out", "/"}, {"out/early", "early"}, {"restart", "18"}, {"state", "9"},
                          {"state.job", "12"}, {"log", "ab"}}));
 }
