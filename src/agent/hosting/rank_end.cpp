@@ -11,6 +11,7 @@
 #include "image/borrow.h"
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
+#include "image/keeper/pid_range.h"
 
 namespace ferry::agent {
 
@@ -19,6 +20,7 @@ using protocol::RankStage;
 namespace {
 
 bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
+  if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
   return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
 }
 
@@ -114,7 +116,7 @@ void Ranks::end_if_over(Rank rank) {
                             : warning_of_killed(describe(rank), hosted->process->process_names());
   if (report.exited && job_exit && WIFSIGNALED(wait_status))
     warning += "ferry: " + job_exit->reason + "\n";
-  count_departure(*hosted);
+  ++departures_;
   hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
@@ -122,12 +124,6 @@ void Ranks::end_if_over(Rank rank) {
   hosted_[rank] = std::make_unique<Hosted>(report);
   output_.finish(rank, warning);
   handlers_.on_change(rank);
-}
-
-void Ranks::count_departure(const Hosted& hosted) {
-  ++departures_.count;
-  if (!departures_.static_program.empty()) return;
-  departures_.static_program = image::noted_static_program(hosted.process->keeper_pid());
 }
 
 // A keeper that hangs on the disk of its scratch directory must not keep the job from ending.

@@ -7,6 +7,7 @@
 
 #include "agent/context.h"
 #include "image/local/store.h"
+#include "protocol/report.h"
 
 namespace ferry::agent {
 
@@ -20,7 +21,8 @@ class LocalStores {
 
   // Those that have exited here, and whose last changes have gone to no other node.
   std::set<Rank> exited_with(const StorePtr& store) const;
-  std::map<StorePtr, Rank> left_by_exited() const;  // each with one of those ranks
+  // Each with one of those ranks, unless a rank that still runs will take it along.
+  std::map<StorePtr, Rank> left_by_exited(const std::vector<protocol::RankReport>& ranks) const;
 
   // The rank runs elsewhere, with what those of `exited` have left. Returns its store if no rank
   // needs that any more, and forgets it.
@@ -34,6 +36,7 @@ class LocalStores {
 
   std::map<Rank, StorePtr> stores_;  // of the ranks that have one, until they depart
   std::set<Rank> exited_;
+  std::set<Rank> ever_exited_;  // an exit is reported more than once
 };
 
 // `started` is the Unix time at which the rank began.

@@ -15,7 +15,7 @@
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
 #include "agent/moves/local_stores.h"
-#include "image/threads/clocks.h"
+#include "base/kernel_time.h"
 
 namespace ferry::agent {
 
@@ -43,6 +43,8 @@ struct MoveContext {
   protocol::Cordon cordon = protocol::Cordon::open;
   bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
+  std::uint64_t placements_asked = 0;
+  std::uint64_t placements_taken = 0;  // the highest of those whose answer has been acted on
   Instant probe_cooldown_until;
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 
@@ -53,7 +55,7 @@ struct MoveContext {
   LocalStores stores;
   std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths = std::make_shared<std::atomic<bool>>();
   Lifetime lifetime;
-  Duration started = image::unix_time();
+  Duration started = unix_time();
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;

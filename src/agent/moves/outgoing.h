@@ -1,6 +1,8 @@
 // A rank that is leaving this node: carries out what its move::Source decides.
 #pragma once
 
+#include <semaphore>
+
 #include "agent/driver.h"
 #include "agent/moves/agent_rank_state.h"
 #include "agent/moves/late_signals.h"
@@ -52,6 +54,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void follow_group();
 
   void on_receipt(const move::SignalReceipt& receipt);
+  void on_locks_shared(move::MoveId id);
 
   // Whether the move is over, the source's copy is gone if it was given up, and its late signals
   // are forwarded.
@@ -82,6 +85,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
     std::shared_ptr<image::Checkpointer> checkpointer;
     image::Manifest manifest;
     image::SharedFiles shared_files;
+    std::counting_semaphore<> may_release_locks{0};
     image::PrecopyProgress precopy_progress;
     image::ReplayProgress replay_progress;
     std::vector<std::unique_ptr<Stream>> streams;  // state_streams_max at most

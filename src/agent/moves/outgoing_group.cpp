@@ -38,7 +38,7 @@ void Outgoing::follow_group() {
     return feed([reason](Source& source, Instant now) { source.on_companion_stayed(reason, now); });
   if (!group_->is_alive(rank()) || machine().phase() > protocol::MovePhase::commit) return;
   if (std::string reason = group_->reason_to_abort(rank()); !reason.empty())
-    return abort(std::move(reason), move::RetryPolicy::wait);
+    return abort(std::move(reason), move::RetryPolicy::with_others);
   follow_local_transfer();
   if (awaited_step_ == GroupStep::flushing && group_->may_stop(rank())) {
     awaited_step_.reset();

@@ -64,6 +64,8 @@ constexpr Duration file_time_lag_max = 20ms;
 // A directory on a file server that has changed this lately may change again between the looks of
 // two hosts. It allows for a server's clock that is somewhat behind.
 constexpr Duration busy_directory_age_max = 10s;
+// How far a file server's clock may be behind a node's.
+constexpr Duration server_clock_lag_max = 10s;
 // The wait after which the next write is sure to change a file's time: one tick of the kernel's
 // clock, or of a file system that keeps only seconds, as Lustre does.
 constexpr Duration file_time_tick = 10ms;
@@ -104,7 +106,7 @@ constexpr Duration lock_stop_pause_max = 100ms;
 // on catching the lock between two reads.
 constexpr Duration lock_reader_patience = 1s;
 // How long the destination waits for the source to release its shared locks. The source may be
-// dead, and those would block only an upgrade.
+// dead, and those would block only an upgrade, which is then tried without its word.
 constexpr Duration shared_lock_handover = 1s;
 // The interval between the destination's tries to take a lock. Short at first, as the file is
 // unlocked meanwhile.
@@ -148,5 +150,10 @@ constexpr Duration digest_head_start = 150ms;
 // How long a rank that starts a child waits for its keeper to set the pid counter back. The keeper
 // does nothing else, so this passes only if it is stopped or starved.
 constexpr Duration pid_counter_reset = 10s;
+
+// A static program does not ask for that, so the keeper looks by itself: before one that starts
+// children at this pace has used up its reserve of pids, but not so often as to disturb the ranks.
+constexpr Duration time_for_each_pid = 50us;
+constexpr Duration pid_counter_look_min = 100ms;
 
 }  // namespace ferry::timeouts

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "base/bytes.h"
 #include "image/files/metadata.h"
 
 namespace ferry::image {

@@ -15,7 +15,6 @@
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
-#include "image/guest/server_locks.h"
 
 namespace ferry::image {
 namespace {
@@ -75,16 +74,6 @@ int through_gate(int descriptor, bool interruptible, Call call) {
   return result;
 }
 
-template <class Call>
-int take_lock(int descriptor, LockKind kind, bool exclusive, bool interruptible, Call call) {
-  return through_gate(descriptor, interruptible, [&] {
-    const ServerLockWatch watch(descriptor, kind, exclusive);
-    const int result = call();
-    watch.finish(result == 0);
-    return result;
-  });
-}
-
 int control(decltype(&fcntl) next, int descriptor, int command, void* argument) {
   const auto call = [&] { return next(descriptor, command, argument); };
   const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
@@ -93,7 +82,7 @@ int control(decltype(&fcntl) next, int descriptor, int command, void* argument) 
   const auto* range = static_cast<const struct flock*>(argument);
   if (tests) return through_gate(descriptor, false, call);
   const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
-  return locks ? take_lock(descriptor, LockKind::range, range->l_type == F_WRLCK, waits, call)
+  return locks ? through_gate(descriptor, waits, call)
                : call();
 }
 
@@ -101,7 +90,7 @@ int lock_section(decltype(&lockf) next, int descriptor, int command, off_t lengt
   const auto call = [&] { return next(descriptor, command, length); };
   if (command == F_TEST) return through_gate(descriptor, false, call);
   return command == F_ULOCK ? call()
-                            : take_lock(descriptor, LockKind::range, true, command == F_LOCK, call);
+                            : through_gate(descriptor, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -136,7 +125,7 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return take_lock(descriptor, LockKind::flock, (operation & LOCK_EX) != 0,
+  return through_gate(descriptor,
                    (operation & LOCK_NB) == 0, call);
 }
 }

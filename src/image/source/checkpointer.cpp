@@ -52,6 +52,26 @@ std::vector<int> host_pids_of(const Process::State& rank) {
   return {pids.begin() + 1, pids.end()};
 }
 
+// Only ferry's library shows a process the inode numbers that its files had before the move.
+Result<> check_ids_are_kept(const TreeImage& image, const AcceptedLosses& accepted) {
+  for (const Image& process : image.processes) {
+    if (process.known_files) continue;
+    for (const Descriptor& descriptor : process.resources.descriptors) {
+      const auto* open = std::get_if<OpenFile>(&descriptor.target);
+      if (open == nullptr || !image.files.files.at(open->file).carried) continue;
+      Result<> checked = accepted.check(
+          Loss::file_attributes,
+          "its process {} runs without ferry's library, as a static program does, and has {} open, "
+          "whose inode number would change",
+          process.pid, image.files.files[open->file].path);
+      if (checked) continue;
+      checked.error().transient = true;
+      return checked;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 struct Checkpointer::State {
@@ -225,6 +245,7 @@ struct Checkpointer::State {
       file.carried = file.kind == FileKind::named && local_files->carries(file.path);
       if (file.carried) carried.push_back(file);
     }
+    FERRY_TRY(check_ids_are_kept(*image, process.accepted));
     return check_unshared(main_pid, carried, process.neighbours, process.accepted);
   }
 
@@ -384,6 +405,7 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   NfsWriters writers(std::move(neighbours), NfsAttributes::current);
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
+  if (!process.accepted.has(Loss::fuse)) files.fuse_uses = list_fuse_uses(process.kept->keeper_pid());
   files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
   files.nameless =
       state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;
@@ -418,9 +440,13 @@ Result<> Checkpointer::send(Streams streams) {
   return send_message(stream, given_up);
 }
 
-bool Checkpointer::unlock() {
+bool Checkpointer::unlock(const std::function<void()>& await_sharing) {
   State& state = *state_;
   FERRY_CHECK(state.image);
+  const auto downgrade = [&]() -> Result<bool> {
+    return state.freezer.tree().downgrade_visible_locks(*state.image);
+  };
+  if (state.freezer.trace(downgrade).value_or(false)) await_sharing();
   const auto release = [&]() -> Result<bool> {
     return state.freezer.tree().release_visible_locks(*state.image);
   };

@@ -103,6 +103,8 @@ Result<TreeImage> FrozenTree::capture(Inspection& found) {
   }
   FERRY_TRY(capture_usage_of_children(image));
   image.files = std::move(found.files);
+  FERRY_TRY(check_keys_unchanged(rank_.first_keys, rank_.accepted));
+  image.ipc = find_usable_ipc();
   image.last_pid = FERRY_TRY(rank_.kept->pid_counter()).last_pid;
   return image;
 }
@@ -155,6 +157,15 @@ std::vector<LateSignals> FrozenTree::late_signals(const TreeImage& image) {
     if (late && !late->empty()) all.push_back({each.pid, std::move(*late)});
   }
   return all;
+}
+
+bool FrozenTree::downgrade_visible_locks(const TreeImage& image) {
+  bool any = false;
+  for (const Image& each : image.processes) {
+    any |= image::downgrade_visible_locks(process(each).tracee(), each.resources.descriptors)
+               .value_or(false);
+  }
+  return any;
 }
 
 bool FrozenTree::release_visible_locks(const TreeImage& image) {

@@ -153,8 +153,8 @@ class TreeInspector {
     FERRY_TRY(list_notes(pid_));
     list = {.boot_id = boot_id()};
     list.files = FERRY_TRY(table.describe());
-    FERRY_TRY(check_no_server_locks(pid_, list.files, rank_.accepted));
-    FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.accepted));
+    if (!frozen_) rank_.nameless_mappings.clear();
+    FERRY_TRY(check_nameless_mappings(pid_, list.files, rank_.nameless_mappings, rank_.accepted));
     list.held_directories = table.directories();
     if (!frozen_) forget_removed(pid_, list.held_directories);
     list.owners = owners_of(pid_, list);

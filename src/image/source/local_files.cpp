@@ -29,7 +29,8 @@ Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
 }
 
 Result<> LocalFiles::inspect(ByteView disks, std::span<const int> keepers) const {
-  FERRY_TRY(departure_.inspect(FERRY_TRY(decode<local::Disks>(disks)), keepers));
+  const auto destination = FERRY_TRY(decode<local::Disks>(disks));
+  FERRY_TRY(departure_.inspect(destination, keepers));
   return {};
 }
 
