@@ -1,6 +1,7 @@
 #include "agent/home/inbox.h"
 
 #include "agent/hold_point.h"
+#include "image/local/paths.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -17,7 +18,7 @@ void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
     summary.written += step.kind == Kind::put ? 1 : 0;
     if (step.kind == Kind::make_directory) made.insert(step.path);
     const bool is_new = step.kind == Kind::put || step.kind == Kind::make_directory;
-    if (!is_new || made.contains(image::home::parent_of(step.path))) continue;
+    if (!is_new || made.contains(image::local::directory_of(step.path))) continue;
     if (++summary.path_count <= named_files_max) summary.paths.push_back(root + "/" + step.path);
   }
 }

@@ -17,6 +17,7 @@
 #include "image/files/sync.h"
 #include "image/local/changes.h"
 #include "image/local/left_stores.h"
+#include "image/local/paths.h"
 #include "image/local/status.h"
 #include "image/local/store.h"
 
@@ -119,7 +120,7 @@ class Applier {
 
   // The job may have made a directory writable for a while.
   void open_parent(const std::string& path) {
-    const std::string parent = parent_of(path);
+    const std::string parent = local::directory_of(path);
     struct stat status{};
     if (lstat(real(parent).c_str(), &status) != 0 || (status.st_mode & S_IWUSR) != 0) return;
     if (chmod(real(parent).c_str(), (status.st_mode & ALLPERMS) | S_IWUSR) != 0) return;
@@ -203,8 +204,12 @@ class Applier {
   std::set<std::uint64_t> rewritten_;  // inodes
 };
 
-Result<> sync_root(const std::string& root) {
-  return sync_mount_points({root}, IfSilent::fail);
+// The first call tells a slow disk from one that hangs, but leaves write errors for others to find.
+Result<> sync_file_system(const std::string& path) {
+  const Fd directory = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
+  FERRY_TRY(sync_mount_points({path}));
+  if (syncfs(directory.get()) != 0) return fail_errno("cannot sync {}", path);
+  return {};
 }
 
 }  // namespace
@@ -235,7 +240,7 @@ Staging::~Staging() {
 
 Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
                const Staging& staging, const std::function<void()>& after_step) {
-  if (!plan.needed_files().empty()) FERRY_TRY(sync_root(root));
+  if (!plan.needed_files().empty()) FERRY_TRY(sync_file_system(staging.files()));
   Applier applier(root, files, staging);
   Result<> outcome;
   for (auto step = plan.steps.begin(); outcome && step != plan.steps.end(); ++step) {
@@ -245,7 +250,7 @@ Result<> apply(const Plan& plan, const std::string& root, const std::string& fil
   const Result<> finished = applier.finish();
   FERRY_TRY(std::move(outcome));
   FERRY_TRY(Result<>(finished));
-  return sync_root(root);
+  return sync_file_system(staging.files());
 }
 
 }  // namespace ferry::image::home

@@ -2,14 +2,15 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <algorithm>
+#include <filesystem>
 
-#include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/home/apply.h"
 #include "image/local/changes.h"
+#include "image/local/paths.h"
+#include "image/local/readable_copy.h"
 #include "image/local/staging.h"
 #include "image/wire.h"
 
@@ -67,13 +68,24 @@ Result<FileStates> receive_states(Stream& stream) {
 
 // The files that have not changed have the first node's inode numbers, which cannot show their
 // links to the others.
-Result<> renumber(const std::string& tree, FileStates& states) {
-  for (auto& [path, state] : states) {
-    FERRY_TRY(check_not_abandoned());
-    struct stat status{};
-    state.inode = lstat((tree + "/" + path).c_str(), &status) == 0 ? status.st_ino : 0;
+Result<> renumber(const local::StoredRoot& root, FileStates& states) {
+  const auto copy = FERRY_TRY(local::ReadableCopy::open(root));
+  for (const local::Directory& directory : copy->tree()) {
+    for (const local::Entry& entry : directory.entries) {
+      const auto state = states.find(local::joined(directory.path, entry.name));
+      if (state != states.end()) state->second.inode = entry.status.id.inode;
+    }
   }
   return {};
+}
+
+// The job may have closed a directory to itself. The plan has its true mode.
+void open_directories(const std::filesystem::path& top) {
+  namespace fs = std::filesystem;
+  fs::permissions(top, fs::perms::owner_all, fs::perm_options::add);
+  for (const fs::directory_entry& entry : fs::directory_iterator(top)) {
+    if (fs::is_directory(entry.symlink_status())) open_directories(entry);
+  }
 }
 
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
@@ -87,7 +99,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     if (change.now) after[change.path] = *change.now;
     if (!change.now) after.erase(change.path);
   }
-  FERRY_TRY(renumber(stored.tree(), after));
+  FERRY_TRY(renumber(stored, after));
   return root;
 }
 
@@ -147,6 +159,7 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
       FERRY_TRY(send_long(stream, Request{paths}));
       for (const std::string& warning : FERRY_TRY(local::receive_files(stream, staging, record.root)))
         log_warning("files: {}", warning);
+      open_directories(staging + "/tree");
       return staging + "/tree";
     };
     plans[record.root] = FERRY_TRY(update_root(address, record, versions, fetch));
@@ -158,6 +171,7 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
 Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& parcel) {
   Plans plans;
   for (const SurveyedRoot& root : parcel) {
+    const auto readable = FERRY_TRY(local::ReadableCopy::open(root.stored));
     const Fetch fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
     plans[root.stored.record.root] =
         FERRY_TRY(update_root(address, root.stored.record, root.versions, fetch));
@@ -172,6 +186,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                                     fmt::format("ferry-{:08x}", address.job >> 32), history};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
+    if (address.site == Site::kept && plan.steps.empty() && plan.history.changed.empty()) return plan;
     const Result<> applied = carry_out(plan, record, fetch);
     if (applied) {
       history = std::move(plan.history);

@@ -7,10 +7,14 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "image/local/paths.h"
 
 namespace ferry::image::home {
 namespace {
 
+using local::directory_of;
+using local::joined;
+using local::last_name_of;
 using Kind = Step::Kind;
 
 const FileState* find(const FileStates& states, const std::string& path) {
@@ -38,14 +42,6 @@ bool is_unchanged(const FileState& now, const FileState* before) {
          now.owner == before->owner;
 }
 
-std::string name_of(const std::string& path) {
-  return path.substr(path.rfind('/') + 1);
-}
-
-std::string join(const std::string& directory, const std::string& name) {
-  return directory == "." ? name : directory + "/" + name;
-}
-
 bool stays_below_root(const std::string& path) {
   const auto names = split(path, "/");
   return !names.empty() && path.front() != '/' && std::ranges::count(names, "..") == 0;
@@ -71,7 +67,7 @@ class Planner {
   // What the node will have at the path after the steps so far. Null if nothing.
   Result<const FileState*> at(const std::string& path) {
     if (!view_.contains(path)) {
-      const std::string parent = parent_of(path);
+      const std::string parent = directory_of(path);
       const FileState* above = parent == "." ? nullptr : FERRY_TRY(at(parent));
       const bool may_exist =
           parent == "." || (is_directory(above) && !made_.contains(parent));
@@ -128,7 +124,7 @@ class Planner {
 
   Result<bool> will_be_empty(const std::string& directory) {
     for (const std::string& name : FERRY_TRY(real_.list(directory))) {
-      const auto known = view_.find(join(directory, name));
+      const auto known = view_.find(joined(directory, name));
       if (known == view_.end() || known->second) return false;
     }
     return true;
@@ -158,7 +154,7 @@ class Planner {
       return is_directory(&state) &&
              (!wanted || state.owner == wanted->owner || is_directory(find(before_, path)));
     };
-    const std::string first = join(FERRY_TRY(provide_directory(parent_of(path))), name_of(path));
+    const std::string first = joined(FERRY_TRY(provide_directory(directory_of(path))), last_name_of(path));
     const FileState* here = FERRY_TRY(at(first));
     std::string target = first;
     if (here != nullptr && !fits(*here)) {
@@ -188,8 +184,8 @@ class Planner {
   Result<std::string> second_name(const std::string& path, const std::string& tag, Fits fits) {
     for (int number = 1;; ++number) {
       const std::string end = number == 1 ? "." + tag : fmt::format(".{}-{}", tag, number);
-      const std::string name = name_of(path).substr(0, NAME_MAX - end.size()) + end;
-      const std::string candidate = join(parent_of(path), name);
+      const std::string name = last_name_of(path).substr(0, NAME_MAX - end.size()) + end;
+      const std::string candidate = joined(directory_of(path), name);
       const FileState* here = FERRY_TRY(at(candidate));
       if (here == nullptr || fits(*here)) return candidate;
     }
@@ -239,7 +235,7 @@ class Planner {
   }
 
   Result<> bring(const std::string& path, const FileState& after) {
-    const std::string target = join(FERRY_TRY(provide_directory(parent_of(path))), name_of(path));
+    const std::string target = joined(FERRY_TRY(provide_directory(directory_of(path))), last_name_of(path));
     const FileState* found = FERRY_TRY(at(target));
     if (found == nullptr) return put(path, target);
     const FileState here = *found;
@@ -318,11 +314,6 @@ class Planner {
 };
 
 }  // namespace
-
-std::string parent_of(const std::string& path) {
-  const std::size_t slash = path.rfind('/');
-  return slash == std::string::npos ? "." : path.substr(0, slash);
-}
 
 std::vector<std::string> Plan::needed_files() const {
   std::vector<std::string> paths;

@@ -82,7 +82,4 @@ struct Plan {
 Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,
                        const RealFiles& real);
 
-// "a/b" has the parent "a", and "a" has ".".
-std::string parent_of(const std::string& path);
-
 }  // namespace ferry::image::home
