@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "net/file_worker.h"
 #include "protocol/directory/holders.h"
+#include "protocol/drain/deadline.h"
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
@@ -56,6 +57,7 @@ struct MoveContext {
   std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths = std::make_shared<std::atomic<bool>>();
   Lifetime lifetime;
   Duration started = unix_time();
+  protocol::drain::Cargo local_files;  // as of the DrainForecast's last look
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
