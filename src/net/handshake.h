@@ -9,7 +9,7 @@ namespace ferry::net {
 
 // Its layout never changes, so that any two versions can tell that they differ.
 struct Introduction {
-  enum class Role : std::uint8_t { node, command, stream };
+  enum class Role : std::uint8_t { node, command, stream, home };
   Role role = Role::node;
   NodeId node = 0;           // the caller, unless it is a command
   std::uint64_t ticket = 0;  // which transfer a stream belongs to, or a node's incarnation

@@ -81,6 +81,10 @@ class Listener::Unauthenticated {
     if (who.role == Introduction::Role::node) {
       return handlers.on_node(tls_acceptor_.callee, who.node, who.ticket, std::move(connection));
     }
+    if (who.role == Introduction::Role::home) {
+      if (handlers.on_home) handlers.on_home(tls_acceptor_.callee, std::move(connection));
+      return;
+    }
     handlers.on_command(tls_acceptor_.callee, std::move(connection));
   }
 

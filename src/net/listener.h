@@ -23,6 +23,7 @@ class Listener {
     std::function<void(const Callee&, std::shared_ptr<Connection>)> on_command;
     std::function<void(const Callee&, NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream>)>
         on_stream;
+    std::function<void(const Callee&, std::shared_ptr<Connection>)> on_home;  // Topic::home
     std::function<void(Fd socket, ByteView unchecked_hello)> on_link;
     std::function<void(const Callee&, std::shared_ptr<Connection>)> on_ticket;
   };

@@ -139,6 +139,7 @@ net::Listener::Handlers Daemon::listener_handlers() {
             if (!stream) return;
             if (Job* job = serving(callee)) job->adopt_stream(caller, ticket, std::move(stream));
           },
+      .on_home = std::bind_front(&Daemon::adopt_other_command, this),  // it outlasts the job
       .on_link =
           [this](Fd socket, ByteView hello) {
             if (job_) job_->adopt_link(std::move(socket), hello);
@@ -234,9 +235,11 @@ void Daemon::handle_home(const net::Callee& callee, ConnectionPointer connection
   const bool is_its_job = key_.only_job == callee.job;
   const bool has_permit =
       !key_.only_job && net::equal_in_constant_time(hello->permit, key_.key.permit_for(callee.job));
-  auto objection = check_identity(hello->node, callee, *connection);
-  if (!is_its_job && !has_permit && !home_.knows(callee.job))
-    objection = protocol::Declined{"its agent has not served the job"};
+  std::optional<protocol::Declined> objection;
+  if (!home_.knows(callee.job)) {
+    objection = is_its_job || has_permit ? check_identity(hello->node, callee, *connection)
+                                         : protocol::Declined{"its agent has not served the job"};
+  }
   if (objection)
     return connection->send(net::Topic::home, home::Message(home::Refused{objection->reason}));
   home_.adopt(std::move(connection), {callee.job, key_.for_job(callee.job)}, *hello);

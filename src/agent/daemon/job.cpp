@@ -85,10 +85,6 @@ struct Job::Parts {
     commands.subscribe<protocol::StatusRequest>(
         net::Topic::status,
         [this](Caller caller, protocol::StatusRequest) { tell_status(caller); });
-    commands.subscribe<home::Message>(net::Topic::home, [this](Caller caller, const auto& message) {
-      const auto* hello = std::get_if<home::Hello>(&message);
-      if (hello && !caller.expired()) home_service.adopt(caller.lock(), context.credentials, *hello);
-    });
     commands.subscribe<protocol::HistoryRequest>(net::Topic::history, [this](Caller caller, auto) {
       if (const auto connection = caller.lock())
         connection->send(net::Topic::history, tree.history());

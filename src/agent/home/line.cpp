@@ -1,8 +1,17 @@
 #include "agent/home/line.h"
 
 #include "base/timeouts/home.h"
+#include "net/handshake.h"
 
 namespace ferry::agent::home {
+
+net::Pending dial_line(net::Loop& loop, const protocol::Address& address, const net::Credentials& credentials,
+    std::function<void(Result<std::shared_ptr<net::Connection>>)> done) {
+  return net::call(loop, address, credentials, {.role = net::Introduction::Role::home}, timeouts::home_dial,
+      [&loop, done = std::move(done)](Result<net::TlsSocket> socket) {
+        done(std::move(socket).map([&](net::TlsSocket open) { return std::make_shared<net::Connection>(loop, std::move(open)); }));
+      });
+}
 
 Line::Line(net::Loop& loop, std::shared_ptr<net::Connection> connection, OnMessage on_message,
            OnEnd on_end)
@@ -15,7 +24,7 @@ Line::Line(net::Loop& loop, std::shared_ptr<net::Connection> connection, OnMessa
   beat_timer_.every(timeouts::home_beat, [this] { beat(); });
 }
 
-// Somebody else may keep the connection open.
+// The connection may outlast this, while it calls a handler.
 Line::~Line() {
   connection_->start([](net::Topic, ByteView) {}, [](const Error&) {});
 }

@@ -15,8 +15,8 @@ Shipment::Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& au
       job_(job),
       parcel_(std::move(parcel)),
       done_(std::move(done)) {
-  dial_ = net::dial_agent(
-      loop, to_.address, authority_.credentials, timeouts::home_dial, [this](auto connection) {
+  dial_ = dial_line(
+      loop, to_.address, authority_.credentials, [this](auto connection) {
         connection ? open_line(*connection) : finish(tl::unexpected(connection.error()));
       });
 }

@@ -40,7 +40,7 @@ NodeCall::~NodeCall() {
 }
 
 void NodeCall::dial(std::function<void(const Error&)> otherwise) {
-  pending_ = net::dial_agent(loop_, node_.address, setting_.credentials, timeouts::home_dial,
+  pending_ = agent::home::dial_line(loop_, node_.address, setting_.credentials,
                              [this, otherwise = std::move(otherwise)](auto connection) {
                                connection ? open_line(*connection) : otherwise(connection.error());
                              });

@@ -234,13 +234,13 @@ Result<Staging> Staging::open(const std::string& root) {
   return staging;
 }
 
-Staging::~Staging() {
-  if (!directory_.empty()) std::ignore = local::remove_stored_root({directory_});
+void Staging::remove() {
+  if (!directory_.empty()) std::ignore = local::remove_stored_root({std::exchange(directory_, "")});
 }
 
 Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
-               const Staging& staging, const std::function<void()>& after_step) {
-  if (!plan.needed_files().empty()) FERRY_TRY(sync_file_system(staging.files()));
+               Staging staging, const std::function<void()>& after_step) {
+  if (!plan.needed_files().empty()) FERRY_TRY(sync_file_system(root));
   Applier applier(root, files, staging);
   Result<> outcome;
   for (auto step = plan.steps.begin(); outcome && step != plan.steps.end(); ++step) {
@@ -250,7 +250,8 @@ Result<> apply(const Plan& plan, const std::string& root, const std::string& fil
   const Result<> finished = applier.finish();
   FERRY_TRY(std::move(outcome));
   FERRY_TRY(Result<>(finished));
-  return sync_file_system(staging.files());
+  staging.remove();
+  return sync_file_system(root);
 }
 
 }  // namespace ferry::image::home

@@ -14,7 +14,9 @@ class Staging {
   // Makes the root too if that is missing.
   static Result<Staging> open(const std::string& root);
   Staging(Staging&& other) noexcept : directory_(std::exchange(other.directory_, "")), lock_(std::move(other.lock_)) {}
-  ~Staging();
+  ~Staging() { remove(); }
+
+  void remove();
 
   std::string files() const { return directory_ + "/files"; }
   std::string spare_name() const { return directory_ + "/next"; }
@@ -32,6 +34,6 @@ class Staging {
 //
 // The error is transient if a file has changed since the plan was made.
 Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
-               const Staging& staging, const std::function<void()>& after_step);
+               Staging staging, const std::function<void()>& after_step);
 
 }  // namespace ferry::image::home

@@ -198,11 +198,11 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
 
 // It syncs even after an empty plan, since an agent that was killed may have done the steps.
 Result<> Recipient::carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) const {
-  const Staging staging = FERRY_TRY(Staging::open(record.root));
+  Staging staging = FERRY_TRY(Staging::open(record.root));
   const std::vector<std::string> paths = plan.needed_files();
   const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.files()));
   if (!plan.steps.empty()) at_point_("home.staged");
-  return apply(plan, record.root, files, staging, [this] { at_point_("home.step"); });
+  return apply(plan, record.root, files, std::move(staging), [this] { at_point_("home.step"); });
 }
 
 }  // namespace ferry::image::home
