@@ -14,7 +14,8 @@ class Foreground {
   Foreground(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
              EventLog log, Incarnation predecessor = 0);
 
-  // Runs the loop until the job has ended and its local files are back, prints the reason, and returns the exit status.
+  // Runs the loop until the job has ended and its local files are back, prints the reason, and
+  // returns the exit status.
   int follow();
 
   // Catches the signals that a job in the foreground responds to. Pass them to take_signal().

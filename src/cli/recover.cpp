@@ -59,7 +59,8 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
   for (const Result<Record>& record : agent::home::read_records()) {
     all_well &= record.has_value();
     if (!record) say("{}", record.error().message);
-    if (!record || !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
+    if (!record ||
+        !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
       continue;
     const auto [known, is_new] = jobs.emplace(record->job, *record);
     if (is_new) continue;
@@ -72,7 +73,8 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
       ended.push_back(std::move(record));
       continue;
     }
-    say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay", record.name);
+    say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
+        record.name);
     all_well &= job.empty();
   }
   return ended;
@@ -101,7 +103,8 @@ Result<CallSetting> plan_calls(const Options& options, const Record& record) {
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
   std::set directories(record.directories.begin(), record.directories.end());
-  for (const std::string& path : options.directories) directories.insert(std::filesystem::absolute(path));
+  for (const std::string& path : options.directories)
+    directories.insert(std::filesystem::absolute(path));
   setting.directories.assign(directories.begin(), directories.end());
   for (const std::string& list : options.gone) {
     for (std::string& name : FERRY_TRY(expand_hostlist(list))) setting.gone.insert(std::move(name));
@@ -117,8 +120,9 @@ Result<Verdict> recover(const Options& options, const Record& record) {
   std::iota(nodes.begin(), nodes.end(), 0);
   const std::optional<JobId> job = record.job != 0 ? std::optional(record.job) : std::nullopt;
   net::Loop loop;
-  Gathering::Reports reports = FERRY_TRY(await<Gathering::Reports>(
-      loop, [&](auto done) { return std::make_shared<Gathering>(loop, setting, job, nodes, done); }));
+  Gathering::Reports reports = FERRY_TRY(await<Gathering::Reports>(loop, [&](auto done) {
+    return std::make_shared<Gathering>(loop, setting, job, nodes, done);
+  }));
   for (const NodeId node : nodes) {
     const bool must_answer = std::ranges::count(record.holders, node) > 0 &&
                              !setting.gone.contains(record.nodes[node].name);
@@ -144,7 +148,8 @@ Result<int> run(const Options& options) {
   for (const Record& record : records) {
     const Verdict verdict = FERRY_TRY(recover(options, record));
     for (const std::string& line : verdict.lines) say("{}", line);
-    if (verdict.lines.empty()) say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
+    if (verdict.lines.empty())
+      say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
     if (verdict.is_complete && record.job != 0) agent::home::remove_records(record.job);
     if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
     all_well &= verdict.is_good();

@@ -180,7 +180,8 @@ void Daemon::adopt_other_command(const net::Callee& callee, ConnectionPointer co
         const ConnectionPointer caller = *place;
         other_commands_.erase(place);
         if (topic != net::Topic::home || callee.by_ticket) return;
-        if (const auto message = decode<home::Message>(bytes)) handle_home(callee, caller, *message);
+        if (const auto message = decode<home::Message>(bytes))
+          handle_home(callee, caller, *message);
       },
       [this, place](const Error&) { other_commands_.erase(place); });
 }

@@ -72,7 +72,7 @@ class Daemon {
   std::optional<Reservation> reservation_;
   home::Service home_;
   std::unique_ptr<Job> job_;
-  bool is_done_ = false;     // with its one job, or with waiting for one
+  bool is_done_ = false;  // with its one job, or with waiting for one
   bool must_quit_ = false;
   JobId last_job_ = 0;
   Instant last_job_ended_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "image/local/disks.h"
 #include "agent/boot.h"
 #include "agent/commands.h"
 #include "agent/daemon/contact_publisher.h"
@@ -28,6 +27,7 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
+#include "image/local/disks.h"
 #include "net/tunnels.h"
 
 namespace ferry::agent {
@@ -177,7 +177,8 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
     if (std::holds_alternative<protocol::AskAddresses>(request)) return tell_addresses();
     if (std::holds_alternative<protocol::AskDisks>(request))
-      return protocol::Disks{image::local::describe_disks().map(encode<image::local::Disks>).value_or(Bytes())};
+      return protocol::Disks{
+          image::local::describe_disks().map(encode<image::local::Disks>).value_or(Bytes())};
     if (const auto* question = std::get_if<protocol::AskInterfaces>(&request))
       return link_broker.paths().tell_interfaces(question->asker);
     if (const auto* trial = std::get_if<protocol::TryPath>(&request))

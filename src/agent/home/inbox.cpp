@@ -44,9 +44,9 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
 }
 
 Inbox::Inbox(net::Loop& loop)
-    : loop_(loop),
-      recipient_(std::make_shared<image::home::Recipient>(
-          [](std::string_view point) { HoldPoint::block(point); })) {}
+    : loop_(loop), recipient_(std::make_shared<image::home::Recipient>([](std::string_view point) {
+        HoldPoint::block(point);
+      })) {}
 
 template <class Work>
 void Inbox::run(Work work, OnDone done) {
@@ -60,8 +60,8 @@ void Inbox::run(Work work, OnDone done) {
 }
 
 void Inbox::receive(Address address, std::shared_ptr<Stream> stream, OnDone done) {
-  run([address = std::move(address), stream = std::move(stream)](
-          auto& recipient) { return recipient.receive(address, *stream); },
+  run([address = std::move(address),
+       stream = std::move(stream)](auto& recipient) { return recipient.receive(address, *stream); },
       std::move(done));
 }
 

@@ -8,7 +8,8 @@ namespace ferry::agent::home {
 
 using namespace protocol::home;
 
-[[nodiscard]] net::Pending dial_line(net::Loop& loop, const protocol::Address& address, const net::Credentials& credentials,
+[[nodiscard]] net::Pending dial_line(
+    net::Loop& loop, const protocol::Address& address, const net::Credentials& credentials,
     std::function<void(Result<std::shared_ptr<net::Connection>>)> done);
 
 class Line {

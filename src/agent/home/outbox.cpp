@@ -119,13 +119,12 @@ void Outbox::end_round(Result<> outcome) {
 }
 
 void Outbox::survey(Item& item) {
-  worker().run(
-      [roots = item.roots] { return image::home::survey(roots); },
-      [this, &item](Result<Parcel> parcel) {
-        if (!parcel) return keep(item, Kind::failed, parcel.error().message);
-        item.parcel = std::make_shared<Parcel>(std::move(*parcel));
-        deliver(item);
-      });
+  worker().run([roots = item.roots] { return image::home::survey(roots); },
+               [this, &item](Result<Parcel> parcel) {
+                 if (!parcel) return keep(item, Kind::failed, parcel.error().message);
+                 item.parcel = std::make_shared<Parcel>(std::move(*parcel));
+                 deliver(item);
+               });
 }
 
 // A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
@@ -135,7 +134,8 @@ void Outbox::deliver(Item& item) {
   FirstNode& to = *first_node_of(item);
   const bool is_here = to.name == rounds_.front().self;
   if (!is_here && to.state == FirstNode::State::serving) return ship(item, to);
-  const bool has_changes = std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::has_changes);
+  const bool has_changes =
+      std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::has_changes);
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   const JobId job = item.outcome.job;

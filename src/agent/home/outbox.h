@@ -21,7 +21,7 @@ class Outbox {
     Authority authority;
     std::string self;  // this node's name
     Gather gather;
-    bool searches = false;  // the disks, for stores that no agent holds
+    bool searches = false;               // the disks, for stores that no agent holds
     std::function<void(Result<>)> done;  // an error is the search's
   };
 
@@ -62,8 +62,8 @@ class Outbox {
   Inbox& inbox_;
   std::function<image::home::Site(JobId)> site_for_;
   std::list<Item> items_;
-  std::deque<Round> rounds_;  // the first is under way
-  std::deque<Item*> queue_;   // the rest of that round
+  std::deque<Round> rounds_;                      // the first is under way
+  std::deque<Item*> queue_;                       // the rest of that round
   std::map<std::string, std::string> unreached_;  // in that round: the reason, by node
   std::optional<net::FileWorker> worker_;
   std::optional<Shipment> shipment_;

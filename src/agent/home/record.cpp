@@ -81,7 +81,7 @@ std::string to_text(const Record& record) {
                   {"allocation", agents.allocation},
                   {"nodes", nodes},
                   {"holders", record.holders},
-{"directories", record.directories}});
+                  {"directories", record.directories}});
 }
 
 Result<Record> parse_record(std::string_view text) try {
@@ -101,7 +101,7 @@ Result<Record> parse_record(std::string_view text) try {
                            .allocation = json.at("allocation"),
                            .key_file = json.at("key_file")},
                 .holders = json.at("holders"),
-.directories = json.at("directories")};
+                .directories = json.at("directories")};
   for (const Json& node : json.at("nodes")) {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     if (!port) return fail("a node's port is out of range");
@@ -150,7 +150,8 @@ void RecordKeeper::note_holders(std::vector<NodeId> holders, std::vector<std::st
   worker().run([record = record_, writer = writer_] { return update_record(record, writer); },
                [](const Result<>& updated) {
                  if (updated) return;
-                 log_warning("files: `ferry recover` would need --host: {}", updated.error().message);
+                 log_warning("files: `ferry recover` would need --host: {}",
+                             updated.error().message);
                });
 }
 

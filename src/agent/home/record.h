@@ -13,7 +13,7 @@ struct Record {
   std::string name;
   std::vector<protocol::NodeSpec> nodes;
   protocol::AgentOptions agents;
-  std::vector<NodeId> holders;  // those that the writer knows to have a store
+  std::vector<NodeId> holders;           // those that the writer knows to have a store
   std::vector<std::string> directories;  // where to search, beside the usual roots
 };
 

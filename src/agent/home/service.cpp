@@ -125,7 +125,8 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (bring == nullptr) return;
   caller->brought_job = bring->job;
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
-  caller->patience.emplace(loop_).after(timeouts::home_ranks_end, [waiting = caller.get()] { give_ticket(*waiting); });
+  caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
+                                        [waiting = caller.get()] { give_ticket(*waiting); });
 }
 
 void Service::give_ticket(Caller& caller) {

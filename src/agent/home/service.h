@@ -19,7 +19,8 @@ class Service {
                  bool from_launch);
   void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
 
-  // When no rank runs here any more, one of these. `done` is called when each store's first node has been tried.
+  // When no rank runs here any more, one of these. `done` is called when each store's first node
+  // has been tried.
   void note_ranks_gone(JobId id);
   [[nodiscard]] net::Pending bring_back(JobId id, const Outbox::Stores& stores, net::Task done);
   bool has_news(JobId job) const;  // after that: whether the launcher has to ask
@@ -48,11 +49,12 @@ class Service {
     Authority authority;
     std::vector<FirstNode> nodes;
     bool from_launch = false;
-    // Until then no files are taken. Its ranks may still write here, and its stores would pass new files on to theirs.
+    // Until then no files are taken. Its ranks may still write here, and its stores would pass new
+    // files on to theirs.
     bool is_still = false;
     bool has_ended = false;
     bool is_brought_back = false;  // its stores are in the outbox
-    bool was_asked = false;  // about them
+    bool was_asked = false;        // about them
     RecordKeeper record;
     net::Timer expiry;
   };

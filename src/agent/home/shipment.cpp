@@ -15,10 +15,9 @@ Shipment::Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& au
       job_(job),
       parcel_(std::move(parcel)),
       done_(std::move(done)) {
-  dial_ = dial_line(
-      loop, to_.address, authority_.credentials, [this](auto connection) {
-        connection ? open_line(*connection) : finish(tl::unexpected(connection.error()));
-      });
+  dial_ = dial_line(loop, to_.address, authority_.credentials, [this](auto connection) {
+    connection ? open_line(*connection) : finish(tl::unexpected(connection.error()));
+  });
 }
 
 Shipment::~Shipment() {
@@ -38,11 +37,11 @@ void Shipment::hear(const Message& message) {
     return finish(fail("{}", refused->reason));
   const auto* ticket = std::get_if<Ticket>(&message);
   if (ticket == nullptr) return;
-  dial_ = net::open_stream(loop_, to_.address, authority_.credentials, launcher_node,
-                           ticket->number, timeouts::home_silence, [this](auto stream) {
-                             stream ? send(std::move(*stream))
-                                    : finish(tl::unexpected(stream.error()));
-                           });
+  dial_ =
+      net::open_stream(loop_, to_.address, authority_.credentials, launcher_node, ticket->number,
+                       timeouts::home_silence, [this](auto stream) {
+                         stream ? send(std::move(*stream)) : finish(tl::unexpected(stream.error()));
+                       });
 }
 
 void Shipment::send(std::shared_ptr<Stream> stream) {

@@ -25,8 +25,9 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
       console_(console),
       record_(loop, spec, launcher_node),
       record_timer_(loop) {
-  record_timer_.every(timeouts::home_record_interval,
-                      [this] { record_.note_holders(console_.holders_of_files(), directories_of(spec_)); });
+  record_timer_.every(timeouts::home_record_interval, [this] {
+    record_.note_holders(console_.holders_of_files(), directories_of(spec_));
+  });
 }
 
 // A node that Slurm has taken out of the allocation is beyond the reach of the job's script too.

@@ -40,7 +40,8 @@ NodeCall::~NodeCall() {
 }
 
 void NodeCall::dial(std::function<void(const Error&)> otherwise) {
-  pending_ = agent::home::dial_line(loop_, node_.address, setting_.credentials,
+  pending_ =
+      agent::home::dial_line(loop_, node_.address, setting_.credentials,
                              [this, otherwise = std::move(otherwise)](auto connection) {
                                connection ? open_line(*connection) : otherwise(connection.error());
                              });

@@ -12,10 +12,10 @@ struct CallSetting {
   protocol::JobSpec spec;  // only its id, its nodes and how agents start
   net::Credentials credentials;
   protocol::home::Permit permit{};
-  bool has_agents = true;           // some that take these credentials may be at the listed ports
+  bool has_agents = true;  // some that take these credentials may be at the listed ports
   std::vector<std::string> directories;  // see Gather
-  std::set<std::string> gone;       // nodes that are not even tried
-  std::set<std::string> unstarted;  // nodes on which this command cannot start an agent
+  std::set<std::string> gone;            // nodes that are not even tried
+  std::set<std::string> unstarted;       // nodes on which this command cannot start an agent
 };
 
 class NodeCall {

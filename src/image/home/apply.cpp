@@ -142,7 +142,8 @@ class Applier {
   Result<> remove(const Step& step) {
     FERRY_TRY(check_as_seen(step.path, *step.seen));
     const int flags = S_ISDIR(step.seen->mode) ? AT_REMOVEDIR : 0;
-    if (unlinkat(AT_FDCWD, real(step.path).c_str(), flags) != 0) return failure("remove", step.path);
+    if (unlinkat(AT_FDCWD, real(step.path).c_str(), flags) != 0)
+      return failure("remove", step.path);
     last_.erase(step.path);
     return {};
   }
@@ -238,8 +239,8 @@ void Staging::remove() {
   if (!directory_.empty()) std::ignore = local::remove_stored_root({std::exchange(directory_, "")});
 }
 
-Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
-               Staging staging, const std::function<void()>& after_step) {
+Result<> apply(const Plan& plan, const std::string& root, const std::string& files, Staging staging,
+               const std::function<void()>& after_step) {
   if (!plan.needed_files().empty()) FERRY_TRY(sync_file_system(root));
   Applier applier(root, files, staging);
   Result<> outcome;

@@ -13,7 +13,8 @@ class Staging {
  public:
   // Makes the root too if that is missing.
   static Result<Staging> open(const std::string& root);
-  Staging(Staging&& other) noexcept : directory_(std::exchange(other.directory_, "")), lock_(std::move(other.lock_)) {}
+  Staging(Staging&& other) noexcept
+      : directory_(std::exchange(other.directory_, "")), lock_(std::move(other.lock_)) {}
   ~Staging() { remove(); }
 
   void remove();
@@ -33,7 +34,7 @@ class Staging {
 // has its old file or its new one.
 //
 // The error is transient if a file has changed since the plan was made.
-Result<> apply(const Plan& plan, const std::string& root, const std::string& files,
-               Staging staging, const std::function<void()>& after_step);
+Result<> apply(const Plan& plan, const std::string& root, const std::string& files, Staging staging,
+               const std::function<void()>& after_step);
 
 }  // namespace ferry::image::home

@@ -127,7 +127,8 @@ Result<LeftStores> take_left_stores(const local::Scope& scope, std::optional<std
     std::vector<local::HeldRoot> held(1);
     held[0].stored = std::move(*root);
     held[0].locks.push_back(FERRY_TRY(std::move(lock)));
-    left.stores.push_back(std::make_shared<local::Store>(std::move(held), std::vector<std::string>()));
+    left.stores.push_back(
+        std::make_shared<local::Store>(std::move(held), std::vector<std::string>()));
   }
   return left;
 }
@@ -157,7 +158,8 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
     versions.after = FERRY_TRY(receive_states(stream));
     const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
       FERRY_TRY(send_long(stream, Request{paths}));
-      for (const std::string& warning : FERRY_TRY(local::receive_files(stream, staging, record.root)))
+      for (const std::string& warning :
+           FERRY_TRY(local::receive_files(stream, staging, record.root)))
         log_warning("files: {}", warning);
       open_directories(staging + "/tree");
       return staging + "/tree";
@@ -186,7 +188,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                                     fmt::format("ferry-{:08x}", address.job >> 32), history};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
-    if (address.site == Site::kept && plan.steps.empty() && plan.history.changed.empty()) return plan;
+    if (address.site == Site::kept && plan.steps.empty() && plan.history.changed.empty())
+      return plan;
     const Result<> applied = carry_out(plan, record, fetch);
     if (applied) {
       history = std::move(plan.history);
@@ -197,7 +200,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
 }
 
 // It syncs even after an empty plan, since an agent that was killed may have done the steps.
-Result<> Recipient::carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) const {
+Result<> Recipient::carry_out(const Plan& plan, const local::Record& record,
+                              const Fetch& fetch) const {
   Staging staging = FERRY_TRY(Staging::open(record.root));
   const std::vector<std::string> paths = plan.needed_files();
   const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.files()));

@@ -17,7 +17,7 @@ using Parcel = std::vector<SurveyedRoot>;
 
 struct LeftStores {
   std::vector<std::shared_ptr<local::Store>> stores;  // locked, and of one root each
-  std::vector<std::string> unreadable;  // why, for each store whose job is not known
+  std::vector<std::string> unreadable;                // why, for each store whose job is not known
 };
 
 // Those on this host that no process holds: of one job, or of all.
@@ -40,7 +40,8 @@ class Recipient {
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 
   // `at_point` is told when the files are staged, and after each step; see agent/hold_point.h.
-  explicit Recipient(std::function<void(std::string_view)> at_point) : at_point_(std::move(at_point)) {}
+  explicit Recipient(std::function<void(std::string_view)> at_point)
+      : at_point_(std::move(at_point)) {}
 
   Result<Plans> receive(const Address& address, Stream& stream);
   Result<Plans> take(const Address& address, const Parcel& parcel);  // from a store on this node

@@ -69,8 +69,7 @@ class Planner {
     if (!view_.contains(path)) {
       const std::string parent = directory_of(path);
       const FileState* above = parent == "." ? nullptr : FERRY_TRY(at(parent));
-      const bool may_exist =
-          parent == "." || (is_directory(above) && !made_.contains(parent));
+      const bool may_exist = parent == "." || (is_directory(above) && !made_.contains(parent));
       view_[path] = may_exist ? FERRY_TRY(real_.look(path)) : std::nullopt;
     }
     return view_[path] ? &*view_[path] : nullptr;
@@ -110,9 +109,9 @@ class Planner {
     const FileState* here = FERRY_TRY(at(path));
     if (here == nullptr) return {};
     const bool is_foreign = given_.site == Site::foreign;
-    const bool may_go = is_directory(&before) ? !is_foreign && is_directory(here) &&
-                                                    FERRY_TRY(will_be_empty(path))
-                                              : may_replace(path, *here);
+    const bool may_go = is_directory(&before)
+                            ? !is_foreign && is_directory(here) && FERRY_TRY(will_be_empty(path))
+                            : may_replace(path, *here);
     if (may_go) {
       plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
       view_[path].reset();
@@ -139,7 +138,8 @@ class Planner {
     const FileState* here = FERRY_TRY(at(path));
     if (here == nullptr && should_restore(path)) FERRY_TRY(provide_directory(path));
     if (here && is_changed && have_equal_rights(*here, *before) && given_.site != Site::foreign)
-      plan_.steps.push_back({.kind = Kind::adjust, .path = path, .source = path, .mode = after.mode});
+      plan_.steps.push_back(
+          {.kind = Kind::adjust, .path = path, .source = path, .mode = after.mode});
     return {};
   }
 
@@ -154,13 +154,13 @@ class Planner {
       return is_directory(&state) &&
              (!wanted || state.owner == wanted->owner || is_directory(find(before_, path)));
     };
-    const std::string first = joined(FERRY_TRY(provide_directory(directory_of(path))), last_name_of(path));
+    const std::string first =
+        joined(FERRY_TRY(provide_directory(directory_of(path))), last_name_of(path));
     const FileState* here = FERRY_TRY(at(first));
     std::string target = first;
     if (here != nullptr && !fits(*here)) {
       target = FERRY_TRY(second_name(first, given_.tag, fits));
-      plan_.clashes.push_back(
-          {first, target, false, wanted && wanted->modified > here->modified});
+      plan_.clashes.push_back({first, target, false, wanted && wanted->modified > here->modified});
     }
     if (FERRY_TRY(at(target)) == nullptr) make_directory(target, path);
     return directories_[path] = target;
@@ -235,26 +235,29 @@ class Planner {
   }
 
   Result<> bring(const std::string& path, const FileState& after) {
-    const std::string target = joined(FERRY_TRY(provide_directory(directory_of(path))), last_name_of(path));
+    const std::string target =
+        joined(FERRY_TRY(provide_directory(directory_of(path))), last_name_of(path));
     const FileState* found = FERRY_TRY(at(target));
     if (found == nullptr) return put(path, target);
     const FileState here = *found;
     const bool is_there = have_equal_contents(here, after);
-    const bool is_whole = is_there && have_equal_rights(here, after) &&
-                          here.modified == after.modified;
+    const bool is_whole =
+        is_there && have_equal_rights(here, after) && here.modified == after.modified;
     if (!is_whole && may_replace(path, here)) return put(path, target, here);
     if (is_there) return {};
-    return takes_name(path, here) ? displace(path, target, here)
-                                           : put_beside(path, target, here);
+    return takes_name(path, here) ? displace(path, target, here) : put_beside(path, target, here);
   }
 
-  // Ranks that were parted after a move have outdated duplicates of each other's files, so the later
-  // of two copies' versions goes first. On a foreign node, the job's output goes before what was there when the job began, such as
-  // staged input. It never goes before the output of that node's own ranks.
+  // Ranks that were parted after a move have outdated duplicates of each other's files, so the
+  // later of two copies' versions goes first. On a foreign node, the job's output goes before what
+  // was there when the job began, such as staged input. It never goes before the output of that
+  // node's own ranks.
   bool takes_name(const std::string& path, const FileState& here) const {
     const FileState& after = after_.at(path);
-    if (is_unchanged(here, find(given_.earlier.written, path))) return after.modified > here.modified;
-    const bool is_output = !is_unchanged(after, find(before_, path)) || after.modified >= given_.job_started;
+    if (is_unchanged(here, find(given_.earlier.written, path)))
+      return after.modified > here.modified;
+    const bool is_output =
+        !is_unchanged(after, find(before_, path)) || after.modified >= given_.job_started;
     return given_.site == Site::foreign && is_output && !is_directory(&here) &&
            here.owner == after.owner && here.changed < given_.job_started;
   }
@@ -294,8 +297,7 @@ class Planner {
           !brought_inodes_.contains(after.inode))
         continue;
       const FileState* here = FERRY_TRY(at(path));
-      if (here != nullptr && is_unchanged(*here, &after))
-        FERRY_TRY(put(path, path, *here));
+      if (here != nullptr && is_unchanged(*here, &after)) FERRY_TRY(put(path, path, *here));
     }
     return {};
   }

@@ -21,7 +21,7 @@ struct Versions {
 };
 
 enum class Site : std::uint8_t {
-  kept,     // the first node, in the job's hands all along: what is missing was removed on purpose
+  kept,      // the first node, in the job's hands all along: what is missing was removed on purpose
   regained,  // the first node with a new agent: its disk may have been wiped
   foreign,   // another node, since the first is gone
 };
@@ -57,7 +57,7 @@ struct Step {
   Kind kind = Kind::put;
   std::string path;
   std::string source;  // of a directory: the group's, whose attributes it gets; may be empty
-  std::optional<FileState> seen;     // the node's file that the step removes, replaces or moves
+  std::optional<FileState> seen;      // the node's file that the step removes, replaces or moves
   std::optional<std::uint32_t> mode;  // to be set
   std::optional<Duration> modified;   // likewise
 };

@@ -1,7 +1,8 @@
 // Topic::home: bringing the local files of a job's groups back to their first nodes.
 //
 // A holder is a node with a store. When the job ends it offers each store to the group's first
-// node, by itself. The launcher, or `ferry recover`, then asks each holder that has a store left or something to tell, and finds out what has become of the first nodes that were not reached.
+// node, by itself. The launcher, or `ferry recover`, then asks each holder that has a store left or
+// something to tell, and finds out what has become of the first nodes that were not reached.
 //
 //     command            holder                  first node
 //        |------ Gather --->|                         |
@@ -60,7 +61,7 @@ struct Outcome {
   };
   Kind kind = Kind::waiting;
   JobId job = 0;
-  std::string first_node;  // empty if the store cannot be read
+  std::string first_node;           // empty if the store cannot be read
   std::string reason;               // why it waits or has failed
   std::vector<std::string> copies;  // the store's directories, while it stays
   Summary summary;

@@ -43,7 +43,8 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
   if (!outcome.is_done()) {
     verdict.is_complete = false;
     if (outcome.first_node.empty())
-      return verdict.lines.push_back(fmt::format("{} has a store that cannot be used: {}", holder, outcome.reason));
+      return verdict.lines.push_back(
+          fmt::format("{} has a store that cannot be used: {}", holder, outcome.reason));
     verdict.lines.push_back(fmt::format(
         "the local files of {} may be outdated: {}. The job's are on {}, in {}; `ferry recover` "
         "brings them back",

@@ -103,7 +103,8 @@ TEST_F(Home, LeavesWhatOnlyTheNodeHasChanged) {
   run_in(home_, "printf more >>log; rm gone; printf b >d/b");
   run_in(copy_, "rm -r d");
   EXPECT_THAT(bring_back().clashes, IsEmpty());
-  EXPECT_EQ(tree_of(home_), (Tree{{"log", "logmore"}, {"stays", "stays"}, {"d", "/"}, {"d/b", "b"}}));
+  EXPECT_EQ(tree_of(home_),
+            (Tree{{"log", "logmore"}, {"stays", "stays"}, {"d", "/"}, {"d/b", "b"}}));
 }
 
 TEST_F(Home, KeepsBothOfWhatBothHaveChanged) {
@@ -111,8 +112,13 @@ TEST_F(Home, KeepsBothOfWhatBothHaveChanged) {
   run_in(home_, "printf 2 >both; touch -r stamp both; printf 2 >removed; printf 2 >new");
   run_in(copy_, "printf 3 >both; rm removed; printf 3 >new");
   EXPECT_EQ(bring_back().clashes.size(), 3);
-  EXPECT_EQ(tree_of(home_), (Tree{{"both", "2"}, {"both.job", "taken"}, {"both.job-2", "3"},
-                                  {"new", "2"}, {"new.job", "3"}, {"removed", "2"}, {"stamp", ""}}));
+  EXPECT_EQ(tree_of(home_), (Tree{{"both", "2"},
+                                  {"both.job", "taken"},
+                                  {"both.job-2", "3"},
+                                  {"new", "2"},
+                                  {"new.job", "3"},
+                                  {"removed", "2"},
+                                  {"stamp", ""}}));
 }
 
 TEST_F(Home, NeverFollowsALinkThatHasTakenADirectorysName) {
@@ -120,8 +126,11 @@ TEST_F(Home, NeverFollowsALinkThatHasTakenADirectorysName) {
   run_in(home_, "ln -s elsewhere out");
   run_in(copy_, "mkdir -p out/deep; printf x >out/deep/x");
   bring_back();
-  EXPECT_EQ(tree_of(home_), (Tree{{"elsewhere", "/"}, {"out", "-> elsewhere"}, {"out.job", "/"},
-                                  {"out.job/deep", "/"}, {"out.job/deep/x", "x"}}));
+  EXPECT_EQ(tree_of(home_), (Tree{{"elsewhere", "/"},
+                                  {"out", "-> elsewhere"},
+                                  {"out.job", "/"},
+                                  {"out.job/deep", "/"},
+                                  {"out.job/deep/x", "x"}}));
 }
 
 TEST_F(Home, KeepsHardLinks) {
@@ -151,15 +160,21 @@ TEST_F(Home, AChangeAfterThePlanIsNotOverwritten) {
 }
 
 TEST_F(Home, ANodeThatHasComeBackGetsWhatItHasLost) {
-  leave_after("mkdir out; printf early >out/early; printf 9 >restart; printf 12 >state; printf a >log");
+  leave_after(
+      "mkdir out; printf early >out/early; printf 9 >restart; printf 12 >state; printf a >log");
   given_.site = Site::regained;
-  run_in(home_, "sleep 0.02; rm -r out restart state; printf 9 >restart; printf 9 >state; printf b >>log");
+  run_in(home_,
+         "sleep 0.02; rm -r out restart state; printf 9 >restart; printf 9 >state; printf b >>log");
   run_in(copy_, "printf 18 >restart");
   bring_back();
   Tree found = tree_of(home_);
   if (before_["log"].born == Duration()) found.erase("log.job");
-  EXPECT_EQ(found, (Tree{{"out", "/"}, {"out/early", "early"}, {"restart", "18"}, {"state", "9"},
-                         {"state.job", "12"}, {"log", "ab"}}));
+  EXPECT_EQ(found, (Tree{{"out", "/"},
+                         {"out/early", "early"},
+                         {"restart", "18"},
+                         {"state", "9"},
+                         {"state.job", "12"},
+                         {"log", "ab"}}));
 }
 
 TEST_F(Home, ARootThatWasEmptiedGetsAllBack) {
@@ -178,9 +193,14 @@ TEST_F(Home, AForeignNodeLosesNothingOfItsOwn) {
   run_in(home_, "sleep 0.02; printf native >out");
   run_in(copy_, "printf new >restart; printf guest >out; rm removed");
   bring_back();
-  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "new"}, {"restart.before-job", "first"},
-                                  {"notes", "own"}, {"notes.job", "first"}, {"removed", "first"},
-                                  {"out", "native"}, {"out.job", "guest"}, {"early", "first"}}));
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "new"},
+                                  {"restart.before-job", "first"},
+                                  {"notes", "own"},
+                                  {"notes.job", "first"},
+                                  {"removed", "first"},
+                                  {"out", "native"},
+                                  {"out.job", "guest"},
+                                  {"early", "first"}}));
 }
 
 TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
@@ -194,9 +214,11 @@ TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
     if (is_reversed) run_in(top_, "mv copy swap; mv other copy; mv swap other");
     bring_back();
     run_in(top_, "rm -r copy; mv other copy");
-    for (const Clash& clash : bring_back().clashes) EXPECT_EQ(clash.job_is_newer, clash.job_has_name);
+    for (const Clash& clash : bring_back().clashes)
+      EXPECT_EQ(clash.job_is_newer, clash.job_has_name);
     Tree found = tree_of(home_);
-    EXPECT_EQ(std::tuple(found["a"], found["b"], found.count("dropped")), std::tuple("12", "12", 0));
+    EXPECT_EQ(std::tuple(found["a"], found["b"], found.count("dropped")),
+              std::tuple("12", "12", 0));
   }
 }
 

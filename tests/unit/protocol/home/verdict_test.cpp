@@ -11,8 +11,9 @@ using testing::HasSubstr;
 using Kind = Outcome::Kind;
 
 Verdict judge_one(Kind kind, Summary summary = {}) {
-  return judge({{"n2", {}, {{kind, 1, "n0", "the disk is full", {"/tmp/copy"}, std::move(summary)}}}},
-               Detail::surprises);
+  return judge(
+      {{"n2", {}, {{kind, 1, "n0", "the disk is full", {"/tmp/copy"}, std::move(summary)}}}},
+      Detail::surprises);
 }
 
 Summary with_conflict(bool is_older_in_place) {
@@ -30,8 +31,9 @@ TEST(HomeVerdict, SaysNothingOfAnOrdinaryReturn) {
 TEST(HomeVerdict, AStoreThatStaysGives125UnlessTheJobHasFailed) {
   for (const Kind kind : {Kind::waiting, Kind::failed}) {
     const Verdict verdict = judge_one(kind);
-    EXPECT_THAT(verdict.lines, ElementsAre(AllOf(HasSubstr("the disk is full"), HasSubstr("n2"),
-                                                 HasSubstr("/tmp/copy"), HasSubstr("ferry recover"))));
+    EXPECT_THAT(verdict.lines,
+                ElementsAre(AllOf(HasSubstr("the disk is full"), HasSubstr("n2"),
+                                  HasSubstr("/tmp/copy"), HasSubstr("ferry recover"))));
     EXPECT_EQ(exit_status_after(verdict, 0), 125);
     EXPECT_EQ(exit_status_after(verdict, 7), 7);
   }
