@@ -184,13 +184,9 @@ def test_a_twin_has_no_effect_outside(ferry):
 
 @pytest.mark.parametrize("watcher", ["lease", "inotify"])
 def test_a_twins_read_shows_as_any_readers_would_and_changes_nothing(ferry, watcher):
-    opened, before, in_open = [], {}, 0x20
-
-    def state(path):
-        return path.read_bytes(), path.stat().st_mtime_ns, path.stat().st_ctime_ns
+    opened, in_open = [], 0x20
 
     def watch(outside):
-        before[outside.path / "read"] = state(outside.path / "read")
         if watcher == "lease":
             opened.append(outside.enter_context(open(outside.path / "read", "rb")))
             fcntl.fcntl(opened[0], fcntl.F_SETSIG, signal.SIGURG)  # which is ignored
@@ -204,8 +200,7 @@ def test_a_twins_read_shows_as_any_readers_would_and_changes_nothing(ferry, watc
         seen = (fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK if watcher == "lease"
                 else select.select([file], [], [], 0)[0])
     assert seen
-    assert {path: state(path) for path in before} == before
-    attack.finish()
+    attack.finish()  # which compares the files and the result
 
 
 def test_a_twin_takes_none_of_the_ranks_input(ferry):
