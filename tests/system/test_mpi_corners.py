@@ -121,7 +121,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         __asan_default_options bind fsetxattr lsetxattr setxattr fgetxattr getxattr lgetxattr
         dlopen dlclose ferry_ask_loader __gmon_start__
         pclose wait waitid waitpid
-        getgroups isatty pthread_create
+        getgroups __getgroups_chk isatty pthread_create
         madvise
         __readlink_chk __readlinkat_chk statfs statfs64 statvfs statvfs64 lutimes
         listxattr llistxattr removexattr lremovexattr fremovexattr ioctl fchown futimes futimesat lchmod

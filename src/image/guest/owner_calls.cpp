@@ -1,3 +1,4 @@
+#undef _FORTIFY_SOURCE  // whose headers define getgroups
 #include "image/guest/owner_calls.h"
 
 #include <sys/socket.h>
@@ -10,6 +11,7 @@
 #include <string_view>
 
 #include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
 
 namespace ferry::image {
 namespace {
@@ -97,8 +99,11 @@ int finish_chown(int result, Location file, uid_t user, gid_t group) {
 
 }  // namespace ferry::image
 
+#pragma GCC visibility push(default)
+extern "C" {
+
 // Programs compare a file's group with these, to tell their rights.
-extern "C" [[gnu::visibility("default")]] int getgroups(int count, gid_t* groups) noexcept {
+int getgroups(int count, gid_t* groups) noexcept {
   using namespace ferry::image;
   const long shown = syscall(SYS_getgroups, count, groups);
   if (shown > 0 && count > 0 && exists(keeper::unmapped_groups_path)) {
@@ -108,3 +113,11 @@ extern "C" [[gnu::visibility("default")]] int getgroups(int count, gid_t* groups
   }
   return static_cast<int>(shown);
 }
+
+// The C library's own checks the bound.
+int __getgroups_chk(int count, gid_t* groups, size_t bound) noexcept {
+  const int shown = FERRY_NEXT(__getgroups_chk)(count, groups, bound);
+  return shown < 0 ? shown : getgroups(count, groups);
+}
+}
+#pragma GCC visibility pop
