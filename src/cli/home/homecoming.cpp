@@ -10,7 +10,7 @@ namespace {
 using namespace protocol::home;
 
 std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
-  std::vector<std::string> directories;
+  std::vector<std::string> directories = spec.declared.local;
   for (const protocol::Part& part : spec.parts) directories.push_back(part.working_directory);
   return directories;
 }
