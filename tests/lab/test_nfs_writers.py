@@ -11,7 +11,7 @@ APPEND_LOCKED = "; fcntl.flock(file, fcntl.LOCK_EX); file.write('x'); file.flush
 
 def start(ferry, hosts, directory, *layout):
     orders = ferry.make_directory(ferry.root / "orders")
-    return ScriptedRanks(orders, lambda *words: hosts.start(*layout, *words, cwd=directory))
+    return ScriptedRanks(orders, lambda *words: hosts.start("--independent-ranks", *layout, *words, cwd=directory))
 
 
 def refusal(ranks, *options):

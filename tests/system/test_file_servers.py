@@ -4,6 +4,7 @@ import os
 import resource
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -28,8 +29,72 @@ def refusal(ranks):
     return move["reason"]
 
 
-def test_closed_files_that_two_ranks_have_written(ferry, served):
+def test_a_group_whose_ranks_write_one_file_moves_whole(ferry, served):
     ranks = start(ferry, served.hosts, served.directory, "-n", 2, "--spares", 1)
+    append = "os.pwrite(file, b'line', os.lseek(file, 0, 2))"
+    for rank in 0, 1:
+        ranks.must(rank, "file = os.open('log', os.O_WRONLY | os.O_CREAT); " + append)
+    parting = ranks.job.ferry("move", 1, "--to", "host1", "--accept", "local-sharing")
+    assert "--accept nfs-writers" in parting.stderr
+    ranks.job.drain("host0")
+    for rank in 0, 1:
+        ranks.must(rank, append)
+    ranks.finish()
+    assert (served.server / "log").read_text() == 4 * "line"
+
+
+def outsider(ferry, served, host, statements):
+    """A process on that host which stays after the statements."""
+    script = f"import mmap, os, signal; os.chdir('{served.directory}'); {statements}; print('done', flush=True); signal.pause()"
+    process = ferry.spawn("/usr/bin/python3", "-c", script, inside=served.hosts.network.inside(host))
+    process.wait_for_output("done")
+    return process
+
+
+@pytest.mark.parametrize("ending", ["", ".close()"], ids=["open", "closed"])
+def test_a_rank_is_not_parted_from_an_outsider_that_writes_its_file(ferry, served, ending):
+    ranks = start(ferry, served.hosts, served.directory, "-n", 1, "--spares", 1)
+    ranks.must(0, f"file = open('log', 'a'){ending}")
+    others = [outsider(ferry, served, "host0", f"file = open({words})") for words in ("'log'", "'other', 'a'")]
+    writer = outsider(ferry, served, "host0", "file = open('log', 'a')")
+    refused = ranks.job.ferry("drain", "host0")
+    assert refused.status == 1 and f"/log, which process {writer.pid} " in refused.stderr
+    assert "--accept nfs-writers" in refused.stderr
+    writer.process.kill()
+    writer.wait()
+    ranks.job.drain("host0")
+    ranks.finish()
+    for process in others:
+        process.process.kill()
+        process.wait()
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+@pytest.mark.parametrize("ending", ["", "; file.close()"], ids=["open", "closed"])
+def test_only_an_old_page_that_an_outsider_has_mapped_refuses_the_move(ferry, cluster, ending):
+    hosts = cluster(2)
+    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"bindfs -o kernel_cache {server} {directory} >/dev/null")
+    ranks = start(ferry, hosts, directory, "-n", 1, "--spares", 1)
+    write = "file = open('data', 'r+b', 0); file.seek(5 << 20); file.write(b'{}'); os.utime('data', (1, 1))" + ending
+    ranks.must(0, "open('data', 'w').close(); " + write.format("old"))
+    mapper = outsider(ferry, SimpleNamespace(hosts=hosts, directory=directory), "host1",
+                      "pages = mmap.mmap(os.open('data', 0), 0, prot=mmap.PROT_READ); pages.read()")
+    ranks.job.move([0], "host1")
+    ranks.job.move([0], "host0")
+    ranks.must(0, write.format("new"))
+    refused = ranks.job.ferry("move", 0, "--to", "host1")
+    assert f"old pages of {directory}/data" in refused.stderr and "--accept old-pages" in refused.stderr
+    mapper.process.kill()
+    mapper.wait()
+    ranks.job.move([0], "host1")
+    assert ranks.run(0, "result = open('data').read()[-3:]") == "new"
+    ranks.finish()
+
+
+def test_closed_files_that_two_ranks_have_written(ferry, served):
+    ranks = start(ferry, served.hosts, served.directory, "--independent-ranks", "-n", 2, "--spares", 1)
 
     def check(statements, refused):
         """Rank 0 makes the file, in a new directory, and rank 1 runs the statements."""
@@ -54,7 +119,7 @@ def test_closed_files_that_two_ranks_have_written(ferry, served):
 
 
 def test_a_name_that_ranks_make_and_remove_in_turns_is_no_obstacle(ferry, served):
-    ranks = start(ferry, served.hosts, served.directory, "-n", 2, "--spares", 1)
+    ranks = start(ferry, served.hosts, served.directory, "--independent-ranks", "-n", 2, "--spares", 1)
     ranks.must(0, "open('journal', 'w').close(); os.remove('journal')")
     ranks.must(1, "open('journal', 'w').close()")
     assert refusal(ranks) == ""
@@ -63,7 +128,7 @@ def test_a_name_that_ranks_make_and_remove_in_turns_is_no_obstacle(ferry, served
 
 def test_files_that_the_whole_job_writes_in_turns_are_no_obstacle(ferry, served):
     """Ranks 2 and 3 write files of their own too, and so have other notes left than ranks 0 and 1."""
-    ranks = start(ferry, served.hosts, served.directory, "-n", 4)
+    ranks = start(ferry, served.hosts, served.directory, "--independent-ranks", "-n", 4)
     for rank in range(4):
         names = "f'step{n}', f'own{n}-{rank}'" if rank > 1 else "f'step{n}',"
         ranks.must(rank, f"[open(name, 'a').close() for n in range(300) for name in ({names})]")
@@ -152,7 +217,7 @@ def test_a_rank_with_more_replaced_files_than_the_agent_remembers_is_refused(fer
 
 
 def test_ranks_whose_notes_overflow_move_only_together(ferry, served):
-    ranks = start(ferry, served.hosts, served.directory, "-n", 2, "--spares", 1)
+    ranks = start(ferry, served.hosts, served.directory, "--independent-ranks", "-n", 2, "--spares", 1)
     ranks.must(1, "open('log', 'a').close(); [open(f'station{n}', 'a').close() for n in range(4200)]")
     assert refusal(ranks) == ""
     ranks.must(0, "open('own', 'a').close()")
@@ -177,7 +242,6 @@ def test_a_nameless_file_is_refused_only_while_another_rank_uses_it(ferry, serve
     ranks.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows at the time of the move that both will write the file")
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
 @pytest.mark.parametrize("earlier_name", [None, "old-log"])
 def test_writers_that_first_open_a_file_after_they_are_parted_lose_no_line(ferry, cluster, earlier_name):
@@ -197,3 +261,19 @@ def test_writers_that_first_open_a_file_after_they_are_parted_lose_no_line(ferry
         ranks.must(rank, "os.pwrite(file, b'line', os.lseek(file, 0, 2))")
     ranks.finish()
     assert (server / "log").read_text() == 4 * "line"
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client(ferry, cluster):
+    hosts = cluster(2)
+    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"bindfs -o attr_timeout=600 {server} {directory} >/dev/null")
+    ranks = start(ferry, hosts, directory, "-n", 1, "--spares", 1)
+    ranks.must(0, "file = os.open('log', os.O_WRONLY | os.O_CREAT)")
+    ranks.job.drain("host0")
+    ranks.must(0, "os.fstat(file)")
+    hosts.network.hosts["host0"].shell(f"printf 1111 >>{directory}/log")
+    ranks.must(0, "os.pwrite(file, b'22', os.lseek(file, 0, 2))")
+    ranks.finish()
+    assert (server / "log").read_text() == "2211"

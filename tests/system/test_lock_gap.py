@@ -1,4 +1,4 @@
-"""What else may happen while a rank's exclusive lock is free, or while the rank waits for a reader of its file."""
+"""What else may happen while a rank's exclusive lock is shared or free, or while the rank waits for a reader of its file."""
 
 import fcntl
 import subprocess
@@ -8,7 +8,7 @@ import pytest
 
 from harness import FERRY, HoldPoints
 from harness.scripted_ranks import ScriptedRanks
-from test_locks import BUSY, FLOCK, Locker
+from test_locks import BUSY, FLOCK, LOCKF, OPEN, RANGE, WRITE_ONLY_LOCKF, Locker
 
 NODE_TIMEOUT = 8
 
@@ -73,15 +73,12 @@ def test_the_word_of_the_release_is_lost_and_a_reader_is_waited_for(ferry, clust
     ranks.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stranger-takes-lock: it cannot be told from a writer")
-def test_a_process_that_may_only_read_takes_the_lock_exclusively(ranks):
+def test_a_process_that_may_only_read_cannot_take_the_lock_exclusively(ranks):
     ranks.must(0, FLOCK)
-    ranks.open_gap()
-    with ranks.data.open() as file:
+    command = ranks.open_gap()
+    with ranks.data.open() as file, pytest.raises(BlockingIOError):
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        ranks.resume_destination()
-        time.sleep(5)
-    assert ranks.job.is_running(), ranks.job.stderr
+    assert ranks.close_gap(command)["outcome"] == "committed"
     ranks.check_lock_still_works()
 
 
@@ -101,12 +98,51 @@ def test_a_reader_that_waits_for_another_ranks_lock(ranks):
     assert has_run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stranger-takes-lock: no kernel hands a lock over")
-def test_no_stranger_gets_the_lock_while_it_changes_hosts(ranks):
+STRANGER = """
+import fcntl, os, sys
+file = open("data", "a+")
+print("tries", flush=True)
+while not os.path.exists("enough"):
+    for _ in range(100):
+        try:
+            getattr(fcntl, sys.argv[1])(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            sys.exit("it got the lock")
+        except BlockingIOError:
+            pass
+"""
+
+
+@pytest.mark.parametrize("held, call", [
+    (FLOCK.replace("a+", "a"), "flock"),
+    (LOCKF, "lockf"),
+    (OPEN + f"fcntl.fcntl(file, fcntl.F_OFD_SETLK, {RANGE})", "lockf"),
+], ids=["flock", "lockf", "ofd"])
+def test_no_stranger_gets_the_lock_exclusively_while_it_changes_hosts(ferry, ranks, held, call):
+    ranks.must(0, held)
+    stranger = ferry.spawn("/usr/bin/python3", "-c", STRANGER, call)
+    stranger.wait_for_output("tries")
+    ranks.close_gap(ranks.open_gap())
+    for turn in range(6):
+        ranks.job.move([0], f"local{4 - turn % 2}")
+    (ferry.directory / "enough").touch()
+    stranger.wait().ok()
+    ranks.finish()
+
+
+def test_limit_a_stranger_can_take_a_shared_lock_in_the_gap(ranks):
     ranks.must(0, FLOCK)
     command = ranks.open_gap()
-    has_read = can_read(ranks.data)
-    ranks.resume_destination()
-    command.wait()
+    assert can_read(ranks.data)
+    ranks.close_gap(command)
+    assert not can_read(ranks.data)
     ranks.finish()
-    assert not has_read
+
+
+def test_limit_a_stranger_can_take_the_posix_lock_of_a_write_only_descriptor_in_the_gap(ranks):
+    ranks.must(0, WRITE_ONLY_LOCKF)
+    command = ranks.open_gap()
+    with ranks.data.open("a") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    ranks.close_gap(command)
+    assert ranks.run(1, LOCKF) == BUSY
+    ranks.finish()

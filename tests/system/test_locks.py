@@ -15,6 +15,7 @@ OPEN = "file = open('data', 'a+'); "
 FLOCK = OPEN + "fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)"
 LOCKF = OPEN + "fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 8)"
 RANGE = "struct.pack('hhqqq', fcntl.F_WRLCK, 0, 0, 8, 0)"
+WRITE_ONLY_LOCKF = LOCKF.replace("a+", "a")  # which cannot become a shared lock
 SQLITE = "file = sqlite3.connect('data', timeout=0); file.execute('begin immediate')"
 BUSY = "BlockingIOError"
 
@@ -62,7 +63,7 @@ class Locker(ScriptedRanks):
         return command
 
     def open_gap(self, to="local3"):
-        """Pauses the destination between its commit and the source's release of the lock."""
+        """Pauses the destination after its commit, and lets the source downgrade or release the lock."""
         self._destination = self.job.node(to)["pid"]
         command = self.hold_move("source.resume", to)
         pause(self._destination)
@@ -200,10 +201,10 @@ def test_rank_that_waits_in_the_kernel_holds_the_move_back(ranks):
 
 
 def test_process_outside_the_job_that_takes_the_lock_stops_the_job(ranks):
-    ranks.must(0, FLOCK)
+    ranks.must(0, WRITE_ONLY_LOCKF)
     ranks.open_gap()
-    with ranks.data.open() as file:
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    with ranks.data.open("a") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         ranks.resume_destination()
         run = ranks.job.wait()
     assert run.status == 125 and f"outside the job took the lock on {ranks.data}" in run.stderr

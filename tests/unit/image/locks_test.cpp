@@ -146,6 +146,23 @@ TEST_F(Locks, ProcessThatTakesTheLockInTheGapIsNoticed) {
   EXPECT_THAT(error_of(attempt.finish()), HasSubstr("outside the job took the lock on " + path));
 }
 
+TEST_F(Locks, ExclusiveLockOfAReadableDescriptorIsNeverFree) {
+  Hosted hosted = python(fmt::format(
+      "file = open('{}', 'w+'); fcntl.lockf(file, fcntl.LOCK_EX); ready(); input()", path));
+  const Fd stranger = must(open_file(path, O_RDWR));
+  Move attempt(hosted);
+  must(attempt.copy(Route()));
+  must(attempt.restorer->publish());
+  attempt.lock_news.source_unlocked = attempt.checkpointer.unlock([&] {
+    EXPECT_FALSE(takes_write_lock(stranger));
+    must(attempt.restorer->share_locks(attempt.lock_news));
+  });
+  EXPECT_FALSE(takes_write_lock(stranger));
+  must(attempt.finish());
+  const struct flock for_reading{F_RDLCK};
+  EXPECT_NE(fcntl(stranger.get(), F_OFD_SETLK, &for_reading), 0);
+}
+
 TEST_F(Locks, SharedLockIsNeverFree) {
   Hosted hosted = python(fmt::format(
       "file = open('{}', 'w+'); fcntl.lockf(file, fcntl.LOCK_SH); ready(); input()", path));
