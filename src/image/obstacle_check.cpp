@@ -20,7 +20,7 @@ bool is_file_or_directory(const std::string& link, std::string_view name) {
 }  // namespace
 
 Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers,
- NextMount next_mount) {
+                            NextMount next_mount) {
   const Process::State& state = process.state();
   const TreeMembers members = FERRY_TRY(state.list_tree());
   std::erase_if(movable_descriptors_, [&](const auto& entry) {

@@ -18,7 +18,8 @@ class ObstacleCheck {
  public:
   // An error names an obstacle. It may block, and may run beside a Checkpointer.
   // `writers` has all ranks that may write its NFS files, or none if that is unknown.
-  Result<> run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers, NextMount next_mount);
+  Result<> run(Process& process, const AcceptedLosses& accepted, NfsWriters& writers,
+               NextMount next_mount);
 
  private:
   Result<> check_member(const Process::State& rank, int pid, const AcceptedLosses& accepted);

@@ -90,8 +90,8 @@ struct SharedFiles {
   std::map<std::string, std::uint64_t> locked;   // paths and inodes, of locks that need a fence
   std::vector<SharedWrite> unlocked_nfs_writes;  // that another process here writes too
   std::vector<FuseUse> fuse_uses;
-  bool has_forgotten_writes = false;             // see NfsWriters::may_have_forgotten()
-  std::map<std::string, std::string> nameless;   // see nameless_network_files()
+  bool has_forgotten_writes = false;            // see NfsWriters::may_have_forgotten()
+  std::map<std::string, std::string> nameless;  // see nameless_network_files()
   std::set<std::uint32_t> local_sharers;  // the ranks that it shares files on the host's disk with
 };
 

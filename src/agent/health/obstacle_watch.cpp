@@ -48,20 +48,20 @@ bool ObstacleWatch::has_one_host() const {
 
 // Only a poll of the job can tell whether ranks on other nodes write an NFS file, and only a move
 // makes a poll. So shared NFS files are checked only if all ranks are here. Ranks that stay
-// together are no obstacle to each other.
+// together are no obstacle to each other, and a search for outsiders would cost too much here.
 image::Neighbours ObstacleWatch::neighbours_if_alone() const {
   const protocol::JobSpec& spec = context_.spec;
   const std::vector<protocol::RankReport> reports = ranks_.reports();
   const AcceptedLosses accepted{spec.accepted};
-  if (reports.size() < spec.rank_count() || accepted.has(Loss::nfs_writers) ||
+  const bool may_part = spec.independent_ranks || accepted.has(Loss::local_sharing);
+  if (!may_part || reports.size() < spec.rank_count() || accepted.has(Loss::nfs_writers) ||
       has_one_host()) {
     return {};
   }
-  const bool may_part = spec.independent_ranks || accepted.has(Loss::local_sharing);
-  image::Neighbours neighbours{.includes_outsiders = true};
+  image::Neighbours neighbours;
   for (const protocol::RankReport& report : reports) {
-    const auto process = ranks_.process(report.rank);
-    if (process && may_part) neighbours.pids.push_back(process->keeper_pid());
+    if (const auto process = ranks_.process(report.rank))
+      neighbours.pids.push_back(process->keeper_pid());
   }
   return neighbours;
 }
@@ -77,7 +77,7 @@ void ObstacleWatch::check_ranks() {
   }
   worker_.run(
       [round = std::make_shared<Round>(std::move(round)), neighbours = neighbours_if_alone(),
- next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
+       next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
         image::NfsWriters writers(neighbours, image::NfsAttributes::cached);

@@ -33,7 +33,8 @@ class ObstacleWatch {
 
   void schedule(Duration last_cpu_time);
   bool has_one_host() const;
-  image::Neighbours neighbours_if_alone() const;  // the ranks' pids, if the whole job is on this node
+  image::Neighbours neighbours_if_alone()
+      const;  // the ranks' pids, if the whole job is on this node
   void check_ranks();
   void take(Finding finding);
   void announce(Rank rank, const std::string& obstacle);

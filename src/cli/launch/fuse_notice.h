@@ -1,5 +1,5 @@
-// Tells the user at the launch that a FUSE mount will refuse the job's drains. An agent says the same
-// of any other mount, once a rank has used it.
+// Tells the user at the launch that a FUSE mount will refuse the job's drains. An agent says the
+// same of any other mount, once a rank has used it.
 #pragma once
 
 #include "protocol/job_spec.h"

@@ -1,6 +1,6 @@
-// An NFS client only hides a file that is removed while it is in use, under a name such as .nfs0123,
-// and removes that at the last close. A process on another machine may have the file open too. So
-// the destination opens that same file, and does not make a copy.
+// An NFS client only hides a file that is removed while it is in use, under a name such as
+// .nfs0123, and removes that at the last close. A process on another machine may have the file open
+// too. So the destination opens that same file, and does not make a copy.
 #pragma once
 
 #include "base/loss.h"

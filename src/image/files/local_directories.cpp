@@ -27,14 +27,10 @@ constexpr std::size_t forecast_entries_max = 10'000;
 LocalUse read_lookups(int pid) {
   LocalUse use;
   const std::map<std::string_view, std::set<std::string>*> kinds{
-      {tree_note_suffix, &use.trees},
-      {name_note_suffix, &use.names},
-      {absent_note_suffix, &use.absent},
-      {served_note_suffix, &use.served},
-      {changed_note_suffix, &use.changed},
-      {rights_note_suffix, &use.changed_rights},
-      {tidied_note_suffix, &use.tidied},
-      {borrowed_note_suffix, &use.borrowed}};
+      {tree_note_suffix, &use.trees},      {name_note_suffix, &use.names},
+      {absent_note_suffix, &use.absent},   {served_note_suffix, &use.served},
+      {changed_note_suffix, &use.changed}, {rights_note_suffix, &use.changed_rights},
+      {tidied_note_suffix, &use.tidied},   {borrowed_note_suffix, &use.borrowed}};
   for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
     const auto kind = kinds.find(note.extension().native());
     const std::string path = kind != kinds.end() ? read_link(note).value_or("") : "";

@@ -227,16 +227,14 @@ Result<bool> check_local_sharing(const FileList& list, const AcceptedLosses& acc
   }
   bool needs_neighbours = false;
   for (const auto& [neighbour, path, directory] : list.local.sharing) {
-    if (accepted.has(Loss::local_sharing) || is_seen_here(directory, list))
-      continue;
+    if (accepted.has(Loss::local_sharing) || is_seen_here(directory, list)) continue;
     needs_neighbours = true;
     if (neighbour.plan == NeighbourRank::Plan::accompanies) continue;
-    const std::string text =
-        fmt::format(
-                      "it and rank {} share {}, on their node's own disk; move all of the "
-                      "node's ranks to one node with one command, or use a shared file "
-                      "system",
-                      neighbour.rank, path);
+    const std::string text = fmt::format(
+        "it and rank {} share {}, on their node's own disk; move all of the "
+        "node's ranks to one node with one command, or use a shared file "
+        "system",
+        neighbour.rank, path);
     Error refusal = accepted.check(Loss::local_sharing, "{}", text).error();
     refusal.transient = neighbour.plan == NeighbourRank::Plan::leaves_separately;
     return tl::unexpected(std::move(refusal));

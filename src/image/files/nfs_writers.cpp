@@ -110,7 +110,9 @@ void take_conflicts(std::map<Inode, NfsWrite>& ours, const std::map<Inode, NfsWr
 
 // This process and its ranks'. It may have inherited other children, in its own pid namespace.
 std::set<int> hosted_processes() {
-  const auto namespace_of = [](int pid) { return read_link(proc_path(pid, "ns/pid")).value_or(""); };
+  const auto namespace_of = [](int pid) {
+    return read_link(proc_path(pid, "ns/pid")).value_or("");
+  };
   const std::string own = namespace_of(getpid());
   std::set<int> hosted{getpid()};
   for (const int pid : with_descendants(getpid())) {

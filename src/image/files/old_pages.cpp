@@ -24,8 +24,8 @@ constexpr off_t listed_bytes = 1024 * mebibyte;    // at a time
 constexpr std::size_t block_bytes = 4 * mebibyte;  // read from the server at a time
 constexpr int comparisons_max = 3;  // a write between the two reads makes a page differ too
 
-// The offsets of the cached pages in a part of the file. About a file that the user neither owns nor
-// may write, the kernel says that all is cached.
+// The offsets of the cached pages in a part of the file. About a file that the user neither owns
+// nor may write, the kernel says that all is cached.
 Result<std::vector<off_t>> find_cached_pages(int file, off_t start, std::uint64_t size) {
   void* const mapping = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE, file, start);
   if (mapping == MAP_FAILED) return fail_errno("cannot map it");

@@ -89,15 +89,13 @@ int control(decltype(&fcntl) next, int descriptor, int command, void* argument) 
   const auto* range = static_cast<const struct flock*>(argument);
   if (tests) return through_gate(descriptor, false, call);
   const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
-  return locks ? take_lock(descriptor, range->l_type == F_WRLCK, waits, call)
-               : call();
+  return locks ? take_lock(descriptor, range->l_type == F_WRLCK, waits, call) : call();
 }
 
 int lock_section(decltype(&lockf) next, int descriptor, int command, off_t length) {
   const auto call = [&] { return next(descriptor, command, length); };
   if (command == F_TEST) return through_gate(descriptor, false, call);
-  return command == F_ULOCK ? call()
-                            : take_lock(descriptor, true, command == F_LOCK, call);
+  return command == F_ULOCK ? call() : take_lock(descriptor, true, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -132,8 +130,7 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return take_lock(descriptor, (operation & LOCK_EX) != 0,
-                   (operation & LOCK_NB) == 0, call);
+  return take_lock(descriptor, (operation & LOCK_EX) != 0, (operation & LOCK_NB) == 0, call);
 }
 }
 #pragma GCC visibility pop

@@ -405,7 +405,8 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   NfsWriters writers(std::move(neighbours), NfsAttributes::current);
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
-  if (!process.accepted.has(Loss::fuse)) files.fuse_uses = list_fuse_uses(process.kept->keeper_pid());
+  if (!process.accepted.has(Loss::fuse))
+    files.fuse_uses = list_fuse_uses(process.kept->keeper_pid());
   files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
   files.nameless =
       state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;

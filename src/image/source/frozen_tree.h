@@ -32,7 +32,7 @@ class FrozenTree {
   // These follow capture(), and pass over a process that has been killed.
   std::vector<LateSignals> late_signals(const TreeImage& image);
   bool downgrade_visible_locks(const TreeImage& image);  // false if none has become shared
-  bool release_visible_locks(const TreeImage& image);  // false if there were none
+  bool release_visible_locks(const TreeImage& image);    // false if there were none
 
  private:
   Result<bool> stop_listed(const SleepWatch& sleepers, bool may_wait);

@@ -147,14 +147,15 @@ class Job final : FencedRanks::Host {
     if (below(10) == 0) return;
     const NodeId to = packet.send.to;
     Node& node = nodes_[to];
-    std::visit(
-        Overloaded{[&](const Question& question) {
-                     const Answer answer = node.fenced.raise(question.fence, hosted_by(to), now_);
-                     packets_.push_back({to, {packet.from, answer}});
-                   },
-                   [&](const Lift& lift) { node.fenced.lift(lift.id); }, [](const Unlocked&) {}, [](const Shared&) {},
-                   [&](const auto& message) { node.polls.receive(packet.from, message); }},
-        packet.send.message);
+    std::visit(Overloaded{[&](const Question& question) {
+                            const Answer answer =
+                                node.fenced.raise(question.fence, hosted_by(to), now_);
+                            packets_.push_back({to, {packet.from, answer}});
+                          },
+                          [&](const Lift& lift) { node.fenced.lift(lift.id); },
+                          [](const Unlocked&) {}, [](const Shared&) {},
+                          [&](const auto& message) { node.polls.receive(packet.from, message); }},
+               packet.send.message);
   }
 
   void end_poll(PollId id, bool complete) {
