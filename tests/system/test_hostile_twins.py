@@ -182,13 +182,8 @@ def test_a_twin_has_no_effect_outside(ferry):
     assert_predicted([move])
 
 
-class ReadSeen(Exception):
-    """The only failure that the next test expects."""
-
-
-@pytest.mark.xfail(strict=True, raises=ReadSeen, reason="twin-reads-are-real: any open of a file shows")
 @pytest.mark.parametrize("watcher", ["lease", "inotify"])
-def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
+def test_a_twins_read_shows_as_any_readers_would_and_changes_nothing(ferry, watcher):
     opened, in_open = [], 0x20
 
     def watch(outside):
@@ -204,9 +199,8 @@ def test_nobody_sees_a_twin_read_a_file(ferry, watcher):
     with opened[0] as file:
         seen = (fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK if watcher == "lease"
                 else select.select([file], [], [], 0)[0])
-    attack.finish()
-    if seen:
-        raise ReadSeen
+    assert seen
+    attack.finish()  # which compares the files and the result
 
 
 def test_a_twin_takes_none_of_the_ranks_input(ferry):
