@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/disk_identity.h"
+#include "base/time.h"
 #include "protocol/ids.h"
 #include "protocol/move_phase.h"
 
@@ -70,6 +71,13 @@ struct NetworkUse {
   bool operator==(const NetworkUse&) const = default;
 };
 
+// What a drain would carry now, and how long the fastest method would take.
+struct DrainEstimate {
+  std::uint64_t bytes = 0;
+  Duration time{};
+  bool operator==(const DrainEstimate&) const = default;
+};
+
 struct NodeReport {
   NodeId node = 0;
   Incarnation incarnation = 0;
@@ -90,6 +98,7 @@ struct NodeReport {
   DiskIdentity disks;
   std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
   std::uint64_t placements_taken = 0;  // see placement::Ticket
+  DrainEstimate drain_estimate;
   bool operator==(const NodeReport&) const = default;
 };
 
