@@ -32,6 +32,8 @@ advisory, and a rank that held `flock` on a log was stopped for the lines that o
 
 All but the last were only reasoned about.
 
+The downgrade has since been [added to the gate](file-servers.md), for processes outside the job.
+
 ## The gate
 
 The agent must know that no lock call is under way and that none can begin. A counter in shared memory would stay raised when

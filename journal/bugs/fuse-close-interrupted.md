@@ -15,6 +15,6 @@ To close a duplicate as well, so that an interrupted flush could be repeated, wa
 
 **Cost.** One more read in `/proc` for each thread and stop; not measured.
 
-**Test.** `process/fuse-close-interrupted`. `process/fuse-close-in-the-gap` holds the agent in the gap with strace, and is expected to fail.
+**Test.** `process/fuse-close-interrupted`. `process/fuse-close-in-the-gap` would hold the agent in the gap with strace. A rank that uses a writable FUSE mount now [needs `--accept fuse`](../file-servers.md).
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

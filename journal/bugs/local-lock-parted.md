@@ -6,7 +6,7 @@
 
 **Fix.** An exclusive lock on a local file, and opening a local named pipe for writing, count as changes of it. Ranks that have both used locks on one FUSE mount stay together, if either has used an exclusive one.
 
-**Still open,** with no fix tried: on a file server, a closed named pipe does not keep ranks together (`process/fifo-on-server-parted`), and a free FUSE lock does not keep them apart (`process/fuse-lock-joined-later`).
+**Still open,** with no fix tried: on a file server, a closed named pipe does not keep ranks together (`process/fifo-on-server-parted`). A free FUSE lock did not keep them apart (`process/fuse-lock-joined-later`). A rank that uses a writable FUSE mount now [needs `--accept fuse`](../file-servers.md).
 
 **Cost.** Such ranks need `--accept local-sharing` to be parted or joined. An exclusive lock takes a few more system calls.
 

@@ -6,10 +6,10 @@
 
 **Fix.** The refusal names such locks too.
 
-**Still open.** The drain is refused even if all the writers would go to one node. This check judges each rank alone, and has no groups as local sharing has. No fix was tried.
+The drain was still refused if all the writers went to one node, since the check judged each rank alone. It now leaves out the ranks that commit together with the mover.
 
 **Cost.** None.
 
-**Test.** `process/locking-writers-are-told-why`. `process/locking-writers-drained-together` is expected to fail.
+**Test.** `process/locking-writers-are-told-why` and `process/locking-writers-drained-together`.
 
 **Found by.** The audit.

@@ -11,6 +11,6 @@ To refuse whenever the links cannot be counted was tried: it barred a rank that 
 
 **Cost.** A listing of that directory in each inspection of such a rank. A rank that has itself made and relinked the file is refused too.
 
-**Test.** `limits/read-mapping-relinked-beside-removal` and `limits/users-mapping-relinked`. `limits/users-mapping-relinked-elsewhere` is expected to fail.
+**Test.** `limits/read-mapping-relinked-beside-removal` and `limits/users-mapping-relinked`. For `limits/users-mapping-relinked-elsewhere`, ferry now [searches the disk](../file-servers.md) in place of reading notes.
 
 **Found by.** The fixer of an earlier bug, by reading.

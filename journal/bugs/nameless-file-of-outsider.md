@@ -13,6 +13,6 @@ On FUSE the kernel itself forgets that a file was replaced once another program 
 
 **Cost.** Only root can count the links of a file that is only mapped. So another user's rank needs `--accept nameless-files` even if the file has no name left.
 
-**Test.** `limits/read-mapping-relinked`. `limits/nameless-file-of-outsider` is expected to fail.
+**Test.** `limits/read-mapping-relinked`. On NFS the destination now [opens the same file](../file-servers.md) (`tests/lab/test_nfs_outsiders.py`). `limits/nameless-file-of-outsider` shows the limit that is left, on a server that hides no name.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

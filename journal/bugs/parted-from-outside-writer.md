@@ -2,12 +2,12 @@
 
 **Symptom.** A rank and another process on its node appended to one file of a file server in turns. After a drain one overwrote the other's line, and the job exited 0.
 
-**Cause.** The two relied on their node's cache for the file's size. ferry counts only ranks as writers of a file on a file server.
+**Cause.** The two relied on their node's cache for the file's size. ferry counted only ranks as writers of a file on a file server.
 
-**Fix.** None, and none was tried. A look at the node's other processes would find only those that have the file open just then.
+**Fix.** The move is refused with `nfs-writers` if another process on the node has the file open for writing. One that opens it only later [is a limit](../file-servers.md).
 
-**Cost.** None.
+**Cost.** Two looks at the descriptors of the node's other processes, for a rank that has written a file there.
 
-**Test.** `process/parted-from-outside-writer` is expected to fail.
+**Test.** `process/parted-from-outside-writer`, and `-k outside` in `tests/system/test_file_servers.py` and `tests/lab`.
 
 **Found by.** A reader of the manual, which had named the gap.

@@ -8,12 +8,13 @@ process on its host has the file open for writing.
 
 **Fix.** The destination drops the cached pages of each file on a file server that the rank has open or mapped. The preloaded
 library does the same at each process's first open of an NFS file after a move. The kernel does not drop a page that another
-process there has mapped, and nothing reaches a cache within a FUSE program.
+process there has mapped, so the destination [compares those with the server's](../file-servers.md), and refuses the move if one differs.
+Nothing reaches a cache within a FUSE program, so that needs `--accept fuse`.
 
 **Cost.** Those files are read from the server once more, also by each program that the rank starts after a move. Each open after
 a move costs one more `statx`.
 
 **Test.** `tests/lab/test_nfs_data_safety.py -k record`.
-`process/stale-page-mapped-by-outsider` and `process/cache-within-fuse-program` are expected to fail.
+`process/stale-page-mapped-by-outsider` and `process/cache-within-fuse-program`.
 
 **Found by.** The reviews of 0432b01.

@@ -18,6 +18,6 @@ To open every mount when the job starts would keep it from being unmounted. A wr
 process's descriptors, since a second one would end its locks on that file. Neither is measured.
 
 **Test.** `process/static-helper-not-synced`, `process/static-helper-on-own-disk`, `process/static-helper-on-silent-server` and `process/raw-write-not-synced`.
-`process/raw-write-to-silent-server` is expected to fail.
+`process/raw-write-to-silent-server`. The note of a static program has since [given way to `sync`](../file-servers.md), which `tests/lab/test_nfs_outsiders.py` tests.
 
 **Found by.** The fixer of an earlier bug, by reading.

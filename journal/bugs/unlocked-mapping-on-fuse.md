@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `process/unlocked-mapping-on-fuse`, which is expected to fail.
+**Test.** `process/unlocked-mapping-on-fuse`. The note that caused this is gone. A rank that uses a writable FUSE mount now [needs `--accept fuse`](../file-servers.md).
 
 **Found by.** A tester of recent fixes.

@@ -67,7 +67,7 @@ def rename_on_server(served, job, name):
 
 
 def test_a_mapping_that_two_ranks_share_on_a_file_server_is_refused(ferry, served):
-    job = ready(served.hosts.start("-n", 2, "--spares", 1, program("moves/shared_counter"),
+    job = ready(served.hosts.start("--independent-ranks", "-n", 2, "--spares", 1, program("moves/shared_counter"),
                                    served.directory / "count", "named"))
     assert f"shares memory ({served.directory}/count)" in reason_to_stay(job, "host1")
     finish(ferry, job)

@@ -46,7 +46,7 @@ def test_a_read_only_mount_is_no_obstacle(ferry, served):
 
 def start_stand_ins(ferry, served, *words):
     return ferry.start("-n", 1, "--local", 2, "--spares", 1, *words,
-                       inside=[*served.hosts.network.inside("host0"), "env", "-C", served.directory])
+                       inside=served.hosts.network.inside("host0"), cwd=served.directory)
 
 
 @pytest.mark.parametrize("accepted", [False, True])
