@@ -91,10 +91,12 @@ verify: everything
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129
+	$(simulate) storms 0 6 1000
 
 verify-long: everything
 	$(simulate) seeds 0 1000000
 	$(simulate) scale 16384 1000
+	$(simulate) storms 0 1000 1000
 
 plant-bugs: everything
 	$(PYTHON) tests/simulator/plant_bugs.py $(BUILD)

@@ -131,14 +131,14 @@ void Moves::ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t 
   });
 }
 
-// One path in eight is slow, the same for a whole run.
+// Some paths are slow, the same for a whole run.
 void Moves::probe_path(const std::shared_ptr<DrainTask>& task, NodeId node) {
   ++stage_.tally["paths probed"];
   Network& network = cluster_.network;
   const bool passes = cluster_.agent(node) != nullptr && network.passes(agent_.self, node) &&
                       network.passes(node, agent_.self);
   const auto [rate, is_new] = path_rates_.try_emplace(node, 1e9);
-  if (is_new && stage_.dice.percent(12)) rate->second = 1e6;
+  if (is_new && stage_.dice.percent(cluster_.scenario.slow_path_percent)) rate->second = 1e6;
   agent_.later(passes ? work_time() : timeouts::path_probe_dial,
                [node, found = passes ? std::optional(rate->second) : std::nullopt,
                 asker = std::weak_ptr(task)] {
@@ -255,6 +255,7 @@ void Moves::on_complete(const DrainTask& task, const move::Completion& completio
   if (!task.is_drain() || completion.failure.starts_with(undrained)) return;
   if (completion.failure.empty()) return std::exchange(on_drained_, nullptr)();
   ++stage_.tally["drains failed"];
+  on_drain_failed(completion);
   undrain();
 }
 

@@ -13,6 +13,8 @@ constexpr std::string_view usage = R"(usage: simulate seeds FIRST COUNT [THREADS
        simulate cuts FIRST COUNT
        simulate transfers FIRST COUNT
        simulate regressions FIRST COUNT
+       simulate storms FIRST COUNT NODES    (NODES is 256 or more)
+       simulate replay-storm SEED NODES
        simulate scale RANKS NODES    (RANKS is a power of two, 128 or more)
 )";
 
@@ -34,6 +36,8 @@ int main(int argc, char** argv) {
   if (asks("cuts", 2)) return try_long_cuts(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("transfers", 2)) return try_transfers(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("regressions", 2)) return try_regressions(numbers[0], numbers[1]) ? 0 : 1;
+  if (asks("storms", 3)) return run_storms(numbers[0], numbers[1], numbers[2]) ? 0 : 1;
+  if (asks("replay-storm", 2)) return replay_storm(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("scale", 2)) return compare_scale(numbers[0], numbers[1]) ? 0 : 1;
   fmt::print(stderr, "{}", usage);
   return 2;

@@ -60,8 +60,13 @@ void Moves::book(Incoming& move) {
   const bool taken = std::ranges::any_of(incoming_, [rank](const auto& entry) {
     return entry.second.booked && entry.second.request.rank == rank;
   });
-  if (taken || cordon_ != Cordon::open || agent_.residents.contains(rank)) {
-    return move.machine.abort_move({"no room"}, stage_.now());
+  using enum move::RetryPolicy;
+  if (cordon_ != Cordon::open) return move.machine.abort_move({"closed", undrain}, stage_.now());
+  if (taken || agent_.residents.contains(rank))
+    return move.machine.abort_move({"busy", try_later}, stage_.now());
+  if (count_free_slots() == 0 && !move.request.oversubscribes) {
+    ++stage_.tally["slots refused"];
+    return move.machine.abort_move({"no room", free_slot}, stage_.now());
   }
   move.booked = true;
   agent_.link_broker.router.hold(rank, stage_.now());

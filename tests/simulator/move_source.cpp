@@ -30,7 +30,9 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                  },
                  [&](Source::Precopy) {
                    move.precopy = {stage_.now(), 1, 1};
-                   work(move, [this](Outgoing& it) { it.machine.on_precopied(stage_.now()); });
+                   work(
+                       move, [this](Outgoing& it) { it.machine.on_precopied(stage_.now()); },
+                       cluster_.scenario.precopy_time);
                  },
                  [&](Source::Replay) { work(move, [this](Outgoing& it) { run_twin(it); }); },
                  [&](Source::Flush) { flush(move); },
@@ -38,7 +40,9 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
                    move.image = cluster_.process(move.machine.plan().rank).freeze();
                    work(move, [this](Outgoing& it) { it.machine.on_frozen(stage_.now()); });
                  },
-                 [&](Source::Copy) { work(move, [this](Outgoing& it) { copy(it); }); },
+                 [&](Source::Copy) {
+                   work(move, [this](Outgoing& it) { copy(it); }, cluster_.scenario.copy_time);
+                 },
                  [&](Source::ResumeAtSource) { resume_at_source(move); },
                  [&](Source::KillSourceCopy) { kill_source_copy(move); },
                  [&](Source::Locate) { locate(move); },
@@ -46,17 +50,19 @@ void Moves::perform(Outgoing& move, const Source::Action& action) {
              action);
 }
 
-void Moves::work(Outgoing& move, std::function<void(Outgoing&)> finish) {
-  agent_.later(work_time(), [this, id = move.machine.plan().id, finish = std::move(finish)] {
-    const auto found = outgoing_.find(id);
-    if (found == outgoing_.end()) return;
-    if (!fails()) return finish(found->second);
-    if (hangs()) return agent_.later(timeouts::file_system_hang, [this, id] { give_up_work(id); });
-    using enum move::RetryPolicy;
-    const auto retry_policy =
-        stage_.dice.one_of({none, try_elsewhere, try_later, wait, remove_obstacle});
-    found->second.machine.abort("a step failed", retry_policy, stage_.now());
-  });
+void Moves::work(Outgoing& move, std::function<void(Outgoing&)> finish, Duration extra_time) {
+  agent_.later(
+      work_time() + extra_time, [this, id = move.machine.plan().id, finish = std::move(finish)] {
+        const auto found = outgoing_.find(id);
+        if (found == outgoing_.end()) return;
+        if (!fails()) return finish(found->second);
+        if (hangs())
+          return agent_.later(timeouts::file_system_hang, [this, id] { give_up_work(id); });
+        using enum move::RetryPolicy;
+        const auto retry_policy =
+            stage_.dice.one_of({none, try_elsewhere, try_later, wait, remove_obstacle});
+        found->second.machine.abort("a step failed", retry_policy, stage_.now());
+      });
 }
 
 // What net::FileWorker does to work that never ends, at either end.

@@ -207,6 +207,16 @@ bool Moves::has_frozen(Rank rank) const {
   });
 }
 
+std::uint32_t Moves::count_free_slots() const {
+  const std::size_t slots = cluster_.scenario.spec.nodes[agent_.self].slots;
+  if (slots == 0) return cluster_.scenario.spec.rank_count();
+  const auto booked =
+      std::ranges::count_if(incoming_, [](const auto& it) { return it.second.booked; });
+  const auto running = std::ranges::count_if(
+      agent_.residents, [](const auto& it) { return !it.second.report.exited; });
+  return slots - std::min<std::size_t>(slots, booked + running);
+}
+
 void Moves::describe(NodeReport& report) const {
   report.cordon = cordon_;
   for (const auto& task : tasks_) {
@@ -215,7 +225,7 @@ void Moves::describe(NodeReport& report) const {
   }
   report.disks = cluster_.scenario.disks_of(agent_.self);
   report.placements_taken = placements_taken_;
-  report.free_slots = cluster_.scenario.spec.rank_count();
+  report.free_slots = count_free_slots();
   report.free_memory_bytes = mebibyte;
   for (const auto& [id, move] : outgoing_) {
     if (move.has_rank) report.moves.push_back(move.machine.report());

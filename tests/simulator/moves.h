@@ -25,6 +25,7 @@ class Moves {
 
   // `done` is called if the node has handed over its ranks and every duty.
   void drain(const protocol::move::MoveOptions& options, Task done);
+  std::function<void(const protocol::move::Completion&)> on_drain_failed = [](const auto&) {};
   bool has_orders() const { return !tasks_.empty(); }
   void undrain();  // unless the drain is over
   void on_tree_retired() { handover_.on_left_tree(); }
@@ -40,6 +41,7 @@ class Moves {
   bool act();  // whether there was anything to do
   Instant deadline() const;
   bool has_frozen(Rank rank) const;
+  std::uint32_t count_free_slots() const;  // a node that has no slots in the spec has no limit
   void describe(protocol::NodeReport& report) const;
 
  private:
@@ -114,7 +116,7 @@ class Moves {
 
   // move_source.cpp
   void perform(Outgoing& move, const Source::Action& action);
-  void work(Outgoing& move, std::function<void(Outgoing&)> finish);
+  void work(Outgoing& move, std::function<void(Outgoing&)> finish, Duration extra_time = {});
   void give_up_work(MoveId id);
   bool hangs();
   void beat(MoveId id, bool again);

@@ -31,6 +31,7 @@ void Nemesis::soon(Duration most, Task task) {
 
 void Nemesis::order_moves() {
   if (dice_.percent(15)) return drain(any_node());
+  if (dice_.percent(5)) return storm();
   const Rank rank = any_rank();
   for (NodeId node = 0; node < cluster_.scenario.spec.node_count(); ++node) {
     Agent* agent = cluster_.agent(node);
@@ -46,6 +47,14 @@ void Nemesis::order_moves() {
       const std::vector ranks{any_rank(), any_rank()};
       agent->moves.order(options.dry_run ? std::nullopt : std::optional(ranks), options);
     });
+  }
+}
+
+void Nemesis::storm() {
+  ++stage_.tally["faults: storms"];
+  const Duration within = dice_.one_of<Duration>({100us, 2s});
+  for (NodeId node = 0; node < cluster_.scenario.spec.node_count(); ++node) {
+    if (dice_.percent(40)) soon(within, [this, node] { drain(node); });
   }
 }
 
@@ -66,6 +75,7 @@ protocol::move::MoveOptions Nemesis::draw_options() {
   if (dice_.percent(30)) options.only = {choose_destination(), choose_destination()};
   if (dice_.percent(20)) options.timeout = dice_.span(1ms, 10s);
   if (dice_.percent(20)) options.deadline = dice_.span(1ms, 10s);
+  options.oversubscribe = dice_.percent(10);
   using enum protocol::move::Method;
   options.method = dice_.one_of({automatic, automatic, automatic, replay, replay, stop_and_copy});
   return options;

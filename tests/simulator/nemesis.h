@@ -13,6 +13,7 @@ class Nemesis {
 
  private:
   void order_moves();
+  void storm();
   void drain(NodeId node);
   protocol::move::MoveOptions draw_options();
   void switch_off(NodeId node);

@@ -56,7 +56,7 @@ BUGS = [
     ("a dial trusts the holders, and never asks the root", "src/protocol/directory/dialer.cpp",
      "if (pending_dial.lookups > 1)", "if (false)"),
     ("a rank freezes while another of its drain is being prepared", "src/protocol/drain/task.cpp",
-     "is_preparing = any_move([](const NodeState::Move& move) { return move.preparing; });", "is_preparing = false;"),
+     "{ return move.preparing; }", "{ return false; }"),
     ("a rank freezes while another of its drain still replays", "src/protocol/drain/task.cpp",
      "{ return move.replaying; }", "{ return false; }"),
     ("two snapshots of one drain share the link", "src/protocol/drain/planner.cpp",
@@ -64,7 +64,13 @@ BUGS = [
     ("a rank gets a twin again after one has spoilt its move", "src/protocol/drain/task.cpp",
      "if (attempts_.at(rank).twin_did_harm)", "if (false)"),
     ("two orders move one rank at once", "src/protocol/drain/task.cpp",
-     "return node.leaving.contains(rank) || ", "return std::ranges::count(moving_, rank) > 0 || "),
+     "if (node.leaving.contains(rank) || ", "if (std::ranges::count(moving_, rank) > 0 || "),
+    ("a group leaves some of its ranks behind", "src/protocol/placement/place.cpp",
+     "terms.needs_same_disks = true;", ""),
+    ("the ranks of a group commit one by one", "src/protocol/placement/place.cpp",
+     "is_inseparable = !terms.may_part", "is_inseparable = false"),
+    ("a rank that has arrived since the root was asked stays behind", "src/protocol/drain/placing.cpp",
+     "has_more == group.leaves_some_behind && ", ""),
     ("the handover begins though a rank could not move", "src/protocol/drain/completion.cpp",
      "!is_drain() || !find_failure(node).empty()", "!is_drain()"),
     ("a node retires while a rank is in the vote on its way there", "src/protocol/drain/handover.cpp",
@@ -144,6 +150,22 @@ SCRIPTED_BUGS = [
      "if (replaced.incarnation == state_.self.incarnation) step_down();", "step_down();"),
 ]
 
+# These lose no rank by themselves, so only the promises of storms.cpp show them.
+STORM_BUGS = [
+    ("the root forgets what it has promised", "src/protocol/placement/placer.cpp",
+     "place(spec, request, nodes, promised)", "place(spec, request, nodes)"),
+    ("a move counts only once its destination reports it", "src/protocol/placement/rooms.cpp",
+     "if (in_touch && move.source == report.node) enter(move);", ""),
+    ("a drain moves the ranks that fit, and keeps the others", "src/protocol/drain/placing.cpp",
+     ".all_or_none = !ranks_", ".all_or_none = false"),
+    ("a destination that is drained counts as a failure", "src/protocol/drain/attempts.cpp",
+     "if (!lacked_room(policy)) {", "{"),
+    ("a deadline allows no oversubscription", "src/protocol/drain/placing.cpp",
+     " || is_before_deadline(now),", ","),
+    ("the first notice stalls the job before the others have come", "src/protocol/drain/common_stalls.cpp",
+     "if (now < std::min(others_until_, latest)) return false;", ""),
+]
+
 
 def build_simulator(build, original, changed):
     commands = json.loads((build / "compile_commands.json").read_text())
@@ -171,6 +193,8 @@ def catch(build, bug):
             check = [ROOT / "spec/check", changed]
         else:
             job = ["regressions", "0", "50"] if bug in SCRIPTED_BUGS else ["seeds", "0", str(SEEDS), "1"]
+            if bug in STORM_BUGS:
+                job = ["storms", "0", "120", "256"]
             if name.startswith("src/protocol/transfer"):
                 job = ["transfers", "0", str(SEEDS)]
             check = [build_simulator(build, ROOT / name, changed), *job]
@@ -181,7 +205,7 @@ def catch(build, bug):
 
 def main():
     build = Path(sys.argv[1]).resolve()
-    bugs = BUGS + SCRIPTED_BUGS
+    bugs = BUGS + SCRIPTED_BUGS + STORM_BUGS
     with ThreadPoolExecutor(min(8, os.cpu_count())) as pool:
         complaints = list(pool.map(lambda bug: catch(build, bug), bugs))
     for (what, name, _, _), complaint in zip(bugs, complaints):

@@ -88,6 +88,9 @@ Scenario draw_scenario(Dice& dice) {
   }
   scenario.nodes_per_host = dice.one_of({1, 1, 2, 8, 8});
   scenario.spec.independent_ranks = dice.percent(20);
+  if (dice.percent(25)) {
+    for (protocol::NodeSpec& node : scenario.spec.nodes) node.slots = dice.between(1, 4);
+  }
   return scenario;
 }
 

@@ -22,7 +22,10 @@ struct Scenario {
   Weather weather;
   Duration jitter = 0s;
   std::size_t socket_buffer_bytes = 64 * kibibyte;
-  Duration work_max = 1ms;         // that one step of a move takes
+  Duration work_max = 1ms;  // that one step of a move takes
+  Duration precopy_time{};  // in addition to that
+  Duration copy_time{};     // likewise
+  std::uint32_t slow_path_percent = 12;
   std::uint32_t whim_percent = 0;  // of receives that come late, and of steps that fail
 
   // Moves, drains and faults crowd around these times, as the messages do.

@@ -112,6 +112,9 @@ constexpr Duration next_mpi_call = 8s;
 // upper one leaves most of a reclaim notice of 30 s.
 constexpr Duration common_stall_min = 500ms;
 constexpr Duration common_stall_max = 8s;
+// A cloud reclaims many nodes at about the same time. So a drain that has a deadline, and time to
+// spare, lets its ranks run for this long before it first stalls the job.
+constexpr Duration notices_within = 2s;
 // How long the root keeps room for moves that their source has not reported. A source that lives
 // reports them at once.
 constexpr Duration placement_promise = 5s;

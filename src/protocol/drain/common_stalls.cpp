@@ -9,6 +9,7 @@ namespace ferry::protocol::drain {
 // Nodes of one job take about equally long, so a node waits at most as long as it has worked.
 bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   if (stall <= granted_) return true;
+  if (now < std::min(others_until_, latest)) return false;
   const bool has_waited = stall <= ready_;
   if (!has_waited) {
     ready_ = stall;

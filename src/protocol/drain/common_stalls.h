@@ -24,6 +24,8 @@ class CommonStalls {
   // Snapshots count from 1, and the freeze is all_stalls. No wait lasts beyond `latest`.
   bool may_begin(std::uint32_t stall, Instant latest, Instant now);
   void on_answer(std::uint32_t stall, StallReadiness readiness);
+  // No stall begins earlier, so that the drains that start until then can join it.
+  void expect_others(Instant until) { others_until_ = until; }
   void go_on_alone() { ready_ = granted_ = all_stalls; }
 
   std::uint32_t stalls_ready() const { return ready_; }
@@ -35,6 +37,7 @@ class CommonStalls {
   std::uint32_t ready_ = 0;    // only grows
   std::uint32_t granted_ = 0;  // only grows; at most ready_
   Instant until_;              // the end of the wait, while granted_ is below ready_
+  Instant others_until_;
   std::optional<AskForStall> question_;
   bool timed_out_ = false;
 };

@@ -32,6 +32,7 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
       next_tick_(now + timeouts::drain_tick),
       common_stalls_(now) {
   if (!is_drain()) common_stalls_.go_on_alone();
+  if (options.deadline) common_stalls_.expect_others(now + timeouts::notices_within);
   amend(options, now);
 }
 

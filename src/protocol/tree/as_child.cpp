@@ -81,12 +81,16 @@ void Member::handle(NodeId from, const Reply& reply) {
   take_reply(reply);
 }
 
+void Member::leave_former_parents() {
+  for (const NodeId former : std::exchange(former_parents_, {})) {
+    if (former != state_.parent_node()) state_.send(former, Goodbye{});
+  }
+}
+
 void Member::take_reply(const Reply& reply) {
   MemberState::Parent& parent = *state_.parent;
   if (std::exchange(parent.incarnation, reply.parent) != reply.parent) parent.history_received = 0;
-  for (const NodeId former : std::exchange(former_parents_, {})) {
-    if (former != parent.node) state_.send(former, Goodbye{});
-  }
+  leave_former_parents();
   parent.heard = state_.now;
   parent.reply_due = parent.troubled = false;
   // The parent has forgotten this child.

@@ -163,6 +163,14 @@ void Children::drop_silent() {
   }
 }
 
+// A retired child may have lost power already, and would hold up its parent's drain until it is
+// found silent.
+bool Children::has_dependents() const {
+  return std::ranges::any_of(children_, [](const auto& entry) {
+    return entry.first == launcher_node || !entry.second.retired;
+  });
+}
+
 bool Children::has_launcher() const {
   const auto launcher = children_.find(launcher_node);
   return launcher != children_.end() && !launcher->second.leaving;

@@ -24,6 +24,7 @@ class Children {
 
   std::size_t size() const { return children_.size(); }
   bool contains(NodeId node) const { return children_.contains(node); }
+  bool has_dependents() const;
   bool has_launcher() const;
   bool launcher_has_final_ending() const;
   bool roll_call_answered() const;

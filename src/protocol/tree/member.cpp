@@ -218,9 +218,11 @@ void Member::settle() {
 }
 
 void Member::confirm_retirement() {
-  if (!retiring_ || !questions_.is_confirmed() || children_.size() > 0 || state_.owes_events())
+  if (!retiring_ || !questions_.is_confirmed() || children_.has_dependents() ||
+      state_.owes_events())
     return;
   retiring_ = false;
+  leave_former_parents();  // the node may lose power before its new parent has replied
   state_.actions.emplace_back(Retired{});
 }
 

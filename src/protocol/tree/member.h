@@ -105,6 +105,7 @@ class Member {
   void beat_if_needed();
   void handle(NodeId from, const Reply& reply);
   void handle(NodeId from, const Redirect& redirect);
+  void leave_former_parents();
   void take_reply(const Reply& reply);
 
   MemberState state_;

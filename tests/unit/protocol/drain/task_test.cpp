@@ -276,6 +276,14 @@ TEST(CommonStalls, TellsOfATimeoutThatComesWithAnAnswer) {
   EXPECT_FALSE(stalls.take_question());
 }
 
+TEST(CommonStalls, WaitsForOtherNoticesOnlyWhileTheDeadlineAllows) {
+  CommonStalls stalls{Instant()};
+  stalls.expect_others(Instant(2s));
+  EXPECT_FALSE(stalls.may_begin(1, never, Instant(1s)));
+  EXPECT_FALSE(stalls.take_question());
+  EXPECT_TRUE(stalls.may_begin(1, Instant(1s), Instant(1s)));
+}
+
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::aborted, RetryPolicy::wait), 4);
