@@ -62,7 +62,8 @@ bool DrainDriver::advance() {
 void DrainDriver::tick_machine(Instant now) {
   // A cluster view can be a heartbeat old, and may lack a drain that has just begun.
   constexpr std::uint32_t views_max = 10;
-  if (is_drain() && move_context_.views_with_closed_hosts >= views_max) {
+  if (is_drain() && move_context_.views_with_closed_hosts >= views_max &&
+      !machine_.is_before_deadline(now)) {
     move_context_.views_with_closed_hosts = 0;
     machine_.cancel("every node that runs a rank is closed (undrain one), so the drain gave up");
   }

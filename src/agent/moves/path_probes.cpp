@@ -17,6 +17,10 @@ constexpr std::size_t sessions_max = 64;
 // The warm-up ends early once this part of a probe's bytes has arrived.
 constexpr std::uint64_t warm_up_parts = 4;
 
+// Bytes arrive in bursts of up to 64 KiB. If fewer than this have, the probe measures twice as
+// long.
+constexpr std::uint64_t measured_bytes_min = 512 * kibibyte;
+
 }  // namespace
 
 PathProbe::PathProbe(const Context& context, PathFinder& paths, std::shared_ptr<Throttle> throttle,
@@ -76,7 +80,8 @@ void PathProbe::check() {
     return last.arrived_bytes - std::min(last.arrived_bytes, from.arrived_bytes);
   };
   const bool is_sent = bytes_since(first_) >= bytes_max_;
-  if (is_sent || (warm_ && last.at >= warm_->at + timeouts::path_probe_length)) {
+  const int lengths = warm_ && bytes_since(*warm_) < measured_bytes_min ? 2 : 1;
+  if (is_sent || (warm_ && last.at >= warm_->at + lengths * timeouts::path_probe_length)) {
     const Sample from = warm_.value_or(first_);
     return finish(static_cast<double>(bytes_since(from)) / to_seconds(last.at - from.at));
   }

@@ -1,4 +1,4 @@
-// Measures how fast a rank's state would reach another node, in a quarter of a second whatever the
+// Measures how fast a rank's state would reach another node, in under half a second whatever the
 // path carries. A probe sends filler as a move sends pages, under the same cap and on a thread that
 // competes for the same CPUs, and reads from the kernel how much has arrived.
 #pragma once

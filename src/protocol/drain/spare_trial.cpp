@@ -25,6 +25,9 @@ constexpr std::size_t destinations_max = 8;
 constexpr double far_slower_than_link = 4;
 constexpr double far_slower_than_candidate = 2;
 
+// Short connections on one full link have got parts that differ by a factor of 15.
+constexpr double unfairness_max = 32;
+
 double seconds_for(std::uint64_t bytes, double rate) {
   return static_cast<double>(bytes) / rate;
 }
@@ -114,8 +117,7 @@ void SpareTrial::judge(const Input& input) {
   }
   if (left.empty()) return;
   for (const NodeId node : candidates_) {
-    const double rate = side_by_side_.contains(node) ? side_by_side_.at(node) : 0;
-    if (far_slower_than_link * rate < best_candidate_rate()) actions_.emplace_back(AvoidNode{node});
+    if (is_no_better(node, left.front().node)) actions_.emplace_back(AvoidNode{node});
   }
   for (LeaveNode& leave : left) {
     actions_.emplace_back(AvoidNode{leave.node});
@@ -143,6 +145,15 @@ std::string SpareTrial::find_fault(NodeId node, const Input& input) const {
     return "";
   return fmt::format("the path to the destination carries {:.3g} MB/s, and this node's link {:.0f}",
                      rate / 1e6, link / 1e6);
+}
+
+// A sound candidate that is avoided may leave the ranks on a crowded node, while a bad one that is
+// chosen costs only its own trial. So the evidence must be plain.
+bool SpareTrial::is_no_better(NodeId candidate, NodeId left) const {
+  if (!rates_.contains(candidate)) return !rates_.contains(left);
+  const double rate = rates_.at(candidate);
+  return rates_.contains(left) && rate < far_slower_than_candidate * rates_.at(left) &&
+         unfairness_max * rate < best_candidate_rate();
 }
 
 double SpareTrial::best_candidate_rate() const {

@@ -75,6 +75,7 @@ class SpareTrial {
   void judge(const Input& input);
   std::string find_fault(NodeId node, const Input& input) const;
   bool seems_slow(NodeId node, const Input& input) const;
+  bool is_no_better(NodeId candidate, NodeId left) const;
   double best_candidate_rate() const;
   void probe(NodeId node, std::uint64_t bytes_max);
 

@@ -66,10 +66,18 @@ TEST_F(Trial, LeavesASlowDestinationAndAvoidsTheBadCandidates) {
   advance();
   answer({{1, 1}});
   EXPECT_THAT(probed, ElementsAre(1, 1, 2, 3, 4));
-  answer({{1, 1}, {2, 2}, {4, 100}});
-  pass(500ms);
+  answer({{1, 1}, {2, 1}, {3, 0}, {4, 100}});
   EXPECT_THAT(left, ElementsAre(1));
   EXPECT_THAT(avoided, UnorderedElementsAre(1, 2, 3));
+}
+
+TEST_F(Trial, AvoidsNoCandidateThatMayOnlyHaveLostItsShareOfTheLink) {
+  advance();
+  answer({{1, 1}});
+  answer({{1, 1}, {2, 0.7}, {4, 10}});
+  pass(500ms);
+  EXPECT_THAT(left, ElementsAre(1));
+  EXPECT_THAT(avoided, ElementsAre(1));
 }
 
 TEST_F(Trial, ASlowSourceBlamesNobody) {
