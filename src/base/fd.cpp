@@ -104,11 +104,12 @@ Result<> read_exactly(int fd, MutableByteView bytes) {
   return {};
 }
 
-Result<std::string> read_to_end(int fd) {
+Result<std::string> read_to_end(int fd, std::size_t enough) {
   std::string text;
   std::array<std::byte, 16 * kibibyte> block;
   while (const std::size_t count = FERRY_TRY(read_some(fd, block))) {
     text += as_text(std::span(block).first(count));
+    if (text.size() > enough) break;
   }
   return text;
 }

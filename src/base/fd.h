@@ -50,7 +50,7 @@ void set_descriptor_limit(std::uint64_t limit);
 // These wait as long as it takes, also on a non-blocking descriptor.
 Result<> write_all(int fd, ByteView bytes);
 Result<> read_exactly(int fd, MutableByteView bytes);
-Result<std::string> read_to_end(int fd);
+Result<std::string> read_to_end(int fd, std::size_t enough = SIZE_MAX);  // or until it has more
 
 Result<std::string> read_file(const std::string& path);
 

@@ -2,10 +2,14 @@
 // launcher.
 #include "cli/attach.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <csignal>
 
+#include "base/spawn.h"
 #include "cli/foreground.h"
+#include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/suspension.h"
@@ -29,6 +33,18 @@ bool may_be_shut_down(const Contact& contact) {
   });
 }
 
+// The watch that `ferry run` started is gone if its host has rebooted. Under Slurm, that host's
+// reboot has ended the allocation too.
+std::optional<pid_t> start_watch(const protocol::JobSpec& spec) {
+  if (!spec.rejoin_config.automatic || spec.agents.launcher == protocol::Launcher::slurm)
+    return std::nullopt;
+  const Result<pid_t> pid = open_file("/dev/null", O_RDWR).and_then([&](const Fd& nothing) {
+    return spawn({watch_arguments(spec.id), std::vector(3, nothing.get())});
+  });
+  if (!pid) say("cannot start `ferry watch`: {}", pid.error().message);
+  return pid ? std::optional(*pid) : std::nullopt;
+}
+
 // `then` is left with what this process has to do once it is no launcher any more.
 Result<int> follow(const Contact& contact, const AttachOptions& options, net::Task& then) {
   EventLog log = FERRY_TRY(EventLog::open(options.event_log));
@@ -48,7 +64,10 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
         {128 + SIGTERM,
          "this node may lose power, so SIGTERM ends only this launcher; the job goes on"});
   });
+  const std::optional<pid_t> watch = facts.ending ? std::nullopt : start_watch(spec);
   const int exit_status = foreground.follow();
+  if (watch && foreground.detach_outcome() == Console::DetachOutcome::job_over)
+    kill(*watch, SIGTERM);
   if (foreground.has_stepped_down())
     then = std::bind_front(hold_allocation, spec, contact.credentials);
   return exit_status;

@@ -16,6 +16,7 @@ int main(int count, char** arguments) {
       {"rejoin", "On a node that has left its job: serve the job again", declare_rejoin},
       {"move", "Move ranks to a node", declare_move},
       {"cancel", "Call off drains and moves; the ranks run on", declare_cancel},
+      {"set", "Change a setting of a running job", declare_set},
       {"stop", "End a job", declare_stop},
       {"attach", "Take over the output and the signals of a job", declare_attach},
       {"status", "Show a job's nodes and ranks", declare_status},

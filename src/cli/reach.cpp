@@ -254,4 +254,10 @@ net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached 
   return reach_agent(loop, contact, contact.all_nodes(), std::move(done));
 }
 
+net::Pending ask_any_agent(net::Loop& loop, const Contact& contact, protocol::LaunchRequest request,
+                           OnReached done) {
+  return std::make_shared<Search>(loop, contact, contact.all_nodes(), std::move(done), never,
+                                  std::move(request));
+}
+
 }  // namespace ferry::cli

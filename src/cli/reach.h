@@ -58,4 +58,8 @@ using OnReached = std::function<void(Result<Reached>)>;
                                        Instant limit = never);
 [[nodiscard]] net::Pending reach_any_agent(net::Loop& loop, const Contact& contact, OnReached done);
 
+// As reach_any_agent(), with another request than a Ping.
+[[nodiscard]] net::Pending ask_any_agent(net::Loop& loop, const Contact& contact,
+                                         protocol::LaunchRequest request, OnReached done);
+
 }  // namespace ferry::cli

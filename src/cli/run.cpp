@@ -69,7 +69,7 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
   syntax.flag("--assume-no-kill", job.assume_no_kill,
               "The job has Slurm's --no-kill, though ferry cannot see that");
   syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
-                "How long a node with ranks may be silent before the job stops (default 60)");
+                "How long a node with ranks may be silent before the job stops (default 900)");
 }
 
 void declare_ranks(Syntax& syntax, RunOptions& job) {

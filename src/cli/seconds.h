@@ -1,14 +1,18 @@
 // Lengths of time that the user gives as options.
 #pragma once
 
+#include <algorithm>
+
 #include "base/result.h"
-#include "base/time.h"
+#include "base/timeouts/job.h"
 
 namespace ferry::cli {
 
 inline Result<Duration> checked_seconds(std::string_view option, double seconds) {
-  constexpr double seconds_max = 1e9;
-  if (seconds > 0 && seconds <= seconds_max) return from_seconds(seconds);
+  const double seconds_max = to_seconds(timeouts::given_time_max);
+  if (seconds > seconds_max)
+    return fail("{} takes at most {:.0f} seconds, not {}", option, seconds_max, seconds);
+  if (seconds > 0) return std::max(from_seconds(seconds), Duration(1));
   return fail("{} takes a positive number of seconds, not {}", option, seconds);
 }
 

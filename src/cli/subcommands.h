@@ -12,6 +12,7 @@ Action declare_undrain(Syntax& syntax);
 Action declare_rejoin(Syntax& syntax);
 Action declare_move(Syntax& syntax);
 Action declare_cancel(Syntax& syntax);
+Action declare_set(Syntax& syntax);
 Action declare_stop(Syntax& syntax);
 Action declare_attach(Syntax& syntax);
 Action declare_status(Syntax& syntax);

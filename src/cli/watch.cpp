@@ -11,6 +11,7 @@
 #include "cli/subcommands.h"
 #include "cli/watch/slurm_watch.h"
 #include "cli/watch/suspension_relay.h"
+#include "cli/watch/watch_claim.h"
 
 namespace ferry::cli {
 namespace {
@@ -39,11 +40,16 @@ Result<int> watch(const std::string& job) {
   net::Loop loop;
   Returns returns(loop, *spec, contact->credentials);
   std::optional<SlurmWatch> slurm_watch;
-  if (spec->agents.launcher == protocol::Launcher::slurm)
+  std::optional<WatchClaim> claim;
+  if (spec->agents.launcher == protocol::Launcher::slurm) {
     slurm_watch.emplace(loop, *spec, contact->credentials, returns);
+  } else {
+    claim.emplace(loop, *contact, [&] { loop.stop(); });
+  }
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
     returns.update(nodes);
-    if (slurm_watch) return;
+    if (slurm_watch) return slurm_watch->report_down_nodes(nodes);
+    if (!claim->is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
   const auto cancel_requests = [&](bool signalled = false) {

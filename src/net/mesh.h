@@ -49,6 +49,8 @@ class Mesh {
   // When the last message from any other node came.
   Instant heard_at() const { return heard_at_; }
 
+  const Address& address_of(NodeId node) const { return addresses_.at(node); }
+  const Credentials& credentials() const { return credentials_; }
   bool connected_to(NodeId node) const;
   std::size_t queued_bytes(NodeId to) const;
 

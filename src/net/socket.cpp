@@ -109,10 +109,18 @@ class Connecting {
     int error = 0;
     socklen_t size = sizeof error;
     if (getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
+    if (error == ECONNREFUSED && has_icmp_error()) error = EHOSTUNREACH;
     // The node may have returned with another address, which a slow name server has yet to give.
     if (error == EHOSTUNREACH && lookup_) return watch_.reset();
     if (error != 0) return finish(failure(error));
     finish(std::move(socket_));
+  }
+
+  // A host's own TCP refuses with a reset. A refusal by ICMP comes from a firewall, and says
+  // nothing about who listens.
+  bool has_icmp_error() const {
+    msghdr message{};
+    return recvmsg(socket_.get(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0;
   }
 
   tl::unexpected<Error> failure(int error_number) const {

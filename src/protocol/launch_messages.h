@@ -58,7 +58,26 @@ struct TryPath {
   Bytes padding;
 };
 
+// Answered by Accepted.
+struct SetNodeTimeout {
+  tree::NodeTimeout node_timeout;
+};
+
+// To the root: the scheduler has given these nodes up. Answered by Accepted.
+struct NodesDown {
+  std::vector<NodeId> nodes;
+};
+
+// From `ferry watch`. Answered by WatchClaimed.
+struct ClaimWatch {
+  std::uint64_t watch = 0;
+};
+
 struct Accepted {};
+
+struct WatchClaimed {
+  bool is_granted = false;  // not while another watch serves the job
+};
 
 struct EncryptedKey {
   std::string delivery;
@@ -84,11 +103,13 @@ struct Declined {
 
 struct Serving {
   bool this_job = false;
+  std::optional<tree::Ending> ending;  // if the agent has served this job to its end
 };
 
-using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
-                                   AskInterfaces, TryPath, AskAddresses, AskKey>;
+using LaunchRequest =
+    std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay, AskInterfaces, TryPath,
+                 AskAddresses, AskKey, SetNodeTimeout, NodesDown, ClaimWatch>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
-                                 PathTried, Addresses, EncryptedKey>;
+                                 PathTried, Addresses, EncryptedKey, WatchClaimed>;
 
 }  // namespace ferry::protocol

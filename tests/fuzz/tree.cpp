@@ -23,6 +23,10 @@ void ferry::fuzz::run(Input& input) {
                  [&] { member.ask(input.draw<Question::Subject>(), now); },
                  [&] { is_agent ? member.retire(now) : member.signal(SIGUSR1, now); },
                  [&] { is_agent ? member.rejoin(now) : member.agent_died(input.below(5), now); },
+                 [&] {
+                   member.hear_of(anyone(), static_cast<Finding>(input.below(4)),
+                                  input.draw<std::optional<Ending>>(), now);
+                 },
                  [&] { is_agent ? (void)member.guess_overview() : void(); });
     for (const Action& action : member.take_actions()) {
       if (const auto* absent = std::get_if<Absent>(&action))

@@ -175,12 +175,22 @@ bool Agent::act_for_tree() {
                    [&](tree::Retired&) { moves.on_tree_retired(); },
                    [&](tree::Absent& absent) { cluster.offer(absent); },
                    [&](tree::Disconnect& old) { cluster.disconnect(self, old.agent); },
+                   [&](tree::Inquire& inquiry) { inquire(inquiry.node); },
                    [&](tree::Superseded&) { cluster.on_superseded(*this); },
                    [](auto&) {},
                },
                action);
   }
   return !actions.empty();
+}
+
+// As agent::Membership::inquire().
+void Agent::inquire(NodeId node) {
+  const Network& network = cluster.network;
+  const bool refuses =
+      network.power[node] != Power::on && network.passes(self, node) && network.passes(node, self);
+  const auto finding = refuses ? tree::Finding::refused : tree::Finding::unknown;
+  later(1ms, [=, this] { tree.hear_of(node, finding, {}, stage.now()); });
 }
 
 // Nodes that have given up on the rest speak for the job only if nothing else is left of it.

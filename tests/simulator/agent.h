@@ -53,6 +53,7 @@ class Agent {
   void receive(NodeId from, const Packet& packet);
   void on_rank_message(Rank rank, const protocol::FromRank& message);
   bool act_for_tree();
+  void inquire(NodeId node);
   void end(const protocol::JobExit& job_exit);
   void tick();
 

@@ -57,6 +57,29 @@ void exile_a_source(Stage& stage) {
   cluster.run_to_the_end();
 }
 
+// With the default timeout. Every node is cut off from every other, or else a host dies.
+void lose_the_switch_or_a_host(Stage& stage) {
+  const NodeId host = stage.dice.below(5);
+  Scenario scenario = draw_quiet_job(stage.dice, {host, 5}, 20s);
+  const bool dies = stage.dice.percent(50);
+  scenario.must_not_stop = !dies;
+  scenario.spec.node_timeout = timeouts::default_node_timeout;
+  scenario.heal_at = 10s + scenario.spec.node_timeout - stage.dice.span(1ms, 10min);
+  Cluster cluster(stage, scenario);
+  cluster.run_until(10s);
+  if (dies) {
+    cluster.crash(host, Power::killed);
+    cluster.run_until(40s);
+    return require(stage.tally["jobs stopped"] > 0, "the job waits for a dead agent");
+  }
+  for (NodeId from = 0; from < 6; ++from) {
+    for (NodeId to = 0; to < 6; ++to) cluster.network.cut(from, to);
+  }
+  cluster.run_until(scenario.heal_at);
+  cluster.network.heal();
+  cluster.run_to_the_end();
+}
+
 }  // namespace
 
 bool try_long_cuts(std::uint64_t first_seed, std::uint64_t count) {
@@ -65,6 +88,10 @@ bool try_long_cuts(std::uint64_t first_seed, std::uint64_t count) {
     try {
       Stage stage{Dice(seed), count == 1};
       seed % 4 == 0 ? cut_two_hosts(stage) : exile_a_source(stage);
+      if (seed % 10 == 0) {
+        Stage outage{Dice(seed), count == 1};
+        lose_the_switch_or_a_host(outage);
+      }
       exiles += stage.tally["sources exiled"];
     } catch (const Violation& violation) {
       fmt::print("violation in seed {}: {}\n", seed, violation.what());

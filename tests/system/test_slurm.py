@@ -114,6 +114,16 @@ def test_with_no_kill_only_the_node_of_the_script_must_stay_on(slurm):
     batch.finish_like_an_undisturbed_run(2)
 
 
+def test_a_silent_host_is_waited_for_until_slurm_sets_it_down(slurm):
+    batch = Batch(slurm, "--nodes=3", "--no-kill", "--wrap",
+                  f"ferry run -n 3 --assume-no-kill {' '.join(map(str, TRAFFIC))} --until stop")
+    batch.wait_for_state("n2", "active")
+    slurm.network.isolate(slurm.hosts["n2"])
+    batch.wait_for(lambda: "waiting for n2" in batch.read("err"), "the notice of the wait")
+    slurm.set_state("n2", "DOWN")
+    wait_until(lambda: "node n2 was lost (Slurm has set it down)" in batch.read("err"), "the job to stop")
+
+
 def test_a_node_in_drain_is_emptied_and_handed_back(slurm):
     batch = Batch(slurm, SOURCE / "examples/slurm/ocean.sbatch", *TRAFFIC, "--until", "stop")
     batch.wait_for_state("n1", "active")

@@ -35,6 +35,7 @@ std::optional<protocol::Declined> check_rdma(const protocol::JobSpec& spec) {
 }
 
 constexpr std::size_t other_commands_max = 256;
+constexpr std::size_t endings_max = 1024;
 
 bool has_sound_programs(const protocol::JobSpec& spec) {
   const auto binds_soundly = [](const protocol::Part& part) { return part.binding.is_valid(); };
@@ -192,7 +193,7 @@ void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer 
   const auto ping = [&](protocol::Ping) {
     // The command has found a contact file, which is written only after all agents have accepted.
     Job* job = start_if_reserved(callee);
-    reply(*connection, protocol::Serving{job != nullptr});
+    reply(*connection, protocol::Serving{job != nullptr, ending_of(callee.job)});
     if (job == nullptr) return;
     other_commands_.remove(connection);
     job->adopt_command(connection);
@@ -269,8 +270,9 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
     return Declined{
         fmt::format("its agent is busy with job {}, and serves one job at a time", name), !job_};
   }
-  if (offer.spec.id == last_job_ &&
-      (!offer.running || Clock::now() < last_job_ended_ + timeouts::late_offer)) {
+  const bool is_late = offer.spec.id == last_job_ &&
+                       (!offer.running || Clock::now() < last_job_ended_ + timeouts::late_offer);
+  if (is_late || ending_of(offer.spec.id)) {
     return Declined{"its agent has already served this job"};
   }
   return std::nullopt;
@@ -358,11 +360,18 @@ void Daemon::become_idle() {
     log_info("job {}: over on this node", job_->spec().name);
     last_job_ = job_->spec().id;
     last_job_ended_ = Clock::now();
+    if (auto ending = job_->binding_ending()) endings_.emplace_back(last_job_, std::move(*ending));
+    if (endings_.size() > endings_max) endings_.pop_front();
     if (job_->has_left_closed()) left_closed_.insert(last_job_);
     if (drain_socket_) drain_socket_->take_orders();  // the job has had them too
     job_.reset();
   }
   if (lifetime_ == Lifetime::one_job) loop_.stop();
+}
+
+std::optional<protocol::tree::Ending> Daemon::ending_of(JobId job) const {
+  const auto known = std::ranges::find(endings_, job, &decltype(endings_)::value_type::first);
+  return known != endings_.end() ? std::optional(known->second) : std::nullopt;
 }
 
 }  // namespace ferry::agent

@@ -2,6 +2,7 @@
 // then reserved by an offer, then serving.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "agent/daemon/job.h"
@@ -59,6 +60,7 @@ class Daemon {
   void answer_parent(const Result<>& outcome);
   void serve(protocol::Offer offer);
   void become_idle();
+  std::optional<protocol::tree::Ending> ending_of(JobId job) const;
 
   net::Loop& loop_;
   net::AgentKey key_;
@@ -70,6 +72,8 @@ class Daemon {
   std::unique_ptr<Job> job_;
   JobId last_job_ = 0;
   Instant last_job_ended_;
+  // For the nodes that were hung or cut off when these jobs ended. The latest endings_max.
+  std::deque<std::pair<JobId, protocol::tree::Ending>> endings_;
   std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained
   std::optional<StandingDrainSocket> drain_socket_;
   net::Timer idle_after_;

@@ -27,6 +27,7 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
+#include "base/timeouts/rejoin.h"
 #include "net/tunnels.h"
 
 namespace ferry::agent {
@@ -71,7 +72,7 @@ struct Job::Parts {
     output.on_settled([this] { leave_if_finished(); });
     mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
     serve_commands();
-    contact_check.every(timeouts::contact_check_interval, [this] { restore_contact(); });
+    check_contact_later();
   }
 
   void serve_commands() {
@@ -108,7 +109,14 @@ struct Job::Parts {
             .on_signal = [this](int number) { ranks.signal_all(number); },
             .on_job_exit = [this](const protocol::JobExit&) { end(); },
             .on_absent = [this](const protocol::tree::Absent& absent) { invite(absent); },
-            .on_replaced = [this] { on_over(); }};
+            .on_replaced = [this] { on_over(); },
+            .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); }};
+  }
+
+  void use_node_timeout(Duration timeout) {
+    spec.node_timeout = timeout;
+    moves.set_node_timeout(timeout);
+    suspension_watch.restart();
   }
 
   Ranks::Handlers rank_handlers() {
@@ -175,7 +183,24 @@ struct Job::Parts {
       return link_broker.paths().tell_interfaces(question->asker);
     if (const auto* trial = std::get_if<protocol::TryPath>(&request))
       return protocol::PathTried{net::ends_at_callee(connection.socket()), trial->padding};
+    if (const auto* claim = std::get_if<protocol::ClaimWatch>(&request)) return grant(*claim);
+    if (const auto* setting = std::get_if<protocol::SetNodeTimeout>(&request)) {
+      tree.set_node_timeout(setting->node_timeout);
+      return protocol::Accepted{};
+    }
+    if (const auto* down = std::get_if<protocol::NodesDown>(&request)) {
+      for (const NodeId node : down->nodes) tree.note_down(node);
+      return protocol::Accepted{};
+    }
     return protocol::Declined{"its agent already serves this job"};
+  }
+
+  protocol::LaunchReply grant(protocol::ClaimWatch claim) {
+    if (claim.watch != watch && Clock::now() < watch_claimed_until)
+      return protocol::WatchClaimed{false};
+    watch = claim.watch;
+    watch_claimed_until = Clock::now() + timeouts::watch_claim;
+    return protocol::WatchClaimed{true};
   }
 
   protocol::Addresses tell_addresses() const {
@@ -222,14 +247,19 @@ struct Job::Parts {
   }
 
   // Somebody may have cleaned up too eagerly. To a node that is cut off, the end of the job looks
-  // the same.
-  void restore_contact() {
-    const bool cut_off = ending ? tree.has_given_up() : !tree.sees_every_rank();
-    if (!cut_off) contact.restore();
+  // the same. So it does to a node that has just woken, and still believes what it knew before.
+  void check_contact_later() {
+    const Instant due = Clock::now() + timeouts::contact_check_interval;
+    contact_check.at(due, [this, due] {
+      const bool cut_off = ending ? tree.has_given_up() : !tree.sees_every_rank();
+      if (!cut_off && Clock::now() < due + timeouts::tree_silence_max) contact.restore();
+      check_contact_later();
+    });
   }
 
   void end() {
     ending = true;
+    check_contact_later();
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
     moves.end([this] {
@@ -297,7 +327,7 @@ struct Job::Parts {
     contact.remove(others_go_on ? if_restored : always, on_over);
   }
 
-  const protocol::JobSpec spec;
+  protocol::JobSpec spec;  // only its node timeout changes
   const net::Signature permit;
   const bool rejoins;
   net::Task on_over;
@@ -308,6 +338,8 @@ struct Job::Parts {
   bool others_stay = false;  // as the root said since: some agent is not quitting
   std::map<NodeId, Instant> next_trouble_line;
   Instant next_fallback_note;
+  std::uint64_t watch = 0;  // the last whose claim was granted
+  Instant watch_claimed_until;
   net::Mesh mesh;
   Context context;
   Commands commands;
@@ -347,6 +379,10 @@ NodeId Job::self() const {
 
 bool Job::ending() const {
   return parts_->ending;
+}
+
+std::optional<protocol::tree::Ending> Job::binding_ending() const {
+  return parts_->tree.has_given_up() ? std::nullopt : parts_->tree.ending();
 }
 
 bool Job::is_still_looking() const {

@@ -17,6 +17,8 @@ class Job {
   const protocol::JobSpec& spec() const;
   NodeId self() const;
   bool ending() const;
+  // The job's end, if it is that for all nodes.
+  std::optional<protocol::tree::Ending> binding_ending() const;
 
   // Whether the node has taken the offer of a running job, and found no other node of it yet. The
   // job may have ended since.

@@ -9,7 +9,7 @@ namespace ferry::agent {
 namespace {
 
 // A node that is out of touch may only be cut off. So it counts, unless it is known to have no
-// ranks, and is closed or has had the node timeout to come back. A standing agent that has quit
+// ranks, and is closed or has had a brief timeout to come back. A standing agent that has quit
 // may be restarting, so its node gets that time too.
 bool wants_to_go_on(const protocol::NodeView& node, bool may_come_back, bool is_standing) {
   if (node.report.quitting) return may_come_back && is_standing && node.report.ranks.empty();
@@ -52,7 +52,7 @@ void DrainOnSigterm::check() {
   if (tree_.hops_to_root() > 0 || (ranks_.reports().empty() && !moves_.holds_files())) return;
   // Slurm signals the ranks too, perhaps only as a warning, and kills them when their time is up.
   if (spec_.agents.launcher == protocol::Launcher::slurm) return;
-  const bool is_early = Clock::now() < signalled_at_ + spec_.node_timeout;
+  const bool is_early = Clock::now() < signalled_at_ + tree_.timing().brief_timeout;
   const bool is_standing = spec_.agents.launcher == protocol::Launcher::none;
   tree_.request_cluster_view([&tree = tree_, is_early,
                               is_standing](const std::vector<protocol::NodeView>& nodes) {

@@ -38,13 +38,15 @@ void HealthCommand::start_clock() {
     running_time_ += timeouts::health_command_tick;
     if (running_time_ < timeouts::health_command) return;
     running_time_ = {};
+    recovery_.on_failure();
     drain(fmt::format("it has not ended in {:g} s", to_seconds(timeouts::health_command)));
   });
 }
 
 void HealthCommand::handle_result(const Result<std::string>& output) {
   timer_.after(context_.spec.auto_drain_config.health_period, [this] { run(); });
-  if (output) return;
+  if (output) return note_success();
+  recovery_.on_failure();
   const auto lines = split(output.error().message, "\n");
   const std::string_view reason = lines.empty() ? "it gave no reason" : lines.back();
   if (output.error().error_number == 0) return drain(reason);
@@ -58,9 +60,21 @@ void HealthCommand::handle_result(const Result<std::string>& output) {
 void HealthCommand::drain(std::string_view reason) {
   if (moves_.is_drained() || Clock::now() < next_drain_) return;
   next_drain_ = never;
+  const auto before = node_state();
   moves_.drain_unasked(
       {.cause = fmt::format("health command: {}", reason)},
       [this](const std::string&) { next_drain_ = Clock::now() + timeouts::health_drain_retry; });
+  recovery_.on_drain(before, node_state());
+}
+
+void HealthCommand::note_success() {
+  if (const auto healthy = recovery_.on_success(node_state(), Clock::now()))
+    moves_.reopen_unasked(
+        fmt::format("its health command has passed for {:g} s", to_seconds(*healthy)));
+}
+
+protocol::health::Recovery::Node HealthCommand::node_state() const {
+  return {moves_.is_open(), moves_.cordon_count()};
 }
 
 }  // namespace ferry::agent

@@ -1,7 +1,9 @@
 // Runs the site's health command periodically, and drains this node when the command fails.
+// The node opens again once the command has passed for a while.
 #pragma once
 
 #include "agent/moves/moves.h"
+#include "protocol/health/recovery.h"
 
 namespace ferry::agent {
 
@@ -11,6 +13,8 @@ class HealthCommand {
 
  private:
   void run();
+  void note_success();
+  protocol::health::Recovery::Node node_state() const;
   void start_clock();
   void handle_result(const Result<std::string>& output);
   void drain(std::string_view reason);
@@ -18,6 +22,7 @@ class HealthCommand {
   Context& context_;
   Tree& tree_;
   Moves& moves_;
+  protocol::health::Recovery recovery_;
   net::Pending program_;
   net::Timer timer_;
   Duration running_time_{};

@@ -18,6 +18,11 @@ class Moves {
   bool has_orders() const { return !tasks_.empty(); }
 
   void cordon();
+  std::uint64_t cordon_count() const {
+    return cordon_count_;
+  }  // also of those that found it closed
+  void reopen_unasked(const std::string& cause);  // calls off its drains, and opens the node
+  void set_node_timeout(Duration timeout) { move_context_.timing.node_timeout = timeout; }
   bool is_open() const { return move_context_.cordon == protocol::Cordon::open; }
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_busy() const;  // whether a rank is arriving or leaving
@@ -56,7 +61,8 @@ class Moves {
   std::string find_objection(const move::Order& order) const;
   std::shared_ptr<Client> find_client(move::OrderId id) const;
   std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
-  void reopen(const std::string& cause);
+  void undrain(const std::string& for_drains, const std::string& cause, bool unasked = false);
+  void reopen(const std::string& cause, bool unasked = false);
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
   void answer_when_in_tree(Caller caller);
   void answer_when_root_knows(Caller caller);
@@ -83,6 +89,7 @@ class Moves {
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<Caller> cancellers_;
+  std::uint64_t cordon_count_ = 0;
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
   net::FileWorker file_worker_;

@@ -49,6 +49,7 @@ void Moves::execute(Caller caller, const move::CordonOrder&) {
 }
 
 void Moves::cordon() {
+  ++cordon_count_;
   if (move_context_.cordon != Cordon::open) return;
   move_context_.cordon = Cordon::draining;
   witness_.retire();
@@ -57,11 +58,21 @@ void Moves::cordon() {
 }
 
 void Moves::execute(Caller caller, const move::UndrainOrder&) {
-  for (DrainDriver& task : tasks_) {
-    if (task.is_drain()) task.cancel("called off by `ferry undrain`");
-  }
-  reopen("ferry undrain");
+  undrain("called off by `ferry undrain`", "ferry undrain");
   answer_when_in_tree(caller);
+}
+
+void Moves::undrain(const std::string& for_drains, const std::string& cause, bool unasked) {
+  for (DrainDriver& task : tasks_) {
+    if (task.is_drain()) task.cancel(for_drains);
+  }
+  reopen(cause, unasked);
+}
+
+void Moves::reopen_unasked(const std::string& cause) {
+  if (move_context_.ended) return;
+  undrain("called off, as " + cause, cause, true);
+  move_context_.on_change();
 }
 
 // A new agent begins as the root of a tree of its own.
@@ -80,8 +91,8 @@ void Moves::execute(Caller caller, const move::CancelOrder&) {
   cancellers_.push_back(std::move(caller));
 }
 
-void Moves::reopen(const std::string& cause) {
-  if (!is_open()) move_context_.tree.record(Note{Note::Kind::reopened, cause});
+void Moves::reopen(const std::string& cause, bool unasked) {
+  if (!is_open()) move_context_.tree.record(Note{Note::Kind::reopened, cause, unasked});
   move_context_.cordon = Cordon::open;
   witness_.rejoin();
   handover_.undo();

@@ -1,13 +1,26 @@
 #include "agent/tree/membership.h"
 
+#include "agent/request.h"
+
 namespace ferry::agent {
 
 namespace tree = protocol::tree;
+
+namespace {
+
+// Another key means that the agent of another job has the port.
+tree::Finding finding_of(const Error& error) {
+  const bool is_refusal = error.error_number == ECONNREFUSED || error.error_number == EACCES;
+  return is_refusal ? tree::Finding::refused : tree::Finding::unknown;
+}
+
+}  // namespace
 
 Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec,
                        tree::Identity self, Member::Sampler sampler,
                        std::function<void(const Action&)> handle)
     : Driver(loop, spec, self, std::move(sampler), Clock::now()),
+      loop_(loop),
       mesh_(mesh),
       handle_(std::move(handle)),
       dispatch_(loop) {
@@ -26,12 +39,29 @@ Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec
 void Membership::perform(Action& action) {
   if (const auto* send = std::get_if<tree::Send>(&action)) {
     mesh_.send(send->to, net::Topic::tree, send->message);
+  } else if (const auto* inquiry = std::get_if<tree::Inquire>(&action)) {
+    inquire(inquiry->node);
   } else if (std::holds_alternative<tree::Signalled>(action)) {
     handle_(action);
   } else {
     undelivered_.push_back(std::move(action));
     dispatch_later();
   }
+}
+
+void Membership::inquire(NodeId node) {
+  if (inquiries_.contains(node)) return;
+  const auto hear = [this, node](const Result<Response>& answer) {
+    const auto* serving = answer ? std::get_if<protocol::Serving>(&answer->reply) : nullptr;
+    const bool has_left = serving != nullptr && !serving->this_job;
+    apply([&](Member& member, Instant now) {
+      if (has_left) return member.hear_of(node, tree::Finding::left, serving->ending, now);
+      member.hear_of(node, answer ? tree::Finding::unknown : finding_of(answer.error()), {}, now);
+    });
+    inquiries_.erase(node);
+  };
+  inquiries_[node] = request(loop_, mesh_.address_of(node), mesh_.credentials(), protocol::Ping{},
+                             timeouts::absent_node_answer, hear);
 }
 
 void Membership::dispatch_later() {

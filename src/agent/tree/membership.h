@@ -11,9 +11,9 @@ class Membership final : public Driver<protocol::tree::Member> {
  public:
   using Member = protocol::tree::Member;
 
-  // `handle` gets every action but Send. Signalled is handled at once, so that the log of signals
-  // is never ahead of the ranks. All other actions are handled from the loop, and may destroy this
-  // object.
+  // `handle` gets every action but Send and Inquire. Signalled is handled at once, so that the log
+  // of signals is never ahead of the ranks. All other actions are handled from the loop, and may
+  // destroy this object.
   Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec& spec,
              protocol::tree::Identity self, Member::Sampler sampler,
              std::function<void(const Action&)> handle);
@@ -25,9 +25,12 @@ class Membership final : public Driver<protocol::tree::Member> {
 
  private:
   void perform(Action& action) override;
+  void inquire(NodeId node);
   void dispatch_later();
 
+  net::Loop& loop_;
   net::Mesh& mesh_;
+  std::map<NodeId, net::Pending> inquiries_;
   std::function<void(const Action&)> handle_;
   std::deque<Action> undelivered_;
   net::Timer dispatch_;

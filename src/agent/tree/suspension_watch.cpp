@@ -14,6 +14,11 @@ std::uint32_t own_allocation() {
   return parse_number<std::uint32_t>(id != nullptr ? id : "").value_or(0);
 }
 
+Duration suspension_poll_interval(const protocol::JobSpec& spec) {
+  return protocol::tree::Timing(spec.node_timeout).brief_timeout /
+         timeouts::suspension_polls_per_brief_timeout;
+}
+
 std::vector<std::string> suspensions_arguments() {
   return {"squeue",         "--all",
           "--noheader",     "--states=SUSPENDED",
@@ -37,9 +42,12 @@ bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
 
 SuspensionWatch::SuspensionWatch(Context& context, Tree& tree)
     : context_(context), tree_(tree), timer_(context.loop) {
-  if (context.spec.agents.launcher != protocol::Launcher::slurm) return;
-  timer_.every(context.spec.node_timeout / timeouts::suspension_polls_per_node_timeout,
-               [this] { poll(); });
+  restart();
+}
+
+void SuspensionWatch::restart() {
+  if (context_.spec.agents.launcher != protocol::Launcher::slurm) return;
+  timer_.every(suspension_poll_interval(context_.spec), [this] { poll(); });
 }
 
 void SuspensionWatch::poll() {

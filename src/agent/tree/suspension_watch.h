@@ -7,6 +7,7 @@
 namespace ferry::agent {
 
 std::uint32_t own_allocation();  // 0 outside Slurm
+Duration suspension_poll_interval(const protocol::JobSpec& spec);
 
 // The command that lists the user's suspended allocations, and whether it has named one of the job.
 std::vector<std::string> suspensions_arguments();
@@ -16,6 +17,8 @@ bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
 class SuspensionWatch {
  public:
   SuspensionWatch(Context& context, Tree& tree);
+
+  void restart();  // after a change of the node timeout
 
  private:
   void poll();

@@ -1,5 +1,6 @@
 #include "agent/tree/tree.h"
 
+#include "agent/tree/wait_notice.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/commands.h"
@@ -71,6 +72,16 @@ void Tree::stop_job(protocol::JobExit job_exit) {
   membership_.apply([&](Member& member, Instant now) { member.stop_job(job_exit, now); });
 }
 
+void Tree::set_node_timeout(const tree::NodeTimeout& node_timeout) {
+  membership_.apply(
+      [&](Member& member, Instant now) { member.set_node_timeout(node_timeout, now); });
+}
+
+void Tree::note_down(NodeId node) {
+  membership_.apply(
+      [=](Member& member, Instant now) { member.hear_of(node, tree::Finding::down, {}, now); });
+}
+
 void Tree::leave(net::Task done) {
   on_left_ = std::move(done);
   membership_.apply(std::mem_fn(&Member::finish));
@@ -128,8 +139,7 @@ bool Tree::may_be_mistaken(const protocol::StatusReply& reply) const {
       return !node.in_touch && node.report.cordon != protocol::Cordon::drained;
     });
   }
-  const tree::Timing timing(context_.spec.node_timeout);
-  return Clock::now() < root_changed_at_ + timing.silence + 2 * timing.heartbeat &&
+  return Clock::now() < root_changed_at_ + timing().silence + 2 * timing().heartbeat &&
          !std::ranges::all_of(overview.ranks, &tree::RankView::accounted);
 }
 
@@ -197,6 +207,15 @@ void Tree::handle(const tree::Action& action) {
                    log_warning("job: another agent has replaced this one, which leaves the job");
                    handlers_.on_replaced();
                  },
+                 [&](const tree::Retimed& retimed) {
+                   log_info("job: the node timeout is now {:g} s",
+                            to_seconds(retimed.node_timeout));
+                   handlers_.on_node_timeout(retimed.node_timeout);
+                 },
+                 [&](const tree::Waiting& waiting) {
+                   log_warning("job: {}", describe(waiting, context_.spec, membership_.machine()));
+                 },
+                 [&](const tree::WaitOver& over) { log_info("job: {}", describe(over)); },
                  [&](const tree::Dismissed&) { call(output_.on_dismissal); },
                  [&](const tree::Released&) { call(std::exchange(on_left_, {})); },
                  [&](const tree::Retired&) {

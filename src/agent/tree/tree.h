@@ -15,6 +15,7 @@ class Tree {
     std::function<void(const protocol::JobExit&)> on_job_exit;  // end the ranks, then call leave()
     std::function<void(const protocol::tree::Absent&)> on_absent;  // only at the root
     net::Task on_replaced;  // the node has a newer agent: drop the job at once
+    std::function<void(Duration)> on_node_timeout;  // `ferry set` has changed it
   };
 
   Tree(Context& context, std::vector<Incarnation> predecessors,
@@ -36,6 +37,12 @@ class Tree {
   bool is_root() const { return !membership_->parent(); }
   protocol::tree::Overview guess_overview() const { return membership_->guess_overview(); }
   void excuse_silence() { membership_.apply(std::mem_fn(&Member::excuse_silence)); }
+  void set_node_timeout(const protocol::tree::NodeTimeout& node_timeout);
+  void note_down(NodeId node);  // the scheduler has given it up
+  const protocol::tree::Timing& timing() const { return membership_->timing(); }
+  const std::optional<protocol::tree::Ending>& ending() const {
+    return membership_->facts().ending;
+  }
   bool is_close_to_job_exit() const { return membership_->is_close_to_job_exit(); }
 
   // This node's figures, and the extremes of the whole job. The second are a few seconds old.

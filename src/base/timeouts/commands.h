@@ -27,8 +27,8 @@ constexpr Duration status_any = 15s;
 constexpr Duration cordon = 2s;
 // How long to wait for the root to learn of a cordon, so that the user's next command finds it.
 constexpr Duration cordon_at_root = 1s;
-// How long an agent may be silent during an order. It normally reports several times a second. This
-// is longer than the default node timeout.
+// How long an agent may be silent during an order. It normally reports several times a second. The
+// order outlasts a command that gives up.
 constexpr Duration order_silence = 90s;
 // The extra time after --timeout, in which the agent aborts its moves and resumes the ranks.
 constexpr Duration abort_after_timeout = 5s;

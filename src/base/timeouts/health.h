@@ -17,6 +17,9 @@ constexpr Duration health_command_tick = 1s;
 constexpr Duration empty_node_exit = 3s;
 // The delay after a failed drain for the health command. Each attempt may stall the job.
 constexpr Duration health_drain_retry = 30s;
+// The bounds of how long a node that its health command has closed must pass it before it opens.
+constexpr Duration health_recovery_min = 60s;
+constexpr Duration health_recovery_max = 1h;
 // The delay before an agent that got SIGTERM drains, and the interval between its checks. If all
 // agents got the signal, they learn that meanwhile and move nothing.
 constexpr Duration sigterm_check_interval = 300ms;

@@ -8,9 +8,14 @@ namespace ferry::timeouts {
 // ---- Defaults of the job's options.
 
 // --node-timeout: a reboot of a switch or a stalled node must not end a long job.
-constexpr Duration default_node_timeout = 60s;
+constexpr Duration default_node_timeout = 15min;
+// The limit for any length of time that a user gives, so that sums of a few still fit a Duration.
+constexpr Duration given_time_max = 1'000'000'000s;
+// The most of the node timeout that is spent on a wait whose end costs no running rank. An agent
+// restarts, and a tree forms anew, in less.
+constexpr Duration brief_node_timeout_max = 60s;
 // How often, in that time, a root that misses ranks asks whether Slurm has suspended them.
-constexpr int suspension_polls_per_node_timeout = 6;
+constexpr int suspension_polls_per_brief_timeout = 6;
 // How long an ended job keeps output that no launcher has taken, so that its user can attach the
 // next day.
 constexpr Duration default_unattended = 24h;
@@ -106,6 +111,15 @@ constexpr Duration root_answer = 300ms;
 // How long to wait for a destination to claim the rank of a dead source, before that rank counts as
 // lost.
 constexpr Duration dead_source_grace = 500ms;
+// How long a node must refuse every call before its agent counts as gone. A firewall that is being
+// reloaded refuses for less.
+constexpr Duration refusal_as_proof = 5s;
+// How long to wait for the address of a silent node to say whether it has an agent of the job.
+constexpr Duration absent_node_answer = 5s;
+// How long ranks are missing before the user is told. The tree mends itself sooner.
+constexpr Duration first_wait_notice = 10s;
+// The interval between further such notices.
+constexpr Duration wait_notice_interval = 2min;
 
 // ---- Output and input.
 

@@ -26,6 +26,8 @@ constexpr Duration rejoin_retry_max = 60s;
 constexpr Duration watch_poll_interval = 5s;
 // How long to wait for the root's answer, which a partition holds up.
 constexpr Duration watch_view = 15s;
+// How long one watch keeps others away after it has last called. It spans a call that times out.
+constexpr Duration watch_claim = 20s;
 // How long to go on when no node answers. It may be this host that is cut off.
 constexpr Duration watch_unreachable = 1h;
 // How long before its time limit a second allocation is drained.

@@ -3,6 +3,8 @@
 #include <csignal>
 
 #include "agent/tree/membership.h"
+#include "agent/tree/wait_notice.h"
+#include "base/log.h"
 #include "base/timeouts/job.h"
 #include "cli/console/feed.h"
 #include "cli/console/terminal.h"
@@ -88,6 +90,10 @@ void Console::State::handle(const tree::Action& action) {
     print();
   } else if (const auto* learned = std::get_if<tree::Learned>(&action)) {
     on_event(learned->event);
+  } else if (const auto* waiting = std::get_if<tree::Waiting>(&action)) {
+    say("{}", agent::describe(*waiting, spec, membership.machine()));
+  } else if (const auto* over = std::get_if<tree::WaitOver>(&action)) {
+    say("{}", agent::describe(*over));
   }
 }
 
@@ -149,9 +155,9 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
   print();
 }
 
-// What the member knows of the ranks may be from before, until a node timeout has passed.
+// What the member knows of the ranks may be from before, until a brief timeout has passed.
 void Console::State::await_ranks_after_suspension() {
-  after_suspension.after(spec.node_timeout, [this] {
+  after_suspension.after(membership->timing().brief_timeout, [this] {
     if (membership->sees_every_rank()) was_suspended = false;
   });
 }

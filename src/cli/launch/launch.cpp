@@ -2,7 +2,6 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/offering.h"
-#include "base/installation.h"
 #include "base/log.h"
 #include "cli/launch/common_cpu.h"
 #include "cli/launch/node_addresses.h"
@@ -58,8 +57,7 @@ void Launch::cancel(Error why) {
 
 void Launch::start_watch() {
   if (spec_.agents.launcher != Launcher::slurm && !spec_.rejoin_config.automatic) return;
-  const Result<> started =
-      agents_.accompany({own_executable(), "watch", "--job", agent::format_job_id(spec_.id)});
+  const Result<> started = agents_.accompany(watch_arguments(spec_.id));
   if (!started) say("cannot start `ferry watch`: {}", started.error().message);
 }
 

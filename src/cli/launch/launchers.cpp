@@ -52,6 +52,10 @@ std::vector<std::string> agent_arguments(const protocol::Address& listen, std::s
   return arguments;
 }
 
+std::vector<std::string> watch_arguments(JobId job) {
+  return {own_executable(), "watch", "--job", agent::format_job_id(job)};
+}
+
 std::vector<Host> stand_in_hosts(std::uint32_t count) {
   std::vector<Host> hosts;
   hosts.reserve(count);

@@ -26,6 +26,7 @@ struct AgentCommand {
 using protocol::AgentOptions;
 
 std::string own_host_name();
+std::vector<std::string> watch_arguments(JobId job);
 
 std::vector<Host> stand_in_hosts(std::uint32_t count);
 std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts,

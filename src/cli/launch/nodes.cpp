@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/slurm_allocation.h"
+#include "cli/launch/text_file.h"
 #include "cli/slurm/query.h"
 
 namespace ferry::cli {
@@ -27,7 +28,7 @@ std::string default_host_file() {
 }
 
 Result<std::vector<Host>> read_host_file(const std::string& path, Ports ports) {
-  auto hosts = read_file(path).and_then(
+  auto hosts = read_text_file(path).and_then(
       [&](const std::string& text) { return parse_host_file(text, ports); });
   if (!hosts) return fail("bad host file {}: {}", path, hosts.error().message);
   return hosts;
@@ -137,7 +138,7 @@ Result<std::size_t> count_spares(const RunOptions& options, std::size_t nodes) {
 // To srun, a list with a slash is the name of a file.
 Result<std::vector<std::string>> read_excluded(const std::string& list) {
   if (list.find('/') == std::string::npos) return expand_hostlist(list);
-  const Result<std::string> text = read_file(list);
+  const Result<std::string> text = read_text_file(list);
   if (!text) return fail("bad --exclude: {}", text.error().message);
   std::vector<std::string> names;
   for (const std::string_view line : split(*text, "\r\n")) {

@@ -14,6 +14,7 @@
 #include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch/slurm_allocation.h"
+#include "cli/launch/text_file.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
 #include "cli/slurm/munge.h"
@@ -28,7 +29,7 @@ using Kind = protocol::Binding::Kind;
 
 Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
   if (path.empty()) return std::vector<RankFileEntry>();
-  auto entries = read_file(path).and_then(parse_rank_file);
+  auto entries = read_text_file(path).and_then(parse_rank_file);
   if (!entries) return fail("bad rank file {}: {}", path, entries.error().message);
   return entries;
 }

@@ -11,6 +11,7 @@
 #include "base/hostlist.h"
 #include "cli/launch/multi_prog.h"
 #include "cli/launch/slurm_allocation.h"
+#include "cli/launch/text_file.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
 #include "net/connection.h"
@@ -99,8 +100,8 @@ void add_program(protocol::JobSpec& spec, protocol::Program program, std::uint32
 Result<std::uint32_t> add_multi_prog(protocol::JobSpec& spec, const protocol::Program& first,
                                      std::uint32_t ranks) {
   const std::string& file = first.arguments.front();
-  const auto tasks =
-      read_file(file).and_then([&](const auto& text) { return parse_multi_prog(text, ranks); });
+  const auto tasks = read_text_file(file).and_then(
+      [&](const auto& text) { return parse_multi_prog(text, ranks); });
   if (!tasks) return fail("bad --multi-prog file {}: {}", file, tasks.error().message);
   std::uint32_t lines = 0;
   for (auto run = tasks->begin(); run != tasks->end();) {

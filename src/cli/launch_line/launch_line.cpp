@@ -5,6 +5,7 @@
 #include "base/fd.h"
 #include "base/text.h"
 #include "cli/launch/shell_words.h"
+#include "cli/launch/text_file.h"
 
 namespace ferry::cli {
 namespace {
@@ -119,7 +120,7 @@ Result<> queue_part_file(LaunchLine& line) {
   if (!line.part().command.empty() || line.job.parts.size() > 1) {
     return fail("give the programs either in {} or on the command line", line.part_file);
   }
-  for (const std::string& text : meaningful_lines(FERRY_TRY(read_file(line.part_file)))) {
+  for (const std::string& text : meaningful_lines(FERRY_TRY(read_text_file(line.part_file)))) {
     if (!line.unread.empty() && line.unread.back() != ":") line.unread.emplace_back(":");
     for (const std::string_view word : split(text, " \t")) {
       if (word.starts_with('#') || (line.has_slash_comments && word.starts_with("//"))) break;

@@ -298,7 +298,8 @@ std::string status_json(const agent::Contact& job, const Overview& overview) {
   Json status = {{"job", job.name},
                  {"id", agent::format_job_id(job.credentials.job)},
                  {"state", job_state(overview)},
-                 {"attached", overview.attended}};
+                 {"attached", overview.attended},
+                 {"node_timeout_seconds", to_seconds(overview.facts.node_timeout.length)}};
   if (const auto& ending = overview.facts.ending) {
     status["exit_status"] = ending->job_exit.exit_status;
     status["reason"] = ending->job_exit.reason;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "agent/request.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
@@ -36,7 +37,9 @@ void relay(const Result<std::string>& output) {
 
 SlurmWatch::SlurmWatch(net::Loop& loop, const protocol::JobSpec& spec,
                        const net::Credentials& credentials, Returns& returns)
-    : spec_(spec),
+    : loop_(loop),
+      spec_(spec),
+      credentials_(credentials),
       returns_(returns),
       allocations_(loop, spec, credentials, returns),
       nodes_(spec.node_count()),
@@ -84,6 +87,7 @@ void SlurmWatch::note_state(NodeId id, std::string_view state) {
   Node& node = nodes_[id];
   const Incarnation before = std::exchange(node.incarnation, returns_.incarnation(id));
   if (before != 0 && before != node.incarnation) node.actions = {};
+  node.is_down = state.starts_with("down");
   const bool was_in_service = std::exchange(node.in_service, is_in_service(state));
   if (!node.in_service) return;
   allocations_.keep(id);
@@ -91,6 +95,19 @@ void SlurmWatch::note_state(NodeId id, std::string_view state) {
   // `ferry undrain` cannot start an agent outside the allocation, and must not race with Returns.
   const bool returns = spec_.rejoin_config.automatic && returns_.is_absent(id);
   if (allocations_.take_handed_back(id) || returns) node.actions = {};
+}
+
+void SlurmWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
+  protocol::NodesDown down;
+  for (NodeId id = 0; id < views.size(); ++id) {
+    if (nodes_[id].is_down && !views[id].in_touch) down.nodes.push_back(id);
+  }
+  const auto root = std::ranges::find_if(views, [](const protocol::NodeView& view) {
+    return view.in_touch && view.report.cordon != protocol::Cordon::drained;
+  });
+  if (down.nodes.empty() || root == views.end()) return;
+  report_ = agent::request(loop_, spec_.nodes[root - views.begin()].address, credentials_, down,
+                           timeouts::agent_ping, [](const auto&) {});
 }
 
 // A node without an agent cannot be drained. It is, should the agent come back.

@@ -13,6 +13,10 @@ class SlurmWatch {
   SlurmWatch(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
              Returns& returns);
 
+  // Tells the root which of the silent nodes Slurm has set down, so that the job does not wait for
+  // them.
+  void report_down_nodes(std::span<const protocol::NodeView> views);
+
   void cancel_requests(bool signalled) const { allocations_.cancel_requests(signalled); }
 
  private:
@@ -30,6 +34,7 @@ class SlurmWatch {
     Incarnation incarnation = 0;  // of the agent that `actions` are about
     NodeActions actions;
     bool in_service = true;  // in Slurm's last answer
+    bool is_down = false;    // likewise
   };
 
   void poll();
@@ -41,11 +46,14 @@ class SlurmWatch {
   std::vector<std::string> names_of(const Nodes& nodes) const;
   Programs::Arguments ferry_arguments(const char* command, const Nodes& nodes) const;
 
+  net::Loop& loop_;
   const protocol::JobSpec& spec_;
+  net::Credentials credentials_;
   Returns& returns_;
   Allocations allocations_;
   std::vector<Node> nodes_;
   Programs programs_;
+  net::Pending report_;
   net::Timer next_poll_;
 };
 

@@ -4,7 +4,6 @@
 #include "agent/run_program.h"
 #include "agent/tree/suspension_watch.h"
 #include "base/timeouts/commands.h"
-#include "base/timeouts/job.h"
 #include "cli/status/inquiry.h"
 
 namespace ferry::cli {
@@ -13,7 +12,7 @@ SuspensionRelay::SuspensionRelay(net::Loop& loop, const protocol::JobSpec& spec,
                                  const Contact& contact)
     : loop_(loop), spec_(spec), contact_(contact), timer_(loop) {
   if (spec.agents.launcher != protocol::Launcher::slurm || spec.agents.prefix.empty()) return;
-  timer_.every(spec.node_timeout / timeouts::suspension_polls_per_node_timeout, [this] { poll(); });
+  timer_.every(agent::suspension_poll_interval(spec), [this] { poll(); });
 }
 
 void SuspensionRelay::poll() {

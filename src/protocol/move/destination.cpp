@@ -165,18 +165,26 @@ void Destination::tick(Instant now) {
 // A source in doubt stops the job after one node timeout. So the result is kept for two node
 // timeouts.
 Instant Destination::timeout_at() const {
-  if (is_undecided()) return heard_at_ + timing_.node_timeout;
+  if (is_undecided()) return heard_at_ + patience();
   if (step_ <= Step::committed) {
     const bool awaits_source = needs_source_locks_ && !source_unlocked_;
     return awaits_source ? std::max(step_began_, heard_at_) + timing_.node_timeout : never;
   }
-  return done() ? never : step_began_ + 2 * (timing_.node_timeout + timing_.silence);
+  return done() ? never : step_began_ + 2 * (patience() + timing_.silence);
+}
+
+// No source can be in doubt about a move that was never ready, so such a move need not keep this
+// node booked through a long silence.
+Duration Destination::patience() const {
+  if (has_been_ready_) return timing_.node_timeout;
+  return std::min<Duration>(timing_.node_timeout, timeouts::brief_node_timeout_max);
 }
 
 void Destination::announce(Step step, Instant now) {
   FERRY_CHECK(step > step_);
   FERRY_CHECK(step != Step::committed || step_ == Step::releasing);
   FERRY_CHECK(step != Step::destination_aborted || step_ < Step::committed);
+  has_been_ready_ |= step == Step::ready;
   step_ = step;
   step_began_ = now;
   tell_state();

@@ -100,6 +100,7 @@ class Destination {
   void tell_source(decltype(FromDestination::news) news);
   void tell_witness(ToWitness message);
   Instant timeout_at() const;
+  Duration patience() const;
 
   Plan plan_;
   Timing timing_;
@@ -112,6 +113,7 @@ class Destination {
   Retry retry_;  // repeats the current state to the source; stopped when done
   std::optional<RegisteredWitness> witness_;  // set by a Consent that names plan_.voter_id
   std::vector<Companion> companions_;         // likewise
+  bool has_been_ready_ = false;               // only turns true
   bool needs_source_locks_ = false;           // set once, by on_published()
   bool source_unlocked_ = false;              // only turns true
   std::string warning_;                       // the latest; it includes the earlier warnings

@@ -37,8 +37,21 @@ struct Rerouted {};  // the way to the launcher has changed, and what was on it 
 struct Learned {     // for the launcher: once for each event
   history::Event event;
 };
+struct Inquire {  // ask the node's address what has become of its agent, for Member::hear_of()
+  NodeId node = 0;
+};
+struct Retimed {  // the job has a new node timeout
+  Duration node_timeout{};
+};
+struct Waiting {  // from time to time, while ranks are missing
+  Duration length{};
+};
+struct WaitOver {  // after Waiting: no rank is missing any more
+  Duration length{};
+};
 
-using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
-                            Answered, Retired, Rerouted, Learned, Disconnect>;
+using Action =
+    std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent, Answered, Retired,
+                 Rerouted, Learned, Disconnect, Inquire, Retimed, Waiting, WaitOver>;
 
 }  // namespace ferry::protocol::tree

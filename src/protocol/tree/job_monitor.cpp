@@ -38,14 +38,16 @@ std::optional<JobExit> job_exit_on_failures(const JobSpec& spec,
 
 }  // namespace
 
-JobMonitor::JobMonitor(const JobSpec& spec, const NodeTable& table, Instant now)
-    : spec_(spec), table_(table), timing_(spec.node_timeout), rank_table_(spec, now), since_(now) {
+JobMonitor::JobMonitor(const JobSpec& spec, const NodeTable& table, const Timing& timing,
+                       Instant now)
+    : spec_(spec), table_(table), timing_(timing), rank_table_(spec, now), since_(now) {
   update(now);
 }
 
 void JobMonitor::update(Instant now) {
   now_ = now;
   rank_table_.update(table_, now);
+  departures_.forget_if([this](NodeId node) { return table_.in_touch(node); });
   if (!table_.hosts_ranks()) {
     ranks_seen_since_.reset();
   } else if (!ranks_seen_since_) {
@@ -98,17 +100,35 @@ bool JobMonitor::loss_is_certain() const {
   Instant first_missed = never;
   for (const RankTable::Entry& entry : rank_table_.entries()) {
     if (entry.view.accounted || entry.in_doubt) continue;
-    const NodeId node = entry.view.location.node;
-    const bool dead = entry.host ? is_dead(Identity{node, *entry.host}) : is_dead(node);
-    if (!dead || entry.claimed) return false;
+    if (!is_host_dead(entry) || entry.claimed) return false;
     first_missed = std::min(first_missed, entry.missing_since);
   }
   if (first_missed == never) return false;
   // A node that was lost long before the first rank went missing cannot have received that rank.
   return !any_node(spec_, [&](NodeId node) {
     return !table_.in_touch(node) && !is_dead(node) &&
-           lost_at(table_.latest_incarnation(node)) + timing_.loss > first_missed;
+           lost_at(table_.latest_incarnation(node)) + timing_.brief_loss > first_missed;
   });
+}
+
+// An old report does not count, since the rank may have moved long before its node died.
+bool JobMonitor::has_lost_rank_to_death() const {
+  if (rank_table_.complete()) return false;
+  return std::ranges::any_of(rank_table_.entries(), [this](const RankTable::Entry& entry) {
+    if (entry.view.accounted || !entry.host || entry.in_doubt || entry.claimed) return false;
+    if (now_ - entry.missing_since < timing_.brief_loss || !is_host_dead(entry)) return false;
+    if (entry.moving && !is_dead(entry.move->destination) &&
+        !table_.in_touch(entry.move->destination))
+      return false;
+    const NodeTable::Row* row = table_.find({entry.view.location.node, *entry.host});
+    const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
+    return known_at && *known_at + timing_.brief_loss > entry.missing_since;
+  });
+}
+
+bool JobMonitor::rest_is_gone() const {
+  return !rank_table_.complete() &&
+         !any_node(spec_, [this](NodeId node) { return !table_.in_touch(node) && !is_dead(node); });
 }
 
 JobExit JobMonitor::job_exit_on_loss() const {
@@ -138,18 +158,23 @@ std::string JobMonitor::describe_loss(NodeId node, const std::vector<Rank>& rank
     const bool recent = entry.moving || entry.move_ended + timing_.silence >= entry.missing_since;
     if (entry.move && recent) moves[{entry.move->destination, entry.move->phase}].push_back(rank);
   }
-  const auto host = rank_table_.entries()[ranks.front()].host;
-  const bool dead = host ? is_dead(Identity{node, *host}) : is_dead(node);
-  std::string text = fmt::format(
-      "node {} was lost ({}) with {}", spec_.nodes[node].name,
-      dead ? "its agent died" : fmt::format("silent for over {:g} s", to_seconds(timing_.timeout)),
-      name_ranks(ranks));
+  std::string text =
+      fmt::format("node {} was lost ({}) with {}", spec_.nodes[node].name,
+                  describe_fate(rank_table_.entries()[ranks.front()]), name_ranks(ranks));
   if (moves.empty()) text += ", in no phase of a move";
   for (const auto& [move, movers] : moves) {
     text += fmt::format(", in phase {} of moving {} to {}", name_of(move.second),
                         name_ranks(movers), spec_.nodes[move.first].name);
   }
   return text;
+}
+
+std::string JobMonitor::describe_fate(const RankTable::Entry& entry) const {
+  if (departures_.proof_for(entry.view.location.node) == Finding::down)
+    return "Slurm has set it down";
+  if (is_host_dead(entry)) return "its agent died";
+  const bool has_waited = longest_missing(true) >= timing_.loss;
+  return has_waited ? fmt::format("silent for over {:g} s", to_seconds(timing_.timeout)) : "silent";
 }
 
 std::string JobMonitor::describe_doubt(NodeId source, NodeId destination,
@@ -177,9 +202,18 @@ bool JobMonitor::awaits_anyone() const {
     const NodeTable::Row* row = table_.latest_incarnation(node);
     if (row == nullptr) return is_expected(node);
     if (row->record.finished) return false;
-    if (row->record.in_touch || is_expected(node)) return true;
-    return row->record.owes_output && !is_dead(node) && silence_of(node) < timing_.loss;
+    return row->record.in_touch || is_expected(node) || is_silent_with_output(node);
   });
+}
+
+bool JobMonitor::awaits_output_of_silent_node() const {
+  return any_node(spec_, [this](NodeId node) { return is_silent_with_output(node); });
+}
+
+bool JobMonitor::is_silent_with_output(NodeId node) const {
+  const NodeTable::Row* row = table_.latest_incarnation(node);
+  return row != nullptr && !row->record.in_touch && !row->record.finished &&
+         row->record.owes_output && !is_dead(node) && silence_of(node) < timing_.loss;
 }
 
 std::optional<JobExit> JobMonitor::job_exit_on_lost_output() const {
@@ -242,8 +276,14 @@ bool JobMonitor::is_dead(Identity identity) const {
   const NodeTable::Row* row = table_.find(identity);
   if (row != nullptr && row->record.in_touch) return false;
   if (table_.in_touch(identity.node)) return true;  // a newer incarnation is in touch
+  if (departures_.proof_for(identity.node) != Finding::unknown) return true;
   const auto death = deaths_.find(identity.node);
   return death != deaths_.end() && (row == nullptr || death->second == identity.incarnation);
+}
+
+bool JobMonitor::is_host_dead(const RankTable::Entry& entry) const {
+  const NodeId node = entry.view.location.node;
+  return entry.host ? is_dead(Identity{node, *entry.host}) : is_dead(node);
 }
 
 bool JobMonitor::is_dead(NodeId node) const {

@@ -3,17 +3,18 @@
 // root was listening.
 #pragma once
 
+#include "protocol/tree/departures.h"
 #include "protocol/tree/rank_table.h"
-#include "protocol/tree/timing.h"
 
 namespace ferry::protocol::tree {
 
 class JobMonitor {
  public:
-  JobMonitor(const JobSpec& spec, const NodeTable& table, Instant now);
+  JobMonitor(const JobSpec& spec, const NodeTable& table, const Timing& timing, Instant now);
 
   void update(Instant now);
   void note_deaths(const std::vector<Identity>& dead);
+  Departures& departures() { return departures_; }
   const RankTable& rank_table() const { return rank_table_; }
   Duration term() const { return now_ - since_; }
 
@@ -30,13 +31,20 @@ class JobMonitor {
   // Whether the node of every missing rank is known to be dead, and no other node could have the
   // rank without the root knowing. The answer is only as recent as the table.
   bool loss_is_certain() const;
+  // Whether some rank has been missing for a brief timeout, and was last seen on a node that is
+  // known to be dead. No silent node is then worth the rest of the wait.
+  bool has_lost_rank_to_death() const;
   JobExit job_exit_on_loss() const;
+
+  // Whether ranks are missing, and every node that is out of touch is known to be dead.
+  bool rest_is_gone() const;
 
   // Whether some node is out of touch for so short a time that it may only be changing its parent.
   bool expects_anyone() const;
 
   // After the job's end: whether any node has yet to finish, or is still worth waiting for.
   bool awaits_anyone() const;
+  bool awaits_output_of_silent_node() const;
   std::optional<JobExit> job_exit_on_lost_output() const;
 
   // Whether a host of ranks went out of touch between these times.
@@ -48,7 +56,10 @@ class JobMonitor {
  private:
   bool is_dead(Identity identity) const;
   bool is_dead(NodeId node) const;
+  bool is_host_dead(const RankTable::Entry& entry) const;
   bool is_expected(NodeId node) const;
+  bool is_silent_with_output(NodeId node) const;
+  std::string describe_fate(const RankTable::Entry& entry) const;
   Instant lost_at(const NodeTable::Row* row) const;
   std::string describe_loss(NodeId node, const std::vector<Rank>& ranks) const;
   std::string describe_doubt(NodeId source, NodeId destination,
@@ -56,7 +67,8 @@ class JobMonitor {
 
   const JobSpec& spec_;
   const NodeTable& table_;
-  Timing timing_;
+  const Timing& timing_;
+  Departures departures_{timing_};
   RankTable rank_table_;  // matches table_ as of the last update()
   Instant since_;         // the start of the term; no silence counts from earlier
   Instant now_;           // of the last update()

@@ -7,6 +7,7 @@ Member::Member(const JobSpec& spec, Identity self, Sampler sampler, Instant now)
       clock_(now),
       last_tick_(now - state_.timing.heartbeat),
       last_heartbeat_(state_.now - state_.timing.heartbeat) {
+  state_.facts.node_timeout.length = spec.node_timeout;
   if (state_.is_launcher()) state_.facts.launcher = self.incarnation;
   detach();
   if (self.node != 0 && !state_.is_launcher()) attach((self.node - 1) / fan_out);
@@ -38,7 +39,7 @@ void Member::tick(Instant now) {
     search_.on_heartbeat();
     state_.parent ? beat() : state_.sample();
     questions_.repeat(state_.timing.heartbeat);
-    state_.table.prune(state_.now - state_.timing.loss);
+    state_.table.prune(state_.now - state_.timing.brief_loss);
     if (state_.is_root()) root_.name_absentees();
   }
   search_.run_round();
@@ -48,6 +49,7 @@ void Member::tick(Instant now) {
 void Member::receive(NodeId from, const Message& message, Instant now) {
   if (released_ || from == state_.self.node) return;
   advance(now);
+  if (!state_.parent) root_.note_sign_of_life(from);
   std::visit([&](const auto& kind) { handle(from, kind); }, message);
   settle();
 }
@@ -93,6 +95,21 @@ void Member::trouble(NodeId node, Instant now) {
     state_.rerouted = true;
   }
   children_.on_broken_connection(node);
+  settle();
+  if (!state_.parent && !released_) root_.inquire(node);
+}
+
+void Member::hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending,
+                     Instant now) {
+  if (released_ || state_.parent || node >= state_.spec.node_count()) return;
+  advance(now);
+  root_.hear_of(node, finding, ending);
+  settle();
+}
+
+void Member::set_node_timeout(const NodeTimeout& node_timeout, Instant now) {
+  advance(now);
+  state_.merge(node_timeout);
   settle();
 }
 
@@ -191,8 +208,12 @@ std::optional<NodeId> Member::toward_launcher() const {
 // Advances the member's own time. A gap far longer than a tick means that this process did not run
 // and could receive nothing, so the gap counts for no timeout.
 void Member::advance(Instant now) {
-  state_.now +=
-      std::clamp<Duration>(now - std::exchange(clock_, now), 0s, 2 * state_.timing.heartbeat);
+  const Duration gap = now - std::exchange(clock_, now);
+  state_.now += std::clamp<Duration>(gap, 0s, 2 * state_.timing.heartbeat);
+  if (gap > timeouts::tree_silence_max) state_.woke_at = state_.now;
+  // What it knew before the pause is out of date by then.
+  const bool is_awake = state_.woke_at && state_.now - *state_.woke_at > 2 * state_.timing.silence;
+  if (is_awake && state_.sees_every_rank()) state_.woke_at.reset();
 }
 
 // Runs after every event: updates the roles, and sends the messages that cannot wait for a
@@ -213,6 +234,7 @@ void Member::settle() {
   if (state_.is_root()) {
     for (const Answer& answer : root_.take_answers()) handle(state_.self.node, answer);
   }
+  wait_notices_.update();
   confirm_retirement();
   release_if_done();
 }

@@ -12,6 +12,7 @@
 
 #include "protocol/tree/questions.h"
 #include "protocol/tree/search.h"
+#include "protocol/tree/wait_notices.h"
 
 namespace ferry::protocol::tree {
 
@@ -35,6 +36,9 @@ class Member {
   void receive(NodeId from, const Message& message, Instant now);
   void trouble(NodeId node, Instant now);  // a connection to it broke, or could not be made
   void stop_job(const JobExit& job_exit, Instant now);
+  // The answer to Inquire, or the scheduler's word. An agent that has left the job may know its
+  // end.
+  void hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending, Instant now);
 
   // For an agent.
   void report_now(Instant now);
@@ -49,6 +53,7 @@ class Member {
   bool is_close_to_job_exit() const { return root_.is_close_to_job_exit(); }
   // Other nodes are known to be suspended, so their node timeout starts anew.
   void excuse_silence(Instant now);
+  void set_node_timeout(const NodeTimeout& node_timeout, Instant now);
   void rejoin(Instant now);
   std::uint64_t ask(const Question::Subject& subject, Instant now);
   void withdraw(std::uint64_t question) { questions_.withdraw(question); }
@@ -80,6 +85,7 @@ class Member {
   bool is_attached_to(NodeId node) const { return parent() == node && state_.parent->incarnation; }
   std::size_t hops_to_root() const { return state_.root_broadcast.path.size() - 1; }
   std::size_t child_count() const { return children_.size(); }
+  const Timing& timing() const { return state_.timing; }
   const Facts& facts() const { return state_.facts; }
   const history::EventHistory& event_history() const { return state_.event_history; }
 
@@ -113,6 +119,7 @@ class Member {
   LauncherRole launcher_{state_};
   Questions questions_{state_, root_};
   ParentSearch search_{state_, root_, launcher_};
+  WaitNotices wait_notices_{state_};
 
   Instant clock_;                    // of the last event, by the driver's clock
   Instant last_tick_;                // likewise

@@ -74,6 +74,7 @@ void MemberState::sample() {
 
 void MemberState::merge(const Facts& heard) {
   merge(heard.signals);
+  merge(heard.node_timeout);
   facts.launched |= heard.launched;
   if (heard.launcher > facts.launcher) {
     facts.launcher = heard.launcher;
@@ -89,6 +90,16 @@ void MemberState::merge(const SignalLog& log) {
   for (const int number : log.since(facts.signals.count)) actions.emplace_back(Signalled{number});
   facts.signals = log;
   news_for_children = true;
+}
+
+void MemberState::merge(const NodeTimeout& node_timeout) {
+  const auto [version, length] = node_timeout;
+  if (version == 0 || node_timeout <= facts.node_timeout) return;
+  if (length <= 0s || length > timeouts::given_time_max) return;
+  facts.node_timeout = node_timeout;
+  timing = Timing(length);
+  news_for_parent = news_for_children = true;
+  actions.emplace_back(Retimed{length});
 }
 
 void MemberState::merge(const history::Gossip& gossip, history::PeerVersions& neighbour) {

@@ -46,6 +46,7 @@ struct MemberState {
   void sample();
   void merge(const Facts& heard);
   void merge(const SignalLog& log);
+  void merge(const NodeTimeout& node_timeout);
   void merge(const history::Gossip& gossip, history::PeerVersions& neighbour);
   void end(const Ending& ending);
   void adopt(RootBroadcast next);
@@ -53,7 +54,7 @@ struct MemberState {
   const JobSpec& spec;
   const Identity self;
   const std::function<Record()> sampler;
-  const Timing timing{spec.node_timeout};
+  Timing timing{spec.node_timeout};  // follows facts.node_timeout
   std::minstd_rand random{self.incarnation ^ (self.node * 0x9e37'79b9'7f4a'7c15)};
   std::vector<Action> actions;
   Instant now;  // never goes back, and does not advance while the process is paused
@@ -77,7 +78,10 @@ struct MemberState {
   bool news_for_children = false;
   bool rerouted = false;
 
-  std::optional<Instant> excused_at;        // the last Member::excuse_silence()
+  std::optional<Instant> excused_at;  // the last Member::excuse_silence()
+  // When this process last woke from a pause that others must have noticed. Cleared once it has
+  // seen every rank again.
+  std::optional<Instant> woke_at;
   Instant ended_at;                         // when facts.ending was set
   Instant launcher_came_at;                 // when root_broadcast.attended last became true
   std::optional<Instant> launcher_lost_at;  // when it last became false

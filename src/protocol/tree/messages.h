@@ -55,12 +55,20 @@ struct Ending {
   bool is_final = false;  // no output is awaited any more, and the status counts what was lost
 };
 
+// The job's node timeout. Of two settings the greater counts.
+struct NodeTimeout {
+  std::uint64_t version = 0;  // 0 for that of the spec, and higher with each `ferry set`
+  Duration length{};
+  auto operator<=>(const NodeTimeout&) const = default;
+};
+
 // State that only grows, and so can spread both up and down the tree.
 struct Facts {
   SignalLog signals;
   Incarnation launcher = 0;  // the latest launcher; each has a higher number than the one before
   bool launched = false;     // every node has been in touch, or its time to appear is over
   std::optional<Ending> ending;
+  NodeTimeout node_timeout;
 };
 
 // What the root tells everyone.

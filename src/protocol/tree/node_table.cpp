@@ -38,6 +38,7 @@ bool NodeTable::withdraw(NodeId voucher, Instant now) {
 }
 
 void NodeTable::take_history(const Changes& history, Instant now) {
+  if (history.through > 0) copied_at_ = now;
   for (const Record& record : history.records)
     learn(record, now).in_touch_with_root = record.in_touch;
 }
@@ -60,6 +61,7 @@ bool NodeTable::vouch(Row& row, NodeId voucher, bool in_touch, Instant now) {
   if (row.record.in_touch == !row.vouchers.empty()) return false;
   row.record.in_touch = !row.vouchers.empty();
   row.in_touch_with_root = false;
+  row.was_in_touch = true;
   row.lost_at = now;
   row.stamp = ++sequence_;
   return true;

@@ -18,6 +18,7 @@ class NodeTable {
     std::vector<NodeId> vouchers;     // the children, or this member, that report it as in touch
     Instant lost_at;                  // when in_touch last changed, or else when the row was added
     bool in_touch_with_root = false;  // the root's last copy of its table had it in touch
+    bool was_in_touch = false;        // it has had a voucher
   };
 
   // Takes changes from a child, or from the member itself. Returns whether in_touch changed in any
@@ -26,6 +27,12 @@ class NodeTable {
   bool withdraw(NodeId voucher, Instant now);
 
   void take_history(const Changes& history, Instant now);
+
+  // The last time at which this member, or the root whose table it copied, knew the row to be true.
+  std::optional<Instant> last_known(const Row& row) const {
+    if (row.in_touch_with_root) return copied_at_;
+    return row.was_in_touch ? std::optional(row.lost_at) : std::nullopt;
+  }
 
   void note_replaced(Identity agent, Instant now);
   const ReplacedAgents& replaced() const { return replaced_; }
@@ -55,6 +62,7 @@ class NodeTable {
 
   std::map<Identity, Row> rows_;
   ReplacedAgents replaced_;     // their rows have no voucher
+  Instant copied_at_;           // when the root last sent the changes of its table
   std::uint64_t sequence_ = 0;  // rises with each change; no row has a higher stamp
 };
 

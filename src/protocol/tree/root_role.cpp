@@ -51,6 +51,23 @@ void RootRole::update(const std::vector<Identity>& dead) {
   publish();
 }
 
+// A launcher that keeps waiting has the scheduler to ask, which no firewall can make it doubt.
+void RootRole::inquire(NodeId node) {
+  if (node >= state_.spec.node_count() || state_.table.in_touch(node) || state_.keeps_waiting)
+    return;
+  const bool matters = state_.facts.ending || !job_monitor_->rank_table().complete();
+  if (matters && job_monitor_->departures().take_turn(node, state_.now))
+    state_.actions.emplace_back(Inquire{node});
+}
+
+// A launcher must not take the status of a job whose output it may lack.
+void RootRole::hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending) {
+  job_monitor_->departures().note(node, finding, state_.now);
+  if (!ending || state_.is_launcher()) return;
+  state_.end({.job_exit = ending->job_exit});
+  heard_of_dismissal_ |= ending->told_launcher;
+}
+
 void RootRole::publish() {
   RootBroadcast root_broadcast = state_.root_broadcast;
   root_broadcast.attended = children_.has_launcher();
@@ -87,7 +104,12 @@ void RootRole::call_roll() {
 }
 
 std::optional<Ending> RootRole::check_for_loss() {
-  if (death_is_proved()) return Ending{job_monitor_->job_exit_on_loss()};
+  if (death_is_proved() || (!state_.is_leaf() && job_monitor_->has_lost_rank_to_death())) {
+    // A launcher that every node refuses may be behind a firewall, while the job goes on.
+    const bool may_be_shut_out =
+        state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
+    return Ending{job_monitor_->job_exit_on_loss(), !may_be_shut_out};
+  }
   const Duration missing = job_monitor_->longest_missing(state_.facts.launched);
   if (missing < state_.timing.loss) return std::nullopt;
   if (state_.excused_at && state_.now - *state_.excused_at < state_.timing.loss)
@@ -138,15 +160,24 @@ bool RootRole::may_dismiss() const {
     return state_.facts.ending->is_final || !job_monitor_->awaits_anyone();
   if (state_.has_given_up() || state_.now - state_.ended_at >= state_.spec.unattended_timeout)
     return true;
-  return is_left_behind();
+  return heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
+}
+
+// Whether all other agents have gone, and this part of the job has slept through that or has
+// nothing to tell. A launcher that still runs has found it by then.
+bool RootRole::has_outlived_the_job() const {
+  const bool is_empty = job_monitor_->rank_table().accounted() == 0;
+  return (state_.woke_at || is_empty) && state_.now - state_.ended_at >= state_.timing.silence &&
+         job_monitor_->rest_is_gone();
 }
 
 // Whether this part of the job was cut off or has missed the dismissal, so that no launcher will
 // attach to it.
 bool RootRole::is_left_behind() const {
-  if (state_.launcher_lost_at && state_.now - *state_.launcher_lost_at < state_.timing.loss)
-    return false;
-  if (state_.facts.ending->told_launcher && state_.now - state_.ended_at >= state_.timing.loss &&
+  const Duration wait =
+      job_monitor_->rest_is_gone() ? state_.timing.brief_loss : state_.timing.loss;
+  if (state_.launcher_lost_at && state_.now - *state_.launcher_lost_at < wait) return false;
+  if (state_.facts.ending->told_launcher && state_.now - state_.ended_at >= wait &&
       !job_monitor_->awaits_anyone()) {
     return true;
   }

@@ -13,12 +13,15 @@ class RootRole {
  public:
   RootRole(MemberState& state, Children& children) : state_(state), children_(children) {}
 
-  void begin_term() { job_monitor_.emplace(state_.spec, state_.table, state_.now); }
+  void begin_term() { job_monitor_.emplace(state_.spec, state_.table, state_.timing, state_.now); }
   void end_term();
 
   // Only during a term.
   const JobMonitor& job_monitor() const { return *job_monitor_; }
   void note_deaths(const std::vector<Identity>& dead) { job_monitor_->note_deaths(dead); }
+  void note_sign_of_life(NodeId node) { job_monitor_->departures().forget(node); }
+  void inquire(NodeId node);  // a connection to it has failed
+  void hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending);
   void update(const std::vector<Identity>& dead);
   void name_absentees();
   void hold(Question question);
@@ -41,6 +44,7 @@ class RootRole {
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
+  bool has_outlived_the_job() const;
   std::optional<Answer::Content> try_to_answer(const Held& held) const;
 
   MemberState& state_;
@@ -49,6 +53,7 @@ class RootRole {
   std::optional<Instant> death_suspected_at_;  // only during a term
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
   std::deque<Held> held_;                      // only during a term; each for timing.answer at most
+  bool heard_of_dismissal_ = false;            // from an agent that has left; implies an ending
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
 };
 

@@ -47,8 +47,9 @@ bool ParentSearch::wants_to_search() const {
   if (root_.job_monitor().term() < state_.timing.silence)
     return state_.facts.launched || state_.self.node != 0;
   if (state_.facts.ending)
-    return !state_.root_broadcast.attended &&
-           state_.now - state_.ended_at < state_.timing.rejoin_timeout;
+    return state_.root_broadcast.attended
+               ? root_.job_monitor().awaits_output_of_silent_node()
+               : state_.now - state_.ended_at < state_.timing.rejoin_timeout;
   return root_.job_monitor().longest_missing(true) >= state_.timing.silence;
 }
 
@@ -71,12 +72,12 @@ void ParentSearch::probe_at_random() {
     probe(search_.leads.front());
 }
 
-// Probes all nodes twice in a node timeout, or as often as the limit on connections allows. A node
+// Probes all nodes twice in a brief timeout, or as often as the limit on connections allows. A node
 // that is short of CPU probes one node at a time, because more handshakes would delay its
 // heartbeats and make more orphans.
 void ParentSearch::sweep() {
   const auto rounds =
-      std::max<std::int64_t>(state_.timing.timeout / state_.timing.heartbeat / 2, 1);
+      std::max<std::int64_t>(state_.timing.brief_timeout / state_.timing.heartbeat / 2, 1);
   const auto count =
       std::max<std::uint32_t>(state_.spec.node_count() / rounds + 1, sweep_probes_min);
   const std::size_t enough = state_.actions.size() + (is_behind_ ? 1 : count);

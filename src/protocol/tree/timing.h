@@ -26,12 +26,18 @@ struct Timing {
   // The same, for a rank whose first node has not been heard of yet.
   Duration launch = std::max<Duration>(loss, timeouts::first_contact_min);
 
+  // The timeout and the loss for waits whose end costs no running rank.
+  Duration brief_timeout = std::min<Duration>(timeout, timeouts::brief_node_timeout_max);
+  Duration brief_loss = brief_timeout + silence;
+
   // How long nodes without ranks wait to be joined to the job again.
-  Duration rejoin_timeout = std::max<Duration>(3 * timeout, timeouts::rejoin_wait_min);
+  Duration rejoin_timeout =
+      std::max<Duration>(timeout + 2 * brief_timeout, timeouts::rejoin_wait_min);
 
   Duration hurry = timeouts::hurried_tree_tick;
   Duration answer = timeouts::root_answer;
   Duration death_grace = timeouts::dead_source_grace;
+  Duration refusal = timeouts::refusal_as_proof;
 };
 
 }  // namespace ferry::protocol::tree

@@ -139,6 +139,9 @@ class Network:
     def _isolation(self, name):
         return [f"ip {end} {self.addresses[name]} drop" for end in ("saddr", "daddr")]
 
+    def lose_switch(self):
+        self._drop("ether type ip")
+
     def lose_packets(self, percent):
         self._drop(f"ether type ip numgen random mod 100 < {percent}")
 

@@ -78,6 +78,10 @@ void World::carry_out(NodeId node, const Action& action) {
                  },
                  [&](const Dismissed&) { end_ranks(node); },
                  [&](const Superseded&) { self.superseded = true; },
+                 [&](const Inquire& inquiry) { inquire(node, inquiry.node); },
+                 [&](const Waiting& waiting) { self.waits.push_back(waiting.length); },
+                 [&](const WaitOver&) { self.wait_is_over = true; },
+                 [](const Retimed&) {},
                  [](const Learned&) {},
                  [](const Disconnect&) {},
                  [&](const Released&) {
@@ -86,6 +90,19 @@ void World::carry_out(NodeId node, const Action& action) {
                  },
              },
              action);
+}
+
+void World::inquire(NodeId asker, NodeId node) {
+  const Participant& asked = participants_[node];
+  const bool answers =
+      asked.refuses_calls && !cuts_.contains({asker, node}) && !cuts_.contains({node, asker});
+  const bool has_left = answers && agents_stand && asked.detach_outcome;
+  const Finding finding = has_left ? Finding::left : answers ? Finding::refused : Finding::unknown;
+  const auto ending =
+      has_left && asked.detach_outcome->binding ? asked.detach_outcome : std::nullopt;
+  at(now_ + 1ms, [=, this] {
+    apply(asker, [=](Member& member, Instant now) { member.hear_of(node, finding, ending, now); });
+  });
 }
 
 void World::end_ranks(NodeId node) {

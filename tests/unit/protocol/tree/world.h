@@ -25,6 +25,8 @@ struct Participant {
   std::optional<JobExit> job_exit;       // as it first heard
   std::optional<Ending> detach_outcome;  // as it stood when the member was released
   std::optional<Answer::Content> answer;
+  std::vector<Duration> waits;  // from Waiting
+  bool wait_is_over = false;
   std::set<NodeId> absentees;
   std::set<NodeId> addressees;
   bool retired = false;
@@ -80,12 +82,14 @@ class World {
   JobSpec spec;
   Timing timing;
   std::uint32_t loss_percent = 0;
+  bool agents_stand = false;  // an agent outlasts its job, and can tell of its end
   Duration latency_max = 2ms;
 
  private:
   void at(Instant instant, std::function<void()> event);
   void carry_out(NodeId node, const Action& action);
   void transmit(NodeId from, const Send& send);
+  void inquire(NodeId asker, NodeId node);
   void end_ranks(NodeId node);
 
   std::mt19937_64 random_;

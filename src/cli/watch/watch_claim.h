@@ -1,0 +1,31 @@
+// Keeps a job to one `ferry watch`. Each `ferry attach` starts one, since it cannot know whether
+// the last launcher's host still runs.
+#pragma once
+
+#include "base/random.h"
+#include "cli/reach.h"
+
+namespace ferry::cli {
+
+class WatchClaim {
+ public:
+  // `on_needless` is called when another watch has proved to be alive.
+  WatchClaim(net::Loop& loop, const Contact& contact, net::Task on_needless);
+
+  bool is_granted() const { return is_granted_; }
+
+ private:
+  void claim();
+  void hear(bool is_granted);
+
+  net::Loop& loop_;
+  const Contact& contact_;
+  net::Task on_needless_;
+  std::uint64_t id_ = random_number();
+  bool is_granted_ = false;                // as the job last said
+  std::optional<Instant> declined_since_;  // set while every claim since has been declined
+  net::Pending call_;
+  net::Timer timer_;
+};
+
+}  // namespace ferry::cli
