@@ -12,6 +12,7 @@
 #include "cli/rejoin/agent_restart.h"
 #include "cli/seconds.h"
 #include "cli/subcommands.h"
+#include "protocol/drain/deadline.h"
 
 namespace ferry::cli {
 namespace {
@@ -94,11 +95,16 @@ void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
   summary.add_remark(is_drained ? state + ", and may lose power" : state);
 }
 
-void drain(const Contact& contact, std::span<const NodeId> nodes, const move::DrainOrder& order,
+void drain(const Contact& contact, std::span<const NodeId> nodes, move::DrainOrder order,
            Instant limit, Summary& summary) {
   // All nodes are cordoned first, so that none of them sends its ranks to another of them.
   if (nodes.size() > 1 && !order.move_options.dry_run) {
-    dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + timeouts::cordon);
+    const Instant began = Clock::now();
+    Duration wait = timeouts::cordon;
+    if (const auto deadline = order.move_options.deadline)
+      wait = std::min(wait, protocol::drain::patience_within(*deadline));
+    dispatch(contact, to_each(nodes, move::CordonOrder{}), began + wait);
+    order.move_options.deadline_doubt = Clock::now() - began;
   }
   Completions completions = order.move_options.dry_run
                                 ? dispatch_dry_run(contact, nodes, order, limit)

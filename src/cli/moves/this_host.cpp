@@ -113,7 +113,8 @@ class Orders {
 
   Instant limit_for_strangers(Instant limit) const {
     if (!order_.wait) return std::min(limit, Clock::now() + timeouts::local_agent_answer);
-    return limit != never ? limit : Clock::now() + timeouts::local_agent_drain;
+    if (limit != never) return limit;
+    return Clock::now() + order_.move_options.deadline.value_or(0s) + timeouts::local_agent_drain;
   }
 
   void add(const LocalAgent& agent, const Result<agent::DrainSocketAnswer>& answer) {

@@ -27,11 +27,14 @@ Duration Cargo::copy_time(double bytes_per_second) const {
   return from_seconds(std::min(seconds, copy_seconds_max)) + file_work;
 }
 
+Duration patience_within(Duration time) {
+  return from_seconds(share_for_patience * to_seconds(time));
+}
+
 void Deadline::tighten(Instant at, Duration doubt, Instant now) {
   at_ = std::min(at_, at);
   earliest_ = std::min(earliest_, at - doubt);
-  const Duration patience = from_seconds(share_for_patience * to_seconds(earliest_ - now));
-  end_of_patience_ = std::min(end_of_patience_, now + patience);
+  end_of_patience_ = std::min(end_of_patience_, now + patience_within(earliest_ - now));
 }
 
 Instant Deadline::latest_freeze(Duration copy_time, Duration preparation) const {

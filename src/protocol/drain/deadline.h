@@ -19,6 +19,9 @@ struct Cargo {
   Duration copy_time(double bytes_per_second) const;
 };
 
+// How long a drain with that much time may wait for something that is merely of help.
+Duration patience_within(Duration time);
+
 class Deadline {
  public:
   // The power goes at `at`, or up to `doubt` earlier. Of several deadlines the earliest counts.
@@ -35,8 +38,7 @@ class Deadline {
   // faster destination has nothing to lose.
   bool leaves_no_time_to_search(Duration copy_time, Instant now) const;
 
-  // Until when the drain may wait for something that only makes its moves more likely to succeed.
-  Instant end_of_patience() const { return end_of_patience_; }
+  Instant end_of_patience() const { return end_of_patience_; }  // see patience_within()
 
  private:
   Instant at_ = never;        // only gets earlier, as do the others
