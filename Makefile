@@ -58,6 +58,11 @@ slow-nodes: everything
 	FERRY_BUILD=$(BUILD) bench/slow-nodes narrow-link
 	FERRY_BUILD=$(BUILD) bench/slow-nodes healthy
 
+# As root, on an idle machine with 16 GB free. STORMS takes options: make storms STORMS="--samples 3"
+.PHONY: storms
+storms: everything
+	FERRY_BUILD=$(BUILD) bench/storms spares one-spare $(STORMS)
+
 # SCALE takes trials and options: make scale SCALE="sizes --ranks 512"
 scale: examples
 	@scripts/install-packages bench

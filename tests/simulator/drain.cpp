@@ -16,6 +16,7 @@ void Moves::drain(const move::MoveOptions& options, Task done) {
     move.machine.abort_move({"it is being drained", move::RetryPolicy::undrain}, stage_.now());
   agent_.tree.report_now(stage_.now());
   on_drained_ = std::move(done);
+  stuck_in_drain_.clear();
   order(std::nullopt, options);
 }
 
@@ -150,6 +151,7 @@ void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartMove s
   Source::Plan& plan = start.plan;
   require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
   std::erase(plan.witnesses, launcher_node);  // there is none here
+  if (task->is_drain()) stuck_in_drain_.erase(plan.rank);
   Outgoing& move = launch(std::move(plan));
   move.task = task;
   move.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
@@ -186,6 +188,10 @@ void Moves::steer(drain::SteerMove order) {
     require(other.task != move.task || !(other.machine.preparing() || other.machine.replaying()),
             "rank {} freezes while rank {} of the same order is being prepared", order.rank,
             other.machine.plan().rank);
+  }
+  for (const Rank stuck : stuck_in_drain_) {
+    require(!move.task->is_drain() || !sample().running.contains(stuck),
+            "a drain freezes rank {}, though rank {} may have to stay", order.rank, stuck);
   }
   move.machine.proceed(stage_.now());
 }

@@ -182,6 +182,11 @@ std::size_t Moves::end_finished_moves() {
     move.group->observe(move.machine);
     move::Outcome outcome = move.machine.outcome();
     if (move.twin.stage != move::TwinProgress::Stage::none) outcome.method = move::Method::replay;
+    using enum move::RetryPolicy;
+    const std::set passing = {wait, wait_for_turn, with_others};
+    if (move.task->is_drain() && !move.task->cancelled() && !outcome.reason.empty() &&
+        !passing.contains(outcome.retry_policy))
+      stuck_in_drain_.insert(outcome.rank);
     move.task->on_move_ended(std::move(outcome), false, agent_.heard_at, stage_.now());
   }
   const auto done = [](const auto& entry) { return entry.second.machine.done(); };

@@ -153,6 +153,7 @@ class Moves {
   protocol::Cordon cordon_ = protocol::Cordon::open;
   std::vector<std::shared_ptr<DrainTask>> tasks_;
   std::vector<HarmedRank> harmed_by_twins_;  // and the orders whose attempts they have failed
+  std::set<Rank> stuck_in_drain_;  // its last attempt failed, and not for something that passes
   protocol::drain::Handover handover_;
   std::shared_ptr<bool> sending_exited_rank_;  // null unless it is
   Task on_drained_;                            // set while a drain is under way

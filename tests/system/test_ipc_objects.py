@@ -83,9 +83,9 @@ def test_a_closed_semaphore_that_two_ranks_use_refuses_a_move(ferry, hosts):
     ranks = start(ferry, hosts.start, "-n", 2, "--spares", 1)
     for rank in (0, 1):
         ranks.must(rank, C_LIBRARY + "; c.sem_close(ctypes.c_void_p(c.sem_open(b'/turn', os.O_CREAT, 0o600, 1)))")
-    assert "/dev/shm/sem.turn" in reason_to_stay(ranks, "host1")
+    assert "began on one node with rank 1" in reason_to_stay(ranks, "host1")
     ranks.must(0, "c.sem_unlink(b'/turn')")
     # Both ranks know the name, and may meet there again.
-    assert "it and rank 1 share /dev/shm/sem.turn" in reason_to_stay(ranks, "host1")
+    assert "began on one node with rank 1" in reason_to_stay(ranks, "host1")
     assert reason_to_stay(ranks, "host1", "--accept", "local-sharing") == ""
     ranks.finish()

@@ -53,13 +53,24 @@ def test_sigterm_to_every_standing_agent_ends_the_job_once_no_spare_has_come_bac
 
 
 def test_after_sigterm_ranks_with_nowhere_to_go_run_on_until_there_is_room(ferry):
+    trial = Trial(ferry, "-n 2 --local 2 --spares 1 --slots 2 --notice 1")
+    trial.job.drain("local1")
+    agent = trial.job.node("local0")["pid"]
+    os.kill(agent, signal.SIGTERM)
+    wait_to_hear(trial.job, "the drain of local0 failed: ranks 0-1 still run on local0")
+    trial.wait_for_progress()
+    trial.job.ferry("undrain", "local1").ok()
+    trial.job.wait_for(lambda: not is_alive(agent), "the agent to exit")
+    trial.finish()
+
+
+def test_after_sigterm_ranks_go_to_a_full_node_if_no_other_is_open(ferry):
     trial = Trial(ferry, "-n 4 --local 3 --spares 1 --slots 2")
     trial.job.drain("local2")
     agent = trial.job.node("local1")["pid"]
     os.kill(agent, signal.SIGTERM)
-    wait_to_hear(trial.job, "the drain of local1 failed: ranks 2-3 still run on local1")
-    trial.wait_for_progress()
-    trial.job.ferry("undrain", "local2").ok()
+    wait_to_hear(trial.job, "local1 is drained")
+    assert trial.placement() == 4 * ["local0"]
     trial.job.wait_for(lambda: not is_alive(agent), "the agent to exit")
     trial.finish()
 

@@ -113,7 +113,7 @@ def test_a_local_file_that_two_ranks_write_does_not_become_two(ferry, cluster):
 def test_memory_that_two_ranks_share_does_not_become_two(ferry, cluster, kind):
     hosts, directory = cluster(2), ferry.make_directory(ferry.root / "local")
     hosts.network.make_private("host1", directory)
-    job = hosts.start("-n", 2, "--spares", 1, program("moves/shared_counter"), directory / "count", kind)
+    job = hosts.start("-n", 2, "--spares", 1, "--independent-ranks", program("moves/shared_counter"), directory / "count", kind)
     job.wait_for_output("ready")
     moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1")
     assert moved.status == 1 and f"{directory}/count" in moved.json()["moves"][0]["reason"]

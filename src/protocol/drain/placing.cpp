@@ -61,6 +61,8 @@ placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
   for (auto& [home, group] : by_home) {
     group.leaves_some_behind =
         group_here(group.ranks.front().rank, node).size() > group.ranks.size();
+    group.has_store = std::ranges::any_of(
+        group.ranks, [&](const auto& each) { return node.running.at(each.rank).has_store; });
     request.groups.push_back(std::move(group));
   }
   // Ranks return to a suspected node to follow others of this order.

@@ -17,6 +17,7 @@ using Destinations =
 struct Terms {
   bool may_part = false;
   bool needs_same_disks = false;  // the ranks are not all of their group
+  bool has_store = false;
   bool oversubscribes = false;
   bool minds_memory = true;
   std::span<const NodeId> avoided;
@@ -28,7 +29,8 @@ bool has_tried(Ranks ranks, NodeId node) {
 }
 
 bool fits(Ranks ranks, const Room& room, const Terms& terms) {
-  if (!terms.may_part && terms.needs_same_disks && !room.shares_disks) return false;
+  if (!terms.may_part && terms.needs_same_disks && (!room.shares_disks || terms.has_store))
+    return false;
   if (!terms.oversubscribes && room.slots < ranks.size()) return false;
   std::uint64_t bytes = 0;
   for (const LeavingRank& each : ranks) bytes += each.memory_bytes;
@@ -71,8 +73,9 @@ class Chooser {
   Destinations choose(Ranks ranks, const Terms& terms) const;
   Destinations choose_on_best_terms(Ranks ranks, Terms& terms) const;
   std::optional<NodeId> find_named_node(Ranks ranks, const Terms& terms) const;
-  bool shares_disks(NodeId node) const {
-    return share_every_disk(nodes_[node].report.disks, nodes_[request_.source].report.disks);
+  bool shares_disks(NodeId node, const Terms& terms) const {
+    return !terms.has_store &&
+           share_every_disk(nodes_[node].report.disks, nodes_[request_.source].report.disks);
   }
   void add(Ranks ranks, Terms terms, Lack lack_if_parted);
   void enter(Ranks ranks, const Destinations& destinations, const Terms& terms);
@@ -147,7 +150,7 @@ std::optional<NodeId> Chooser::find_named_node(Ranks ranks, const Terms& terms) 
     if (node >= nodes_.size() || has_tried(ranks, node) ||
         std::ranges::count(request_.assumed.moves, node, &move::PlannedMove::destination) > 0)
       continue;
-    if (terms.may_part || !terms.needs_same_disks || shares_disks(node)) return node;
+    if (terms.may_part || !terms.needs_same_disks || shares_disks(node, terms)) return node;
   }
   return std::nullopt;
 }
@@ -159,7 +162,8 @@ void Chooser::add(const LeavingGroup& group) {
   const Terms terms{
       .may_part = request_.may_part,
       .needs_same_disks = group.leaves_some_behind ||
-                          is_scattered(spec_, ranks, request_.source, nodes_, whereabouts_)};
+                          is_scattered(spec_, ranks, request_.source, nodes_, whereabouts_),
+      .has_store = group.has_store};
   const bool is_elsewhere = terms.needs_same_disks && !group.leaves_some_behind;
   add(group.ranks, terms, is_elsewhere ? Lack::scattered : Lack::parting);
 }
@@ -190,7 +194,7 @@ void Chooser::enter(Ranks ranks, const Destinations& destinations, const Terms& 
   for (std::size_t index = 0; index < ranks.size(); ++index) {
     const NodeId node = destinations[index];
     const Rank rank = ranks[index].rank;
-    const bool is_inseparable = !terms.may_part && ranks.size() > 1 && !shares_disks(node);
+    const bool is_inseparable = !terms.may_part && ranks.size() > 1 && !shares_disks(node, terms);
     placement_.placed.push_back({rank, node, is_inseparable, terms.oversubscribes,
                                  choose_witnesses(rank, request_.source, node, nodes_)});
     if (const auto room = std::ranges::find(rooms_, node, &Room::node); room != rooms_.end()) {
@@ -253,13 +257,14 @@ std::vector<NodeId> find_nodes_that_need_parting(std::span<const NodeView> nodes
   std::vector<NodeId> found;
   for (const auto& [source, in_touch] : nodes) {
     if (!in_touch || source.largest_group < 2) continue;
+    const bool has_store = std::ranges::any_of(source.ranks, &RankReport::has_store);
     std::uint64_t all = 0;
     std::uint64_t on_same_disks = 0;
     std::uint32_t most = 0;
     for (const NodeView& other : nodes) {
       if (other.report.node == source.node || !is_open(other)) continue;
       all += other.report.free_slots;
-      if (share_every_disk(source.disks, other.report.disks))
+      if (!has_store && share_every_disk(source.disks, other.report.disks))
         on_same_disks += other.report.free_slots;
       most = std::max(most, other.report.free_slots);
     }

@@ -3,7 +3,8 @@
 //
 // Each group goes to an empty node if there is one. Otherwise it is spread over the least crowded
 // nodes if it may be parted, or else goes whole to the least crowded of those whose links are idle.
-// A group may always be parted among nodes that share every disk with its source.
+// A group may always be parted among nodes that share every disk with its source, unless it has a
+// store.
 #pragma once
 
 #include "protocol/placement/rooms.h"

@@ -16,6 +16,7 @@ struct LeavingRank {
 struct LeavingGroup {
   std::vector<LeavingRank> ranks;
   bool leaves_some_behind = false;  // the source runs others that began on that node
+  bool has_store = false;           // so it shares its disks with no node
 };
 
 // A node numbers its requests from 1. Its report names the highest whose answer it has acted on.

@@ -109,6 +109,9 @@ std::vector<Room> find_rooms(const Request& request, std::span<const NodeView> n
 
 bool is_scattered(const JobSpec& spec, std::span<const Rank> ranks, NodeId source,
                   std::span<const NodeView> nodes, const Whereabouts& whereabouts) {
+  const auto& residents = nodes[source].report.ranks;
+  const auto own = std::ranges::find(residents, ranks.front(), &RankReport::rank);
+  if (own != residents.end() && own->has_store) return false;
   const NodeId home = spec.first_nodes.at(ranks.front());
   return std::ranges::any_of(spec.first_ranks_on(home), [&](Rank other) {
     const std::optional<NodeId> host = whereabouts[other];

@@ -55,8 +55,8 @@ class RootRole {
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
   std::deque<Held> held_;                      // only during a term; each for timing.answer at most
   placement::Placer placer_;
-  bool heard_of_dismissal_ = false;            // from an agent that has left; implies an ending
-  NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
+  bool heard_of_dismissal_ = false;  // from an agent that has left; implies an ending
+  NodeId absentee_cursor_ = 0;       // the last node checked for absence; below the node count
 };
 
 }  // namespace ferry::protocol::tree

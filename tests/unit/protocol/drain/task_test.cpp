@@ -448,6 +448,15 @@ TEST_F(Drain, AGroupStaysTogetherWhereNoNodeIsEmpty) {
   EXPECT_THAT(take<StartMove>(), testing::Each(Field(&StartMove::is_inseparable, true)));
 }
 
+TEST_F(Drain, AGroupInAStoreStaysTogetherEvenOnSharedDisks) {
+  for (auto& [rank, report] : node.running) report.has_store = true;
+  start({.only = {1}}, {{0}});
+  EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("--accept local-sharing"));
+  start();
+  const auto is_inseparable = Field(&StartMove::is_inseparable, true);
+  EXPECT_THAT(take<StartMove>(), ElementsAre(is_inseparable, is_inseparable));
+}
+
 TEST_F(Drain, ALateRankFollowsItsNeighbour) {
   start();
   end_move(0, Ending::committed);
