@@ -64,7 +64,7 @@ void lose_the_switch_or_a_host(Stage& stage) {
   const bool dies = stage.dice.percent(50);
   scenario.must_not_stop = !dies;
   scenario.spec.node_timeout = timeouts::default_node_timeout;
-  scenario.heal_at = 10s + scenario.spec.node_timeout - stage.dice.span(1ms, 10min);
+  scenario.heal_at = 10s + scenario.spec.node_timeout - stage.dice.span(1ms, 9min);
   Cluster cluster(stage, scenario);
   cluster.run_until(10s);
   if (dies) {

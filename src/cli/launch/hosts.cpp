@@ -144,7 +144,7 @@ Result<std::vector<Host>> parse_host_list(std::string_view list, Ports ports) {
 
 Result<std::vector<Host>> parse_host_file(std::string_view text, Ports ports) {
   std::vector<Host> namings;
-  for (const std::string_view line : split(text, "\n")) {
+  for (const std::string_view line : split(text, "\r\n")) {
     const Result<> parsed = parse_line(line.substr(0, line.find('#')), ports, namings);
     if (parsed) continue;
     return fail("line {}: {}", 1 + std::count(text.begin(), line.begin(), '\n'),

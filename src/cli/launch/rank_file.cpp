@@ -25,7 +25,7 @@ Result<protocol::CpuList> parse_slot(std::string_view text) {
 
 Result<std::vector<RankFileEntry>> parse_rank_file(std::string_view text) {
   std::map<std::uint32_t, RankFileEntry> by_rank;
-  for (const std::string_view line : split(text, "\n")) {
+  for (const std::string_view line : split(text, "\r\n")) {
     const std::vector<std::string_view> words = split(line.substr(0, line.find('#')), " \t\r=");
     if (words.empty()) continue;
     const bool has_form = words.size() == 5 && words[0] == "rank" && words[3].starts_with("slot");

@@ -120,7 +120,10 @@ Result<> queue_part_file(LaunchLine& line) {
   if (!line.part().command.empty() || line.job.parts.size() > 1) {
     return fail("give the programs either in {} or on the command line", line.part_file);
   }
-  for (const std::string& text : meaningful_lines(FERRY_TRY(read_text_file(line.part_file)))) {
+  const std::vector<std::string> texts =
+      meaningful_lines(FERRY_TRY(read_text_file(line.part_file)));
+  if (texts.empty()) return fail("{} names no program", line.part_file);
+  for (const std::string& text : texts) {
     if (!line.unread.empty() && line.unread.back() != ":") line.unread.emplace_back(":");
     for (const std::string_view word : split(text, " \t")) {
       if (word.starts_with('#') || (line.has_slash_comments && word.starts_with("//"))) break;
