@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_identity.h"
+#include "base/time.h"
 #include "protocol/ids.h"
 #include "protocol/move_phase.h"
 
@@ -52,6 +54,7 @@ struct MoveReport {
   NodeId destination = 0;
   MovePhase phase = MovePhase::prepare;
   bool in_doubt = false;  // the source has consented, and cannot learn how the vote has ended
+  std::uint64_t memory_bytes = 0;  // from the source, once it has inspected the rank
   bool operator==(const MoveReport&) const = default;
 };
 
@@ -66,6 +69,13 @@ struct NetworkUse {
   std::vector<std::string> messages;
   std::vector<std::string> state;
   bool operator==(const NetworkUse&) const = default;
+};
+
+// What a drain would carry now, and how long the fastest method would take.
+struct DrainEstimate {
+  std::uint64_t bytes = 0;
+  Duration time{};
+  bool operator==(const DrainEstimate&) const = default;
 };
 
 struct NodeReport {
@@ -85,6 +95,10 @@ struct NodeReport {
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
   std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
+  DiskIdentity disks;
+  std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
+  std::uint64_t placements_taken = 0;  // see placement::Ticket
+  DrainEstimate drain_estimate;
   bool operator==(const NodeReport&) const = default;
 };
 

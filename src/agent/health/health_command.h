@@ -17,7 +17,8 @@ class HealthCommand {
   protocol::health::Recovery::Node node_state() const;
   void start_clock();
   void handle_result(const Result<std::string>& output);
-  void drain(std::string_view reason);
+  move::MoveOptions plan_drain(std::optional<Duration> announced) const;
+  void drain(std::string_view reason, std::optional<Duration> announced);
 
   Context& context_;
   Tree& tree_;
@@ -27,6 +28,7 @@ class HealthCommand {
   net::Timer timer_;
   Duration running_time_{};
   Instant next_drain_;
+  Instant power_off_ = never;  // as the last drain was told
   bool told_missing_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "net/file_worker.h"
 #include "protocol/directory/holders.h"
+#include "protocol/drain/deadline.h"
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
@@ -42,6 +43,8 @@ struct MoveContext {
   protocol::Cordon cordon = protocol::Cordon::open;
   bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
+  std::uint64_t placements_asked = 0;
+  std::uint64_t placements_taken = 0;  // the highest of those whose answer has been acted on
   Instant probe_cooldown_until;
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 
@@ -50,6 +53,7 @@ struct MoveContext {
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LeftCopies left_copies;
+  protocol::drain::Cargo local_files;  // as of the DrainForecast's last look
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/moves/drain_driver.h"
+#include "agent/moves/drain_forecast.h"
 
 namespace ferry::agent {
 
@@ -40,7 +41,7 @@ class Moves {
   void on_rank_change(Rank rank);
   void on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream);
 
-  // Fills in the cordon, the free slots and memory, and the moves under way.
+  // Fills in the cordon, the room and the moves under way. The report must have its ranks.
   void describe(protocol::NodeReport& report) const;
 
  private:
@@ -85,6 +86,8 @@ class Moves {
   std::map<move::MoveId, Incoming> incoming_;
   std::list<ExitedRankReceiver> exited_rank_receivers_;
   HandoverDriver handover_;
+  PathProbeSink probe_sink_{move_context_.context.loop};
+  DrainForecast forecast_{move_context_};
   std::optional<OutputRescue> output_rescue_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max

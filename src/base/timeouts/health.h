@@ -20,6 +20,14 @@ constexpr Duration health_drain_retry = 30s;
 // The bounds of how long a node that its health command has closed must pass it before it opens.
 constexpr Duration health_recovery_min = 60s;
 constexpr Duration health_recovery_max = 1h;
+// An announced deadline that is further off than this does not count yet. Until it does, the drain
+// may fail as any other, and crowds no node.
+constexpr Duration announced_deadline_max = 1h;
+// A deadline that is announced again differs by its rounding and the command's delay.
+constexpr Duration announced_deadline_jitter = 2s;
+// The interval between measurements of the link for the estimate of a drain. Each takes the link
+// from the job for up to half a second.
+constexpr Duration drain_forecast_probe_interval = 30min;
 // The delay before an agent that got SIGTERM drains, and the interval between its checks. If all
 // agents got the signal, they learn that meanwhile and move nothing.
 constexpr Duration sigterm_check_interval = 300ms;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/placement/placer.h"
 #include "protocol/tree/children.h"
 #include "protocol/tree/job_monitor.h"
 
@@ -45,7 +46,7 @@ class RootRole {
   bool may_dismiss() const;
   bool is_left_behind() const;
   bool has_outlived_the_job() const;
-  std::optional<Answer::Content> try_to_answer(const Held& held) const;
+  std::optional<Answer::Content> try_to_answer(const Held& held);
 
   MemberState& state_;
   Children& children_;
@@ -54,6 +55,7 @@ class RootRole {
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
   std::deque<Held> held_;                      // only during a term; each for timing.answer at most
   bool heard_of_dismissal_ = false;            // from an agent that has left; implies an ending
+  placement::Placer placer_;
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
 };
 
