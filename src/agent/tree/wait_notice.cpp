@@ -25,7 +25,7 @@ std::string describe(const tree::Waiting& waiting, const protocol::JobSpec& spec
   const bool is_alone = !member.parent() && member.child_count() == 0;
   const std::string hosts = name_missing_hosts(spec.nodes, member.guess_overview());
   return fmt::format(
-      "waiting for {}, silent for {:.0f} s; the node timeout is {:g} s, and `ferry set "
+      "waiting for {}, out of touch for {:.0f} s; the node timeout is {:g} s, and `ferry set "
       "node-timeout` changes it",
       is_alone || hosts.empty() ? "the job's nodes" : hosts, to_seconds(waiting.length),
       to_seconds(member.timing().timeout));
