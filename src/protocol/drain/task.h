@@ -42,7 +42,7 @@ struct NodeState {
     NodeId destination = 0;
     bool has_destination_answered = false;
     bool awaits_method = false;      // as in move::Source; implies preparing
-    Duration preparation{};          // that it took to get there
+    Duration preparation{};          // as in move::Source
     std::uint64_t memory_bytes = 0;  // 0 until it is inspected
 
     bool awaits_freeze() const { return can_freeze || replaying; }

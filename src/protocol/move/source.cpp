@@ -37,7 +37,6 @@ void Source::on_inspected(MemoryNeeds memory, Bytes requirements, Instant now) {
 void Source::on_streams_open(Instant now) {
   if (step_ != Step::opening) return;
   silence_ = {now};
-  preparation_ = now - phase_began_;
   enter(Step::registering, now);
   precopy_if_registered(now);
 }
@@ -134,6 +133,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                    outcome_.warning = prepared.warning;
                    needs_neighbours_ = prepared.needs_neighbours;
                    twin_obstacle_ = prepared.twin_obstacle;
+                   preparation_ = now - phase_began_;
                    enter(Step::opening, now);
                    actions_.emplace_back(OpenStreams{prepared.streams_max});
                  },

@@ -103,7 +103,7 @@ class Source {
   bool needs_neighbours() const { return needs_neighbours_; }
   const std::string& twin_obstacle() const { return twin_obstacle_; }
   bool has_destination_answered() const { return destination_.has_value(); }
-  Duration preparation() const { return preparation_; }  // 0 until the streams are open
+  Duration preparation() const { return preparation_; }  // 0 until the destination is prepared
   bool is_destination_ready() const { return ready_; }
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
   bool stays() const { return step_ > Step::withdrawing && outcome_.ending != Ending::committed; }
@@ -170,7 +170,7 @@ class Source {
   Instant phase_began_;                   // the time before this is in outcome_.phase_times
   Silence silence_;                       // reset by each message or heartbeat from the destination
   Retry retry_;                           // repeats ask(); stopped by each new step
-  Duration preparation_{};                // set once the streams are open
+  Duration preparation_{};                // set from opening on
   std::optional<Prepare> request_;        // set from booking on
   std::optional<VoterId> destination_;    // set from preparing on, and never changed
   std::optional<Instant> flush_began_;    // set from flushing on, which a dry run never reaches
