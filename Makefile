@@ -58,6 +58,11 @@ slow-nodes: everything
 	FERRY_BUILD=$(BUILD) bench/slow-nodes narrow-link
 	FERRY_BUILD=$(BUILD) bench/slow-nodes healthy
 
+# As root, on an idle machine with 16 GB free. STORMS takes options: make storms STORMS="--samples 3"
+.PHONY: storms
+storms: everything
+	FERRY_BUILD=$(BUILD) bench/storms spares one-spare $(STORMS)
+
 # SCALE takes trials and options: make scale SCALE="sizes --ranks 512"
 scale: examples
 	@scripts/install-packages bench
@@ -91,10 +96,12 @@ verify: everything
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129
+	$(simulate) storms 0 6 1000
 
 verify-long: everything
 	$(simulate) seeds 0 1000000
 	$(simulate) scale 16384 1000
+	$(simulate) storms 0 1000 1000
 
 plant-bugs: everything
 	$(PYTHON) tests/simulator/plant_bugs.py $(BUILD)

@@ -30,6 +30,7 @@ struct TestNode {
         },
         [this](const Callee& callee, auto) { commands.push_back(callee.job); },
         [this](const Callee&, NodeId, std::uint64_t, auto arrived) { stream = std::move(arrived); },
+        {},
         [this](Fd, ByteView hello) { hellos.emplace_back(hello.begin(), hello.end()); }};
     listener.emplace(loop, std::move(socket), AgentKey{root_key}, std::move(handlers));
   }
