@@ -44,6 +44,7 @@ struct RankReport {
   std::string rdma_port;         // the last that it has opened on this node, unless that has failed
   MpiProgram program;            // the last that has started
   std::uint8_t exit_status = 0;  // not 0 only if that program may fail alone
+  bool has_store = false;        // its local files are in a private store, which no other node sees
   bool operator==(const RankReport&) const = default;
 };
 
@@ -95,6 +96,7 @@ struct NodeReport {
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
   std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
+  bool holds_files = false;      // it has a store of local files, or something to say about one
   DiskIdentity disks;
   std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
   std::uint64_t placements_taken = 0;  // see placement::Ticket

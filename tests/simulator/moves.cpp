@@ -182,6 +182,11 @@ std::size_t Moves::end_finished_moves() {
     move.group->observe(move.machine);
     move::Outcome outcome = move.machine.outcome();
     if (move.twin.stage != move::TwinProgress::Stage::none) outcome.method = move::Method::replay;
+    using enum move::RetryPolicy;
+    const std::set passing = {wait, wait_for_turn, with_others};
+    if (move.task->is_drain() && !move.task->cancelled() && !outcome.reason.empty() &&
+        !passing.contains(outcome.retry_policy))
+      stuck_in_drain_.insert(outcome.rank);
     move.task->on_move_ended(std::move(outcome), false, agent_.heard_at, stage_.now());
   }
   const auto done = [](const auto& entry) { return entry.second.machine.done(); };
@@ -207,6 +212,16 @@ bool Moves::has_frozen(Rank rank) const {
   });
 }
 
+std::uint32_t Moves::count_free_slots() const {
+  const std::size_t slots = cluster_.scenario.spec.nodes[agent_.self].slots;
+  if (slots == 0) return cluster_.scenario.spec.rank_count();
+  const auto booked =
+      std::ranges::count_if(incoming_, [](const auto& it) { return it.second.booked; });
+  const auto running = std::ranges::count_if(
+      agent_.residents, [](const auto& it) { return !it.second.report.exited; });
+  return slots - std::min<std::size_t>(slots, booked + running);
+}
+
 void Moves::describe(NodeReport& report) const {
   report.cordon = cordon_;
   for (const auto& task : tasks_) {
@@ -215,7 +230,7 @@ void Moves::describe(NodeReport& report) const {
   }
   report.disks = cluster_.scenario.disks_of(agent_.self);
   report.placements_taken = placements_taken_;
-  report.free_slots = cluster_.scenario.spec.rank_count();
+  report.free_slots = count_free_slots();
   report.free_memory_bytes = mebibyte;
   for (const auto& [id, move] : outgoing_) {
     if (move.has_rank) report.moves.push_back(move.machine.report());

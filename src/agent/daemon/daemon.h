@@ -2,6 +2,7 @@
 // then reserved by an offer, then serving.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "agent/daemon/job.h"
@@ -47,6 +48,8 @@ class Daemon {
                      const protocol::LaunchRequest& request);
   void handle_launch_request(const net::Callee& callee, ConnectionPointer connection,
                              protocol::LaunchRequest request);
+  void handle_home(const net::Callee& callee, ConnectionPointer connection,
+                   const home::Message& message);
   void consider(const net::Callee& callee, ConnectionPointer connection, protocol::Offer offer);
   std::optional<protocol::Declined> objection_to(const protocol::Offer& offer) const;
   bool gives_way_to(const protocol::Offer& offer) const;
@@ -59,6 +62,8 @@ class Daemon {
   void answer_parent(const Result<>& outcome);
   void serve(protocol::Offer offer);
   void become_idle();
+  void stop_if_done();
+  std::optional<protocol::tree::Ending> ending_of(JobId job) const;
 
   net::Loop& loop_;
   net::AgentKey key_;
@@ -67,9 +72,14 @@ class Daemon {
   // Connections of commands for any other job than the current one.
   std::list<ConnectionPointer> other_commands_;
   std::optional<Reservation> reservation_;
+  home::Service home_;
   std::unique_ptr<Job> job_;
+  bool is_done_ = false;  // with its one job, or with waiting for one
+  bool must_quit_ = false;
   JobId last_job_ = 0;
   Instant last_job_ended_;
+  // For the nodes that were hung or cut off when these jobs ended. The latest endings_max.
+  std::deque<std::pair<JobId, protocol::tree::Ending>> endings_;
   std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained
   std::optional<StandingDrainSocket> drain_socket_;
   net::Timer idle_after_;

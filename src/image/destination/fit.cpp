@@ -11,6 +11,12 @@
 namespace ferry::image {
 namespace {
 
+// A running process may replace a file that it writes, and the new one would look like another's.
+bool is_known_before_the_freeze(const File& file, const MayBeCarried& may_be_carried) {
+  if (file.written) return false;
+  return file.networked || file.metadata.owner != geteuid() || !may_be_carried(file.path);
+}
+
 // Finds out what a FileRestorer would refuse, and how much room it would take, and creates nothing.
 Result<SpaceNeeds> check_files(const Requirements& requirements, int restore_target,
                                const MayBeCarried& may_be_carried) {
@@ -25,8 +31,7 @@ Result<SpaceNeeds> check_files(const Requirements& requirements, int restore_tar
     if (file.kind == FileKind::memfd) needs.add(nullptr, file.usage);
     if (file.kind == FileKind::unlinked)
       needs.add(FERRY_TRY(choose_nameless_directory(file, list, tree, scratch, requirements.accepted)), file.usage);
-    if (file.kind == FileKind::named &&
-        (file.networked || file.metadata.owner != geteuid() || !may_be_carried(file.path)))
+    if (file.kind == FileKind::named && is_known_before_the_freeze(file, may_be_carried))
       FERRY_TRY(decide(file, list, tree));
   }
   for (const HeldDirectory& held : list.held_directories) {

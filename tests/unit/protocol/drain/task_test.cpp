@@ -276,6 +276,14 @@ TEST(CommonStalls, TellsOfATimeoutThatComesWithAnAnswer) {
   EXPECT_FALSE(stalls.take_question());
 }
 
+TEST(CommonStalls, WaitsForOtherNoticesOnlyWhileTheDeadlineAllows) {
+  CommonStalls stalls{Instant()};
+  stalls.expect_others(Instant(2s));
+  EXPECT_FALSE(stalls.may_begin(1, never, Instant(1s)));
+  EXPECT_FALSE(stalls.take_question());
+  EXPECT_TRUE(stalls.may_begin(1, Instant(1s), Instant(1s)));
+}
+
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::aborted, RetryPolicy::wait), 4);
@@ -438,6 +446,15 @@ TEST_F(Drain, AGroupStaysTogetherWhereNoNodeIsEmpty) {
   start();
   EXPECT_EQ(destinations.at(0), destinations.at(1));
   EXPECT_THAT(take<StartMove>(), testing::Each(Field(&StartMove::is_inseparable, true)));
+}
+
+TEST_F(Drain, AGroupInAStoreStaysTogetherEvenOnSharedDisks) {
+  for (auto& [rank, report] : node.running) report.has_store = true;
+  start({.only = {1}}, {{0}});
+  EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("--accept local-sharing"));
+  start();
+  const auto is_inseparable = Field(&StartMove::is_inseparable, true);
+  EXPECT_THAT(take<StartMove>(), ElementsAre(is_inseparable, is_inseparable));
 }
 
 TEST_F(Drain, ALateRankFollowsItsNeighbour) {

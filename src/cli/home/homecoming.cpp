@@ -1,0 +1,80 @@
+#include "cli/home/homecoming.h"
+
+#include "base/log.h"
+#include "base/timeouts/home.h"
+
+namespace ferry::cli {
+
+namespace {
+
+using namespace protocol::home;
+
+std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
+  std::vector<std::string> directories = spec.declared.local;
+  for (const protocol::Part& part : spec.parts) directories.push_back(part.working_directory);
+  return directories;
+}
+
+}  // namespace
+
+Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
+                       const net::Credentials& credentials, const Console& console)
+    : loop_(loop),
+      spec_(spec),
+      credentials_(credentials),
+      console_(console),
+      record_(loop, spec, launcher_node),
+      record_timer_(loop) {
+  record_timer_.every(timeouts::home_record_interval, [this] {
+    record_.note_holders(console_.holders_of_files(), directories_of(spec_));
+  });
+}
+
+// A node that Slurm has taken out of the allocation is beyond the reach of the job's script too.
+CallSetting Homecoming::setting() const {
+  CallSetting setting{spec_, credentials_};
+  setting.directories = directories_of(spec_);
+  setting.gone = nodes_outside_allocation(spec_);
+  return setting;
+}
+
+int Homecoming::finish(int job_status) {
+  record_timer_.cancel();
+  const std::vector<NodeId> holders = console_.holders_of_files();
+  record_.note_holders(holders, directories_of(spec_));
+  const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
+  for (const std::string& line : verdict.lines) say("{}", line);
+  if (verdict.is_complete && record_.has_written()) remove_records();
+  return exit_status_after(verdict, job_status);
+}
+
+Verdict Homecoming::gather(const std::vector<NodeId>& holders) {
+  std::optional<Gathering::Reports> reports;
+  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](Gathering::Reports all) {
+    reports = std::move(all);
+    loop_.stop();
+  });
+  while (!reports && !is_interrupted_) loop_.run();
+  if (!reports)
+    return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
+  for (HolderReport& report : *reports) {
+    if (report.outcomes.empty() && !report.failure) report.failure = "its store is not found";
+  }
+  return judge(*reports, Detail::surprises);
+}
+
+void Homecoming::remove_records() {
+  bool is_done = false;
+  record_.remove_all([&] {
+    is_done = true;
+    loop_.stop();
+  });
+  while (!is_done) loop_.run();
+}
+
+void Homecoming::interrupt() {
+  is_interrupted_ = true;
+  loop_.stop();
+}
+
+}  // namespace ferry::cli
