@@ -223,7 +223,7 @@ struct Departure::State {
     }
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, arrived(), scope.accepted));
     FERRY_TRY(check_left_out_disks());
-    const Writers writers = is_last || sources->all.empty() ? Writers() : Writers(pids);
+    const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
     for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source)));
     FERRY_TRY(send_message(stream, plan_for(trees, pids, is_last)));

@@ -148,6 +148,7 @@ class TreeSender::Pass {
     const auto sent = sender_.files_.find(key);
     const bool has_copy = sent != sender_.files_.end();
     if (has_copy) sent->second.pass = sender_.passes_;
+    if (has_copy && writers_.is_mapped(entry.status)) sent->second.shows_changes = false;
     const bool is_suspect = has_copy && !(sent->second.shows_changes &&
                                           is_unchanged(sent->second.status, entry.status));
     if (!is_new_name && !is_suspect) return;

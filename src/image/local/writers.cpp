@@ -28,11 +28,11 @@ void add_written(int pid, std::set<std::uint64_t>& inodes) {
 
 }  // namespace
 
-Writers::Writers(std::span<const int> ancestors) {
+Writers::Writers(std::span<const int> ancestors, bool are_frozen) {
   for (const int ancestor : ancestors) {
     for (const int pid : with_descendants(ancestor)) {
       add_shared_mappings(pid, mapped_);
-      add_written(pid, open_);
+      if (!are_frozen) add_written(pid, open_);
     }
   }
 }
@@ -41,7 +41,7 @@ Writers::Writers(std::span<const int> ancestors) {
 // may still be under way. And a change within the same tick of the clock leaves the same time.
 bool Writers::shows_changes(const Status& status) const {
   const Duration changed = status.times.changed;
-  if (mapped_.contains(status.id.inode)) return false;
+  if (is_mapped(status)) return false;
   if (open_.contains(status.id.inode) || open_.contains(0))
     return changed < looked_ - timeouts::longest_write_call;
   const bool has_whole_seconds = changed == std::chrono::floor<std::chrono::seconds>(changed);

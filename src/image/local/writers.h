@@ -13,8 +13,11 @@ namespace ferry::image::local {
 // shows no device for a descriptor, and the wrong one for a mapping on btrfs.
 class Writers {
  public:
-  Writers() = default;  // for processes that are frozen, or gone
-  explicit Writers(std::span<const int> ancestors);
+  Writers() = default;  // for processes that are gone
+  // A frozen process is in no write(), so only its mappings count.
+  explicit Writers(std::span<const int> ancestors, bool are_frozen = false);
+
+  bool is_mapped(const Status& status) const { return mapped_.contains(status.id.inode); }
 
   // Whether every change to the file after the walk will change its time of change.
   bool shows_changes(const Status& status) const;

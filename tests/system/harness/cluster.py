@@ -24,6 +24,7 @@ class Cluster:
         self.network = Network([*self.names, *logins], **network_options)
         self.agents, self.disks = {}, {}
         self.run_options = []  # for each job
+        self._images = []  # the options that keep the images of the disks from travelling as local files
         self._agent_env = agent_env
         self._key = ferry.root / "key"
         self._key.write_text(secrets.token_hex(32))
@@ -39,6 +40,7 @@ class Cluster:
             if disk_directory:
                 store = ferry.make_directory(ferry.root / f"disk-of-{name}")
                 self.disks[name] = Disk(self.network.hosts[name], disk_directory, store)
+                self._images += ["--same-everywhere", store]
             self.start_agent(name)
 
     def start_agent(self, name):
@@ -52,7 +54,7 @@ class Cluster:
         """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
         options["env"] = {"TMPDIR": "", **(env or {})}
         return self.ferry.start("--launcher", "none", "--key", self._key, "--hostfile",
-                                self._hostfile, *self.run_options, *arguments,
+                                self._hostfile, *self._images, *self.run_options, *arguments,
                                 inside=self.network.inside(on), **options)
 
     def command(self, *arguments, on="head", **options):

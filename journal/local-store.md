@@ -1,0 +1,39 @@
+# Local files travel whole, into a private store
+
+## The problem
+
+ferry guessed which local files a rank had touched, and merged them into the destination's own. Most of the known wrong results
+came from those two guesses. `src/image/local` replaces both: it walks all that the user has on the node's own disks, and keeps the copy apart.
+The cost moves to the walk, which must stay out of the freeze, and to the store, which must survive cleaners and losses of power.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Which disks differ? | Compare device and path in both hosts' mount tables, at the mount points of either | A `stat` of each root asks a disk that may hang. The source's mounts alone miss a spare that has a disk where the source has a plain directory |
+| Is it one kernel? | Equal boot ids, or a lock on one byte of `/` that the other host sees | The boot id alone: a container may get its own, and a shared `/tmp` would then be copied into itself |
+| What has changed? | Inode, size and times; digests of 256 KiB blocks where times prove nothing | Resending a changed file whole took 0.6 s for 1 GiB in the prototype |
+| A renamed file | Files are known by inode. The receiver parks the copy under a number, and links it | By path, a renamed directory is sent again in the freeze |
+| The order of a listing | The receiver probes how its file system lists, and renames the fewest entries | A table of file systems: tmpfs has changed its order between kernels |
+| Mounting the copy | A child enters the rank's namespaces, takes every source with `open_tree`, then mounts them | Binding one by one hides the later sources under the first mount |
+| What another user has staged | It travels if it lies in the user's own directory or the working directory | "Other users' entries stay" would need staging on the spare whenever root stages the input |
+| Links at the real paths | Only for names that lead to the job's work, and none while unmoved ranks run there | A link for every name lets a second job, or a joined group, write into the copy |
+| Stop files | Copy small new files from the real working directory | A hard link would join two jobs' files of one name |
+| Cleaners | A dot name, a `flock`, a directory that its owner cannot list, and a canary as old as the oldest file | A fresh canary misses a cleaner that goes by age. The old one can stop a job that did not need the lost file; that is the lesser harm |
+| What may be cleaned? | A store has the mark `unfinished`, which is renamed to `record` before the commit and back before removal | "No record" alone would also match a store whose record a cleaner has taken |
+| A hung disk that is not used | inotify on each root that has no file of the user's, and a probe with a deadline | Asking the disk whether it is empty is what hangs |
+
+Times prove nothing in four cases: a file that is mapped shared in either pass; any file on a tmpfs; a time of change within the
+tick in which the pass began; and a file that was open for writing and changed shortly before, since `write` sets the time before it copies.
+
+## Measurements
+
+MEASUREMENTS
+
+## What went wrong
+
+- The search for roots passed over every error, so a root on a dead XFS stayed behind in silence. `disks/unreadable-file-counts-as-removed` showed it.
+- Other users' entries were all taken from the destination, so a file that root's job had removed came back
+  (`process/exited-neighbour-removed-others-file`). Where the user can remove such names, the destination now shows only those that the source has too.
+- At first the last pass did not look at mappings, since the first pass's look is enough in theory. One process that the first pass missed then lost its stores in silence.
+- The tests keep each node's disk image on a tmpfs, which is a root like any other: 128 MiB travelled with every drain. They now declare it.
