@@ -1,5 +1,7 @@
 # Files at the destination
 
+What this page says about files on a node's own disk has been replaced: see [store-in-a-move.md](store-in-a-move.md).
+
 [files.md](files.md) says how ferry tells files apart. This is about what the destination then does with them. Five
 runs showed what was wrong:
 

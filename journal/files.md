@@ -1,5 +1,7 @@
 # Files
 
+What this page says about files on a node's own disk has been replaced: see [store-in-a-move.md](store-in-a-move.md).
+
 A rank knows its files by path. At the destination a path may lead to the same file, an equal one,
 none, an old copy, or someone else's. Mistaking one for another gives a wrong result in silence.
 

@@ -1,5 +1,7 @@
 # Local directories
 
+What this page says about files on a node's own disk has been replaced: see [store-in-a-move.md](store-in-a-move.md).
+
 ## The problem
 
 ferry listed what a rank was known to need on its node's disk, and let all else differ. It waited for signs that two ranks shared

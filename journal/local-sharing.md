@@ -1,5 +1,7 @@
 # Ranks that share files on their node's disk
 
+What this page says about files on a node's own disk has been replaced: see [store-in-a-move.md](store-in-a-move.md).
+
 ## The problem
 
 Quantum ESPRESSO's `ph.x -nk 2` runs on one node with a local working directory, and fails on two. Two moves of a single rank each ended it,

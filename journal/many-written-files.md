@@ -1,5 +1,7 @@
 # A rank that writes files without end
 
+What this page says about files on a node's own disk has been replaced: see [store-in-a-move.md](store-in-a-move.md).
+
 stress-ng's `dirmany` makes empty files in one directory for as long as it runs, and each leaves a [note](files.md). A drain must refuse it, but the inspection
 first read every note, twice, and that took longer with each attempt. The search for other writers of a file read every note of every process on
 the machine too, so one such rank slowed the moves of all others, in their freeze.

@@ -1,5 +1,7 @@
 # Input that is opened for writing
 
+What this page says about files on a node's own disk has been replaced: see [store-in-a-move.md](store-in-a-move.md).
+
 ## The problem
 
 A job script copies the input to each node's disk, and a Fortran model reads it with a plain `OPEN`. That opens for reading and

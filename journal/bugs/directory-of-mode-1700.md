@@ -9,6 +9,8 @@
 **Cost.** On a file system without such attributes, what a dead arrival has left stays, and passes for the node's own.
 
 **Test.** `tests/system/test_unseen_input.py -k 1700`.
-`disks/unfinished-directory-without-attributes` is expected to fail.
+`disks/unfinished-directory-without-attributes` failed until the end below.
+
+**Ended.** A move makes its directories only within a store, so they cannot pass for the node's own: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,6 +9,8 @@
 **Cost.** Such a move needs `--accept exited-files`.
 
 **Test.** `process/exited-neighbours-marker`.
-`process/exited-neighbours-directory-without-birth` is expected to fail.
+`process/exited-neighbours-directory-without-birth` failed until the end below.
+
+**Ended.** An exited neighbour's files travel with the group, which needs no times of birth: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A tester of recent fixes.

@@ -17,4 +17,6 @@ rank that has started a child, and such a rank is refused if its local directori
 
 **Test.** `limits/ids-of-long-path`, `ids-of-long-listing`, `ids-of-many-listings`, `ids-of-tree-walk`, `ids-of-ended-helper` and `ids-of-huge-listing`. `limits/ids-by-raw-call` is expected to fail.
 
+**Ended.** The walk gives all ranks one table for every local file. A move waits while a process without ferry's library has one open. A raw `stat` in a dynamic program remains a limit, since no call sets an inode number: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
+
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -9,6 +9,8 @@ had it open for writing only.
 give both the same answer, so it would have to refuse every move between nodes whose disks differ anywhere. All do, if only by their logs.
 A job script closes the gap by having a rank read the file, or list the directory, at its start.
 
-**Test.** `tests/system/test_local_directories.py -k no_rank_has_used`, which is expected to fail.
+**Test.** `tests/system/test_local_directories.py -k no_rank_has_used`.
+
+**Ended.** All of the user's local files travel, used or not: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

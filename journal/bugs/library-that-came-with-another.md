@@ -13,6 +13,8 @@ run in a signal handler or a child of `vfork`, where the loader's lock and the h
 The freeze is longer with a long `LD_LIBRARY_PATH` on a local disk. On a loaded machine, a rank that had imported 295 modules after `MPI_Init` was frozen for 1.1 s in place of 0.5 s
 with 30 directories, and for about 2.6 s in place of 1.2 s with 150. With one directory there was no difference.
 
-**Test.** `limits/library-that-came-with-another`. `limits/library-without-start-files` is expected to fail.
+**Test.** `limits/library-that-came-with-another`. `limits/library-without-start-files` failed until the end below.
+
+**Ended.** A library among the user's local files travels, however it was loaded: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** The fixer of an earlier bug, by reading.

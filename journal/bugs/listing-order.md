@@ -9,6 +9,8 @@ They could keep the source's order only by recording every listing in full. To r
 
 **Cost.** None.
 
-**Test.** `process/listing-order`, which is expected to fail.
+**Test.** `process/listing-order`.
+
+**Ended.** The walk has every listing anyway. On ext4 the destination records the order, and the `readdir` wrapper replays it, only after a move: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A tester of the core promises.

@@ -8,6 +8,8 @@
 To stop the job at the later write would also end the jobs whose ranks write only files of their own.
 A job script closes the gap by starting the ranks in that directory.
 
-**Test.** `process/local-file-shared-later`, which is expected to fail.
+**Test.** `process/local-file-shared-later`.
+
+**Ended.** A group stays together and takes all its local files along, whatever it has used so far: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A review of the manual.

@@ -8,6 +8,8 @@
 
 **Cost.** None.
 
-**Test.** `process/return-to-read-only-directory` is expected to fail.
+**Test.** `process/return-to-read-only-directory` failed until the end below.
+
+**Ended.** A group that returns gets a store like anywhere else, and replaces nothing: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A tester of recent fixes.

@@ -8,6 +8,8 @@
 
 **Cost.** None.
 
-**Test.** `process/spare-lost-its-staged-file` is expected to fail. `make applications` meets it only with some sequences of drains.
+**Test.** `process/spare-lost-its-staged-file` failed until the end below. `make applications` meets it only with some sequences of drains.
+
+**Ended.** A spare needs no staged file: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** `make applications`.

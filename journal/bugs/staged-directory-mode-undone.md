@@ -15,4 +15,6 @@ A first attempt gave the destination's directory the same mode. That took the ri
 
 **Test.** `process/staged-directory-mode-undone`, `process/staged-directory-group-undone`, `process/staged-directory-mode-on-late-spare`, `process/same-chmod-on-every-node`, `process/neighbours-chmod`, `process/neighbours-chmod-bars-move`, `process/exited-neighbours-chmod-bars-drain`, `process/exited-neighbours-chmod`, `process/chmod-of-directory-that-spare-lacks`. `process/chmod-hits-resident` and `process/chmod-opens-spares-directory` fail with the first attempt.
 
+**Ended.** Each directory travels with its mode, ACL, attributes and flags: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
+
 **Found by.** A review of the manual. Testers of both attempts found their faults and gaps.

@@ -13,6 +13,8 @@ To refuse for a time would bar all staging by `cp`. Staging by `cp -p` avoids th
 
 **Cost.** None.
 
-**Test.** `process/staged-time-differs` and `process/staged-directory-time-differs` are expected to fail. `process/staged-times-keep-their-order` fails with the attempt.
+**Test.** `process/staged-time-differs` and `process/staged-directory-time-differs` failed until the end below. `process/staged-times-keep-their-order` fails with the attempt.
+
+**Ended.** Staged input travels with its times and modes: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A tester of the core promises, and a review of the manual. A tester of the attempt found its fault.

@@ -9,6 +9,8 @@
 **Cost.** One more exec for such a rank.
 
 **Test.** `process/static-first-output`.
-`process/static-first-output-without-env` is expected to fail.
+`process/static-first-output-without-env` failed until the end below.
+
+**Ended.** The walk finds the output, so no program is started through `env` any more: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A tester of recent fixes.

@@ -9,6 +9,8 @@ A search of a whole disk with 650,000 files took 12 s, and found 8,839 that had 
 
 **Cost.** None.
 
-**Test.** `process/exited-static-output-built-in`, which is expected to fail.
+**Test.** `process/exited-static-output-built-in`.
+
+**Ended.** When no rank is left to take the files along, a walk finds any that has changed since the job began, and the drain is refused under `exited-files`: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** The fixer of an earlier bug, by reading.

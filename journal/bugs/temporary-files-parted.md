@@ -17,4 +17,6 @@ Nor does one that the neighbour only writes, or that all may read (`process/temp
 
 **Test.** `process/temporary-parted`, `process/temporary-directory-parted`, `process/temporary-in-subdirectory-parted`, `process/temporary-in-tmp-parted`.
 
+**Ended.** A group stays together, so nothing has to guess whether its ranks hand each other files: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
+
 **Found by.** A tester of moves.

@@ -14,6 +14,8 @@ A claim also misses another network namespace, and a tree above or below the cla
 **Cost.** Both may be refused, and must then be drained one after the other. Beyond 16 trees that holds even if they share nothing (`control/two-containers-own-trees`, expected to fail). An arrival with local directories reads `/proc/net/unix` twice, once in the freeze.
 Another user can make a move fail by a false claim; `--accept local-sharing` overrides that.
 
-**Test.** `control/two-containers-joined`, `control/two-containers-many-trees`. `control/container-joins-resident` is expected to fail.
+**Test.** `control/two-containers-joined`, `control/two-containers-many-trees`. `control/container-joins-resident` failed until the end below.
+
+**Ended.** Each group has a private copy, so ranks that arrive meet nobody: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** A tester of the operator's tools.
