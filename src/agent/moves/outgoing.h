@@ -28,7 +28,7 @@ struct LocalTransfer {
 
   StorePtr store;
   std::shared_ptr<image::LocalFiles> files;
-  std::map<Rank, int> keepers;  // of the ranks whose destination needs the copy; all are inseparable
+  std::set<Rank> ranks;  // whose destination needs the copy; all are inseparable
   std::set<Rank> exited;        // before the latest pass began
   Step step = Step::idle;       // never goes back
 };

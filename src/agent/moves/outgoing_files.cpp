@@ -6,6 +6,20 @@ namespace ferry::agent {
 
 using Step = LocalTransfer::Step;
 
+namespace {
+
+// Those that are not prepared yet, or that stay, may write through a mapping too.
+std::vector<int> keepers_with(Ranks& ranks, const StorePtr& store) {
+  std::vector<int> keepers;
+  for (const protocol::RankReport& report : ranks.reports()) {
+    const auto process = ranks.process(report.rank);
+    if (process && process->store() == store) keepers.push_back(process->keeper_pid());
+  }
+  return keepers;
+}
+
+}  // namespace
+
 // The ranks of one group that see the same files get one copy of them.
 std::shared_ptr<LocalTransfer> Outgoing::find_local_transfer() const {
   const StorePtr store = worker_state_->process ? worker_state_->process->store() : nullptr;
@@ -21,24 +35,23 @@ void Outgoing::join_local_transfer() {
   if (machine().destination_disks().empty()) return;
   if (local_->step > Step::sent_ahead)
     return abort("the ranks that share its local files have gone ahead", move::RetryPolicy::try_later);
-  local_->keepers[rank()] = worker_state_->process->keeper_pid();
+  local_->ranks.insert(rank());
   group_->make_inseparable(rank());
 }
 
 // The first rank to get here sends the files, and the others wait.
 void Outgoing::pass_local_files(Step done, net::Task then) {
-  if (!local_->keepers.contains(rank())) return then();
+  if (!local_->ranks.contains(rank())) return then();
   after_local_pass_ = {done, std::move(then)};
   const bool is_last = done == Step::captured;
   const Step under_way = is_last ? Step::capturing : Step::sending_ahead;
   if (local_->step >= under_way) return follow_local_transfer();
   local_->step = under_way;
   local_->exited = move_context_.stores.exited_with(local_->store);
-  const auto pids = std::views::values(local_->keepers);
   watch_copy();
   worker_.run(
       [worker_state = worker_state_, files = local_->files, is_last,
-       keepers = std::vector(pids.begin(), pids.end()),
+       keepers = keepers_with(move_context_.ranks, local_->store),
        dry_run_to = machine().plan().dry_run ? machine().destination_disks() : Bytes()] {
         if (!dry_run_to.empty()) return files->inspect(dry_run_to);
         Stream& stream = *worker_state->streams.front();
@@ -66,7 +79,7 @@ void Outgoing::follow_local_transfer() {
 
 // Call this when the destination has committed. It has then synced its copy.
 void Outgoing::remove_left_store() {
-  const std::set<Rank> exited = local_->keepers.contains(rank())
+  const std::set<Rank> exited = local_->ranks.contains(rank())
                                     ? local_->exited
                                     : move_context_.stores.exited_with(local_->store);
   const StorePtr store = move_context_.stores.on_departed(rank(), exited);

@@ -9,7 +9,7 @@ std::vector<image::NeighbourRank> Outgoing::neighbours() const {
   for (const protocol::RankReport& other : move_context_.ranks.reports()) {
     const auto process = move_context_.ranks.process(other.rank);
     if (other.rank != rank() && process)
-      found.push_back({process->keeper_pid(), other.rank, local_->keepers.contains(other.rank)});
+      found.push_back({process->keeper_pid(), other.rank, local_->ranks.contains(other.rank)});
   }
   return found;
 }
