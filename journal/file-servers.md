@@ -40,7 +40,7 @@ A stranger that tries without a pause never got the lock in 7 handovers each of 
 | Refuse if `mincore` shows any page that is left | Refuses a rank that joins another which maps the same table, and any whose log a neighbour has just appended to |
 | **Compare the pages that are left with an `O_DIRECT` read** | Kept, as `--accept old-pages`. A file that has not changed since the rank began is passed over |
 
-That covers the files that the rank holds, and those that it has written and closed if a process at the destination maps them. A read-only file that the rank has closed is not covered: the rank has written nothing there that it could miss.
+That covers the files that the rank holds, and those that it has written and closed if a process at the destination maps them. A file that the rank has only read, and has closed, is not covered, as nothing names it. The rank then reads what it would have read had it begun on that node.
 
 ## An outside writer, and a whole group
 

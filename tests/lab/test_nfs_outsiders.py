@@ -18,8 +18,9 @@ def wait(meanwhile=lambda: time.sleep(0.1)):
         meanwhile()
 {script}
 """)
-    hosts.shell(host, f"(python3 {ferry.root}/outsider.py; touch {ferry.root}/ended) </dev/null >{ferry.root}/said 2>&1 &\n"
-                      f"until test -e {ferry.root}/waits -o -e {ferry.root}/ended; do sleep 0.1; done", cwd=directory)
+    root = ferry.root
+    hosts.shell(host, f"(python3 {root}/outsider.py; touch {root}/ended) </dev/null >{root}/said 2>&1 &\n"
+                      f"until test -e {root}/waits -o -e {root}/ended; do sleep 0.1; done", cwd=directory)
 
 
 def end_outsider(ferry, hosts):
@@ -95,7 +96,8 @@ def test_an_old_page_that_an_outsider_has_mapped_is_never_read(ferry, site):
     directory = hosts.nfs(4)
     ranks = scripted(ferry, hosts, directory, *LAYOUT)
     ranks.must(0, "file = open('data', 'w+b', 0); file.write(b'old'); os.fsync(file.fileno())")
-    start_outsider(ferry, hosts, "host1", directory, "pages = mmap.mmap(os.open('data', os.O_RDWR), 0); pages.read(); wait()")
+    start_outsider(ferry, hosts, "host1", directory,
+                   "pages = mmap.mmap(os.open('data', os.O_RDWR), 0); pages.read(); wait()")
     ranks.must(0, "os.pwrite(file.fileno(), b'new', 0)")
     drain = ranks.job.ferry("drain", "host0")
     print(drain.stdout, drain.stderr)

@@ -22,6 +22,15 @@ def start(ferry, hosts, directory, *layout):
     return ScriptedRanks(orders, lambda *words: hosts.start(*layout, *words, cwd=directory))
 
 
+def mount_server(ferry, cluster, options):
+    """Two hosts, the served directory, and where each has mounted it with those options."""
+    hosts = cluster(2)
+    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
+    for host in hosts.names:
+        hosts.network.hosts[host].shell(f"bindfs -o {options} {server} {directory} >/dev/null")
+    return hosts, server, directory
+
+
 def refusal(ranks):
     """Of a move of rank 1 to host1, or an empty text."""
     move = ranks.job.ferry("move", 1, "--to", "host1", "--json", "--dry-run").json()["moves"][-1]
@@ -72,10 +81,7 @@ def test_a_rank_is_not_parted_from_an_outsider_that_writes_its_file(ferry, serve
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
 @pytest.mark.parametrize("ending", ["", "; file.close()"], ids=["open", "closed"])
 def test_only_an_old_page_that_an_outsider_has_mapped_refuses_the_move(ferry, cluster, ending):
-    hosts = cluster(2)
-    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
-    for name in hosts.names:
-        hosts.network.hosts[name].shell(f"bindfs -o kernel_cache {server} {directory} >/dev/null")
+    hosts, server, directory = mount_server(ferry, cluster, "kernel_cache")
     ranks = start(ferry, hosts, directory, "-n", 1, "--spares", 1)
     write = "file = open('data', 'r+b', 0); file.seek(5 << 20); file.write(b'{}'); os.utime('data', (1, 1))" + ending
     ranks.must(0, "open('data', 'w').close(); " + write.format("old"))
@@ -265,10 +271,7 @@ def test_writers_that_first_open_a_file_after_they_are_parted_lose_no_line(ferry
 
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
 def test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client(ferry, cluster):
-    hosts = cluster(2)
-    server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
-    for name in hosts.names:
-        hosts.network.hosts[name].shell(f"bindfs -o attr_timeout=600 {server} {directory} >/dev/null")
+    hosts, server, directory = mount_server(ferry, cluster, "attr_timeout=600")
     ranks = start(ferry, hosts, directory, "-n", 1, "--spares", 1)
     ranks.must(0, "file = os.open('log', os.O_WRONLY | os.O_CREAT)")
     ranks.job.drain("host0")
