@@ -114,7 +114,8 @@ def test_log_that_is_opened_for_each_line(ferry, site):
 def test_fortran_log_that_is_opened_for_each_line(ferry, site, log, version):
     hosts = site(2)
     directory, stop = hosts.nfs(version), ferry.root / "stop"
-    job = hosts.start("-n", 2, "--spares", 1, program("lab/reopened_log"), log, stop, cwd=directory)
+    job = hosts.start("--independent-ranks", "-n", 2, "--spares", 1, program("lab/reopened_log"), log, stop,
+                      cwd=directory)
     job.wait_for_output("step 1\n")
     move = job.wait_running().ferry("move", 1, "--to", "host1", "--json").json()["moves"][-1]
     if log == "shared":

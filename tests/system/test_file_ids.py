@@ -81,7 +81,8 @@ def test_no_new_file_gets_the_id_of_a_deleted_one_that_is_mapped(ferry, sharing)
     (ferry.directory / "deleted").write_text("text")
     (ferry.root / "next").hardlink_to(ferry.directory / "deleted")
     steps = Steps(ferry, None, FILE_ID + MAP_AND_DELETE.format(sharing), "assert file_id('../next') != old")
-    steps.move("local1", "local0")
+    for node in "local1", "local0":
+        steps.job.move([0], node, "--accept", "nameless-files")
     steps.finish()
 
 

@@ -270,6 +270,7 @@ def test_a_busy_disk_of_the_nodes_own_on_fuse_is_not_taken_for_a_shared_one(ferr
     for name in hosts.names:
         hosts.stage([name], "mkdir ssd scratch")
         hosts.shell(name, "bindfs ssd scratch >/dev/null")
+    hosts.run_options += ["--accept", "fuse"]
     steps = start_beside(ferry, hosts, "open(f'{disk}/scratch/log', 'w').close()")
     hosts.shell("host0", "touch scratch")
     hosts.shell("host1", "touch scratch/other")

@@ -141,8 +141,7 @@ class TestSsh:
         mount = lambda name: hosts.network.hosts[name].shell(f"bindfs {server} {directory} >/dev/null")
         for name in hosts.names:
             mount(name)
-        hosts.run_options += ["--accept", "fuse"]
-        job = hosts.start("-n", 3, "--host", "host[0-2]", CHATTER, cwd=directory).wait_running()
+        job = hosts.start("--accept", "fuse", "-n", 3, "--host", "host[0-2]", CHATTER, cwd=directory).wait_running()
         job.drain("host1")
         hosts.power_off("host1")
         hosts.network.hosts["host1"].shell(f"umount --lazy {directory}")

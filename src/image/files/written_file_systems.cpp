@@ -18,7 +18,7 @@ Result<> sync_servers(const WritableMounts& mounts) {
   for (const std::string& point : silent) log_warning("{} does not answer", point);
   // The kernel gives a FUSE program all of a file's data when that is closed or unmapped.
   std::erase_if(silent, [&](const std::string& point) { return mounts.fuse.contains(point); });
-  const Result<> synced = silent.empty() ? Result<>() : sync_host();
+  Result<> synced = silent.empty() ? Result<>() : sync_host();
   if (synced || synced.error().error_number != ETIME) return synced;
   return fail("the node has data that it cannot write out, and {} does not answer",
               *silent.begin());

@@ -21,7 +21,7 @@ while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.05)
 if w.rank == 0: print("done")
 G
 [[ ${HOW:-flock} != h5py ]] || /usr/bin/python3 -c 'import h5py; h5py.File("server/mesh.h5", "w")["x"] = [1, 2]'
-start -n 6 --map-by node /usr/bin/python3 p.py ${HOW:-flock}
+start --independent-ranks -n 6 --map-by node /usr/bin/python3 p.py ${HOW:-flock}
 drain 0
 finish
 must_move done

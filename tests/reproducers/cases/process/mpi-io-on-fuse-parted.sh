@@ -14,7 +14,7 @@ w.Barrier(); open("ready", "w").close()
 while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02)
 print("done")
 G
-start -n 2 /usr/bin/python3 p.py
+start --independent-ranks -n 2 /usr/bin/python3 p.py
 drain 1
 finish
 must_move done done
