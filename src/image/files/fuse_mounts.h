@@ -3,6 +3,7 @@
 // mount moves only if the user accepts it. Nothing here asks a file system.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/loss.h"

@@ -3,6 +3,8 @@
 // too. So the destination opens that same file, and does not make a copy.
 #pragma once
 
+#include <optional>
+
 #include "base/loss.h"
 #include "image/files/directory_tree.h"
 
