@@ -53,8 +53,8 @@ void Outgoing::pass_local_files(Step done, net::Task then) {
       [worker_state = worker_state_, files = local_->files, is_last,
        keepers = keepers_with(move_context_.ranks, local_->store),
        dry_run_to = machine().plan().dry_run ? machine().destination_disks() : Bytes()] {
-        if (!dry_run_to.empty()) return files->inspect(dry_run_to);
         Stream& stream = *worker_state->streams.front();
+        if (!dry_run_to.empty()) return files->try_out(stream, dry_run_to);
         return is_last ? files->capture(stream, keepers) : files->send_ahead(stream, keepers);
       },
       [this, done](const Result<>& sent) {

@@ -25,8 +25,8 @@ class LocalFiles {
   Result<> send_ahead(Stream& stream, std::span<const int> keepers);  // while the ranks run
   Result<> capture(Stream& stream, std::span<const int> keepers);     // once all are stopped
 
-  // For a dry run. `disks` is the destination's Restorer::disks().
-  Result<> inspect(ByteView disks) const;
+  // For a dry run, in place of send_ahead(). `disks` is the destination's Restorer::disks().
+  Result<> try_out(Stream& stream, ByteView disks) const;
 
   // After capture().
   bool carries(const std::string& path) const { return is_captured_ && departure_.carries(path); }
