@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from harness import FERRY, program, wait_until
-from harness.own_disks import PARTED, WITHOUT_OLD_COPIES, OwnDisks
+from harness.own_disks import PARTED, OwnDisks, names_seen_by
 from harness.steps import Steps
 
 LOGGER = program("moves/reopened_log")
@@ -66,16 +66,17 @@ def refusal(job, node, *options):
     return tried["reason"]
 
 
-def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry, hosts):
+def test_parted_ranks_take_their_closed_files_and_the_node_may_lose_power(ferry, hosts):
     job = start(ferry, hosts, "echo ready > prepared.$FERRY_RANK")
     job.move([0], "host1")
-    job.drain("host0", "--to", "host2", *WITHOUT_OLD_COPIES)
+    job.drain("host0", "--to", "host2")
     hosts.power_off("host0")
-    assert files_on(ferry, hosts, "host1") == ["log.0", "prepared.0"]
-    assert files_on(ferry, hosts, "host2") == ["log.1", "prepared.1"]
     job.move([1], "host1")
     job.drain("host1", "--to", "host2")
+    assert files_on(ferry, hosts, "host1") == []
     hosts.power_off("host1")
+    for rank in 0, 1:
+        assert names_seen_by(job, rank, ferry.directory) == ["log.0", "log.1", "prepared.0", "prepared.1"]
     finish(ferry, job)
 
 
@@ -84,26 +85,15 @@ def test_each_rank_takes_its_own_closed_files_and_the_node_may_lose_power(ferry,
     ("mkfifo pipe$FERRY_RANK", "pipe0", "named pipe"),
     ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch", "many0", "more than 4096"),
 ], ids=["hard link", "named pipe", "too many"])
-def test_what_cannot_travel_is_named_and_moves_once_it_is_removed(ferry, hosts, script, name, reason):
-    job = start(ferry, hosts, script)
-    given = refusal(job, "host1")
-    assert reason in given and f"{ferry.directory}/{name}" in given
-    hosts.network.hosts["host0"].shell(f"rm -r {ferry.directory}/{name}")
-    job.move([0], "host1")
-    finish(ferry, job)
-
-
-def test_a_crowded_directory_gets_one_note_and_what_remains_of_it_travels(ferry, cluster):
-    """Its first files have notes of their own."""
-    steps = Steps(
-        ferry, cluster(2, private_directory=ferry.directory),
-        "os.mkdir('out'); [open(f'out/{i:016}', 'w').close() for i in range(12000)];"
-        "assert len(os.listdir('/var/local/ferry-written')) < 5000",
-        "[os.unlink(f'out/{i:016}') for i in range(1, 11999)]",
-        "assert sorted(map(int, os.listdir('out'))) == [0, 11999]")
-    assert "more than 4096" in refusal(steps.job, "host1")
-    steps.advance()
-    steps.move("host1")
+@pytest.mark.parametrize("made, check", [
+    ("open('a', 'w').close(); os.link('a', 'b')", "assert os.path.samefile('a', 'b') and os.stat('a').st_nlink == 2"),
+    ("os.mkfifo('pipe')", "import stat; assert stat.S_ISFIFO(os.stat('pipe').st_mode)"),
+    ("os.mkdir('many'); [open(f'many/{i}', 'w').close() for i in range(12000)]",
+     "assert sorted(map(int, os.listdir('many'))) == list(range(12000))"),
+], ids=["hard link", "named pipe", "many"])
+def test_links_pipes_and_many_files_travel(ferry, hosts, made, check):
+    steps = Steps(ferry, hosts, made, check)
+    steps.move("host1", "host2")
     steps.finish()
 
 
@@ -113,17 +103,7 @@ def test_nothing_is_refused_in_a_directory_that_both_nodes_see(ferry, hosts):
                               "ln both hard$FERRY_RANK; mkdir $FERRY_RANK; "
                               "seq -f $FERRY_RANK/%g 4100 | xargs touch)", accept=())
     job.drain("host0", "--to", "host1")
-    assert files_on(ferry, hosts, "host1") == ["log.0", "log.1"]
-    finish(ferry, job)
-
-
-def test_what_would_stay_behind_in_the_working_directory_is_named(ferry, hosts):
-    hosts.shell("host0", "touch everywhere tides.nc")
-    hosts.shell("host1", "touch everywhere")
-    job = start(ferry, hosts)
-    assert f"the destination lacks {ferry.directory}/tides.nc," in refusal(job, "host1")
-    hosts.shell("host1", "touch tides.nc")
-    job.move([0], "host1")
+    assert names_seen_by(job, 0, ferry.directory) == ["log.0", "log.1"]
     finish(ferry, job)
 
 
@@ -147,34 +127,14 @@ def consume_and_return(ferry, job, node="host0", *options):
     return move
 
 
-def test_an_input_whose_copy_is_gone_stays_on_its_node_and_is_named(ferry, hosts):
-    hosts.network.hosts["host0"].shell(f"cd {ferry.directory}; echo data > input; chown --reference={ferry.root} input")
-    job = start_consumer(ferry, hosts, "exec 7< input", "os.close(7); os.remove('input')")
-    job.move([0], "host1")
-    assert job.move([0], "host0")["moves"][0]["warning"] == ""
-    job.move([0], "host1")
-    consume(ferry, job)
-    assert f"only the destination has {ferry.directory}/input," in refusal(job, "host0")
-    consume_and_return(ferry, job, "host0", "--accept", "local-files")
-    assert files_on(ferry, hosts, "host0") == ["input"]
-
-
-def test_a_return_removes_only_directories_that_were_the_ranks_alone(ferry, hosts):
-    first, second = (hosts.network.hosts[name] for name in ("host0", "host1"))
-    first.shell(f"mkdir -m 777 {ferry.directory}/users")
-    job = start_consumer(ferry, hosts,
-                         "mkdir -p both; [ $FERRY_RANK = 1 ] || mkdir -p cleaned filled own users",
-                         "for name in 'both', 'filled', 'own', 'users': os.rmdir(name)")
-    job.move([0], "host1")
-    first.shell(f"touch {ferry.directory}/filled/theirs")
-    second.shell(f"rmdir {ferry.directory}/cleaned")
-    consume(ferry, job)
-    for name in "users", "filled", "both":
-        assert f"still has the directory {ferry.directory}/{name}," in refusal(job, "host0")
-        first.shell(f"mv {ferry.directory}/{name} {ferry.directory}/{name}.aside")
-    first.shell(f"cd {ferry.directory}; for name in users filled both; do mv $name.aside $name; done")
-    consume_and_return(ferry, job, "host0", "--accept", "removed-files")
-    assert files_on(ferry, hosts, "host0") == ["both", "filled", "users"]
+def test_an_input_that_the_rank_has_removed_is_not_there_when_it_returns(ferry, hosts):
+    hosts.stage(["host0"], "echo data > input")
+    steps = Steps(ferry, hosts, "file = open('input')", "file.close(); os.remove('input')", "assert os.listdir() == []")
+    steps.move("host1", "host0", "host1")
+    steps.advance()
+    steps.move("host0")
+    steps.finish()
+    assert files_on(ferry, hosts, "host0") == []
 
 
 @pytest.mark.parametrize("hindrance", ["size=4m", "noexec"])
@@ -190,9 +150,9 @@ def test_nameless_files_avoid_a_directory_that_would_hinder_them(ferry, hosts, h
 def test_a_closed_file_does_not_replace_a_strangers(ferry, hosts):
     job = start(ferry, hosts)
     hosts.network.hosts["host1"].shell(f"cd {ferry.directory}; echo theirs > log.0; chmod 666 log.0")
-    moved = job.ferry("move", "--json", 0, "--to", "host1")
-    assert moved.status == 1 and f"different file at {ferry.directory}/log.0" in moved.stdout
+    job.move([0], "host1")
     finish(ferry, job)
+    assert hosts.shell("host1", "cat log.0") == "theirs\n"
 
 
 @pytest.mark.parametrize("directory", [".", "$TMPDIR"])
@@ -216,7 +176,7 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
     wait_until(lambda: used_kibibytes() > 1024, "the file to begin arriving")
     destination.shell(f"mount -o remount,size=28m {disk}")
     (attempt,) = move.wait().json()["moves"]
-    assert attempt["outcome"] == "aborted" and "restart.0: No space left" in attempt["reason"]
+    assert attempt["outcome"] == ("refused" if directory == "." else "aborted") and "restart.0: No space left" in attempt["reason"]
     wait_until(lambda: used_kibibytes() == 0, "the part that arrived to be removed")
     assert job.rank(0)["node"] == "host0"
     job.move([0], "host2")
@@ -224,20 +184,15 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
     finish(ferry, job)
 
 
-@pytest.mark.parametrize("script", ["mkdir -p a$FERRY_RANK/b/c", "mkdir -p a$FERRY_RANK/b; cd a$FERRY_RANK/b"],
+@pytest.mark.parametrize("step", ["os.makedirs('a/b/c')", "os.makedirs('a/b/c'); os.chdir('a/b')"],
                          ids=["directories", "working directory"])
-def test_a_directory_that_the_destination_cannot_create_costs_only_the_move(ferry, hosts, script):
-    destination = hosts.network.hosts["host1"]
-    job = start_consumer(ferry, hosts, script, "")
-    hosts.holds.arm("source.freeze")
-    move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", inside=job.inside)
-    hosts.holds.wait("source.freeze")
-    destination.shell(f"mount -o remount,nr_inodes=2 {ferry.directory}")
-    hosts.holds.release("source.freeze")
-    assert "cannot create the directory" in move.wait().stdout
-    wait_until(lambda: files_on(ferry, hosts, "host1") == [], "the first directory to be removed")
-    assert "inodes" in refusal(job, "host1")
-    consume_and_return(ferry, job, "host2")
+def test_a_directory_that_the_destination_cannot_create_costs_only_the_move(ferry, hosts, step):
+    steps = Steps(ferry, hosts, step, "pass")
+    hosts.shell("host1", "mount -o remount,nr_inodes=3 .")
+    assert "inodes" in refusal(steps.job, "host1")
+    wait_until(lambda: files_on(ferry, hosts, "host1") == [], "the store to be removed")
+    steps.move("host2")
+    steps.finish()
 
 
 def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry, hosts):
@@ -247,33 +202,19 @@ def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry
     finish(ferry, job)
 
 
-def test_a_rank_that_could_not_note_a_file_is_refused(ferry, hosts):
-    """No directory is crowded, so each file has a note. All but the last are removed again."""
-    script = ('for i in $(seq 132); do mkdir -p many/$i; seq -f many/$i/%g 1000 | xargs touch; done; '
-              ': > unnoted; rm -r many; exec "$@"')
-    job = hosts.start("-n", 1, "--spares", 3, "sh", "-c", script,
-                      "sh", LOGGER, ferry.root / "stop").wait_running()
-    assert "notes of its files have overflowed" in job.ferry("move", "--json", 0, "--to", "host1").stdout
-    (ferry.root / "stop").touch()
-    job.wait().ok()
-
-
-def test_arriving_files_leave_the_destination_some_descriptors(ferry, hosts):
+def test_closed_files_take_none_of_the_destinations_descriptors(ferry, hosts):
     job = start(ferry, hosts, "seq -f $FERRY_RANK.%g 300 | xargs touch")
-    for name, limit in ("host1", 300), ("host2", 500):
-        ferry.execute("prlimit", f"--pid={hosts.agents[name].pid}", f"--nofile={limit}").ok()
-    lower = "--accept", "limits"
-    refused = job.ferry("move", "--json", 0, "--to", "host1", *lower).stdout
-    assert "takes a descriptor" in refused and "ulimit -Hn" in refused
-    job.move([0], "host2", *lower)
-    assert files_on(ferry, hosts, "host1") == [] and len(files_on(ferry, hosts, "host2")) == 301
+    ferry.execute("prlimit", f"--pid={hosts.agents['host1'].pid}", "--nofile=300").ok()
+    job.move([0], "host1", "--accept", "limits")
+    assert len(names_seen_by(job, 0, ferry.directory)) == 602
     finish(ferry, job)
 
 
-def test_a_list_of_files_that_no_message_holds_is_refused(ferry, hosts):
+def test_long_paths_travel(ferry, hosts):
     deep = "/".join(["d" * 250] * 14)
     job = start(ferry, hosts, f"mkdir -p {deep}; [ $FERRY_RANK = 1 ] || (cd {deep}; seq 2500 | xargs touch)")
-    assert "the list of its files" in job.ferry("move", "--json", 0, "--to", "host1").stdout
+    job.move([0], "host1")
+    assert len(names_seen_by(job, 0, ferry.directory / deep)) == 2500
     finish(ferry, job)
 
 
@@ -308,9 +249,6 @@ def test_a_new_directory_that_the_rank_has_found_does_not_go_missing(ferry, host
                   "open('out/result', 'w')")
     make("out")
     steps.advance()
-    for name in "older", "out":
-        assert f"lacks {ferry.directory}/{name}," in refusal(steps.job, "host1")
-        hosts.stage(["host1"], f"mkdir {name}")
     steps.move("host1")
     steps.finish()
 

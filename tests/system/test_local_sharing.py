@@ -3,7 +3,7 @@
 import pytest
 
 from harness import FERRY, wait_until
-from harness.own_disks import PARTED, WITHOUT_OLD_COPIES, hosts  # noqa: F401
+from harness.own_disks import PARTED, hosts, seen_by  # noqa: F401
 from harness.steps import Steps
 
 
@@ -43,7 +43,7 @@ def test_a_move_does_not_part_them_and_a_drain_takes_both(ferry, hosts, exchange
     steps = Steps(ferry, hosts, *[exchange] * 3, ranks=2)
     for rank in 0, 1:
         reason = steps.job.refusal(rank, "host1")
-        assert f"rank {1 - rank} share" in reason and str(ferry.directory) in reason
+        assert f"rank {1 - rank}, and they may share" in reason
         assert "--accept local-sharing" in reason
     steps.job.ferry("drain", "host0", "--dry-run").ok()
     assert [move["outcome"] for move in steps.job.drain("host0")["moves"]] == ["committed"] * 2
@@ -74,8 +74,23 @@ def test_a_newer_version_of_a_ranks_input_counts_before_it_is_read(ferry, hosts)
     hosts.stage(["host0"], "echo data >density; touch -d @1000 density")
     steps = Steps(ferry, hosts, in_turn("os.mkdir('out'); " + write("out/density"),
                                         "os.stat('out'); " + read("density", "r+")), "pass", ranks=2)
-    assert f"rank 0 share {ferry.directory}/out," in steps.job.refusal(1, "host1")
+    assert "--accept local-sharing" in steps.job.refusal(1, "host1")
     steps.finish()
+
+
+def test_ranks_that_move_together_go_on_sharing_a_mapping(ferry, hosts):
+    hosts.stage(["host0"], "truncate -s 16 counts")
+    steps = Steps(ferry, hosts, "with open('counts', 'r+') as file: counts = memoryview(mmap.mmap(file.fileno(), 16)).cast('q')", f"""
+own = 0
+while not os.path.exists('{ferry.root}/stop'):
+    assert counts[rank] == own
+    counts[rank] = own = own + 1
+assert MPI.COMM_WORLD.allgather(own) == counts.tolist()""", ranks=2)
+    steps.begin_next()
+    for node in "host1", "host2", "host0":
+        steps.job.move([0, 1], node)
+    (ferry.root / "stop").touch()
+    steps.job.wait().ok()
 
 
 def test_the_user_may_part_them(ferry, hosts):
@@ -92,7 +107,7 @@ def test_ranks_that_use_only_their_own_files_and_staged_input_move_one_by_one_if
     steps = Steps(ferry, hosts, in_turn("os.mkdir('out')", "pass") + "\n" + own, own, ranks=2)
     assert "--accept local-sharing" in steps.job.refusal(1, "host1")
     steps.job.move([1], "host1", *PARTED)
-    steps.job.move([0], "host2", *WITHOUT_OLD_COPIES)
+    steps.job.move([0], "host2", *PARTED)
     steps.finish()
 
 
@@ -108,7 +123,7 @@ def test_no_rank_of_a_drain_runs_before_the_others_files_are_there(ferry, hosts)
     steps = Steps(ferry, hosts, "print('data', file=open(f'box{rank}', 'w'))", "open(f'box{1 - rank}')",
                   "pass", ranks=2)
     drain, free = start_drain_and_hold_one(ferry, hosts, steps.job, "destination.commit")
-    wait_until(lambda: len(hosts.shell("host1", "ls -A").split()) == 2, "both files")
+    wait_until(lambda: len(hosts.shell("host1", "ls -A .ferry-store-*/tree 2>/dev/null || true").split()) == 2, "both files")
     steps.begin_next()
     for _ in range(20):
         assert steps.job.rank(free)["node"] == "host0"
@@ -139,7 +154,7 @@ def test_a_rank_is_not_parted_from_another_ranks_directory(ferry, hosts, use):
     for node in "host1", "host2":
         steps.job.move([0, 1], node)
     steps.advance()
-    assert hosts.shell("host2", "stat -c %a out/a") == "750\n"
+    assert seen_by(steps.job, 0, ferry.directory / "out/a").stat().st_mode & 0o777 == 0o750
     steps.finish()
 
 
@@ -156,7 +171,7 @@ def test_ranks_that_only_read_a_local_disk_or_use_temporary_files_are_parted_and
     hosts.stage(hosts.names, "echo data >input")
     step = (f"import tempfile; os.chdir('{ferry.root}'); {read(f'{ferry.directory}/input')}; "
             f"tempfile.NamedTemporaryFile(dir='{ferry.directory}').close()")
-    steps = Steps(ferry, hosts, step, step, ranks=2)
+    steps = Steps(ferry, hosts, step, step, ranks=2, options=["--independent-ranks"])
     for rank in 0, 1:
         steps.job.move([rank], "host1")
     steps.finish()

@@ -1,9 +1,9 @@
-"""Fortran opens its input for reading and writing. A file that the rank has not changed counts as only read."""
+"""Fortran opens its input for reading and writing. That bars no move, whatever the other nodes have."""
 
 import pytest
 
 from harness import program
-from harness.own_disks import PARTED, hosts  # noqa: F401
+from harness.own_disks import PARTED, hosts, seen_by  # noqa: F401
 from harness.steps import Steps
 
 INQUIRE = program("applications/inquire")
@@ -44,22 +44,23 @@ def test_input_that_two_ranks_read_travels_to_a_node_that_lacks_it(ferry, hosts,
     stage(hosts, ["host0", "host2"])
     job = start_fortran(ferry, hosts, mode)
     job.move([0], "host1")
-    assert hosts.shell("host1", "cat input") == hosts.shell("host0", "cat input") == "3\n"
+    assert seen_by(job, 0, ferry.directory / "input").read_text() == hosts.shell("host0", "cat input") == "3\n"
     job.move([0], "host2")
     job.move([0], "host0")
     finish(ferry, job)
 
 
 @pytest.mark.parametrize("size", ["+0", BEYOND_A_DIGEST])
-def test_other_input_of_the_same_size_is_refused(ferry, hosts, size):
+def test_other_input_of_the_same_size_is_not_taken(ferry, hosts, size):
     stage(hosts, ["host0"], size)
     stage(hosts, ["host1"], size, text="4")
     job = start_fortran(ferry, hosts, "hold")
-    assert f"different file at {ferry.directory}/input" in job.refusal(0, "host1")
+    job.move([0], "host1")
+    assert seen_by(job, 0, ferry.directory / "input").read_text().startswith("3\n")
     finish(ferry, job)
 
 
-def test_more_closed_input_than_can_travel_bars_no_move(ferry, hosts):
+def test_much_closed_input_bars_no_move(ferry, hosts):
     for name in hosts.names:
         hosts.shell(name, "seq 4200 | xargs touch -d '1 minute ago'; chmod 666 *")
     steps = Steps(ferry, hosts, "for name in os.listdir(): open(name, 'r+').close()", "pass")
@@ -67,19 +68,19 @@ def test_more_closed_input_than_can_travel_bars_no_move(ferry, hosts):
     steps.finish()
 
 
-# Each leaves the contents as they were, so only the write itself can bar the move.
 @pytest.mark.parametrize("write", [
-    "file.write(b'3'); file.close()",
-    "file.write(b'3')",
-    "view = mmap.mmap(file.fileno(), 1); view[0] = view[0]; view.close(); file.close()"],
+    "file.write(b'5'); file.close()",
+    "file.write(b'5')",
+    "view = mmap.mmap(file.fileno(), 1); view[0] = ord('5'); view.close(); file.close()"],
     ids=["closed", "open", "through a mapping"])
-def test_a_write_makes_it_the_ranks_own_file(ferry, hosts, write):
-    stage(hosts, hosts.names)
-    steps = Steps(ferry, hosts, "file = open('input', 'r+b', buffering=0)", write, "pass")
+def test_a_write_reaches_the_next_node_and_leaves_its_own_input_alone(ferry, hosts, write):
+    stage_as_the_user(hosts, hosts.names)
+    steps = Steps(ferry, hosts, "file = open('input', 'r+b', buffering=0)", write, "assert open('input').read() == '5\\n'")
     steps.move("host1")
     steps.advance()
-    assert "different file" in steps.job.refusal(0, "host2")
+    steps.move("host2")
     steps.finish()
+    assert hosts.shell("host1", "cat input") == hosts.shell("host2", "cat input") == "3\n"
 
 
 def stage_as_the_user(hosts, names):
@@ -94,23 +95,24 @@ def stage_as_the_user(hosts, names):
 def test_so_does_a_change_without_a_write(ferry, hosts, change):
     stage_as_the_user(hosts, hosts.names)
     steps = Steps(ferry, hosts, "os.chmod('input', 0o666)", change, "pass")
-    describe = "stat -c '%s %a %Y' input"
-    staged = hosts.shell("host1", describe)
+
+    def describe():
+        status = seen_by(steps.job, 0, ferry.directory / "input").stat()
+        return status.st_size, status.st_mode, status.st_mtime_ns
+
+    staged = describe()
     steps.move("host1")
-    assert hosts.shell("host1", describe) == staged
+    assert describe() == staged
     steps.advance()
-    changed = hosts.shell("host1", describe)
-    stage(hosts, ["host2"], text="4")
-    assert "different file" in steps.job.refusal(0, "host2")
-    stage_as_the_user(hosts, ["host2"])
-    assert hosts.shell("host2", describe) != changed
+    changed = describe()
     steps.move("host2")
-    assert hosts.shell("host2", describe) == changed
+    assert describe() == changed != staged
     steps.finish()
 
 
 def test_an_empty_file_that_is_open_is_not_shared_with_another_node(ferry, hosts):
     stage(hosts, hosts.names, size="0")
-    steps = Steps(ferry, hosts, "file = open('input', 'r+')", "pass")
-    assert "different file" in steps.job.refusal(0, "host1")
+    steps = Steps(ferry, hosts, "file = open('input', 'r+')", "print('output', file=file, flush=True)")
+    steps.move("host1")
     steps.finish()
+    assert hosts.shell("host1", "cat input") == ""

@@ -30,54 +30,29 @@ def test_the_rank_finds_its_own_version_on_every_node(ferry, hosts, change, foun
     assert steps.job.stdout.count(f"found {found}") == 2
 
 
-def test_an_original_is_known_by_its_contents(ferry, hosts):
-    large = "truncate -s 65M large; echo {} >>large; touch -d @{} large"
-    hosts.stage(hosts.names, "head -c 600K /dev/zero >small; " + large.format("a", 1000))
-    hosts.stage(["host1"], "truncate -s -1 small; printf x >>small")
-    hosts.stage(["host2"], large.format("b", 1000))
-    steps = Steps(ferry, hosts, "for name in 'small', 'large': open(name, 'w').close()", "pass")
-    assert f"different file at {ferry.directory}/small" in steps.job.refusal(0, "host1")
-    assert f"different file at {ferry.directory}/large" in steps.job.refusal(0, "host2")
-    hosts.stage(["host2"], large.format("a", 2000))
-    steps.move("host2")
-    steps.finish()
-
-
 def test_a_copy_that_a_process_uses_is_not_replaced(ferry, hosts):
     hosts.stage(hosts.names, OLD_RESTART)
     reader = ferry.spawn("sh", "-c", "exec <restart; echo open; exec sleep 1000",
                          inside=hosts.network.inside("host1"))
     reader.wait_for_output("open")
     steps = Steps(ferry, hosts, "open('restart', 'w').close()", "pass")
-    assert "different file" in steps.job.refusal(0, "host1")
+    steps.move("host1")
+    assert hosts.shell("host1", f"cat restart /proc/{reader.pid}/fd/0") == "oldold"
     reader.process.kill()
     reader.wait()
-    steps.move("host1")
     steps.finish()
 
 
 def test_a_file_that_somebody_else_has_removed_stays_on_the_other_nodes(ferry, hosts):
     hosts.stage(hosts.names, OLD_RESTART)
-    steps = Steps(ferry, hosts, "open('restart', 'r+').close()", "pass")
+    steps = Steps(ferry, hosts, "open('restart', 'r+').close()", "assert os.listdir() == []")
     hosts.shell("host0", "rm restart")
-    assert f"only the destination has {ferry.directory}/restart," in steps.job.refusal(0, "host1")
-    steps.job.move([0], "host1", "--accept", "local-files")
+    steps.move("host1")
     assert hosts.shell("host1", "cat restart") == "old"
     steps.finish()
 
 
-def test_noting_the_original_keeps_the_ranks_lock_and_shows_it_no_child(ferry, hosts):
-    hosts.stage(["host0"], OLD_RESTART)
-    steps = Steps(ferry, hosts, """
-import fcntl, signal
-signal.signal(signal.SIGCHLD, lambda *_: os.abort())
-reader = open('restart'); fcntl.lockf(reader, fcntl.LOCK_SH); writer = open('restart', 'a')
-assert 'POSIX' in open(f'/proc/self/fdinfo/{reader.fileno()}').read()
-assert open('/proc/thread-self/children').read() == ''""", "pass")
-    steps.finish()
-
-
-def test_the_child_that_reads_an_original_costs_no_attempt(ferry, hosts):
+def test_opening_many_staged_files_costs_no_attempt(ferry, hosts):
     hosts.stage(hosts.names, "seq 4000 | xargs truncate -s 64K; touch -d @1000 *")
     steps = Steps(ferry, hosts, "pass", "for name in os.listdir(): open(name, 'r+').close()", "pass")
     steps.begin_next()

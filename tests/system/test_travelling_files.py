@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from harness import FERRY, program, wait_until
-from harness.own_disks import WITHOUT_OLD_COPIES
+from harness.own_disks import names_seen_by, seen_by
 from harness.steps import Steps
 from test_local_files import (consume, consume_and_return, files_on, finish, hosts, refusal, start,
                               start_consumer)
@@ -66,9 +66,11 @@ def test_a_group_that_the_copy_cannot_have_is_a_loss(ferry, hosts):
         pytest.skip("root can give any group")
     job = start_consumer(ferry, hosts, "umask 027; touch file$FERRY_RANK", "")
     hosts.network.hosts["host0"].shell(f"chgrp {FOREIGN_GROUP} {ferry.directory}/file0")
-    assert f"the group {FOREIGN_GROUP}" in refusal(job, "host1")
-    consume_and_return(ferry, job, "host1", "--accept", "file-attributes")
-    assert hosts.network.hosts["host1"].shell(f"stat -c %a {ferry.directory}/file0") == "600\n"
+    assert f"the group {FOREIGN_GROUP}" in job.refusal(0, "host1")
+    job.move([0], "host1", "--accept", "file-attributes")
+    assert seen_by(job, 0, ferry.directory / "file0").stat().st_mode & 0o777 == 0o600
+    (ferry.root / "stop").touch()
+    job.wait().ok()
 
 
 def test_a_directory_stays_private_where_those_above_it_are_more_open(ferry, hosts):
@@ -77,19 +79,20 @@ def test_a_directory_stays_private_where_those_above_it_are_more_open(ferry, hos
         hosts.network.hosts[name].shell(
             f"cd {ferry.directory}; mkdir -m {mode} above; chown --reference={ferry.root} above")
     job = start_consumer(ferry, hosts, "mkdir -m 755 above/open$FERRY_RANK", "")
-    assert "would stay private" in refusal(job, "host1")
-    consume_and_return(ferry, job, "host1", "--accept", "file-attributes")
-    assert hosts.network.hosts["host1"].shell(f"stat -c %a {ferry.directory}/above/open0") == "700\n"
+    job.move([0], "host1")
+    assert seen_by(job, 0, ferry.directory / "above").stat().st_mode & 0o777 == 0o700
+    assert hosts.shell("host1", "stat -c %a above .ferry-store-*; ls -A above").split() == ["755", "700"]
+    (ferry.root / "stop").touch()
+    job.wait().ok()
 
 
 def test_a_link_is_replaced_on_a_return_and_must_not_lose_its_target(ferry, hosts):
-    first, second = (hosts.network.hosts[name] for name in ("host0", "host1"))
+    first = hosts.network.hosts["host0"]
     first.shell(f"cd {ferry.directory}; touch tides winds")
     job = start_consumer(ferry, hosts, "ln -s tides forcing$FERRY_RANK",
                          "os.remove('forcing0'); os.symlink('winds', 'forcing0')")
-    assert f"leads to {ferry.directory}/tides" in refusal(job, "host1")
-    second.shell(f"touch {ferry.directory}/tides {ferry.directory}/winds")
     job.move([0], "host1")
+    assert seen_by(job, 0, ferry.directory / "forcing0").exists()
     consume_and_return(ferry, job)
     assert first.shell(f"readlink {ferry.directory}/forcing0") == "winds\n"
 
@@ -97,7 +100,7 @@ def test_a_link_is_replaced_on_a_return_and_must_not_lose_its_target(ferry, host
 def test_a_rank_that_empties_its_tmpdir_still_takes_its_files(ferry, hosts):
     job = start(ferry, hosts, "echo early > early$FERRY_RANK; find $TMPDIR -mindepth 1 -delete")
     job.move([0], "host1")
-    assert files_on(ferry, hosts, "host1") == ["early0", "log.0"]
+    assert {"early0", "log.0"} <= set(names_seen_by(job, 0, ferry.directory))
     finish(ferry, job)
 
 
@@ -112,7 +115,7 @@ def test_files_that_fit_only_one_by_one_are_refused_before_the_freeze(ferry, hos
 
 def test_room_on_a_disk_is_promised_once(ferry, hosts):
     hosts.network.hosts["host1"].shell(f"mount -o remount,size=3m {ferry.directory}")
-    job = start(ferry, hosts, "head -c 2M /dev/zero > restart.$FERRY_RANK")
+    job = start(ferry, hosts, "head -c 1M /dev/urandom > restart.$FERRY_RANK")
     hosts.holds.arm("source.freeze")
     first = ferry.spawn(FERRY, "move", 1, "--to", "host1", inside=job.inside)
     hosts.holds.wait("source.freeze")
@@ -125,19 +128,14 @@ def test_room_on_a_disk_is_promised_once(ferry, hosts):
 def test_a_dry_run_books_room_for_all_the_ranks_of_a_drain_at_once(ferry, hosts):
     hosts.network.hosts["host1"].shell(f"mount -o remount,size=3m {ferry.directory}")
     job = start(ferry, hosts, "head -c 2M /dev/zero > restart.$FERRY_RANK")
-    hosts.holds.arm("source.prepare")
-    drain = ferry.spawn(FERRY, "drain", "host0", "--to", "host1", "--dry-run", inside=job.inside)
-    hosts.holds.wait("source.prepare")
-    wait_until(lambda: len(hosts.network.processes("host1")) > 1, "the other rank's new process")
-    hosts.holds.release("source.prepare")
-    assert "has room for" in drain.wait().stderr
+    assert "has room for" in job.ferry("drain", "host0", "--to", "host1", "--dry-run").stderr
     finish(ferry, job)
 
 
 def test_a_rank_is_not_parted_from_another_that_follows_its_output(ferry, hosts):
     hosts.network.hosts["host0"].shell(f"cd {ferry.directory}; touch feed; chown --reference={ferry.root} feed")
     job = start(ferry, hosts, "if [ $FERRY_RANK = 0 ]; then exec 7>> feed; else exec 7< feed; fi", accept=())
-    assert f"it and rank 1 share {ferry.directory}/feed," in refusal(job, "host1")
+    assert "--accept local-sharing" in refusal(job, "host1")
     finish(ferry, job)
 
 
@@ -149,24 +147,18 @@ def test_a_node_drains_whose_ranks_read_what_one_of_them_has_staged(ferry, hosts
     finish(ferry, job)
 
 
-def visible_on(ferry, hosts, name):
-    return [each for each in files_on(ferry, hosts, name) if not each.startswith(".ferry-stale-")]
+def test_a_store_goes_with_the_last_rank_that_uses_it(ferry, hosts):
+    def stores_on(name):
+        return [each for each in files_on(ferry, hosts, name) if each.startswith(".ferry-store-")]
 
-
-def test_old_copies_lose_their_names_and_go_when_the_rank_returns(ferry, hosts):
     job = start(ferry, hosts, "exec 7> stream$FERRY_RANK; echo input > staged$FERRY_RANK")
-    job.move([0], "host1")
-    left = visible_on(ferry, hosts, "host0")
-    assert "stream0" not in left and "staged0" in left  # rank 1 may yet read that
-    job.drain("host0", "--to", "host2", *WITHOUT_OLD_COPIES)
-    assert visible_on(ferry, hosts, "host0") == [] and len(files_on(ferry, hosts, "host0")) == 6
+    job.move([0, 1], "host1")
+    (store,) = stores_on("host1")
     job.move([0], "host2")
-    job.move([0], "host1")
-    assert files_on(ferry, hosts, "host1") == ["log.0", "staged0", "stream0"]
+    assert stores_on("host1") == [store]
+    job.move([1], "host2")
+    assert files_on(ferry, hosts, "host1") == [] and len(stores_on("host2")) == 2
     finish(ferry, job)
-    wait_until(lambda: visible_on(ferry, hosts, "host2") == ["log.1", "staged1", "stream1"],
-               "rank 0's copies to lose their names")
-    assert visible_on(ferry, hosts, "host1") == ["log.0", "staged0", "stream0"]
 
 
 # Writes a directory for each step, as OpenFOAM does, and keeps the last three.
@@ -223,7 +215,7 @@ def test_files_in_a_directory_that_the_rank_cannot_enter_refuse_the_move(ferry, 
     steps = Steps(ferry, cluster(2, private_directory=ferry.directory),
                   "os.mkdir('out'); open('out/log', 'w').close(); os.chmod('out', 0o600)",
                   "os.chmod('out', 0o700)", "os.stat('out/log')")
-    assert "out/log, where a directory's mode" in steps.job.ferry("move", 0, "--to", "host1").stderr
+    assert "/out" in steps.job.ferry("move", 0, "--to", "host1").stderr
     steps.advance()
     steps.move("host1")
     steps.finish()
@@ -236,17 +228,6 @@ def test_an_old_copy_goes_from_a_directory_that_has_become_read_only(ferry, clus
     steps.move("host1")
     steps.advance()
     steps.move("host0")
-    steps.finish()
-
-
-def test_each_old_copy_that_keeps_its_name_is_reported(ferry, cluster):
-    nodes = cluster(2, private_directory=ferry.directory)
-    steps = Steps(ferry, nodes, "os.mkdir('out'); open('out/a', 'w').close(); open('out/b', 'w').close();"
-                                "os.chmod('out', 0o555)", "pass")
-    steps.job.drain("host0")
-    for name in "a", "b":
-        wait_until(lambda: f"old copy of {ferry.directory}/out/{name}:" in nodes.agents["host0"].stderr
-                   or not ferry.unprivileged, f"the report of {name}")
     steps.finish()
 
 

@@ -1,13 +1,39 @@
 """Nodes that each have the working directory on a disk of their own."""
 
+import hashlib
+import os
+import stat
+from pathlib import Path
+
 import pytest
 
 from . import Cluster, HoldPoints
 
-# For jobs whose ranks work in one local directory, and are moved one by one. The directories are still compared.
+# For jobs whose ranks are moved one by one.
 PARTED = "--accept", "local-sharing"
-# For a later move of one of them, which would miss the old copies that the others have left.
-WITHOUT_OLD_COPIES = "--accept", "local-files"
+
+
+def seen_by(job, rank, directory):
+    """The path by which a test reaches what that rank has there."""
+    return Path(f"/proc/{job.rank(rank)['pid']}/root{directory}")
+
+
+def names_seen_by(job, rank, directory):
+    return sorted(os.listdir(seen_by(job, rank, directory)))
+
+
+def describe_tree(top):
+    """Each name's mode, time of modification, and contents."""
+    found = {}
+    for directory, subdirectories, files in os.walk(top):
+        for path in (Path(directory, name) for name in subdirectories + files):
+            status = path.lstat()
+            contents = os.readlink(path) if path.is_symlink() else None
+            if stat.S_ISREG(status.st_mode):
+                with path.open("rb") as file:
+                    contents = hashlib.file_digest(file, "md5").hexdigest()
+            found[str(path.relative_to(top))] = status.st_mode, status.st_mtime_ns, contents
+    return found
 
 
 class OwnDisks(Cluster):
