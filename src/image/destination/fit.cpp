@@ -65,6 +65,21 @@ Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& re
   return FERRY_TRY(std::move(needs)).book();
 }
 
+Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
+                                      const Kept& restore_target, std::uint64_t free_memory_bytes) {
+  DirectoryTree tree(restore_target.pid(), {});
+  SpaceNeeds needs;
+  for (const auto& [root, usage] : roots) {
+    std::string path = root;
+    while (is_missing(tree.open(path))) path = parent_of(path);
+    needs.add(FERRY_TRY(tree.open(path)), usage);
+  }
+  SpaceBooking booking = FERRY_TRY(needs.book());
+  if (booking.memory_bytes <= free_memory_bytes) return booking;
+  return fail("too little memory: its files on a tmpfs need {} MiB, and {} MiB are free",
+              booking.memory_bytes / mebibyte, free_memory_bytes / mebibyte);
+}
+
 Result<> check_host(const HostNeeds& needs, const Process::State& restore_target) {
   const Properties inherited =
       FERRY_TRY(read_inherited_properties(restore_target.kept->keeper_pid()));

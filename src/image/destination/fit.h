@@ -19,4 +19,8 @@ using MayBeCarried = std::function<bool(const std::string& path)>;
 Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& restore_target,
                                 const MayBeCarried& may_be_carried);
 
+// For a dry run: reserves the room that a copy of the local files would take.
+Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
+                                      const Kept& restore_target, std::uint64_t free_memory_bytes);
+
 }  // namespace ferry::image

@@ -48,6 +48,7 @@ struct Restorer::State {
   std::vector<ExternalFd> external_fds;
   FreeMemory free_memory;
   SpaceBooking space;
+  SpaceBooking trial_space;  // of a dry run
   Bytes disks;
   std::uint64_t origin = 0;  // see map_after_move()
   std::uint64_t room_for_files = UINT64_MAX;
@@ -132,6 +133,11 @@ struct Restorer::State {
         *streams.front(), [gauge = free_memory, room = std::exchange(room_for_files, UINT64_MAX)] {
           return gauge ? std::min(gauge(), room) : room;
         });
+  }
+
+  Result<> receive_ahead(const LocalTrial& trial, Streams streams, const NearMemory&) {
+    trial_space = FERRY_TRY(book_local_files(trial.roots, *process->kept, room_for_files));
+    return send_message(*streams.front(), true);
   }
 
   Result<> receive_ahead(PrecopyRound, Streams streams, const NearMemory& near) {

@@ -307,6 +307,7 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     const std::uint64_t files_before = estimate.files;
     trees.push_back(FERRY_TRY(walk_source(source)));
     const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source, trees.back()));
+    estimate.usage.push_back({source.path, {bytes, estimate.files - files_before}});
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
   for (const auto& [bytes, path] : by_size) estimate.roots.push_back(path);

@@ -29,9 +29,11 @@ Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
   return {};
 }
 
-Result<> LocalFiles::inspect(ByteView disks) const {
+Result<> LocalFiles::try_out(Stream& stream, ByteView disks) const {
   const auto destination = FERRY_TRY(decode<local::Disks>(disks));
-  FERRY_TRY(departure_.inspect(destination));
+  const local::Estimate estimate = FERRY_TRY(departure_.inspect(destination));
+  FERRY_TRY(send_message(stream, Stage(LocalTrial{estimate.usage})));
+  FERRY_TRY(receive_message<bool>(stream));
   return {};
 }
 
