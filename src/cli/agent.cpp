@@ -5,11 +5,11 @@
 
 #include <csignal>
 
-#include "agent/local_scope.h"
 #include "agent/boot.h"
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
 #include "agent/hosting/scratch_directories.h"
+#include "agent/local_scope.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "cli/directory_options.h"
 #include "base/loss.h"
 #include "base/text.h"
 #include "cli/console/standard_input.h"
+#include "cli/directory_options.h"
 #include "cli/foreground.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"

@@ -17,11 +17,11 @@
 #include "image/memory/needs.h"
 #include "image/process_state.h"
 #include "image/properties/usable_ipc.h"
+#include "image/source/local_files.h"
 #include "image/threads/attributes.h"
 #include "image/threads/clocks.h"
 #include "image/threads/cpu_times.h"
 #include "image/threads/thread.h"
-#include "image/source/local_files.h"
 
 namespace ferry::image {
 

@@ -42,7 +42,8 @@ void reap(int pid) {
 }
 
 // The keeper removes the directory itself, unless it was killed.
-void clean_up(int keeper_pid, const std::string& scratch_directory, const keeper::SetLeftovers& leftovers) {
+void clean_up(int keeper_pid, const std::string& scratch_directory,
+              const keeper::SetLeftovers& leftovers) {
   if (keeper_pid != 0) reap(keeper_pid);
   if (access(scratch_directory.c_str(), F_OK) == 0)
     clear_scratch_directory(scratch_directory, leftovers.fate, leftovers.temporary);

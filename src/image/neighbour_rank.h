@@ -3,7 +3,6 @@
 
 #include <cstdint>
 
-
 namespace ferry::image {
 
 struct NeighbourRank {

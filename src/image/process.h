@@ -30,7 +30,7 @@ struct HostResources {
   std::vector<int> cpus;                 // empty: wherever the host may run
   std::string scratch_directory;         // this host's own, for a program that has no TMPDIR
   FreeMemory free_memory;                // if the host can tell
-  local::Scope local_scope;  // for an arrival
+  local::Scope local_scope;              // for an arrival
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
 };
 

@@ -46,10 +46,10 @@ struct Process::State {
   WriteErrors write_errors;
   LockGate lock_gate;
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end
-  std::atomic<bool> has_lock_waiter = false;      // until the next freeze
-  AcceptedLosses accepted;                        // by the move that is under way
-  std::vector<NeighbourRank> neighbours;         // likewise
-  FreeMemory free_memory;                         // likewise, at its source
+  std::atomic<bool> has_lock_waiter = false;  // until the next freeze
+  AcceptedLosses accepted;                    // by the move that is under way
+  std::vector<NeighbourRank> neighbours;      // likewise
+  FreeMemory free_memory;                     // likewise, at its source
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
   // By the pid that the rank sees. The source passes on these too, as late signals.
   std::map<std::int32_t, PendingSignals> signals_before_arrival;

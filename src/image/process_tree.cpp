@@ -131,9 +131,8 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
 
 Result<bool> is_complete(int keeper_pid, const TreeMembers& members) {
   const std::vector<int> pids = FERRY_TRY(list_proc(keeper_pid, "root/proc"));
-  return std::ranges::all_of(pids, [&](int pid) {
-    return pid <= TreeNode::keeper || find_node(members, pid) != nullptr;
-  });
+  return std::ranges::all_of(
+      pids, [&](int pid) { return pid <= TreeNode::keeper || find_node(members, pid) != nullptr; });
 }
 
 TreeMembers live_members(const TreeMembers& members) {

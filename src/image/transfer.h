@@ -90,8 +90,8 @@ struct SharedFiles {
   std::map<std::string, std::uint64_t> locked;   // paths and inodes, of locks that need a fence
   std::vector<SharedWrite> unlocked_nfs_writes;  // that another process here writes too
   std::vector<FuseUse> fuse_uses;
-  bool has_forgotten_writes = false;             // see NfsWriters::may_have_forgotten()
-  std::map<std::string, std::string> nameless;   // see nameless_network_files()
+  bool has_forgotten_writes = false;            // see NfsWriters::may_have_forgotten()
+  std::map<std::string, std::string> nameless;  // see nameless_network_files()
 };
 
 // What the destination learns from the source about the process's locks.
@@ -103,8 +103,8 @@ struct LockNews {
 
 class Checkpointer {
  public:
-  explicit Checkpointer(Process& process, AcceptedLosses accepted = {},
-                        FreeMemory free_memory = {}, std::shared_ptr<const LocalFiles> local_files = {});
+  explicit Checkpointer(Process& process, AcceptedLosses accepted = {}, FreeMemory free_memory = {},
+                        std::shared_ptr<const LocalFiles> local_files = {});
   ~Checkpointer();  // kills the process if it is still frozen
 
   // Before inspect(), and again before freeze().
@@ -140,8 +140,8 @@ class Checkpointer {
   // After inspect(), and again after freeze(); locks are listed only then.
   SharedFiles shared_files(Neighbours neighbours) const;
 
-  // The frozen process, after any LocalFiles::capture(). When this returns, the streams are free for
-  // the host's own use.
+  // The frozen process, after any LocalFiles::capture(). When this returns, the streams are free
+  // for the host's own use.
   Result<> send(Streams streams);
 
   // Call this just before the frozen process is dropped. Returns the signals that its image lacks,

@@ -46,7 +46,7 @@ struct AskInterfaces {
   NodeId asker = 0;
 };
 struct AskAddresses {};  // answered by Addresses
-struct AskDisks {};  // answered by Disks
+struct AskDisks {};      // answered by Disks
 
 // From a caller with a ticket. Answered by EncryptedKey, Declined, or Serving if the job is not
 // here.

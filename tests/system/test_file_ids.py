@@ -50,9 +50,9 @@ def test_a_file_that_was_only_looked_at(ferry, hosts):
     for name, files in ("host0", "staged single"), ("host1", "other staged"):
         hosts.network.hosts[name].shell(f"cd {ferry.directory}; touch {files}")
     run_steps(ferry, hosts, f"{FILE_ID}; staged, single = file_id('staged'), file_id('single')",
-              ("host1", "assert file_id('staged') == staged and file_id('other') not in (staged, single)"),
-              ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"),
-              options=("--accept", "local-files"))
+              ("host1", "assert (file_id('staged'), file_id('single')) == (staged, single); open('other', 'x').close();"
+                        "assert file_id('other') not in (staged, single)"),
+              ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"))
 
 
 LISTINGS = {

@@ -6,6 +6,7 @@ import pytest
 
 from harness import SOURCE, program, wait_until
 from harness.other_mpis import PACKAGES, OtherMpi
+from harness.own_disks import names_seen_by
 from harness.processes import keepers_in, send_signal
 
 ENDS = program("launch/ends")
@@ -27,7 +28,7 @@ def test_mpi_puts_nothing_into_the_jobs_tmpdir_and_the_ranks_files_there_travel(
     job = hosts.start("-n", 2, "--spares", 1, "sh", "-c", f"echo >$TMPDIR/out.$FERRY_RANK; exec {ends} never",
                       env={"TMPDIR": str(ferry.temporary)})
     job.wait_running().drain("host0")
-    assert hosts.network.hosts["host1"].shell(f"ls -A {ferry.temporary}").split() == ["out.0", "out.1"]
+    assert names_seen_by(job, 0, ferry.temporary) == ["out.0", "out.1"]
     (ferry.directory / "stop").touch()
     job.wait().ok()
 

@@ -27,8 +27,8 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
-#include "image/local/disks.h"
 #include "base/timeouts/rejoin.h"
+#include "image/local/disks.h"
 #include "net/tunnels.h"
 
 namespace ferry::agent {

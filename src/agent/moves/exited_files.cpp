@@ -32,7 +32,8 @@ bool ExitedFiles::sync(const AcceptedLosses& accepted) {
   hung_rank_ = move_context_.ranks.rank_with_hung_cleanup();
   if (ranks.empty()) return true;
   std::map<StorePtr, image::local::Scope> left;
-  for (const auto& [store, rank] : move_context_.stores.left_by_exited(move_context_.ranks.reports())) {
+  for (const auto& [store, rank] :
+       move_context_.stores.left_by_exited(move_context_.ranks.reports())) {
     if (other_disks_ && !accepted.has(Loss::exited_files))
       left[store] = move_context_.local_scope(rank, accepted);
   }
@@ -52,7 +53,8 @@ bool ExitedFiles::sync(const AcceptedLosses& accepted) {
         return synced;
       },
       [this, number = ++syncs_](Result<Synced> synced) {
-        for (const StorePtr& store : synced.value_or(Synced()).removed) move_context_.stores.forget(store);
+        for (const StorePtr& store : synced.value_or(Synced()).removed)
+          move_context_.stores.forget(store);
         if (number != syncs_) return;
         synced_ = synced ? std::move(*synced) : Synced{.failure = synced.error().message};
         step_ = Step::synced;
@@ -78,7 +80,8 @@ std::string ExitedFiles::failure(const AcceptedLosses& accepted) const {
   for (const image::File& file : synced_.local.files) {
     if (!seen_devices_.contains(file.device)) path = file.path;
   }
-  if (path.empty() && !other_disks_ && !move_context_.stores.left_by_exited(move_context_.ranks.reports()).empty())
+  if (path.empty() && !other_disks_ &&
+      !move_context_.stores.left_by_exited(move_context_.ranks.reports()).empty())
     path = "its local files";
   if (path.empty()) return "";
   return fmt::format(

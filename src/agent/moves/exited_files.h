@@ -4,8 +4,8 @@
 
 #include "agent/moves/move_context.h"
 #include "image/files/file_decision.h"
-#include "net/file_worker.h"
 #include "image/local/disks.h"
+#include "net/file_worker.h"
 
 namespace ferry::agent {
 
@@ -39,7 +39,7 @@ class ExitedFiles {
     image::FileList local;
     std::string failure;
     std::vector<StorePtr> removed;  // they had no changes
-    std::string only_copy;  // the path of a local file that has changed
+    std::string only_copy;          // the path of a local file that has changed
   };
   enum class Step : std::uint8_t { idle, syncing, synced };
 

@@ -115,8 +115,8 @@ void Incoming::act(Destination::GetReady) {
             bookings_.add_files(rank(), worker_state_->restorer->file_memory_bytes());
         if (!added) return abort_move(added.error());
         const move::Prepared news{worker_state_->restorer->warning(),
-                                  worker_state_->restorer->disks(),
-                                  bookings_.add_twin(rank()), bookings_.add_streams(rank())};
+                                  worker_state_->restorer->disks(), bookings_.add_twin(rank()),
+                                  bookings_.add_streams(rank())};
         feed([news](Destination& destination, Instant now) { destination.on_prepared(now, news); });
       });
 }
@@ -151,7 +151,8 @@ void Incoming::act(Destination::Receive) {
   log_info("{}: prepared; receiving its state", log_subject_);
   const bool gets_copy = booked_ && !worker_state_->restorer->disks().empty();
   worker_.run(
-      [worker_state = worker_state_, room = gets_copy ? bookings_.room_for_files(rank()) : 0]() -> Result<> {
+      [worker_state = worker_state_,
+       room = gets_copy ? bookings_.room_for_files(rank()) : 0]() -> Result<> {
         FERRY_TRY(worker_state->restorer->receive(worker_state->streams, room));
         worker_state->agent_state =
             FERRY_TRY(read_encoded<AgentRankState>(*worker_state->streams.front()));

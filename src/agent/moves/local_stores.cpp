@@ -26,7 +26,8 @@ std::set<Rank> LocalStores::exited_with(const StorePtr& store) const {
   return ranks;
 }
 
-std::map<StorePtr, Rank> LocalStores::left_by_exited(const std::vector<protocol::RankReport>& ranks) const {
+std::map<StorePtr, Rank> LocalStores::left_by_exited(
+    const std::vector<protocol::RankReport>& ranks) const {
   std::map<StorePtr, Rank> left;
   for (const Rank rank : exited_) left.emplace(store_of(rank), rank);
   for (const protocol::RankReport& report : ranks) {

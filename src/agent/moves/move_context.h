@@ -3,11 +3,13 @@
 
 #include <fmt/format.h>
 
-#include "agent/local_scope.h"
 #include "agent/link_broker/link_broker.h"
+#include "agent/local_scope.h"
 #include "agent/moves/fences.h"
+#include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
 #include "agent/moves/node_memory.h"
+#include "base/kernel_time.h"
 #include "base/lifetime.h"
 #include "base/log.h"
 #include "net/file_worker.h"
@@ -16,8 +18,6 @@
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
-#include "agent/moves/local_stores.h"
-#include "base/kernel_time.h"
 
 namespace ferry::agent {
 
@@ -55,19 +55,20 @@ struct MoveContext {
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LocalStores stores;
-  std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths =
+      std::make_shared<std::atomic<bool>>();
   Lifetime lifetime;
   Duration started = unix_time();
   DeclaredDirectories declared_by_order;  // by the one that last started a move or a handover
-  protocol::drain::Cargo local_files;  // as of the LocalSurvey's last look
+  protocol::drain::Cargo local_files;     // as of the LocalSurvey's last look
   std::shared_ptr<const image::local::UnusedDisks> unused_disks;  // likewise
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
   AbandonedWork abandoned_arrival;
 
-  // Shared by the tasks that remove aborted arrivals or outdated stores. Drains and new arrivals wait
-  // for them.
+  // Shared by the tasks that remove aborted arrivals or outdated stores. Drains and new arrivals
+  // wait for them.
   std::weak_ptr<Lifetime> discarding;
   Instant discard_deadline;
 

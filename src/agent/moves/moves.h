@@ -1,9 +1,9 @@
 // Runs a node's drains and moves, in each of its three roles: source, destination and witness.
 #pragma once
 
-#include "agent/moves/local_survey.h"
 #include "agent/moves/drain_driver.h"
 #include "agent/moves/drain_forecast.h"
+#include "agent/moves/local_survey.h"
 
 namespace ferry::agent {
 

@@ -16,9 +16,7 @@ using move::RetryPolicy;
 // job than in a small job.
 constexpr std::size_t prompt_report_hops_max = 2;
 
-namespace {
-
-}  // namespace
+namespace {}  // namespace
 
 Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses accepted,
                    fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group)
@@ -114,8 +112,9 @@ void Outgoing::act(Source::Inspect) {
     return hang_timer_.after(timeouts::abandoned_work_poll_interval,
                              [this] { act(Source::Inspect{}); });
   }
-  checkpointer_ = worker_state_->checkpointer = std::make_shared<image::Checkpointer>(
-      *worker_state_->process, worker_state_->accepted, move_context_.memory.gauge(), local_->files);
+  checkpointer_ = worker_state_->checkpointer =
+      std::make_shared<image::Checkpointer>(*worker_state_->process, worker_state_->accepted,
+                                            move_context_.memory.gauge(), local_->files);
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {

@@ -28,9 +28,9 @@ struct LocalTransfer {
 
   StorePtr store;
   std::shared_ptr<image::LocalFiles> files;
-  std::set<Rank> ranks;  // whose destination needs the copy; all are inseparable
-  std::set<Rank> exited;        // before the latest pass began
-  Step step = Step::idle;       // never goes back
+  std::set<Rank> ranks;    // whose destination needs the copy; all are inseparable
+  std::set<Rank> exited;   // before the latest pass began
+  Step step = Step::idle;  // never goes back
 };
 
 class Outgoing final : public Driver<move::Source, Pauses::skip> {
@@ -167,7 +167,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   std::optional<GroupStep> awaited_step_;  // this move does nothing until its companions reach it
   std::shared_ptr<LocalTransfer> local_;
   std::optional<std::pair<LocalTransfer::Step, net::Task>> after_local_pass_;
-  std::set<Rank> companions_;              // fixed once the rank is packed
+  std::set<Rank> companions_;  // fixed once the rank is packed
   bool files_cleared_ = false;
   bool state_sent_ = false;
   AgentRankState agent_state_;

@@ -34,7 +34,8 @@ std::shared_ptr<LocalTransfer> Outgoing::find_local_transfer() const {
 void Outgoing::join_local_transfer() {
   if (machine().destination_disks().empty()) return;
   if (local_->step > Step::sent_ahead)
-    return abort("the ranks that share its local files have gone ahead", move::RetryPolicy::try_later);
+    return abort("the ranks that share its local files have gone ahead",
+                 move::RetryPolicy::try_later);
   local_->ranks.insert(rank());
   group_->make_inseparable(rank());
 }

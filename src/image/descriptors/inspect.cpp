@@ -17,10 +17,10 @@
 #include "image/files/exclusive_mark.h"
 #include "image/files/nameless.h"
 #include "image/files/names.h"
+#include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/lent_memfd.h"
 #include "image/proc.h"
-#include "image/files/noted.h"
 
 namespace ferry::image {
 namespace {

@@ -11,15 +11,9 @@
 namespace ferry::image {
 namespace {
 
-// A running process may replace a file that it writes, and the new one would look like another's.
-bool is_known_before_the_freeze(const File& file, const MayBeCarried& may_be_carried) {
-  if (file.written) return false;
-  return file.networked || file.metadata.owner != geteuid() || !may_be_carried(file.path);
-}
-
 // Finds out what a FileRestorer would refuse, and how much room it would take, and creates nothing.
 Result<SpaceNeeds> check_files(const Requirements& requirements, int restore_target,
-                               const MayBeCarried& may_be_carried) {
+                               bool gets_copy) {
   const FileList& list = requirements.files;
   const ScratchPlace scratch{requirements.identity.scratch_path,
                              requirements.identity.scratch_is_tmpdir};
@@ -30,15 +24,19 @@ Result<SpaceNeeds> check_files(const Requirements& requirements, int restore_tar
   for (const File& file : list.files) {
     if (file.kind == FileKind::memfd) needs.add(nullptr, file.usage);
     if (file.kind == FileKind::unlinked)
-      needs.add(FERRY_TRY(choose_nameless_directory(file, list, tree, scratch, requirements.accepted)), file.usage);
-    if (file.kind == FileKind::named && is_known_before_the_freeze(file, may_be_carried))
+      needs.add(
+          FERRY_TRY(choose_nameless_directory(file, list, tree, scratch, requirements.accepted)),
+          file.usage);
+    // A running process may replace a file that it writes, and the new one would look like
+    // another's.
+    if (file.kind == FileKind::named && !file.written && !(gets_copy && file.carried))
       FERRY_TRY(decide(file, list, tree));
   }
   for (const HeldDirectory& held : list.held_directories) {
     const File& directory = held.file;
     if (is_at_or_below(directory.path, scratch_mount)) {
       FERRY_TRY(check_not_listing(held));
-    } else if (directory.networked || !may_be_carried(directory.path)) {
+    } else if (!(gets_copy && directory.carried)) {
       FERRY_TRY(open_held_directory(held, list, tree));
     }
   }
@@ -59,8 +57,8 @@ Result<> check_fit(const Requirements& requirements) {
 }
 
 Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& restore_target,
-                                const MayBeCarried& may_be_carried) {
-  Result<SpaceNeeds> needs = check_files(requirements, restore_target.pid(), may_be_carried);
+                                bool gets_copy) {
+  Result<SpaceNeeds> needs = check_files(requirements, restore_target.pid(), gets_copy);
   if (!needs) needs.error().error_number = forecast_error;
   return FERRY_TRY(std::move(needs)).book();
 }

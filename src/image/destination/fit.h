@@ -15,9 +15,8 @@ Result<> check_thread_ids_fit(const Requirements& requirements, const Kept& rest
 
 // Likewise for the process's files and directories. The result reserves the room for those without
 // a name and for the scratch directory. What may come with its local files is left to the freeze.
-using MayBeCarried = std::function<bool(const std::string& path)>;
 Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& restore_target,
-                                const MayBeCarried& may_be_carried);
+                                bool gets_copy);
 
 // For a dry run: reserves the room that a copy of the local files would take.
 Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,

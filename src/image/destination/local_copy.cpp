@@ -1,7 +1,8 @@
 #include "image/destination/local_copy.h"
-#include "image/wire.h"
 
 #include <map>
+
+#include "image/wire.h"
 
 namespace ferry::image {
 

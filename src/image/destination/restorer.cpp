@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "image/destination/fit.h"
+#include "image/destination/local_copy.h"
 #include "image/destination/target_tree.h"
 #include "image/destination/twin_host.h"
 #include "image/files/client_cache.h"
@@ -15,8 +16,6 @@
 #include "image/replay/twin_filter.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
-#include "image/destination/local_copy.h"
-#include "image/files/notes.h"
 
 namespace ferry::image {
 namespace {
@@ -82,17 +81,15 @@ struct Restorer::State {
   }
 
   // Takes the offer if the process would find other directories here.
-  Result<MayBeCarried> join_local_copy(const std::optional<LocalOffer>& offer, local::Scope scope) {
-    const auto nothing = [](const std::string&) { return false; };
-    if (!offer) return MayBeCarried(nothing);
+  Result<> join_local_copy(const std::optional<LocalOffer>& offer, local::Scope scope) {
+    if (!offer) return {};
     origin = offer->id;
     const local::Disks here = FERRY_TRY(local::describe_disks());
-    if (!offer->has_store && local::unshared_points(here, offer->disks).empty())
-      return MayBeCarried(nothing);
+    if (!offer->has_store && local::unshared_points(here, offer->disks).empty()) return {};
     scope.group = offer->group;
     local_copy = LocalCopy::find_or_add(offer->id, scope);
     disks = encode(here);
-    return MayBeCarried([](const std::string& path) { return !is_system_path(path, geteuid() != 0); });
+    return {};
   }
 
   Result<> mount_local_copy() {
@@ -215,7 +212,8 @@ struct Restorer::State {
   }
 
   Result<> make_ready(const TreeImage& frozen, const GroupFiles& group) {
-    FERRY_TRY(tracer.run([&] { return tree.finish(frozen, *files, group, external_fds, node_map); }));
+    FERRY_TRY(
+        tracer.run([&] { return tree.finish(frozen, *files, group, external_fds, node_map); }));
     FERRY_TRY(for_each(frozen, &RestoreTarget::compare_memory));
     FERRY_TRY(for_each(frozen, &RestoreTarget::take_available_locks));
     // Before the vote, after which its death would stop the job.
@@ -257,9 +255,8 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
   }
   FERRY_TRY(check_host(requirements.host, process));
   FERRY_TRY(check_thread_ids_fit(requirements, *process.kept));
-  const MayBeCarried may_be_carried =
-      FERRY_TRY(state->join_local_copy(requirements.local, host_resources.local_scope));
-  state->space = FERRY_TRY(book_files(requirements, *process.kept, may_be_carried));
+  FERRY_TRY(state->join_local_copy(requirements.local, host_resources.local_scope));
+  state->space = FERRY_TRY(book_files(requirements, *process.kept, state->local_copy != nullptr));
   state->external_fds = std::move(host_resources.external_fds);
   return std::make_unique<Restorer>(std::move(state));
 }

@@ -236,8 +236,9 @@ Result<> TargetTree::make_sockets(const TreeImage& image) {
   return {};
 }
 
-Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files, const GroupFiles& group,
-                            const std::vector<ExternalFd>& external_fds, const NodeMap& node_map) {
+Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
+                            const GroupFiles& group, const std::vector<ExternalFd>& external_fds,
+                            const NodeMap& node_map) {
   FERRY_TRY(check_ipc_reachable(image.ipc, rank_.accepted));
   TreeDescriptors descriptors = std::exchange(descriptors_, {});
   std::vector<const RemoteMemory*> memories;

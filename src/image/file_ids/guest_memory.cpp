@@ -33,7 +33,8 @@ Result<Bytes> encode_id_table(const IdMap& map, Duration revalidate_until) {
   if (map.devices.size() > device_rules_max || map.files.size() > file_rules_max) {
     return fail(
         "keeping the inode numbers of its files takes {} entries for {} file systems, and ferry "
-        "has room for {} and {}; remove files, or name a directory that is equal on all nodes with --same-everywhere",
+        "has room for {} and {}; remove files, or name a directory that is equal on all nodes with "
+        "--same-everywhere",
         map.files.size(), map.devices.size(), file_rules_max, device_rules_max);
   }
   IdTable::Header header{map.moves, static_cast<std::uint32_t>(map.devices.size()),

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sys/vfs.h>
 
-#include <ranges>
 #include <map>
+#include <ranges>
 
 #include "base/fd.h"
 #include "image/files/directory_tree.h"

@@ -1,9 +1,9 @@
 // The destination's part of files/listing_order.h.
 #pragma once
 
+#include "base/result.h"
 #include "image/file_ids/id_map.h"
 #include "image/local/copied_file.h"
-#include "base/result.h"
 
 namespace ferry::image {
 

@@ -6,10 +6,10 @@
 #include <climits>
 
 #include "image/file_ids/guest_memory.h"
+#include "image/file_ids/listing_order.h"
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
 #include "image/proc.h"
-#include "image/file_ids/listing_order.h"
 
 namespace ferry::image {
 namespace {
@@ -95,8 +95,8 @@ Result<std::vector<Guest>> find_guests(std::span<const RemoteMemory* const> memo
   return guests;
 }
 
-Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests,
-                                         const FileRestorer& files, const FileList& list) {
+Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests, const FileRestorer& files,
+                                        const FileList& list) {
   std::vector<IdPair> matches;
   for (const Guest& guest : guests) {
     Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), list);
@@ -116,7 +116,8 @@ std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
   std::vector<IdPair> pairs;
   pairs.reserve(group.copied.size() + known.size());
   for (const local::CopiedFile& file : group.copied) {
-    FileTimes times = to_virtual(file.times, file.source, false, at_source.files, at_source.arrived);
+    FileTimes times =
+        to_virtual(file.times, file.source, false, at_source.files, at_source.arrived);
     times.modified = file.copy_modified;
     pairs.push_back({at_source.to_virtual(file.source), file.source, file.copy, false, times});
   }
@@ -133,9 +134,9 @@ Result<> write_tables(int pid, const std::vector<Guest>& guests, ByteView table)
 
 }  // namespace
 
-Result<> restore_file_ids(const Process::State& rank,
-                                     std::span<const RemoteMemory* const> memories,
-                                     const FileRestorer& files, const GroupFiles& group, const TreeImage& image) {
+Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
+                          const FileRestorer& files, const GroupFiles& group,
+                          const TreeImage& image) {
   const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
   if (guests.empty()) return {};
   const int pid = rank.kept->pid();

@@ -15,9 +15,9 @@ struct GroupFiles {
 
 // Once memory, descriptors and directories are in place. `memories` go with the image's processes,
 // which all get the same numbers, as do the programs that they start from now on.
-Result<> restore_file_ids(const Process::State& rank,
-                                     std::span<const RemoteMemory* const> memories,
-                                     const FileRestorer& files, const GroupFiles& group, const TreeImage& image);
+Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
+                          const FileRestorer& files, const GroupFiles& group,
+                          const TreeImage& image);
 
 // Call this just before the processes run. Any later change of a file is their own.
 void note_arrival(const Process::State& rank, std::span<const RemoteMemory* const> memories);

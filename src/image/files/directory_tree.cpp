@@ -93,7 +93,8 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
     if (trusted) trusted = target->trusted;
     entry = FERRY_TRY(with_status(Fd(fcntl(target->get(), F_DUPFD_CLOEXEC, 0)), path));
   }
-  return std::make_shared<Directory>(Directory{path, std::move(entry.descriptor), entry.status, std::move(trusted)});
+  return std::make_shared<Directory>(
+      Directory{path, std::move(entry.descriptor), entry.status, std::move(trusted)});
 }
 
 Result<DirectoryPtr> DirectoryTree::writable_ancestor(const std::string& path) {

@@ -26,7 +26,6 @@ struct Directory {
   // error if this one, or one above it, has an owner that the process does not trust.
   Result<> trusted;
 
-
   int get() const { return descriptor.get(); }
 };
 using DirectoryPtr = std::shared_ptr<const Directory>;

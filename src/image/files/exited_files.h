@@ -10,8 +10,8 @@ namespace ferry::image {
 // does not block.
 Fd hold_notes(int keeper_pid);
 
-// Syncs its network file systems. Adds a file to `local` for each that it has written and that may be
-// the host's own.
+// Syncs its network file systems. Adds a file to `local` for each that it has written and that may
+// be the host's own.
 Result<> sync_exited_files(const Fd& notes, const std::string& working_directory, FileList& local);
 
 // On another host: the devices of those files that it sees too.

@@ -6,9 +6,9 @@
 #include <optional>
 #include <string>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "base/bytes.h"
 #include "image/files/metadata.h"
 
 namespace ferry::image {
@@ -68,7 +68,7 @@ struct File {
   Usage usage;
   std::uint32_t seals = 0;
   bool networked = false;
-  bool carried = false;  // it comes with the local files of its group
+  bool carried = false;   // it comes with the local files of its group
   bool written = false;   // the process can write it
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
@@ -76,7 +76,7 @@ struct File {
   std::optional<std::uint64_t> digest;
   std::optional<std::string> link_target;  // set if the file is a symbolic link
   NamelessNeeds nameless;
-  std::optional<Inode> deleted;   // of a deleted file that is only mapped, and that this replaces
+  std::optional<Inode> deleted;  // of a deleted file that is only mapped, and that this replaces
 };
 
 // file_from() fills in what `status` tells. add_details() reads the rest from `source`, the path at

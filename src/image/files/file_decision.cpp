@@ -46,7 +46,8 @@ Result<FileDecision> decide_on_other_file(const File& file, const DirectoryEntry
 tl::unexpected<Error> missing_file(const File& file) {
   if (file.executed) return fail("the destination lacks the program or library {}", file.path);
   if (file.networked)
-    return fail_transient("the destination does not see {} on the shared file system yet", file.path);
+    return fail_transient("the destination does not see {} on the shared file system yet",
+                          file.path);
   return fail(
       "it has {} open or mapped, which the destination lacks and which is not among the user's "
       "local files; copy it there",
@@ -64,7 +65,8 @@ tl::unexpected<Error> different_file(const File& file) {
 
 // Machines that were made from one disk image have equal inode numbers on their local file systems.
 // So an equal number alone proves nothing.
-bool is_same_file(const File& file, const std::string& source_boot_id, int descriptor, const struct stat& here) {
+bool is_same_file(const File& file, const std::string& source_boot_id, int descriptor,
+                  const struct stat& here) {
   if (here.st_ino != file.stamp.inode) return false;
   if (source_boot_id == boot_id() && here.st_dev == file.device) return true;
   return file.networked || is_networked(descriptor);
@@ -73,7 +75,8 @@ bool is_same_file(const File& file, const std::string& source_boot_id, int descr
 bool is_seen_here(const File& directory, const std::string& source_boot_id) {
   struct stat here{};
   const Fd found(open(directory.path.c_str(), O_PATH | O_CLOEXEC));
-  return found && fstat(found.get(), &here) == 0 && is_same_file(directory, source_boot_id, found.get(), here);
+  return found && fstat(found.get(), &here) == 0 &&
+         is_same_file(directory, source_boot_id, found.get(), here);
 }
 
 std::vector<PathOwner> owners_of(int pid, const FileList& list) {
@@ -86,7 +89,8 @@ std::vector<PathOwner> owners_of(int pid, const FileList& list) {
   std::vector<PathOwner> owners;
   for (struct stat status{}; const std::string_view each : paths) {
     const std::string path(each);
-    if (stat(seen_by(pid, path).c_str(), &status) == 0 && status.st_uid != 0 && status.st_uid != geteuid())
+    if (stat(seen_by(pid, path).c_str(), &status) == 0 && status.st_uid != 0 &&
+        status.st_uid != geteuid())
       owners.push_back({path, status.st_uid});
   }
   return owners;

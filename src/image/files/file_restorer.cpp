@@ -177,8 +177,8 @@ Result<> FileRestorer::restrict_access() {
   for (const Place& place : places_) {
     if (place.decision != FileDecision::nameless) continue;
     const int copy = place.entry.descriptor.get();
-    FERRY_TRY(
-        apply_metadata({path_to(copy), place.file.path, place.file.written}, place.file.metadata, policy_));
+    FERRY_TRY(apply_metadata({path_to(copy), place.file.path, place.file.written},
+                             place.file.metadata, policy_));
     if (place.file.seals != 0 && fcntl(copy, F_ADD_SEALS, place.file.seals) != 0)
       return fail_errno("cannot seal {}", place.file.path);
   }

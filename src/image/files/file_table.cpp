@@ -10,13 +10,13 @@
 #include "base/timeouts/image.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
+#include "image/files/listing_order.h"
 #include "image/files/lock_gate_file.h"
 #include "image/files/nameless.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
-#include "image/files/listing_order.h"
 
 namespace ferry::image {
 namespace {
@@ -39,7 +39,8 @@ bool is_same_inode(const File& file, const struct stat& status) {
 }  // namespace
 
 FileKind FileTable::kind_at(const std::string& path) const {
-  const bool travels_whole = path.starts_with(scratch_path_ + "/") || path == lock_gate_path || path == listing_order_path;
+  const bool travels_whole =
+      path.starts_with(scratch_path_ + "/") || path == lock_gate_path || path == listing_order_path;
   return travels_whole ? FileKind::scratch : FileKind::named;
 }
 

@@ -39,13 +39,15 @@ void keep(const fs::path& scratch, Leftovers fate, const fs::path& temporary) {
 
 }  // namespace
 
-void clear_scratch_directory(const std::string& directory, Leftovers fate, const std::string& temporary) {
+void clear_scratch_directory(const std::string& directory, Leftovers fate,
+                             const std::string& temporary) {
   const fs::path scratch = directory;
   std::error_code ignored;
   if (fate == Leftovers::remove) {
     fs::remove_all(scratch, ignored);
   } else {
-    keep(scratch, fate, temporary.empty() ? scratch.parent_path().parent_path() : fs::path(temporary));
+    keep(scratch, fate,
+         temporary.empty() ? scratch.parent_path().parent_path() : fs::path(temporary));
   }
   rmdir(scratch.parent_path().c_str());
 }

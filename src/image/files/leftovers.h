@@ -17,6 +17,7 @@ enum class Leftovers : std::uint8_t {
 
 // Removes the scratch directory, and the one above it if that is then empty. `temporary`
 // is the process's copy of the temporary directory, if it has one.
-void clear_scratch_directory(const std::string& directory, Leftovers fate, const std::string& temporary = "");
+void clear_scratch_directory(const std::string& directory, Leftovers fate,
+                             const std::string& temporary = "");
 
 }  // namespace ferry::image

@@ -20,7 +20,8 @@ struct ListedName {
   std::uint64_t name = 0;       // its note_hash()
 };
 
-// Sorts items into the order of `known`, which is of one directory. Other names follow, as they are.
+// Sorts items into the order of `known`, which is of one directory. Other names follow, as they
+// are.
 template <class Item, class HashOfName>
 void sort_as_known(std::span<Item> items, std::span<const ListedName> known, HashOfName name_of) {
   std::unordered_map<std::uint64_t, std::size_t> positions;

@@ -8,8 +8,8 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
-#include "image/files/notes.h"
 #include "base/random.h"
+#include "image/files/notes.h"
 
 namespace ferry::image {
 namespace {

@@ -9,10 +9,10 @@
 #include "image/files/client_cache.h"
 #include "image/files/file.h"
 #include "image/files/lock_gate.h"
+#include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
 #include "image/proc.h"
-#include "image/files/noted.h"
 
 namespace ferry::image {
 namespace {

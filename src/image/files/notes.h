@@ -1,7 +1,7 @@
-// The kernel forgets a file once it is closed, so the process keeps notes of what it has used on file
-// servers, and of its System V objects. Each is a symbolic link. They move with it, and its children
-// and wrapper scripts add to them. They are on a tmpfs of its own, since a failing disk is a reason
-// to move, and no cleaner can reach them there.
+// The kernel forgets a file once it is closed, so the process keeps notes of what it has used on
+// file servers, and of its System V objects. Each is a symbolic link. They move with it, and its
+// children and wrapper scripts add to them. They are on a tmpfs of its own, since a failing disk is
+// a reason to move, and no cleaner can reach them there.
 #pragma once
 
 #include <linux/magic.h>

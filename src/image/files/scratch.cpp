@@ -124,7 +124,8 @@ Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
   FERRY_TRY(sync_items(items, pid));
   for (const auto& [file, type, first_name] : std::views::reverse(items)) {
     const std::string path = seen_by(pid, file.path);
-    if (!file.link_target) FERRY_TRY(apply_metadata({path, file.path, true}, file.metadata, policy));
+    if (!file.link_target)
+      FERRY_TRY(apply_metadata({path, file.path, true}, file.metadata, policy));
     set_times(path, file.accessed, file.stamp.modified);
   }
   return {};

@@ -99,8 +99,8 @@ ServedFile describe_served(int pid, const std::string& path, Duration oldest) {
 }
 
 // The directory may have changed between the two looks, so the error is transient.
-Result<> check_served(const std::vector<ServedFile>& files, const std::string& source_boot_id, const AcceptedLosses& accepted,
-                      Look look) {
+Result<> check_served(const std::vector<ServedFile>& files, const std::string& source_boot_id,
+                      const AcceptedLosses& accepted, Look look) {
   for (const ServedFile& served : files) {
     if (accepted.has(Loss::mounts) || accepted.has(Loss::local_files)) break;
     if (is_served_here(served, source_boot_id) || (look == Look::forecast && is_busy(served)))

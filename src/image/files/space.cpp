@@ -5,7 +5,6 @@
 
 #include <mutex>
 
-
 namespace ferry::image {
 namespace {
 

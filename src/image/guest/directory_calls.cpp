@@ -1,6 +1,6 @@
 // Preloaded into the program: the C library's ways to list a directory or walk a tree, with virtual
-// inode numbers and without the stores of other ranks. A process is moved in the middle of a listing only if
-// both hosts see the directory.
+// inode numbers and without the stores of other ranks. A process is moved in the middle of a
+// listing only if both hosts see the directory.
 #include <dirent.h>
 #include <fts.h>
 #include <ftw.h>
@@ -13,10 +13,10 @@
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
+#include "image/guest/ordered_listing.h"
 #include "image/guest/state.h"
 #include "image/guest/tree_walk.h"
 #include "image/local/store_name.h"
-#include "image/guest/ordered_listing.h"
 
 using namespace ferry::image;
 
@@ -153,23 +153,23 @@ Entry* with_virtual_id(int options, Entry* entry) {
 }  // namespace
 
 #define FERRY_DIRECTORY_CALLS(size)                                                                \
-  dirent##size* readdir##size(DIR* listing) { \
-    return reinterpret_cast<dirent##size*>(next_entry(listing)); \
-  } \
-  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) { \
-    if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry)) \
-      return *entry = copy_entry(ordered->next(), room), 0; \
-    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry); \
-    while (error == 0 && is_store(*entry)) \
-      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry); \
-    if (error == 0) translated(dirfd(listing), "", *entry); \
-    return error; \
-  } \
+  dirent##size* readdir##size(DIR* listing) {                                                      \
+    return reinterpret_cast<dirent##size*>(next_entry(listing));                                   \
+  }                                                                                                \
+  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
+    if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry))                \
+      return *entry = copy_entry(ordered->next(), room), 0;                                        \
+    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
+    while (error == 0 && is_store(*entry))                                                         \
+      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                 \
+    if (error == 0) translated(dirfd(listing), "", *entry);                                        \
+    return error;                                                                                  \
+  }                                                                                                \
   int scandirat##size(int directory, const char* name, dirent##size*** entries,                    \
                       int (*filter)(const dirent##size*),                                          \
                       int (*order)(const dirent##size**, const dirent##size**)) {                  \
     return in_tree_walk([&] {                                                                      \
-      return scan_translated(directory, name, entries, order != nullptr, [&] {                                       \
+      return scan_translated(directory, name, entries, order != nullptr, [&] {                     \
         return FERRY_NEXT(scandirat##size)(directory, name, entries, filter, order);               \
       });                                                                                          \
     });                                                                                            \
@@ -193,7 +193,7 @@ Entry* with_virtual_id(int options, Entry* entry) {
   }                                                                                                \
   FTSENT##size* fts##size##_read(FTS##size* walk) {                                                \
     FTSENT##size* entry = FERRY_NEXT(fts##size##_read)(walk);                                      \
-    while (entry != nullptr && is_in_store(entry->fts_path))                                    \
+    while (entry != nullptr && is_in_store(entry->fts_path))                                       \
       entry = FERRY_NEXT(fts##size##_read)(walk);                                                  \
     return with_virtual_id(walk->fts_options, entry);                                              \
   }                                                                                                \

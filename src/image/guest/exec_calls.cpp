@@ -101,9 +101,9 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name, directories)                                              \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
            const posix_spawnattr_t* attributes, Words words, Words environment) {   \
-    ferry::image::before_search(path, directories);                          \
+    ferry::image::before_search(path, directories);                                 \
     ferry::image::before_child();                                                   \
-    return preloaded(path, environment, [&](Words mended) {                  \
+    return preloaded(path, environment, [&](Words mended) {                         \
       return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
     });                                                                             \
   }

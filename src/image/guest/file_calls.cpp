@@ -133,14 +133,13 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
 
 }  // namespace
 
-#define FERRY_OPEN(name, parameters, at, ...)                                               \
-  int name parameters {                                                                     \
-    va_list rest;                                                                           \
-    va_start(rest, flags);                                                                  \
-    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;                       \
-    va_end(rest);                                                                           \
-    return opening(                                                                         \
-        at, path, flags, [&] { return FERRY_NEXT(name)(__VA_ARGS__, flags, mode); }); \
+#define FERRY_OPEN(name, parameters, at, ...)                                                    \
+  int name parameters {                                                                          \
+    va_list rest;                                                                                \
+    va_start(rest, flags);                                                                       \
+    const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;                            \
+    va_end(rest);                                                                                \
+    return opening(at, path, flags, [&] { return FERRY_NEXT(name)(__VA_ARGS__, flags, mode); }); \
   }
 
 // Each of these has a variant for large files. Programs built with _FORTIFY_SOURCE call the

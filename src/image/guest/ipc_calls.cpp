@@ -123,6 +123,5 @@ mqd_t mq_open(const char* name, int flags, ...) noexcept {
 mqd_t __mq_open_2(const char* name, int flags) noexcept {
   return noting_queue(name, FERRY_NEXT(__mq_open_2)(name, flags));
 }
-
 }
 #pragma GCC visibility pop

@@ -7,7 +7,6 @@
 
 #include <functional>
 
-
 namespace ferry::image {
 namespace {
 

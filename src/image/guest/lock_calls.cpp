@@ -82,15 +82,13 @@ int control(decltype(&fcntl) next, int descriptor, int command, void* argument) 
   const auto* range = static_cast<const struct flock*>(argument);
   if (tests) return through_gate(descriptor, false, call);
   const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
-  return locks ? through_gate(descriptor, waits, call)
-               : call();
+  return locks ? through_gate(descriptor, waits, call) : call();
 }
 
 int lock_section(decltype(&lockf) next, int descriptor, int command, off_t length) {
   const auto call = [&] { return next(descriptor, command, length); };
   if (command == F_TEST) return through_gate(descriptor, false, call);
-  return command == F_ULOCK ? call()
-                            : through_gate(descriptor, command == F_LOCK, call);
+  return command == F_ULOCK ? call() : through_gate(descriptor, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -125,8 +123,7 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return through_gate(descriptor,
-                   (operation & LOCK_NB) == 0, call);
+  return through_gate(descriptor, (operation & LOCK_NB) == 0, call);
 }
 }
 #pragma GCC visibility pop

@@ -22,7 +22,8 @@ void note_use(int descriptor) {
   static std::array<std::atomic<std::uint64_t>, 64> known;
   const KeptErrno kept;
   struct statx found{};
-  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &found) != 0 ||
+  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &found) !=
+          0 ||
       !(S_ISREG(found.stx_mode) || S_ISDIR(found.stx_mode)))
     return;
   const std::uint64_t device = id_of(found).device;

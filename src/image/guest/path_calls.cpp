@@ -5,17 +5,17 @@
 #include <glob.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/time.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
+#include <utime.h>
 
 #include <cstdlib>
-#include <utime.h>
-#include <sys/time.h>
 
 #include "image/guest/next.h"
-#include "image/guest/state.h"
 #include "image/guest/notes.h"
+#include "image/guest/state.h"
 
 using ferry::image::FreshPath;
 

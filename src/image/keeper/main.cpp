@@ -194,12 +194,12 @@ class Keeper {
     auto received = receive_packet(host_socket);
     if (!received && received.error().error_number == ECONNRESET) return {};
     const Packet packet = *FERRY_TRY(std::move(received));
-    std::visit(
-        Overloaded{
-            [&](const AccessPidCounter& request) { access(request, packet.descriptors.at(0)); },
-            [&](const Signal& signal) { signal_child(signal.number); },
-            [&](const SetLeftovers& request) { leftovers_ = request; }},
-        FERRY_TRY(decode<Request>(packet.bytes)));
+    std::visit(Overloaded{[&](const AccessPidCounter& request) {
+                            access(request, packet.descriptors.at(0));
+                          },
+                          [&](const Signal& signal) { signal_child(signal.number); },
+                          [&](const SetLeftovers& request) { leftovers_ = request; }},
+               FERRY_TRY(decode<Request>(packet.bytes)));
     return {};
   }
 
@@ -237,7 +237,7 @@ class Keeper {
 
   Orders orders_;
   Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
-  Fd host_root_;  // in these namespaces a store may cover the scratch directory
+  Fd host_root_;     // in these namespaces a store may cover the scratch directory
   SetLeftovers leftovers_;
   int child_ = 0;  // until it has ended
   int group_ = 0;

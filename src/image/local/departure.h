@@ -6,9 +6,9 @@
 #include <span>
 
 #include "base/stream.h"
+#include "image/files/file.h"
 #include "image/local/disks.h"
 #include "image/local/store.h"
-#include "image/files/file.h"
 
 namespace ferry::image::local {
 
@@ -24,7 +24,7 @@ struct Estimate {
   std::uint64_t changed_files = 0;  // since the job began, or since the store came
   std::string changed_example;
   std::vector<std::string> roots;                   // that hold any file, the largest first
-  std::vector<RootUsage> usage;    // of each root
+  std::vector<RootUsage> usage;                     // of each root
   Duration walk{};                                  // how long it took to look at them all
   std::shared_ptr<const UnusedDisks> unused_disks;  // among those of the real paths
 };

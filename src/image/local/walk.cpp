@@ -92,7 +92,15 @@ class Walker {
     if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
     if (!status)
       return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
-    if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
+    if (!can_travel(*status)) return {};
+    if (!is_taken(opened, name, *status, directory)) {
+      // The ranks may use files in a directory that they can enter but not list.
+      if (rules_.is_store || directory.is_shared || !S_ISDIR(status->mode) ||
+          !may(opened, name, X_OK))
+        return {};
+      errno = EACCES;
+      return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
+    }
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
       entry.target = link_target_at(opened, name);

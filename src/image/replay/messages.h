@@ -49,7 +49,7 @@ struct Prediction {
 // What the first stream says is next.
 struct PrecopyRound {};
 struct LocalPass {};  // see source/local_files.h
-struct LocalTrial {  // takes its place in a dry run
+struct LocalTrial {   // takes its place in a dry run
   std::vector<local::RootUsage> roots;
 };
 using Stage = std::variant<Layout, PrecopyRound, TreeImage, ReplayRequest, Snapshot, LogChunk,

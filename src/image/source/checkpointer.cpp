@@ -11,6 +11,7 @@
 #include "image/files/nameless_sharing.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/scratch.h"
+#include "image/files/sharers.h"
 #include "image/files/sync.h"
 #include "image/files/written_file_systems.h"
 #include "image/memory/changed_pages.h"
@@ -27,7 +28,6 @@
 #include "image/source/replay_source.h"
 #include "image/source/requirements.h"
 #include "image/wire.h"
-#include "image/files/sharers.h"
 
 namespace ferry::image {
 namespace {
@@ -85,8 +85,9 @@ struct Checkpointer::State {
   SmapsCursors smaps_cursors;
   std::optional<ReplaySource> replay;  // from start_twin() on, unless the snapshot failed
   std::optional<FileTable> files;
-  std::set<std::string> file_systems;       // as of the last inspection; synced ahead, so that the freeze is short
-  std::map<std::string, std::string> nameless;         // as of inspect()
+  std::set<std::string>
+      file_systems;  // as of the last inspection; synced ahead, so that the freeze is short
+  std::map<std::string, std::string> nameless;  // as of inspect()
 
   std::optional<TreeImage> image;
   Freezer freezer{process};
@@ -281,7 +282,8 @@ struct Checkpointer::State {
   }
 };
 
-Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory free_memory, std::shared_ptr<const LocalFiles> local_files)
+Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory free_memory,
+                           std::shared_ptr<const LocalFiles> local_files)
     : state_(new State{process.state(), std::move(local_files)}) {
   process.state().free_memory = std::move(free_memory);
   process.state().accepted = std::move(accepted);
@@ -314,9 +316,8 @@ Result<Manifest> Checkpointer::inspect() {
   if (state_->local_files) requirements.local = FERRY_TRY(state_->local_files->offer());
   Manifest manifest{memory_to_book(found), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
-  return fail(
-      "the list of its open and mapped files has {} bytes, and may have {}",
-      manifest.requirements.size(), requirements_bytes_max);
+  return fail("the list of its open and mapped files has {} bytes, and may have {}",
+              manifest.requirements.size(), requirements_bytes_max);
 }
 
 Result<> Checkpointer::try_capture() {

@@ -10,12 +10,12 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/files/nameless_sharing.h"
 #include "image/files/names.h"
+#include "image/files/noted.h"
 #include "image/lent_memfd.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
 #include "image/source/ipc_objects.h"
 #include "image/source/process_checks.h"
-#include "image/files/noted.h"
 
 namespace ferry::image {
 namespace {

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "image/file_ids/guest_memory.h"
+#include "image/files/notes.h"
 #include "image/files/scratch.h"
+#include "image/proc.h"
 
 namespace ferry::image {
 namespace {
@@ -51,12 +53,29 @@ Result<TreeNodes> lineage_of(const Inspection& found, std::int32_t first_pid) {
   return nodes;
 }
 
+// Only the walk will tell. Another user's file travels too if it is in a directory of the user's.
+bool may_be_carried(int pid, const File& file) {
+  if (file.networked || is_system_path(file.path, geteuid() != 0)) return false;
+  for (std::string path = file.path; path != "/"; path = parent_of(path)) {
+    struct stat status{};
+    const std::string seen = seen_by(pid, path);
+    if (access(seen.c_str(), W_OK) == 0 ||
+        (stat(seen.c_str(), &status) == 0 && status.st_uid == geteuid()))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<Requirements> requirements_of(const Process::State& rank, const Inspection& found) {
   const TreeMember& main = found.processes.front().member;
   const int keeper_pid = rank.kept->keeper_pid();
   Requirements needs{.identity = *rank.identity, .accepted = rank.accepted, .files = found.files};
+  for (File& file : needs.files.files)
+    file.carried = file.kind == FileKind::named && may_be_carried(main.host_pid, file);
+  for (HeldDirectory& held : needs.files.held_directories)
+    held.file.carried = may_be_carried(main.host_pid, held.file);
   needs.cpu = current_cpu_needs(loaded_processes(found), rank.cpu);
   needs.memory.topology = read_topology(rank.cpus);
   needs.host.inherited = FERRY_TRY(read_inherited_properties(keeper_pid));

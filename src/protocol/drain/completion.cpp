@@ -83,8 +83,7 @@ void DrainTask::complete(const NodeState& node) {
   for (const move::Outcome& outcome : outcomes_) {
     if (!completion.failure.empty()) break;  // the real drain would move nothing
     if (outcome.ending != Ending::planned || !node.running.contains(outcome.rank)) continue;
-    completion.planned.push_back(
-        {outcome.destination, node.memory_bytes(outcome.rank)});
+    completion.planned.push_back({outcome.destination, node.memory_bytes(outcome.rank)});
   }
   std::string summary = summarize(completion.failure, node);
   summary.empty() ? log(LogLevel::info, "done") : log(LogLevel::warning, "failed: {}", summary);

@@ -147,7 +147,8 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
                                    .awaits_method = precopies && !options_.dry_run},
                                   options_.accepted,
                                   answer.node_list,
-                                  placed.is_inseparable, options_.declared});
+                                  placed.is_inseparable,
+                                  options_.declared});
 }
 
 void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& request,

@@ -19,11 +19,11 @@ struct Note {
     stayed,  // the node should be drained, but is not
     cut,     // the node cannot connect to another node
     mended,
-    stalled,     // the node connects to another node, but its ranks get no data across
-    unmovable,   // one of the node's ranks has a lasting obstacle
-    rejoined,    // the node has a new agent
-    fallback,    // a link of one of the node's ranks takes TCP, because RDMA has failed
-    long_drain,  // the node's drain would take longer than the job's notice
+    stalled,      // the node connects to another node, but its ranks get no data across
+    unmovable,    // one of the node's ranks has a lasting obstacle
+    rejoined,     // the node has a new agent
+    fallback,     // a link of one of the node's ranks takes TCP, because RDMA has failed
+    long_drain,   // the node's drain would take longer than the job's notice
     local_files,  // what the node's drain would carry
   };
   static constexpr std::size_t kind_count = 15;
@@ -35,8 +35,9 @@ struct Note {
 
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
-      "draining", "drained", "drain_failed", "reopened",  "suspected", "cleared",  "stayed",
-      "cut",      "mended",  "stalled",      "unmovable", "rejoined",  "fallback", "long_drain", "local_files"};
+      "draining",  "drained",  "drain_failed", "reopened",   "suspected",
+      "cleared",   "stayed",   "cut",          "mended",     "stalled",
+      "unmovable", "rejoined", "fallback",     "long_drain", "local_files"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

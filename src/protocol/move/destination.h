@@ -119,7 +119,7 @@ class Destination {
   std::string warning_;                       // the latest; it includes the earlier warnings
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows
-  Bytes disks_;             // set once, by on_prepared()
+  Bytes disks_;                               // set once, by on_prepared()
   std::uint32_t streams_max_ = 0;             // likewise
   std::string twin_obstacle_;                 // likewise
   std::vector<Action> actions_;

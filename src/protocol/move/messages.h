@@ -96,8 +96,8 @@ using ToWitness = std::variant<Invite, RequestCommit, RequestAbort, OutcomeRepor
 struct Booked {};
 struct Prepared {
   std::string warning;
-  Bytes disks;  // see image::Restorer::disks()
-  std::string twin_obstacle;      // why the destination should not run a twin; empty if it can
+  Bytes disks;                // see image::Restorer::disks()
+  std::string twin_obstacle;  // why the destination should not run a twin; empty if it can
   std::uint32_t streams_max = streams_min;  // that its memory allows
 };
 

@@ -4,8 +4,8 @@
 
 #include <variant>
 
-#include "base/declared_directories.h"
 #include "base/bytes.h"
+#include "base/declared_directories.h"
 #include "protocol/move/outcome.h"
 #include "protocol/report.h"
 
@@ -36,7 +36,7 @@ struct MoveOptions {
   bool oversubscribe = false;  // destinations may take more ranks than they have slots
   // The node loses power this long after the order. Unlike `timeout`, it never ends a drain.
   std::optional<Duration> deadline;
-  Duration deadline_doubt{};  // the power may go this much earlier, as the notice was seen late
+  Duration deadline_doubt{};     // the power may go this much earlier, as the notice was seen late
   DeclaredDirectories declared;  // in addition to the job's own
 };
 

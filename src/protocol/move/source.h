@@ -180,8 +180,8 @@ class Source {
   Instant invitation_ends_ = never;  // never, unless one is invited
   std::optional<RegisteredWitness> witness_;
 
-  Bytes destination_disks_;  // set once, from the destination's Prepared
-  std::string twin_obstacle_;      // likewise
+  Bytes destination_disks_;    // set once, from the destination's Prepared
+  std::string twin_obstacle_;  // likewise
 
   bool has_destination_lost_stream_ = false;  // and its abort has ended the move
 
