@@ -16,9 +16,11 @@ fixed at the launch. Four smaller faults came from the same tests:
 |---|---|---|---|
 | 60 s, as before | The job stops | 63 s, unless the launcher is the agent's parent | Ends jobs that `mpirun` keeps |
 | 900 s and nothing else | Survives | 903 s, by the code | Wastes a quarter of an hour of all nodes, and multiplies every wait that derives from the timeout |
-| 900 s, with proofs of death and a brief timeout | Survives | KILLED | Chosen |
+| 900 s, with proofs of death and a brief timeout | Survives | About 6 s: the test takes 7.0 to 7.5 s with its launch | Chosen |
 
-The tree derived seven other waits from the timeout. With 900 s a cut-off spare would have stayed busy for 45 minutes, SIGTERM to all
+A job of 8 ranks on 6 nodes then outlasted a switch that was down for 870 s, and went on within 2 s of its return.
+
+The tree and the agents derived other waits from the timeout. With 900 s a cut-off spare would have stayed busy for 45 minutes, SIGTERM to all
 standing agents would have ended the job after 15, and the search for a parent at 1,000 nodes would have probed 8 nodes a second for 32.
 A destination would have stayed booked for 15 minutes by a source that had gone elsewhere. These now take the brief timeout, the node
 timeout but at most 60 s. For timeouts of up to 60 s all these waits are as before.

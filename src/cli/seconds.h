@@ -1,8 +1,6 @@
 // Lengths of time that the user gives as options.
 #pragma once
 
-#include <algorithm>
-
 #include "base/result.h"
 #include "base/timeouts/job.h"
 
@@ -12,7 +10,7 @@ inline Result<Duration> checked_seconds(std::string_view option, double seconds)
   const double seconds_max = to_seconds(timeouts::given_time_max);
   if (seconds > seconds_max)
     return fail("{} takes at most {:.0f} seconds, not {}", option, seconds_max, seconds);
-  if (seconds > 0) return std::max(from_seconds(seconds), Duration(1));
+  if (seconds > 0) return from_seconds(seconds);
   return fail("{} takes a positive number of seconds, not {}", option, seconds);
 }
 

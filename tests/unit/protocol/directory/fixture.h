@@ -38,6 +38,7 @@ class LinkRouterTest : public testing::Test {
 
   static JobSpec make_spec() {
     JobSpec made;
+    made.node_timeout = 60s;
     made.nodes.resize(node_count);
     for (Rank rank = 0; rank < 4 * node_count; ++rank) made.first_nodes.push_back(rank / 4);
     return made;
