@@ -2,13 +2,15 @@
 #pragma once
 
 #include "base/result.h"
-#include "base/time.h"
+#include "base/timeouts/job.h"
 
 namespace ferry::cli {
 
 inline Result<Duration> checked_seconds(std::string_view option, double seconds) {
-  constexpr double seconds_max = 1e9;
-  if (seconds > 0 && seconds <= seconds_max) return from_seconds(seconds);
+  const double seconds_max = to_seconds(timeouts::given_time_max);
+  if (seconds > seconds_max)
+    return fail("{} takes at most {:.0f} seconds, not {}", option, seconds_max, seconds);
+  if (seconds > 0) return from_seconds(seconds);
   return fail("{} takes a positive number of seconds, not {}", option, seconds);
 }
 

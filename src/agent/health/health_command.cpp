@@ -38,13 +38,15 @@ void HealthCommand::start_clock() {
     running_time_ += timeouts::health_command_tick;
     if (running_time_ < timeouts::health_command) return;
     running_time_ = {};
+    recovery_.on_failure();
     drain(fmt::format("it has not ended in {:g} s", to_seconds(timeouts::health_command)), {});
   });
 }
 
 void HealthCommand::handle_result(const Result<std::string>& output) {
   timer_.after(context_.spec.auto_drain_config.health_period, [this] { run(); });
-  if (output) return;
+  if (output) return note_success();
+  recovery_.on_failure();
   const auto [deadline, reason] = parse_health_output(output.error().message);
   if (output.error().error_number == 0) return drain(reason, deadline);
   // The command could not be run. That is no reason to drain, or a typing error would drain every
@@ -71,11 +73,25 @@ void HealthCommand::drain(std::string_view reason, std::optional<Duration> annou
   const bool is_nearer = power_off < power_off_ - timeouts::announced_deadline_jitter;
   if (moves_.is_drained() || (now < next_drain_ && !is_nearer)) return;
   next_drain_ = never;
+  const auto before = node_state();
   power_off_ = power_off;
   options.cause = fmt::format("health command: {}", reason);
   moves_.drain_unasked(options, [this](const std::string&) {
     next_drain_ = Clock::now() + timeouts::health_drain_retry;
   });
+  recovery_.on_drain(before, node_state());
+}
+
+void HealthCommand::note_success() {
+  const auto healthy = recovery_.on_success(node_state(), Clock::now());
+  if (!healthy) return;
+  power_off_ = never;
+  moves_.reopen_unasked(
+      fmt::format("its health command has passed for {:g} s", to_seconds(*healthy)));
+}
+
+protocol::health::Recovery::Node HealthCommand::node_state() const {
+  return {moves_.is_open(), moves_.cordon_count()};
 }
 
 }  // namespace ferry::agent
