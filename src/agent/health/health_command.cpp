@@ -83,9 +83,11 @@ void HealthCommand::drain(std::string_view reason, std::optional<Duration> annou
 }
 
 void HealthCommand::note_success() {
-  if (const auto healthy = recovery_.on_success(node_state(), Clock::now()))
-    moves_.reopen_unasked(
-        fmt::format("its health command has passed for {:g} s", to_seconds(*healthy)));
+  const auto healthy = recovery_.on_success(node_state(), Clock::now());
+  if (!healthy) return;
+  power_off_ = never;
+  moves_.reopen_unasked(
+      fmt::format("its health command has passed for {:g} s", to_seconds(*healthy)));
 }
 
 protocol::health::Recovery::Node HealthCommand::node_state() const {
