@@ -58,9 +58,6 @@ constexpr Duration compression_wait_per_mebibyte = 1ms;
 
 // ---- Files.
 
-// A file's times lag behind the clock by up to one tick of the kernel's.
-constexpr Duration file_time_lag_max = 20ms;
-
 // A directory on a file server that has changed this lately may change again between the looks of
 // two hosts. It allows for a server's clock that is somewhat behind.
 constexpr Duration busy_directory_age_max = 10s;

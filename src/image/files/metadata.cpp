@@ -163,18 +163,6 @@ Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
   return fail_errno("cannot set the mode of {}", copy.name);
 }
 
-Result<> try_metadata(int directory, const std::string& name, bool written, Metadata wanted,
-                      const MetadataPolicy& policy) {
-  if (wanted.attributes.empty() && wanted.restrictions == 0 && wanted.flags == 0 &&
-      wanted.owner == geteuid() && wanted.group == getegid())
-    return {};
-  const Fd trial(openat(directory, ".", O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!trial) return {};
-  std::erase_if(wanted.attributes, [](const auto& each) { return each.name == default_acl; });
-  wanted.flags &= ~(FS_DIRSYNC_FL | FS_TOPDIR_FL);  // only a directory can have these
-  return apply_metadata({path_to(trial.get()), name, written}, wanted, policy);
-}
-
 void set_times(const std::string& path, Duration accessed, Duration modified) {
   const std::array times{to_timespec(accessed), to_timespec(modified)};
   utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);

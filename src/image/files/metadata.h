@@ -59,11 +59,6 @@ struct MetadataTarget {
 Result<> apply_metadata(const MetadataTarget& copy, const Metadata& wanted,
                         const MetadataPolicy& policy);
 
-// Finds out what apply_metadata() would report for a copy in that directory, and leaves nothing
-// behind.
-Result<> try_metadata(int directory, const std::string& name, bool written, Metadata wanted,
-                      const MetadataPolicy& policy);
-
 // Does not follow a symbolic link. Every file system that can hold a copy allows its owner to do
 // this.
 void set_times(const std::string& path, Duration accessed, Duration modified);

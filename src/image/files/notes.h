@@ -55,9 +55,6 @@ constexpr std::string_view file_system_note_suffix = ".file-system";
 // With the same hash: the first such file, which may be gone. Its time is that of the open.
 constexpr std::string_view first_write_note_suffix = ".first-write";
 
-// Likewise: the first static program that the process has started.
-constexpr const char* static_program_note = "static.program";
-
 inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
 }
