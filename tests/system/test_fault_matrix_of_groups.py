@@ -41,7 +41,7 @@ def cancel(hosts, job, _rank):
 # These fail the held move for certain, and so must come before its grant.
 ABORTS = {
     "kill": kill_new_process,
-    "name taken": lambda hosts, _job, rank: hosts.stage([DESTINATION], f"echo foreign >own{rank}"),
+    "file lost": lambda hosts, _job, rank: hosts.shell(DESTINATION, f"rm .ferry-store-*/tree/own{rank}"),
 }
 OUTAGES = {
     "pause": lambda hosts, *_: hosts.pause(DESTINATION),
@@ -60,7 +60,7 @@ FAULTS = {
 WHOLE = [(point, fault) for point, fault in itertools.product(VOTE, FAULTS)
          if fault not in ABORTS or not Moment.at(point).may_be_granted]
 SAMPLE = [*(("destination.request", fault) for fault in FAULTS), ("destination.commit", "kill"),
-          ("source.commit", "name taken"), ("destination.resume", "partition")]
+          ("source.commit", "file lost"), ("destination.resume", "partition")]
 
 
 def pytest_generate_tests(metafunc):

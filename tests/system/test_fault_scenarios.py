@@ -233,8 +233,9 @@ def test_the_destinations_disk_fills_up_in_mid_copy(ferry, stage):
     scene, disk = with_a_local_file(ferry, stage)
     scene.trial.wait_for_progress()
     drain, _ = scene.hold_at("source.copy", *DRAIN)
+    scene.network.hosts["host1"].shell(f"head -c 4096 /dev/urandom >{disk}/late; chown --reference={ferry.root} {disk}/late")
     scene.network.hosts["host3"].shell(
-        f"mount -o remount,size=4k {disk}; head -c 4096 /dev/zero >{disk}/filler")
+        f"mount -o remount,size=4m {disk}; head -c 4M /dev/zero >{disk}/filler 2>/dev/null || true")
     scene.holds.release("source.copy")
     check_second_choice(scene, drain, "has room for 0")
     assert scene.network.hosts["host3"].shell(f"ls -A {disk}") == "filler\n"

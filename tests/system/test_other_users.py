@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import FERRY, HoldPoints, program, wait_until
+from harness.own_disks import seen_by
 
 ENDS = program("launch/ends")
 AS_INTRUDER = ["setpriv", "--reuid=65533", "--regid=65533", "--clear-groups"]
@@ -74,6 +75,12 @@ class Apart:
     def intrude(self, script):
         return intrude(script, self.nodes.network.inside("host1"))
 
+    def check_own_file(self):
+        """The name leads the rank to the file that it has open, which is its user's."""
+        named = seen_by(self.job, 0, self.file)
+        assert named.samefile(f"/proc/{self.job.rank(0)['pid']}/fd/7") and named.read_text() == "data\n"
+        assert 65533 not in (named.lstat().st_uid, named.parent.stat().st_uid)
+
     def intrude_during_move(self, ferry, point, script):
         self.holds.arm(point)
         move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", inside=self.job.inside)
@@ -86,8 +93,9 @@ class Apart:
 def test_a_file_that_travels_from_a_private_directory_stays_private(ferry, cluster):
     apart = Apart(ferry, cluster)
     apart.job.drain("host0")
-    assert apart.nodes.network.hosts["host1"].shell(f"stat -c %a {apart.file}") == "644\n"
-    assert "Permission denied" in apart.intrude(f"cat {apart.file}").stderr
+    assert seen_by(apart.job, 0, apart.file).stat().st_mode & 0o777 == 0o644
+    wait_until(lambda: "Permission denied" in apart.intrude(f"cat {apart.file}").stderr, "the link to the copy")
+    assert apart.intrude(f"cat {apart.public}/.ferry-store-*/tree/*/*").stdout == ""
     finish(ferry, apart.job)
 
 
@@ -96,26 +104,28 @@ def test_a_file_that_travels_from_a_private_directory_stays_private(ferry, clust
 def test_a_rank_is_not_moved_onto_what_another_user_has_laid_out(ferry, cluster, bait):
     apart = Apart(ferry, cluster)
     apart.intrude(bait.format(directory=apart.file.parent, file=apart.file)).check_returncode()
-    refused = apart.job.ferry("drain", "host0")
-    assert refused.status == 1 and "belongs to user 65533" in refused.stderr
+    apart.job.drain("host0")
+    apart.check_own_file()
     finish(ferry, apart.job)
 
 
-@pytest.mark.parametrize("point, outcome", [("source.copy", "aborted"), ("source.commit", "committed")])
-def test_a_directory_that_another_user_makes_during_the_move_gets_no_file(ferry, cluster, point, outcome):
+@pytest.mark.parametrize("point", ["source.copy", "source.commit"])
+def test_a_directory_that_another_user_makes_during_the_move_gets_no_file(ferry, cluster, point):
     apart = Apart(ferry, cluster)
     move = apart.intrude_during_move(ferry, point, f"mkdir -m 777 {apart.file.parent}")
     assert apart.intrude(f"cat {apart.file} {apart.file.parent}/.ferry*").stdout == ""
-    assert move["outcome"] == outcome
+    assert move["outcome"] == "committed"
+    apart.check_own_file()
     finish(ferry, apart.job)
 
 
 @pytest.mark.parametrize("bait", ["echo theirs > {}", "ln -s /dev/null {}"], ids=["file", "link"])
-def test_a_name_that_another_user_takes_in_the_vote_costs_only_the_move(ferry, cluster, bait):
+def test_a_name_that_another_user_takes_in_the_vote_is_not_the_ranks(ferry, cluster, bait):
     apart = Apart(ferry, cluster, "file")
     move = apart.intrude_during_move(ferry, "source.commit", bait.format(apart.file))
-    assert move["outcome"] == "aborted" and f"cannot put {apart.file} in place" in move["reason"]
-    wait_until(lambda: apart.intrude(f"ls -A {apart.public}").stdout == "file\n", "the copy to go")
+    assert move["outcome"] == "committed"
+    apart.check_own_file()
+    assert apart.intrude(f"stat -c %u {apart.file}").stdout == "65533\n"
     finish(ferry, apart.job)
 
 
