@@ -359,9 +359,9 @@ class TreeSender::Pass {
                         Metadata{status.mode & ALLPERMS, status.owner, status.group}};
     if (const Fd opened = FERRY_TRY(open_source(directory.path, S_IFDIR)))
       finish.metadata = FERRY_TRY(metadata_as_walked(opened, status));
+    // The site has made these, often with an owner or a group that the user cannot give.
     const bool is_given = directory.is_shared || index == 0;
-    finish.loss =
-        is_given && status.owner != geteuid() ? step::Finish::Loss::is_expected : loss_of(status);
+    finish.loss = is_given ? step::Finish::Loss::is_expected : loss_of(status);
     return out_.put(std::move(finish));
   }
 
