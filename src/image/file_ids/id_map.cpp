@@ -1,7 +1,8 @@
 #include "image/file_ids/id_map.h"
 
 #include <map>
-#include <set>
+#include <unordered_map>
+#include <unordered_set>
 
 #include "base/random.h"
 #include "image/wire.h"
@@ -24,9 +25,15 @@ std::uint64_t new_inode_mask(std::uint64_t origin, std::uint64_t moves, std::uin
 constexpr int spare_bits = 32;
 constexpr std::uint64_t spare_prefix = 0x6665'7279;
 
+struct IdHash {
+  std::size_t operator()(FileId id) const { return hash_of(id); }
+};
+
+// It runs in the freeze, over all the local files that travel.
 class MapBuilder {
  public:
-  MapBuilder(const IdMap& source, std::uint64_t origin) : source_(source), origin_(origin) {}
+  MapBuilder(const IdMap& source, std::uint64_t origin, std::size_t files)
+      : source_(source), origin_(origin), files_(files), taken_(files) {}
 
   void add_shared_device(const IdPair& pair) {
     const std::uint64_t device = pair.at_destination.device;
@@ -65,9 +72,12 @@ class MapBuilder {
   void resolve_collisions() {
     for (const auto& [source_device, device] : shared_) {
       const DeviceRule& rule = devices_.at(device);
-      for (const FileId& id : std::set(taken_)) {
+      std::vector<FileId> ids;
+      std::ranges::copy_if(taken_, std::back_inserter(ids),
+                           [&](FileId id) { return id.device == rule.virtual_device; });
+      for (const FileId& id : ids) {
         const FileId rival{device, id.inode ^ rule.inode_mask};
-        if (id.device != rule.virtual_device || rival.inode >> spare_bits == spare_prefix) continue;
+        if (rival.inode >> spare_bits == spare_prefix) continue;
         while (!files_.contains(rival)) add_file(rival, spare_id(rule));
       }
     }
@@ -81,13 +91,14 @@ class MapBuilder {
           to_virtual(real, map.devices, {}, map.moves) != rule.virtual_id)
         map.files.push_back(rule);
     }
+    std::ranges::sort(map.files, {}, &FileRule::real);
     return map;
   }
 
  private:
-  // The id is random, so that the process is unlikely to remember it from an earlier host.
-  static FileId spare_id(const DeviceRule& rule) {
-    const std::uint64_t inode = spare_prefix << spare_bits | random_number() >> (64 - spare_bits);
+  // The first id is random, so that the process is unlikely to remember it from an earlier host.
+  FileId spare_id(const DeviceRule& rule) {
+    const std::uint64_t inode = spare_prefix << spare_bits | next_spare_++;
     return {rule.virtual_device, inode ^ rule.inode_mask};
   }
 
@@ -96,15 +107,16 @@ class MapBuilder {
   std::map<std::uint64_t, DeviceRule> devices_;
   // Real devices: from the source's number to this host's.
   std::map<std::uint64_t, std::uint64_t> shared_;
-  std::map<FileId, FileRule> files_;  // by real id
-  std::set<FileId> taken_;            // the virtual ids that add_file() has given
+  std::unordered_map<FileId, FileRule, IdHash> files_;  // by real id
+  std::unordered_set<FileId, IdHash> taken_;            // the virtual ids that add_file() has given
+  std::uint32_t next_spare_ = random_number();
 };
 
 }  // namespace
 
 IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
                      std::uint64_t origin) {
-  MapBuilder builder(at_source, origin);
+  MapBuilder builder(at_source, origin, pairs.size());
   for (const IdPair& pair : pairs) builder.add_shared_device(pair);
   for (const IdPair& pair : pairs) {
     builder.add_device(pair);
