@@ -1,7 +1,7 @@
-// The kernel forgets a file once it is closed, so the process keeps notes of what it has used on file
-// servers, and of its System V objects. Each is a symbolic link. They move with it, and its children
-// and wrapper scripts add to them. They are on a tmpfs of its own, since a failing disk is a reason
-// to move, and no cleaner can reach them there.
+// The kernel forgets a file once it is closed, so the process keeps notes of what it has used on
+// file servers, and of its System V objects. Each is a symbolic link. They move with it, and its
+// children and wrapper scripts add to them. They are on a tmpfs of its own, since a failing disk is
+// a reason to move, and no cleaner can reach them there.
 #pragma once
 
 #include <linux/magic.h>
@@ -54,9 +54,6 @@ constexpr NoteTable new_file_notes{".created", 128};
 constexpr std::string_view file_system_note_suffix = ".file-system";
 // With the same hash: the first such file, which may be gone. Its time is that of the open.
 constexpr std::string_view first_write_note_suffix = ".first-write";
-
-// Likewise: the first static program that the process has started.
-constexpr const char* static_program_note = "static.program";
 
 inline bool is_network_note(std::string_view name) {
   return name.ends_with(updated_file_notes.suffix) || name.ends_with(new_file_notes.suffix);
