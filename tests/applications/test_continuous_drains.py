@@ -40,9 +40,10 @@ class Site:
                       env={**ENVIRONMENT, "SCRATCH": str(self.disk)}).ok()
         self.hosts = ferry.own(Cluster(ferry, NODES, slots=RANKS, private_directory=self.disk))
 
-    def reset(self, directory, host="head"):
-        """Leaves nothing there but the input, if that is the working directory."""
-        script = "find . -mindepth 1 -delete" + (f"; cp -r {self.input}/. ." if directory == self.directory else "")
+    def reset(self, directory, host="head", is_spare=False):
+        """Leaves nothing there but the input, if that is the working directory. A spare gets no input."""
+        has_input = directory == self.directory and not is_spare
+        script = "find . -mindepth 1 -delete" + (f"; cp -r {self.input}/. ." if has_input else "")
         self.ferry.execute("sh", "-ec", script, cwd=directory, inside=self.hosts.network.inside(host)).ok()
 
     def native_results(self):
@@ -53,8 +54,8 @@ class Site:
 
     def start(self, nodes):
         self.reset(self.directory)
-        for host in self.hosts.names:
-            self.reset(self.disk, host)
+        for index, host in enumerate(self.hosts.names):
+            self.reset(self.disk, host, is_spare=index >= nodes)
         return self.hosts.start("-n", RANKS, "--spares", NODES - nodes, "--ppn", RANKS // nodes,
                                 *self.application.command.split(), cwd=self.directory, env=ENVIRONMENT)
 
@@ -115,7 +116,7 @@ class Drainer:
         if self.order(job, "drain", node["name"], *(["--to", onto] if onto else [])) == len(node["ranks"]):
             self.tally["drains onto ranks" if onto else "drains"] += 1
             if self.random.random() < 0.5:
-                self.site.reset(self.site.disk, node["name"])
+                self.site.reset(self.site.disk, node["name"], is_spare=True)
         job.ferry("undrain", node["name"])
 
     def order(self, job, *words):

@@ -197,6 +197,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   bool resumed_here_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;
+  net::Timer removal_timer_{move_context_.context.loop};
   bool lost_late_signals_ = false;
   bool found_child_ = false;
   std::optional<LateSignalSender> late_signals_;

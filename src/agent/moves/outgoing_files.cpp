@@ -84,6 +84,11 @@ void Outgoing::remove_left_store() {
                                     ? local_->exited
                                     : move_context_.stores.exited_with(local_->store);
   const StorePtr store = move_context_.stores.on_departed(rank(), exited);
+  // To remove many files can take minutes, which a drain need not wait for.
+  removal_timer_.after(timeouts::discard_restorer, [this] {
+    copy_dying_ = false;
+    move_context_.on_change();
+  });
   worker_.run(
       [store, discarding = store ? move_context_.begin_discard() : nullptr] {
         return store ? store->remove() : Result<>();

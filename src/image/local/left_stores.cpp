@@ -108,6 +108,7 @@ Result<> remove_stored_root(const StoredRoot& root) {
   const std::string name = last_name_of(root.directory);
   if (above) FERRY_TRY(remove_tree(above.get(), name + "/tree"));
   if (above) FERRY_TRY(remove_tree(above.get(), name));
+  FERRY_TRY(sync_files({root.directory}));  // or a loss of power would bring it back
   for (const std::string& path : root.record.made_directories) rmdir(path.c_str());
   return {};
 }

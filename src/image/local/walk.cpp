@@ -92,15 +92,7 @@ class Walker {
     if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
     if (!status)
       return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
-    if (!can_travel(*status)) return {};
-    if (!is_taken(opened, name, *status, directory)) {
-      // The ranks may use files in a directory that they can enter but not list.
-      if (rules_.is_store || directory.is_shared || !S_ISDIR(status->mode) ||
-          !may(opened, name, X_OK))
-        return {};
-      errno = EACCES;
-      return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
-    }
+    if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
       entry.target = link_target_at(opened, name);
@@ -117,7 +109,10 @@ class Walker {
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
-    return S_ISLNK(status.mode) || may(opened, name, is_directory ? R_OK | X_OK : R_OK);
+    if (directory.is_shared) return may(opened, name, R_OK | X_OK);
+    // What the job can use but nobody can copy is taken too, and so refuses the move.
+    return S_ISLNK(status.mode) || may(opened, name, X_OK) ||
+           (!is_directory && (may(opened, name, R_OK) || may(opened, name, W_OK)));
   }
 
   // Other users' directories, unless the user has something in them or may make something there.
