@@ -46,7 +46,7 @@ void clean_up(int keeper_pid, const std::string& scratch_directory,
               const keeper::SetLeftovers& leftovers) {
   if (keeper_pid != 0) reap(keeper_pid);
   if (access(scratch_directory.c_str(), F_OK) == 0)
-    clear_scratch_directory(scratch_directory, leftovers.fate, leftovers.temporary);
+    clear_scratch_directory(leftovers.directory.empty() ? scratch_directory : leftovers.directory, leftovers.fate, leftovers.temporary);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,
@@ -195,10 +195,6 @@ void Kept::ask(const keeper::Request& request) const {
 void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
   ask(leftovers);
   leftovers_ = std::move(leftovers);
-}
-
-std::string Kept::temporary_directory() const {
-  return std::filesystem::path(scratch_directory_).parent_path().parent_path();
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {

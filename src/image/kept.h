@@ -38,7 +38,7 @@ class Kept {
   Result<> await_end() const;  // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
   void set_leftovers(keeper::SetLeftovers leftovers);
-  std::string temporary_directory() const;  // of the host; the scratch directory is below it
+  const std::string& scratch_directory() const { return scratch_directory_; }  // on the host
 
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }

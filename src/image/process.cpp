@@ -147,9 +147,15 @@ void Process::send_signal(int number) {
 }
 
 void Process::set_leftovers(Leftovers fate) {
-  const bool goes_to_store = state_->store && fate == Leftovers::publish;
-  const std::string temporary = state_->kept->temporary_directory();
-  state_->kept->set_leftovers({fate, goes_to_store ? state_->store->host_path(temporary) : ""});
+  keeper::SetLeftovers leftovers{fate};
+  const std::string& scratch = state_->kept->scratch_directory();
+  if (state_->store && fate == Leftovers::publish && !scratch.empty()) {
+    leftovers.directory = scratch;
+    for (const local::StoredRoot& root : state_->store->roots())
+      leftovers.directory = local::original_of(leftovers.directory, root.record.aliases);
+    leftovers.temporary = state_->store->host_path(parent_of(parent_of(scratch)));
+  }
+  state_->kept->set_leftovers(std::move(leftovers));
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {

@@ -83,8 +83,8 @@ class Keeper {
     do kill_children();
     while (wait(nullptr) > 0);
     if (!scratch_lock_ || fchdir(host_root_.get()) != 0) return;
-    const std::string& temporary = leftovers_.temporary;
-    clear_scratch_directory("." + orders_.scratch_directory, leftovers_.fate,
+    const auto& [fate, directory, temporary] = leftovers_;
+    clear_scratch_directory("." + (directory.empty() ? orders_.scratch_directory : directory), fate,
                             temporary.empty() ? "" : "." + temporary);
   }
 

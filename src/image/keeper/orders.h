@@ -66,7 +66,9 @@ struct Signal {
 // What becomes of the files in the scratch directory, however the host ends. At first they go.
 struct SetLeftovers {
   Leftovers fate = Leftovers::remove;
-  std::string temporary;  // as for clear_scratch_directory()
+  // As for clear_scratch_directory(). A rename needs paths to both through one mount.
+  std::string directory;
+  std::string temporary;
 };
 
 // Comes with the write end of a pipe, which gets a PidCounterReply.
