@@ -101,7 +101,7 @@ def test_a_file_that_another_machine_has_replaced(ferry, served, action):
 
 
 @pytest.mark.parametrize("actions, reason", [
-    ("map first link first second unlink first", "is now {}/second"),
+    ("map first link first second unlink first", "{}/first, which has been removed and may have another name"),
     ("read first link first second unlink first write second", "{}/first (deleted) open, which now has another"),
     (f"write first link first second rename first {HIDDEN_BY_NFS}", "open, which now has another name"),
     (f"map first link first second rename first {HIDDEN_BY_NFS}", "may have another name")])

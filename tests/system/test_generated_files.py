@@ -68,6 +68,7 @@ class Run:
             self.nodes.power_off(source)
             self.nodes.network.reconnect(source)
             self.nodes.start_agent(source)
+            self.job.wait_for(lambda: self.job.ferry("undrain", source).status == 0, "the job to find the new agent")
         self.job.ferry("undrain", source).ok()
 
     def finish(self):

@@ -7,6 +7,7 @@
 #include "image/files/notes.h"
 #include "image/properties/compare.h"
 #include "image/transfer.h"
+#include "image/files/names.h"
 
 namespace ferry::image {
 namespace {
@@ -22,6 +23,8 @@ Result<SpaceNeeds> check_files(const Requirements& requirements, int restore_tar
   SpaceNeeds needs;
   needs.add(FERRY_TRY(tree.open(scratch.path)), requirements.scratch);
   for (const File& file : list.files) {
+    if (file.kind == FileKind::named && is_unlinked(file.path) && !gets_copy)
+      return with_another_name(file.path);
     if (file.kind == FileKind::memfd) needs.add(nullptr, file.usage);
     if (file.kind == FileKind::unlinked)
       needs.add(

@@ -6,6 +6,7 @@
 
 #include "image/local/arrival.h"
 #include "image/process.h"
+#include "image/file_ids/restore.h"
 
 namespace ferry::image {
 
@@ -26,7 +27,10 @@ class LocalCopy {
   Result<> activate();
   std::shared_ptr<local::Store> commit();
 
+  std::shared_ptr<OwnRules> own_rules() const { return own_rules_; }
+
  private:
+  const std::shared_ptr<OwnRules> own_rules_ = std::make_shared<OwnRules>();
   std::mutex mutex_;
   FreeMemory free_memory_;  // of the pass that is under way
   local::Arrival arrival_;

@@ -16,6 +16,7 @@
 #include "image/replay/twin_filter.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
+#include "image/files/names.h"
 
 namespace ferry::image {
 namespace {
@@ -36,6 +37,18 @@ constexpr std::string_view first_to_be_killed = "1000";
 void adjust_kill_order(int pid, std::string_view adjustment) {
   if (const auto file = open_file(proc_path(pid, "oom_score_adj"), O_WRONLY))
     std::ignore = write_all(file->get(), as_bytes(adjustment));
+}
+
+// For the open files that have lost their names, and have a further hard link.
+void find_other_names(std::vector<File>& files, const GroupFiles& group) {
+  for (File& file : files) {
+    if (file.kind != FileKind::named || !is_unlinked(file.path)) continue;
+    const FileId id{file.device, file.stamp.inode};
+    const auto copy = std::ranges::find(group.copied, id, &local::CopiedFile::source);
+    if (copy == group.copied.end()) continue;
+    file.path = copy->path;
+    file.carried = true;
+  }
 }
 
 }  // namespace
@@ -102,7 +115,7 @@ struct Restorer::State {
 
   Result<GroupFiles> open_local_copy() {
     if (!local_copy) return GroupFiles{origin};
-    const GroupFiles group{origin, FERRY_TRY(local_copy->copied_files())};
+    const GroupFiles group{origin, FERRY_TRY(local_copy->copied_files()), local_copy->own_rules()};
     FERRY_TRY(mount_local_copy());
     process->warnings.merge(local_copy->warnings());
     return group;
@@ -294,6 +307,7 @@ Result<> Restorer::receive_and_rebuild(Streams streams) {
   const NearMemory near(state.process->cpus, state.node_map);
   TreeImage image = FERRY_TRY(state.await_image(streams, near));
   const GroupFiles group = FERRY_TRY(state.open_local_copy());
+  find_other_names(image.files.files, group);
   revalidate_paths(image.files);
   FERRY_TRY(state.files->receive(stream, image.files));
   FERRY_TRY(check_no_old_pages(state.process->kept->pid(), image.files.files,
@@ -354,6 +368,8 @@ void Restorer::keep_files() {
 Result<std::unique_ptr<Process>> Restorer::release(const LockNews& news) {
   State& state = *state_;
   FERRY_CHECK(state.image && state.process);
+  if (state.local_copy)
+    FERRY_TRY(state.tracer.run([&] { return state.tree.meet_companions(*state.image); }));
   const Result<> locked = state.take_remaining_locks(news);
   if (locked && !is_whole()) return fail("the rank's new process was killed");
   state.may_have_run = true;

@@ -248,7 +248,15 @@ Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
     return restore_target.finish(each, node_map, {external_fds, files, descriptors});
   }));
   FERRY_TRY(rank_.kept->set_last_pid(image.last_pid));
-  return restore_file_ids(rank_, memories, files, group, image);
+  ids_ = FERRY_TRY(restore_file_ids(rank_, memories, files, group, image));
+  return {};
+}
+
+Result<> TargetTree::meet_companions(const TreeImage& image) {
+  std::vector<const RemoteMemory*> memories;
+  memories.reserve(image.processes.size());
+  for (const Image& each : image.processes) memories.push_back(&process(each).memory());
+  return add_rules_of_companions(rank_, memories, image, std::move(ids_));
 }
 
 // The first to run may end any other, which is its right.

@@ -31,6 +31,7 @@ class TargetTree {
 
   Result<> finish(const TreeImage& image, const FileRestorer& files, const GroupFiles& group,
                   const std::vector<ExternalFd>& external_fds, const NodeMap& node_map);
+  Result<> meet_companions(const TreeImage& image);  // after the commit
   Result<> let_go();
 
  private:
@@ -47,6 +48,7 @@ class TargetTree {
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
   TreeDescriptors descriptors_;                      // from complete() to finish()
+  RestoredIds ids_;  // from finish() on
 };
 
 }  // namespace ferry::image

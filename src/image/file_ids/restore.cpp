@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <climits>
+#include <ranges>
+#include <map>
 
 #include "image/file_ids/guest_memory.h"
 #include "image/file_ids/listing_order.h"
@@ -125,6 +127,18 @@ std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
   return pairs;
 }
 
+std::vector<FileRule> rules_on_disks_of(const GroupFiles& group, const std::vector<IdPair>& known,
+                                        const IdMap& map) {
+  std::set<std::uint64_t> devices;
+  for (const local::CopiedFile& file : group.copied) devices.insert(file.copy.device);
+  std::vector<FileRule> rules;
+  for (const FileId real : known | std::views::transform(&IdPair::at_destination)) {
+    const auto found = std::ranges::equal_range(map.files, real, {}, &FileRule::real);
+    if (devices.contains(real.device)) rules.insert(rules.end(), found.begin(), found.end());
+  }
+  return rules;
+}
+
 Result<> write_tables(int pid, const std::vector<Guest>& guests, ByteView table) {
   for (const Guest& guest : guests) FERRY_TRY(guest.state.write_table(table));
   const Fd file =
@@ -134,11 +148,21 @@ Result<> write_tables(int pid, const std::vector<Guest>& guests, ByteView table)
 
 }  // namespace
 
-Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
+void OwnRules::add(std::span<const FileRule> rules) {
+  const std::scoped_lock lock(mutex_);
+  rules_.insert(rules_.end(), rules.begin(), rules.end());
+}
+
+std::vector<FileRule> OwnRules::all() const {
+  const std::scoped_lock lock(mutex_);
+  return rules_;
+}
+
+Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
                           const FileRestorer& files, const GroupFiles& group,
                           const TreeImage& image) {
   const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
-  if (guests.empty()) return {};
+  if (guests.empty()) return RestoredIds();
   const int pid = rank.kept->pid();
   const Duration lifetime = FERRY_TRY(client_cache_lifetime(pid));
   for (const auto& [process, memory, state] : guests) {
@@ -151,9 +175,29 @@ Result<> restore_file_ids(const Process::State& rank, std::span<const RemoteMemo
   for (const auto& [process, memory, state] : guests)
     FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, known));
   FERRY_TRY(record_listing_order(pid, group.copied, at_source));
-  const IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
+  IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
   const Duration revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
-  return write_tables(pid, guests, FERRY_TRY(encode_id_table(map, revalidate_until)));
+  const Bytes table = FERRY_TRY(encode_id_table(map, revalidate_until));
+  FERRY_TRY(write_tables(pid, guests, table));
+  group.own_rules->add(rules_on_disks_of(group, known, map));
+  return RestoredIds{std::move(map), revalidate_until, group.own_rules};
+}
+
+Result<> add_rules_of_companions(const Process::State& rank,
+                                 std::span<const RemoteMemory* const> memories,
+                                 const TreeImage& image, RestoredIds ids) {
+  std::vector<FileRule>& rules = ids.map.files;
+  std::map<FileId, FileRule> added;
+  for (const FileRule& rule : ids.own_rules ? ids.own_rules->all() : std::vector<FileRule>()) {
+    if (!std::ranges::binary_search(rules, rule.real, {}, &FileRule::real)) added[rule.real] = rule;
+  }
+  if (added.empty() || rules.size() + added.size() > file_rules_max) return {};
+  const auto middle = std::ssize(rules);
+  std::ranges::copy(std::views::values(added), std::back_inserter(rules));
+  std::ranges::inplace_merge(rules, rules.begin() + middle, {}, &FileRule::real);
+  const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
+  return write_tables(rank.kept->pid(), guests,
+                      FERRY_TRY(encode_id_table(ids.map, ids.revalidate_until)));
 }
 
 // A failure only shows the process the times of the copies.

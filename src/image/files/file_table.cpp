@@ -98,10 +98,12 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
-  if (!reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0)) {
-    return fail("it has {} open, which now has another name", path);
-  }
-  const FileKind kind = reachable                     ? kind_at(path)
+  // The destination looks for that name among the local files that have travelled.
+  const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0);
+  if (has_other_name &&
+      (!is_unlinked(path) || is_networked(source) || is_at_or_below(path, scratch_mount)))
+    return with_another_name(path);
+  const FileKind kind = reachable || has_other_name ? kind_at(path)
                         : path.starts_with("/memfd:") ? FileKind::memfd
                                                       : FileKind::unlinked;
 

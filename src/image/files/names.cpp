@@ -49,6 +49,10 @@ bool is_unlinked(const std::string& path) {
   return path.ends_with(deleted_mark) || is_hidden_by_nfs(path);
 }
 
+tl::unexpected<Error> with_another_name(const std::string& path) {
+  return fail("it has {} open, which now has another name", path);
+}
+
 std::string present_name(int pid, const std::string& path, dev_t device, ino_t inode) {
   if (!path.ends_with(deleted_mark)) return path;
   if (path.starts_with(semaphore_prefix))

@@ -20,3 +20,11 @@ void operate_on_held_file(bool any_file);
 // Prints all that a deterministic program can see of the tree. Returns a digest of what differs
 // between runs, but must not change within one: the order of names, inode numbers and times.
 uint64_t describe_tree(const char* path, bool prints);
+
+// The working directory's time, which describe_tree() leaves out. Another group's store changes
+// that as it comes or goes, and only the directory's owner could set it back.
+struct Top {
+  int64_t modified_nanoseconds;
+  bool holds_store;
+};
+struct Top describe_top(void);

@@ -53,16 +53,21 @@ int main(int argc, char** argv) {
   dice = strtoull(argv[1], NULL, 10) * 64 + rank;
   if (!freopen(order("log", rank), "w", stdout)) abort();
   uint64_t identity = describe_tree(".", false);
+  struct Top top = describe_top();
   for (int round = 0; round < atoi(argv[2]); ++round) {
     while (access(order("go", round), F_OK) != 0) usleep(5000);
+    const struct Top now = describe_top();
+    const bool has_its_time =
+        now.modified_nanoseconds == top.modified_nanoseconds || now.holds_store || top.holds_store;
     printf("round %d: order, inodes and times are %s\n", round,
-           describe_tree(".", false) == identity ? "the same" : "different");
+           describe_tree(".", false) == identity && has_its_time ? "the same" : "different");
     for (int turn = 0; turn < turns; ++turn) {
       sleepy_barrier();
       if (turn % 2 == rank % 2) take_turn(rank, argv[4]);
     }
     sleepy_barrier();
     identity = describe_tree(".", true);
+    top = describe_top();
     uint64_t neighbours;
     MPI_Sendrecv(&identity, 1, MPI_UINT64_T, rank ^ 1, 0, &neighbours, 1, MPI_UINT64_T, rank ^ 1, 0,
                  MPI_COMM_WORLD, MPI_STATUS_IGNORE);

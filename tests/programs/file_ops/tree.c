@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
+#include <sys/syscall.h>
 
 #include "file_ops.h"
 
@@ -42,10 +43,22 @@ static uint64_t digest_of_order(const char* path) {
   return digest;
 }
 
+// Only a raw listing shows a store.
+struct Top describe_top(void) {
+  struct stat status;
+  static char names[1 << 16];
+  const int top = open(".", O_RDONLY | O_DIRECTORY);
+  const long size = syscall(SYS_getdents64, top, names, sizeof names);
+  if (size < 0 || fstat(top, &status) != 0 || close(top) != 0) abort();
+  return (struct Top){status.st_mtime * 1000000000 + status.st_mtim.tv_nsec,
+                      memmem(names, size, ".ferry-store-", strlen(".ferry-store-")) != NULL};
+}
+
 uint64_t describe_tree(const char* path, bool prints) {
   struct stat status;
   if (lstat(path, &status) != 0) return 0;
   if (prints && strcmp(path, ".") != 0) print_entry(path, &status);
+  if (strcmp(path, ".") == 0) status.st_mtim = (struct timespec){0};  // see describe_top()
   const uint64_t identity[] = {status.st_dev, status.st_ino, status.st_mtime,
                                status.st_mtim.tv_nsec,
                                S_ISDIR(status.st_mode) ? digest_of_order(path) : 0};
