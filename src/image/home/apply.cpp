@@ -94,7 +94,9 @@ class Applier {
       case Kind::adjust:
         break;
     }
-    last_[step.path] = step;
+    Step& last = last_.try_emplace(step.path, step).first->second;
+    if (step.mode) last.mode = step.mode;
+    if (step.modified) last.modified = step.modified;
     // At once, since a later plan takes a directory that exists as it is.
     return step.source.empty() ? Result<>() : copy_attributes(step);
   }

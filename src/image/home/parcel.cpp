@@ -67,13 +67,15 @@ Result<FileStates> receive_states(Stream& stream) {
 }
 
 // The files that have not changed have the first node's inode numbers, which cannot show their
-// links to the others.
-Result<> renumber(const local::StoredRoot& root, FileStates& states) {
+// links to the others. A directory's time does not count as a change, and so may be outdated too.
+Result<> refresh(const local::StoredRoot& root, FileStates& states) {
   const auto copy = FERRY_TRY(local::ReadableCopy::open(root));
   for (const local::Directory& directory : copy->tree()) {
     for (const local::Entry& entry : directory.entries) {
       const auto state = states.find(local::joined(directory.path, entry.name));
-      if (state != states.end()) state->second.inode = entry.status.id.inode;
+      if (state == states.end()) continue;
+      state->second.inode = entry.status.id.inode;
+      if (S_ISDIR(entry.status.mode)) state->second.modified = entry.status.times.modified;
     }
   }
   return {};
@@ -99,7 +101,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     if (change.now) after[change.path] = *change.now;
     if (!change.now) after.erase(change.path);
   }
-  FERRY_TRY(renumber(stored, after));
+  FERRY_TRY(refresh(stored, after));
   return root;
 }
 

@@ -60,6 +60,7 @@ class Planner {
     for (const auto& [path, state] : after_)
       FERRY_TRY(is_directory(&state) ? plan_directory(path, state) : plan_file(path, state));
     FERRY_TRY(keep_hard_links());
+    if (given_.site != Site::foreign) FERRY_TRY(plan_times_of_directories());
     return std::move(plan_);
   }
 
@@ -98,6 +99,7 @@ class Planner {
   // Whether the node's file is only an earlier version of the group's. A foreign node's files are
   // its own, however alike.
   bool may_replace(const std::string& path, const FileState& here) const {
+    if (is_directory(&here)) return false;
     return was_restored(path, here) ||
            (given_.site != Site::foreign && is_unchanged(here, find(before_, path)));
   }
@@ -298,6 +300,25 @@ class Planner {
         continue;
       const FileState* here = FERRY_TRY(at(path));
       if (here != nullptr && is_unchanged(*here, &after)) FERRY_TRY(put(path, path, *here));
+    }
+    return {};
+  }
+
+  // A directory gets the time that the group's changes gave it, and not that of these steps.
+  Result<> plan_times_of_directories() {
+    std::set<std::string> disturbed;
+    for (const Step& step : plan_.steps) disturbed.insert(directory_of(step.path));
+    for (const auto& [path, after] : after_) {
+      const FileState* before = find(before_, path);
+      if (!is_directory(&after) || !is_directory(before) || made_.contains(path)) continue;
+      const bool is_touched = after.modified != before->modified;
+      const FileState* here =
+          is_touched || disturbed.contains(path) ? FERRY_TRY(at(path)) : nullptr;
+      if (!is_directory(here)) continue;
+      Duration time = is_touched ? std::max(here->modified, after.modified) : here->modified;
+      if (here->modified == before->modified) time = after.modified;
+      if (time != here->modified || disturbed.contains(path))
+        plan_.steps.push_back({.kind = Kind::adjust, .path = path, .modified = time});
     }
     return {};
   }

@@ -133,6 +133,15 @@ TEST_F(Home, NeverFollowsALinkThatHasTakenADirectorysName) {
                                   {"out.job/deep/x", "x"}}));
 }
 
+TEST_F(Home, DirectoriesGetTheGroupsTimes) {
+  leave_after("mkdir rewritten dated; printf a >rewritten/a; touch -d @5 rewritten");
+  run_in(copy_, "printf b >rewritten/a; touch dated/new; touch -d @7 dated");
+  bring_back();
+  FileStates found = states_of(home_);
+  EXPECT_EQ(std::pair(found["rewritten"].modified, found["dated"].modified),
+            std::pair(Duration(5s), Duration(7s)));
+}
+
 TEST_F(Home, KeepsHardLinks) {
   leave_after("printf a >a");
   run_in(copy_, "ln a b");
