@@ -16,6 +16,7 @@ void Moves::drain(const move::MoveOptions& options, Task done) {
     move.machine.abort_move({"it is being drained", move::RetryPolicy::undrain}, stage_.now());
   agent_.tree.report_now(stage_.now());
   on_drained_ = std::move(done);
+  stuck_in_drain_.clear();
   order(std::nullopt, options);
 }
 
@@ -131,14 +132,14 @@ void Moves::ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t 
   });
 }
 
-// One path in eight is slow, the same for a whole run.
+// Some paths are slow, the same for a whole run.
 void Moves::probe_path(const std::shared_ptr<DrainTask>& task, NodeId node) {
   ++stage_.tally["paths probed"];
   Network& network = cluster_.network;
   const bool passes = cluster_.agent(node) != nullptr && network.passes(agent_.self, node) &&
                       network.passes(node, agent_.self);
   const auto [rate, is_new] = path_rates_.try_emplace(node, 1e9);
-  if (is_new && stage_.dice.percent(12)) rate->second = 1e6;
+  if (is_new && stage_.dice.percent(cluster_.scenario.slow_path_percent)) rate->second = 1e6;
   agent_.later(passes ? work_time() : timeouts::path_probe_dial,
                [node, found = passes ? std::optional(rate->second) : std::nullopt,
                 asker = std::weak_ptr(task)] {
@@ -150,6 +151,7 @@ void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartMove s
   Source::Plan& plan = start.plan;
   require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
   std::erase(plan.witnesses, launcher_node);  // there is none here
+  if (task->is_drain()) stuck_in_drain_.erase(plan.rank);
   Outgoing& move = launch(std::move(plan));
   move.task = task;
   move.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
@@ -186,6 +188,10 @@ void Moves::steer(drain::SteerMove order) {
     require(other.task != move.task || !(other.machine.preparing() || other.machine.replaying()),
             "rank {} freezes while rank {} of the same order is being prepared", order.rank,
             other.machine.plan().rank);
+  }
+  for (const Rank stuck : stuck_in_drain_) {
+    require(!move.task->is_drain() || !sample().running.contains(stuck),
+            "a drain freezes rank {}, though rank {} may have to stay", order.rank, stuck);
   }
   move.machine.proceed(stage_.now());
 }
@@ -255,6 +261,7 @@ void Moves::on_complete(const DrainTask& task, const move::Completion& completio
   if (!task.is_drain() || completion.failure.starts_with(undrained)) return;
   if (completion.failure.empty()) return std::exchange(on_drained_, nullptr)();
   ++stage_.tally["drains failed"];
+  on_drain_failed(completion);
   undrain();
 }
 
