@@ -222,16 +222,28 @@ def test_a_full_disk_at_home_changes_nothing_there(ferry, site):
     assert site.files("host0") == {**CHANGED, "large": "x" * 99}
 
 
+def test_a_first_node_that_stands_still_in_the_return_does_not_hold_the_launcher(site):
+    site.drain_and_change()
+    site.holds.arm("home.staged")
+    (site.orders / "stop").touch()
+    site.holds.wait("home.staged")
+    site.nodes.pause("host0")
+    ended = site.job.wait()
+    assert ended.status == 125 and "ferry recover" in ended.stderr
+    site.nodes.restart("host0")
+    site.recover().ok()
+    site.check_at_home()
+
+
 @pytest.mark.parametrize("point", ["running", "home.staged", "home.step", "home.durable", "returned"])
 def test_recover_finishes_after_a_loss_of_power(ferry, cluster, point):
     site = Standing(ferry, cluster, loses_power=True).drain_and_change()
     wait_until(lambda: list(ferry.home.glob("returns/*")), "the record")
-    if point == "running":
+    if point != "returned":
         site.ranks.must(0, "subprocess.check_call(['sync', '-f', '.'])")
-    elif point == "returned":
+    if point == "returned":
         site.end().ok()
-    else:
-        site.ranks.must(0, "subprocess.check_call(['sync', '-f', '.'])")
+    elif point != "running":
         site.holds.arm(point)
         (site.orders / "stop").touch()
         site.holds.wait(point)

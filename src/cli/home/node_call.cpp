@@ -29,7 +29,6 @@ NodeCall::NodeCall(net::Loop& loop, const CallSetting& setting, NodeId node, net
       node_{.name = setting.spec.nodes[node].name, .address = setting.spec.nodes[node].address},
       soon_(loop) {
   soon_.after(0s, [this] {
-    if (setting_.gone.contains(node_.name)) return give_up({"it is gone"});
     if (!setting_.has_agents) return probe({"it has no agent"});
     dial([this](const Error& error) { probe(error); });
   });
@@ -57,6 +56,7 @@ void NodeCall::open_line(std::shared_ptr<net::Connection> connection) {
 // A refusal shows that the node's kernel runs. But at a loopback address that is this host's
 // kernel, and the node was no more than its agent.
 void NodeCall::probe(const Error& why_no_agent) {
+  if (setting_.gone.contains(node_.name)) return give_up(why_no_agent);
   const auto go_on = [this, why_no_agent](const Result<Fd>& socket) {
     const protocol::Address& address = node_.address;
     const bool stands_in = is_loopback_ip(address.ip_at_launch) || is_loopback_ip(address.host);

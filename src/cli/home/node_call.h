@@ -14,7 +14,7 @@ struct CallSetting {
   protocol::home::Permit permit{};
   bool has_agents = true;  // some that take these credentials may be at the listed ports
   std::vector<std::string> directories;  // see Gather
-  std::set<std::string> gone;            // nodes that are not even tried
+  std::set<std::string> gone;            // nodes that count as gone unless an agent answers
   std::set<std::string> unstarted;       // nodes on which this command cannot start an agent
 };
 
