@@ -92,7 +92,15 @@ class Walker {
     if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
     if (!status)
       return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
-    if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
+    if (!can_travel(*status)) return {};
+    if (!is_taken(opened, name, *status, directory)) {
+      // The ranks may use files in a directory that they can enter but not list.
+      if (rules_.is_store || directory.is_shared || !S_ISDIR(status->mode) ||
+          !may(opened, name, X_OK))
+        return {};
+      errno = EACCES;
+      return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
+    }
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
       entry.target = link_target_at(opened, name);
@@ -150,13 +158,15 @@ Result<Tree> walk(int top, const WalkRules& rules) {
 
 bool is_own_name(std::string_view name) {
   using namespace std::string_view_literals;
-  return std::ranges::any_of(
-      std::array{store_prefix, "ferry-rank-"sv, "ferry-key-"sv},
-      [&](std::string_view prefix) { return name.starts_with(prefix); });
+  return std::ranges::any_of(std::array{store_prefix, "ferry-rank-"sv, "ferry-key-"sv},
+                             [&](std::string_view prefix) { return name.starts_with(prefix); });
 }
 
 Result<> refuse_unreadable(const std::string& path, const AcceptedLosses& accepted) {
-  if (errno != EACCES) return fail_errno("cannot read {}", path);
+  if (errno != EACCES) {
+    return fail_errno("its node cannot read {0}, which --same-everywhere {0} would leave out",
+                      path);
+  }
   return accepted.check(Loss::local_files,
                         "{0} is on its node's own disk, and cannot travel because the user may not "
                         "read it; change its mode, or leave it out with --same-everywhere {0}",
