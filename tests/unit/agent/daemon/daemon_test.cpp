@@ -30,6 +30,21 @@ struct DaemonTest : testing::Test {
     return accepted.value_or(false);
   }
 
+  bool may_bring_files(const net::Signature& permit) {
+    std::optional<home::Line> line;
+    std::optional<bool> has_ticket;
+    const auto hear = [&](const home::Message& message) {
+      has_ticket = std::holds_alternative<home::Ticket>(message);
+    };
+    const net::Pending dial = home::dial_line(loop, address, leaked, [&](auto connection) {
+      line.emplace(loop, connection.value(), hear, [&](const Error&) { has_ticket = false; });
+      line->send(home::Hello{permit, "n0"});
+      line->send(home::Bring{leaked.job});
+    });
+    net::run_until(loop, [&] { return has_ticket.has_value(); });
+    return has_ticket.value_or(false);
+  }
+
   net::Loop loop;
   const net::Key root_key = net::Key::random();
   const net::Credentials leaked{net::test_job, root_key.for_job(net::test_job)};
@@ -44,6 +59,13 @@ TEST_F(DaemonTest, TakesNoJobOnTheJobsKeyAlone) {
   EXPECT_FALSE(is_accepted(leaked, leaked.key.permit_for(leaked.job)));
   EXPECT_FALSE(is_accepted(leaked, root_key.permit_for(leaked.job + 1)));
   EXPECT_TRUE(is_accepted(leaked, root_key.permit_for(leaked.job)));
+}
+
+TEST_F(DaemonTest, TakesNoFilesOnTheKeyOfAJobThatItHasNotServed) {
+  start({root_key});
+  EXPECT_FALSE(may_bring_files({}));
+  EXPECT_FALSE(may_bring_files(root_key.permit_for(leaked.job + 1)));
+  EXPECT_TRUE(may_bring_files(root_key.permit_for(leaked.job)));
 }
 
 TEST_F(DaemonTest, OneThatRejoinsStartsNoRanksAndTakesNoOtherJob) {
