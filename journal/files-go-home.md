@@ -54,3 +54,11 @@ A holder sends one store at a time, and a node takes one at a time. With several
 - The return's connections first went through the job's table of commands, like any other. One run in 26 ended with 125: the launcher had connected just before the agent
   dropped the job, and the connection went with it. They now have a role of their own in the handshake.
 - The staging directory was removed after the last sync. On ext4, all five tests with a loss of power found it back.
+- The plan took a directory that had stayed a directory for an unchanged file, and tried to rename a file over it. Seed 35 of the random plans showed it.
+- Directories came back with the time of the return. The generated jobs compare the times that a program has set, and showed it in three of the first twelve seeds.
+- The copy of an aborted move came back after a loss of power, and stayed for good. An agent that rejoins a job now clears such copies.
+
+## What the end costs
+
+With a first node that is silent, the holder's dial, the launcher's dial and its probe take 5 s each: 16 s for that whole test. One that stands still within
+the return costs 30 s. Large stores were not timed.

@@ -41,7 +41,8 @@ class Site:
 
     def files(self, name: str) -> dict[str, str]:
         """With those of ferry's hidden directories, and with symbolic links."""
-        lines = self.run(name, "find . ! -type d -printf '%P=' -exec sh -c 'head -c 99 $0 | tr \\\\n\\\\0 /.; echo' {} ';'")
+        show = r"head -c 99 $0 | tr \\n\\0 /.; echo"
+        lines = self.run(name, f"find . ! -type d -printf '%P=' -exec sh -c '{show}' {{}} ';'")
         return dict(line.split("=", 1) for line in lines.splitlines())
 
     def end(self) -> Any:
@@ -114,7 +115,8 @@ def test_files_go_home_without_a_launcher(site):
     site.check_at_home()
 
 
-@pytest.mark.parametrize("stops", [["host1", "host2", "host1"], ["host1", "host0"], ["host1", "host0", "host2"]], ids="-".join)
+@pytest.mark.parametrize("stops", [["host1", "host2", "host1"], ["host1", "host0"], ["host1", "host0", "host2"]],
+                         ids="-".join)
 def test_the_changes_on_every_node_of_a_journey_count(site, stops):
     site.launch("-n", 1, "--spares", 2)
     for index, name in enumerate(stops):
@@ -260,6 +262,23 @@ def test_recover_finishes_after_a_loss_of_power(ferry, cluster, point):
     assert site.files("host0") == CHANGED
     if point != "returned":
         site.check_at_home()
+
+
+def test_a_node_that_rejoins_clears_the_copy_of_a_move_that_never_committed(ferry, cluster):
+    site = Standing(ferry, cluster, loses_power=True)
+    site.launch("-n", 1, "--spares", 2)
+    site.holds.arm("destination.commit")
+    move = ferry.spawn(FERRY, "move", 0, "--to", "host1", inside=site.network.inside("head"))
+    site.holds.wait("destination.commit")
+    site.run("host1", "sync -f .")
+    site.nodes.power_off("host1")
+    assert site.run("host1", "ls -A")
+    site.power_on("host1")
+    assert move.wait().status == 1
+    wait_until(lambda: site.run("host1", "ls -A") == "", "the copy to go")
+    site.ranks.must(0, CHANGE)
+    site.end().ok()
+    site.check_at_home()
 
 
 def test_recover_needs_no_record_and_spares_a_running_job(ferry, site):

@@ -178,7 +178,7 @@ void Daemon::adopt_other_command(const net::Callee& callee, ConnectionPointer co
           if (callee.by_ticket) return handle_ticket(callee, *place, *request);
           return handle_launch_request(callee, *place, std::move(*request));
         }
-        const ConnectionPointer caller = *place;
+        const ConnectionPointer caller = std::move(*place);
         other_commands_.erase(place);
         if (topic != net::Topic::home || callee.by_ticket) return;
         if (const auto message = decode<home::Message>(bytes))

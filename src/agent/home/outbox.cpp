@@ -14,12 +14,11 @@ using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
 
-Result<image::home::LeftStores> search(const Gather& gather) {
-  const local::Scope scope{.own_paths = {ferry_home()}, .declared = {.local = gather.directories}};
-  return image::home::take_left_stores(scope, gather.job);
-}
-
 }  // namespace
+
+local::Scope scope_of_search(std::vector<std::string> directories) {
+  return {.own_paths = {ferry_home()}, .declared = {.local = std::move(directories)}};
+}
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<Site(JobId)> site_for)
     : loop_(loop), inbox_(inbox), site_for_(std::move(site_for)), next_(loop) {}
@@ -75,14 +74,17 @@ void Outbox::run(Round round) {
 
 void Outbox::begin_round() {
   if (!rounds_.front().searches) return queue_items();
-  worker().run([gather = rounds_.front().gather] { return search(gather); },
-               [this](const Result<image::home::LeftStores>& left) {
-                 if (!left) return end_round(tl::unexpected(left.error()));
-                 add(left->stores);
-                 for (const std::string& reason : left->unreadable)
-                   items_.push_back({{.kind = Kind::failed, .reason = reason}});
-                 queue_items();
-               });
+  worker().run(
+      [gather = rounds_.front().gather] {
+        return image::home::take_left_stores(scope_of_search(gather.directories), gather.job);
+      },
+      [this](const Result<image::home::LeftStores>& left) {
+        if (!left) return end_round(tl::unexpected(left.error()));
+        add(left->stores);
+        for (const std::string& reason : left->unreadable)
+          items_.push_back({{.kind = Kind::failed, .reason = reason}});
+        queue_items();
+      });
 }
 
 void Outbox::queue_items() {

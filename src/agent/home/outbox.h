@@ -12,6 +12,9 @@
 
 namespace ferry::agent::home {
 
+// For stores in the usual roots, and in these directories.
+image::local::Scope scope_of_search(std::vector<std::string> directories);
+
 class Outbox {
  public:
   using Stores = std::vector<std::shared_ptr<image::local::Store>>;

@@ -60,6 +60,12 @@ Result<Record> read_record(const std::string& path) {
 
 }  // namespace
 
+std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
+  std::vector<std::string> directories = spec.declared.local;
+  for (const protocol::Part& part : spec.parts) directories.push_back(part.working_directory);
+  return directories;
+}
+
 std::string to_text(const Record& record) {
   Json nodes = Json::array();
   for (const protocol::NodeSpec& node : record.nodes) {

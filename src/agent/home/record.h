@@ -17,6 +17,9 @@ struct Record {
   std::vector<std::string> directories;  // where to search, beside the usual roots
 };
 
+// Those that the job has declared, or begins in.
+std::vector<std::string> directories_of(const protocol::JobSpec& spec);
+
 std::string to_text(const Record& record);
 Result<Record> parse_record(std::string_view text);
 

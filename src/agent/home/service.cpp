@@ -27,6 +27,12 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
   KnownJob& job = jobs_.try_emplace(spec.id, loop_, spec, self).first->second;
   job.authority = authority;
   job.from_launch = from_launch;
+  // A loss of power may have brought back what an aborted move had removed. The search clears that.
+  if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
+    net::Worker(loop_).run([scope = scope_of_search(directories_of(spec))] {
+      std::ignore = catching([&] { return image::local::find_left_stores(scope); });
+    });
+  }
   for (const protocol::NodeSpec& node : spec.nodes)
     job.nodes.push_back({.name = node.name, .address = node.address});
 }
@@ -157,7 +163,8 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
   const bool has_stores = job_here != jobs_.end() && job_here->second.is_brought_back;
   if (job_here != jobs_.end() && !job_here->second.has_ended && !has_stores)
     return caller->line->send(Refused{"its agent has not finished the job"});
-  const bool searches = !caller->question && !has_stores;
+  // An earlier agent of this node may have left the store of ranks that had exited.
+  const bool searches = !caller->question && !(has_stores && job_here->second.from_launch);
   caller->question = question;
   outbox_.run({caller->authority, caller->self, question, searches,
                [this, weak = std::weak_ptr(caller), job = question.job](const Result<>& searched) {

@@ -5,17 +5,8 @@
 
 namespace ferry::cli {
 
-namespace {
-
 using namespace protocol::home;
-
-std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
-  std::vector<std::string> directories = spec.declared.local;
-  for (const protocol::Part& part : spec.parts) directories.push_back(part.working_directory);
-  return directories;
-}
-
-}  // namespace
+using agent::home::directories_of;
 
 Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
                        const net::Credentials& credentials, const Console& console)

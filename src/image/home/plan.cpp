@@ -187,7 +187,7 @@ class Planner {
     for (int number = 1;; ++number) {
       const std::string end = number == 1 ? "." + tag : fmt::format(".{}-{}", tag, number);
       const std::string name = last_name_of(path).substr(0, NAME_MAX - end.size()) + end;
-      const std::string candidate = joined(directory_of(path), name);
+      std::string candidate = joined(directory_of(path), name);
       const FileState* here = FERRY_TRY(at(candidate));
       if (here == nullptr || fits(*here)) return candidate;
     }
