@@ -26,6 +26,10 @@ def digest(text):
     return hashlib.md5(text * 500000).hexdigest()
 
 
+def in_store(files: dict[str, str]) -> dict[str, str]:
+    return {path.partition("/tree/")[2]: text for path, text in files.items() if "/tree/" in path}
+
+
 class Site:
     """Rank 0 starts on host0. Each node has the working directory on its own disk."""
 
@@ -79,7 +83,7 @@ def test_after_a_drain_both_disks_have_all_that_the_rank_wrote(site):
     found = site.after_blackout()
     expected = {"run/out/restart": digest(b"one"), "log": digest(b"log"), "by/child/copy": digest(b"log"),
                 "mapped": digest(b"map")}
-    assert found["host1"] == expected
+    assert in_store(found["host1"]) == expected
     assert sorted(found["host0"].values()) == sorted(expected.values())
 
 
@@ -88,7 +92,12 @@ def test_a_return_removes_the_old_copy_only_when_the_new_one_is_safe(site):
     site.job.move([0], "host1")
     site.ranks.must(0, WRITE.format(b"two"))
     site.job.move([0], "host0")
-    assert site.after_blackout()["host0"]["run/out/restart"] == digest(b"two")
+    assert in_store(site.after_blackout()["host0"])["run/out/restart"] == digest(b"two")
+    for name in site.nodes.names:
+        site.nodes.network.reconnect(name)
+        site.nodes.start_agent(name)
+    site.nodes.command("recover").ok()
+    assert site.after_blackout() == {"host0": {"run/out/restart": digest(b"two")}, "host1": {}}
 
 
 @pytest.mark.parametrize("point", ["source.copy", *VOTE])
