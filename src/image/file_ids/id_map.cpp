@@ -1,7 +1,7 @@
 #include "image/file_ids/id_map.h"
 
 #include <map>
-#include <unordered_map>
+#include <memory_resource>
 #include <unordered_set>
 
 #include "base/random.h"
@@ -25,15 +25,18 @@ std::uint64_t new_inode_mask(std::uint64_t origin, std::uint64_t moves, std::uin
 constexpr int spare_bits = 32;
 constexpr std::uint64_t spare_prefix = 0x6665'7279;
 
+// Neighbouring inodes stay neighbours in a table, and so in the CPU's cache.
 struct IdHash {
-  std::size_t operator()(FileId id) const { return hash_of(id); }
+  std::size_t operator()(FileId id) const noexcept { return id.inode + hash_of({id.device, 0}); }
 };
 
 // It runs in the freeze, over all the local files that travel.
 class MapBuilder {
  public:
   MapBuilder(const IdMap& source, std::uint64_t origin, std::size_t files)
-      : source_(source), origin_(origin), files_(files), taken_(files) {}
+      : source_(source), origin_(origin), files_(files, &arena_), taken_(files, &arena_) {
+    rules_.reserve(files);
+  }
 
   void add_shared_device(const IdPair& pair) {
     const std::uint64_t device = pair.at_destination.device;
@@ -53,8 +56,9 @@ class MapBuilder {
   }
 
   void add_file(FileId real, FileId virtual_id, FileTimes times = {}) {
-    if (!files_.contains(real) && taken_.insert(virtual_id).second)
-      files_[real] = {real, virtual_id, times};
+    if (files_.contains(real) || !taken_.insert(virtual_id).second) return;
+    files_.insert(real);
+    rules_.push_back({real, virtual_id, times});
   }
 
   void inherit_rules() {
@@ -72,12 +76,10 @@ class MapBuilder {
   void resolve_collisions() {
     for (const auto& [source_device, device] : shared_) {
       const DeviceRule& rule = devices_.at(device);
-      std::vector<FileId> ids;
-      std::ranges::copy_if(taken_, std::back_inserter(ids),
-                           [&](FileId id) { return id.device == rule.virtual_device; });
-      for (const FileId& id : ids) {
+      for (std::size_t index = 0, count = rules_.size(); index < count; ++index) {
+        const FileId id = rules_[index].virtual_id;
         const FileId rival{device, id.inode ^ rule.inode_mask};
-        if (rival.inode >> spare_bits == spare_prefix) continue;
+        if (id.device != rule.virtual_device || rival.inode >> spare_bits == spare_prefix) continue;
         while (!files_.contains(rival)) add_file(rival, spare_id(rule));
       }
     }
@@ -86,9 +88,10 @@ class MapBuilder {
   IdMap finish() const {
     IdMap map{.moves = source_.moves + 1};
     for (const auto& [device, rule] : devices_) map.devices.push_back(rule);
-    for (const auto& [real, rule] : files_) {
+    map.files.reserve(rules_.size());
+    for (const FileRule& rule : rules_) {
       if (rule.times.changed != 0s ||
-          to_virtual(real, map.devices, {}, map.moves) != rule.virtual_id)
+          to_virtual(rule.real, map.devices, {}, map.moves) != rule.virtual_id)
         map.files.push_back(rule);
     }
     std::ranges::sort(map.files, {}, &FileRule::real);
@@ -107,8 +110,10 @@ class MapBuilder {
   std::map<std::uint64_t, DeviceRule> devices_;
   // Real devices: from the source's number to this host's.
   std::map<std::uint64_t, std::uint64_t> shared_;
-  std::unordered_map<FileId, FileRule, IdHash> files_;  // by real id
-  std::unordered_set<FileId, IdHash> taken_;            // the virtual ids that add_file() has given
+  std::vector<FileRule> rules_;
+  std::pmr::monotonic_buffer_resource arena_;
+  std::pmr::unordered_set<FileId, IdHash> files_;  // the real ids that have a rule
+  std::pmr::unordered_set<FileId, IdHash> taken_;  // the virtual ids that add_file() has given
   std::uint32_t next_spare_ = random_number();
 };
 
