@@ -29,7 +29,7 @@ If that leaves under a second, no pre-copy begins. Four ranks, at 100 Mbit/s:
 The second row is the price of being sure: the drain without a deadline would have been in time too, with half the stall.
 
 **A starved source** is slow in its steps and not only in its bytes. With 32 busy loops on its core, the preparation took 9 to 14 s, the freeze 3.4 to 4.5 s,
-and a pre-copy needed 6.7 s to send its first megabyte. Neither that start nor a snapshot, of 11 s, can be interrupted. Hence the four preparations. With a deadline of
+and a pre-copy needed 6.7 s to send its first megabyte. Neither that start nor a snapshot, of 11 s, can be interrupted. Hence the four preparations. (These were timed up to the opening of the streams; the rule stops the clock a handshake earlier.) With a deadline of
 25 s the drain took 23.9 s, as against 24.8 s for `--method stop-and-copy` and 70 s with all the time it wanted. With 8 loops and 8 s, it took 6.7 s.
 
 **A health command sees a notice late,** by up to its period. Counting from the last run that passed would also have ended the drain's trying early, with a long
@@ -54,6 +54,9 @@ silent one, or one that needs over 2 s and gets under a quarter of the source's 
 The first guess was that connections side by side share a link about evenly, and that a candidate with a quarter of the best rate is bad too. On one full link,
 three sound paths got 8.8, 2.1 and 0.6 MB/s. That rule would have passed over a sound spare for a crowded node. Now the source's link is the sum of the rates,
 a destination counts with the better of its two probes, and a candidate is avoided only if it is silent, or plainly as slow.
+
+The second wrong guess was that two slow probes prove a slow path. With eight tests on three cores, a drain of 6 MiB between stand-in nodes left a sound spare. Now nothing is compared for speed
+within a host or under 16 MiB. And if TCP says that the network mostly waited for either end, a change must save 15 s, and not 2.
 
 Without a deadline, a silent destination is still left to its move, which waits longer for an agent that only lacks a CPU. The candidates are tried meanwhile.
 A link that fails after the freeze is not left for being slow.

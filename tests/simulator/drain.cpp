@@ -141,7 +141,7 @@ void Moves::probe_path(const std::shared_ptr<DrainTask>& task, NodeId node) {
   const auto [rate, is_new] = path_rates_.try_emplace(node, 1e9);
   if (is_new && stage_.dice.percent(cluster_.scenario.slow_path_percent)) rate->second = 1e6;
   agent_.later(passes ? work_time() : timeouts::path_probe_dial,
-               [node, found = passes ? std::optional(rate->second) : std::nullopt,
+               [node, found = passes ? std::optional(drain::PathRate{rate->second}) : std::nullopt,
                 asker = std::weak_ptr(task)] {
                  if (const auto alive = asker.lock()) alive->on_probe(node, found);
                });

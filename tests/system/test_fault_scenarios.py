@@ -115,7 +115,7 @@ def in_mid_copy(stage, phase):
     rewritten, point, method = COPIES[phase]
     scene = stage(*LAYOUT, LONG_TIMEOUT, [*LIGHT_TRAFFIC, "--state", "40M", "--rewrite", rewritten])
     drain, _ = scene.hold_at(point, *DRAIN, "--bandwidth", "10MB/s", "--method", method)
-    enough = 4e6 + (scene.network.bytes_received("host3") if phase == "snapshot" else 0)
+    enough = 4e6 + scene.network.bytes_received("host3")
     scene.holds.release(point)
     wait_until(lambda: scene.network.bytes_received("host3") > enough, "the copy to begin")
     return scene, drain

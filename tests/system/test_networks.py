@@ -131,7 +131,9 @@ def test_a_network_fails_in_mid_move(hosts, options):
     hosts.network.add_network(1)
     trial = start(hosts, *options)
     command = trial.begin(*DRAIN, "10MB/s")
-    wait_until(lambda: hosts.network.bytes_received("host2", "eth1") > 2e6, "the copy to begin")
+    wait_until(lambda: "; copy begins" in (hosts.ferry.home / "logs/host1.log").read_text(), "the freeze")
+    enough = hosts.network.bytes_received("host2", "eth1") + 2e6  # probes have gone before
+    wait_until(lambda: hosts.network.bytes_received("host2", "eth1") > enough, "the copy to begin")
     hosts.network.cut_network(1)
     first, second = command.wait().ok().json()["moves"]
     assert (first["outcome"], first["reason"]) == ("aborted", "the network of eth1 has failed")

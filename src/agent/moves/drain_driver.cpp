@@ -162,8 +162,8 @@ void DrainDriver::act(drain::ProbePath probe) {
   probes_.erase(probe.node);
   probes_.try_emplace(probe.node, move_context_.context, move_context_.link_broker.paths(),
                       move_context_.throttle, probe.node, probe.bytes_max,
-                      [this, node = probe.node](std::optional<double> bytes_per_second) {
-                        machine_.on_probe(node, bytes_per_second);
+                      [this, node = probe.node](std::optional<drain::PathRate> found) {
+                        machine_.on_probe(node, found);
                         move_context_.on_change();
                       });
 }

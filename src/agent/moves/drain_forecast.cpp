@@ -3,7 +3,6 @@
 #include "agent/moves/memory.h"
 #include "agent/rounds.h"
 #include "image/proc.h"
-#include "protocol/drain/spare_trial.h"
 
 namespace ferry::agent {
 namespace {
@@ -112,7 +111,8 @@ void DrainForecast::probe(std::vector<NodeId> peers, std::optional<double> best)
   peers.pop_back();
   probe_.emplace(
       move_context_.context, move_context_.link_broker.paths(), std::make_shared<Throttle>(), peer,
-      protocol::drain::probe_bytes_for(cargo().bytes), [=, this](std::optional<double> rate) {
+      protocol::drain::probe_bytes_for(cargo().bytes), [=, this](PathProbe::Found found) {
+        const auto rate = found ? std::optional(found->bytes_per_second) : std::nullopt;
         next_peer_.after(0s, [=, this] { probe(peers, std::max(best, rate)); });
       });
 }

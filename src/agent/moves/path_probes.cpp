@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t filler_bytes = 256 * kibibyte;
 constexpr std::size_t sessions_max = 64;
+constexpr double network_bound_share = 0.75;
 
 // The warm-up ends early once this part of a probe's bytes has arrived.
 constexpr std::uint64_t warm_up_parts = 4;
@@ -27,9 +28,8 @@ PathProbe::PathProbe(const Context& context, PathFinder& paths, std::shared_ptr<
                      NodeId node, std::uint64_t bytes_max, Done done)
     : throttle_(std::move(throttle)),
       bytes_max_(bytes_max),
-      done_([name = context.spec.nodes[node].name,
-             done = std::move(done)](std::optional<double> rate) {
-        rate ? log_info("the path to {} carries {:.1f} MB/s", name, *rate / 1e6)
+      done_([name = context.spec.nodes[node].name, done = std::move(done)](Found rate) {
+        rate ? log_info("the path to {} carries {:.1f} MB/s", name, rate->bytes_per_second / 1e6)
              : log_info("the path to {} could not be measured", name);
         done(rate);
       }),
@@ -70,8 +70,8 @@ PathProbe::Sample PathProbe::take_sample() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   (void)getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {Clock::now(),
-          info.tcpi_bytes_acked + std::uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss};
+  return {Clock::now(), info.tcpi_bytes_acked + std::uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+          std::chrono::microseconds(info.tcpi_busy_time - info.tcpi_rwnd_limited)};
 }
 
 void PathProbe::check() {
@@ -83,14 +83,17 @@ void PathProbe::check() {
   const int lengths = warm_ && bytes_since(*warm_) < measured_bytes_min ? 2 : 1;
   if (is_sent || (warm_ && last.at >= warm_->at + lengths * timeouts::path_probe_length)) {
     const Sample from = warm_.value_or(first_);
-    return finish(static_cast<double>(bytes_since(from)) / to_seconds(last.at - from.at));
+    const double seconds = to_seconds(last.at - from.at);
+    return finish(
+        {{static_cast<double>(bytes_since(from)) / seconds,
+          to_seconds(last.network_time - from.network_time) > network_bound_share * seconds}});
   }
   const bool is_warm = last.at >= first_.at + timeouts::path_probe_warm_up ||
                        bytes_since(first_) >= bytes_max_ / warm_up_parts;
   if (!warm_ && is_warm) warm_ = last;
 }
 
-void PathProbe::finish(std::optional<double> rate) {
+void PathProbe::finish(Found rate) {
   timer_.cancel();
   path_search_.reset();
   dial_.reset();

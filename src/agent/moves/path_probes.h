@@ -8,6 +8,7 @@
 #include "agent/link_broker/path_finder.h"
 #include "agent/moves/meter.h"
 #include "net/worker.h"
+#include "protocol/drain/spare_trial.h"
 
 namespace ferry::agent {
 
@@ -17,8 +18,8 @@ constexpr std::uint64_t path_probe_ticket = 2;
 // Destroying a probe ends it.
 class PathProbe {
  public:
-  // Called once, never within the constructor: with bytes a second, or nothing after a failure.
-  using Done = std::function<void(std::optional<double>)>;
+  using Found = std::optional<protocol::drain::PathRate>;  // nothing after a failure
+  using Done = std::function<void(Found)>;  // called once, never within the constructor
 
   PathProbe(const Context& context, PathFinder& paths, std::shared_ptr<Throttle> throttle,
             NodeId node, std::uint64_t bytes_max, Done done);
@@ -28,12 +29,13 @@ class PathProbe {
   struct Sample {
     Instant at;
     std::uint64_t arrived_bytes = 0;
+    Duration network_time{};  // in which data was under way, and the reader had room for more
   };
 
   void send(std::unique_ptr<Stream> stream);
   Sample take_sample() const;
   void check();
-  void finish(std::optional<double> rate);
+  void finish(Found rate);
 
   const std::shared_ptr<Throttle> throttle_;
   const std::uint64_t bytes_max_;

@@ -162,6 +162,8 @@ constexpr Duration precopy_worthwhile = 1s;
 constexpr Duration spare_trial_round = 500ms;
 // A slow destination is left only if that saves this much, since the moves then begin anew.
 constexpr Duration spare_change_gain = 2s;
+// The same if an end lacked CPUs, and not the network. That often passes, or hits the next probe.
+constexpr Duration busy_spare_change_gain = 15s;
 // How long a probe tries to connect. It allows for one lost packet.
 constexpr Duration path_probe_dial = 1500ms;
 // The start of a probe is not measured, because TCP speeds up and buffers fill meanwhile.

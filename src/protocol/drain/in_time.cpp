@@ -17,13 +17,18 @@ std::uint64_t DrainTask::bytes_of(Rank rank, const NodeState& node) const {
 
 std::map<NodeId, SpareTrial::Load> DrainTask::find_loads(const NodeState& node) const {
   std::map<NodeId, SpareTrial::Load> loads;
+  std::set<NodeId> answered;
   for (const Rank rank : moving_) {
     const NodeState::Move& move = node.leaving.at(rank);
     if (!move.preparing && !move.awaits_freeze()) continue;
     loads[move.destination].bytes += bytes_of(rank, node);
-    loads[move.destination].has_answered |= move.has_destination_answered;
+    loads[move.destination].is_silent |= move.memory_bytes > 0;  // it asks once it is inspected
+    if (move.has_destination_answered) answered.insert(move.destination);
   }
-  for (auto& [destination, load] : loads) load.bytes += node.local_files.bytes / loads.size();
+  for (auto& [destination, load] : loads) {
+    load.bytes += node.local_files.bytes / loads.size();
+    load.is_silent &= !answered.contains(destination);
+  }
   return loads;
 }
 
@@ -52,11 +57,15 @@ bool DrainTask::try_spares(const NodeState& node, Instant now) {
   const auto cap = static_cast<double>(options_.bytes_per_second);
   const auto copy = power_off_.is_set() ? copy_time(node) : std::nullopt;
   const double limit = node.link_limit;
-  spare_trial_.advance({.loads = find_loads(node),
+  const auto loads = find_loads(node);
+  const bool uses_link = std::ranges::any_of(
+      loads, [&](const auto& each) { return !spec_.share_a_host(self_, each.first); });
+  const bool has_time = !copy || !power_off_.leaves_no_time_to_search(*copy, now);
+  spare_trial_.advance({.loads = loads,
                         .candidates = alternatives_,
                         .link_limit = cap > 0 && limit > 0 ? std::min(cap, limit) : cap + limit,
                         .has_deadline = power_off_.is_set(),
-                        .may_compare = !copy || !power_off_.leaves_no_time_to_search(*copy, now)},
+                        .may_compare = uses_link && has_time},
                        now);
   bool has_left = false;
   for (const SpareTrial::Action& action : spare_trial_.take_actions()) {

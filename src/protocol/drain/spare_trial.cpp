@@ -49,18 +49,21 @@ void SpareTrial::advance(const Input& input, Instant now) {
   if (step_ == Step::idle) on_trial_.clear();
 }
 
-void SpareTrial::on_probe(NodeId node, std::optional<double> rate) {
+void SpareTrial::on_probe(NodeId node, std::optional<PathRate> found) {
   if (unanswered_.erase(node) == 0) return;
-  if (!rate && candidates_.contains(node)) actions_.emplace_back(AvoidNode{node});
-  if (!rate) return;
-  side_by_side_[node] = std::max(*rate, 1.0);
+  if (!found && candidates_.contains(node)) actions_.emplace_back(AvoidNode{node});
+  if (!found) return;
+  if (!found->is_network_bound) host_bound_.insert(node);
+  side_by_side_[node] = std::max(found->bytes_per_second, 1.0);
   rates_[node] = std::max(rates_[node], side_by_side_[node]);
 }
 
 // A small load needs no rate unless there is a deadline. Its destination is tried only once it has
 // been silent for a while, and then to find out which candidates answer.
 void SpareTrial::begin(const Input& input, Instant now) {
-  std::erase_if(silent_since_, [&](const auto& each) { return !input.loads.contains(each.first); });
+  std::erase_if(silent_since_, [&](const auto& each) {
+    return !input.loads.contains(each.first) || !input.loads.at(each.first).is_silent;
+  });
   const bool has_choice = !input.candidates.empty();
   bool needs_rate = input.has_deadline;
   bool is_silent = false;
@@ -68,8 +71,9 @@ void SpareTrial::begin(const Input& input, Instant now) {
     if (tried_.contains(node)) continue;
     if (on_trial_.size() < destinations_max) on_trial_.insert(node);
     needs_rate |= has_choice && load.bytes >= load_bytes_min;
+    if (!load.is_silent) continue;
     const Instant since = silent_since_.try_emplace(node, now).first->second;
-    is_silent |= has_choice && !load.has_answered && now >= since + timeouts::spare_trial_round;
+    is_silent |= has_choice && now >= since + timeouts::spare_trial_round;
   }
   if (on_trial_.empty() || (!needs_rate && !is_silent)) return;
   for (const auto& [node, load] : input.loads) tried_.insert(node);
@@ -83,16 +87,23 @@ void SpareTrial::end_measuring(const Input& input, Instant now) {
   step_ = Step::idle;
   const auto is_in_doubt = [&](NodeId node) {
     if (!input.loads.contains(node)) return false;
-    return rates_.contains(node) ? input.may_compare && seems_slow(node, input) : true;
+    return !rates_.contains(node) || seems_slow(node, input);
   };
   if (!input.candidates.empty() && std::ranges::any_of(on_trial_, is_in_doubt))
     compare(input, UINT64_MAX, now);
 }
 
+bool SpareTrial::is_worth_a_change(NodeId node, double seconds_saved) const {
+  return seconds_saved > to_seconds(host_bound_.contains(node) ? timeouts::busy_spare_change_gain
+                                                               : timeouts::spare_change_gain);
+}
+
 bool SpareTrial::seems_slow(NodeId node, const Input& input) const {
   const double rate = rates_.at(node);
   const double fair_share = input.link_limit / static_cast<double>(on_trial_.size());
-  return seconds_for(input.loads.at(node).bytes, rate) > to_seconds(timeouts::spare_change_gain) &&
+  const std::uint64_t bytes = input.loads.at(node).bytes;
+  return input.may_compare && bytes >= load_bytes_min &&
+         is_worth_a_change(node, seconds_for(bytes, rate)) &&
          (input.link_limit == 0 || far_slower_than_link * rate < fair_share);
 }
 
@@ -132,16 +143,17 @@ std::string SpareTrial::find_fault(NodeId node, const Input& input) const {
   const Load& load = input.loads.at(node);
   if (best == 0) return "";
   if (!rates_.contains(node)) {
-    const bool is_silent = input.has_deadline && !load.has_answered;
+    const bool is_silent = input.has_deadline && load.is_silent;
     return is_silent ? "the destination does not answer, and another node does" : "";
   }
+  if (!seems_slow(node, input)) return "";
   const double rate = rates_.at(node);
   double link = 0;
   for (const auto& [each, share] : side_by_side_) link += share;
   const double fair_share = link / static_cast<double>(on_trial_.size());
   const double gain = seconds_for(load.bytes, rate) - seconds_for(load.bytes, fair_share);
   if (far_slower_than_link * rate >= fair_share || far_slower_than_candidate * rate >= best ||
-      gain < to_seconds(timeouts::spare_change_gain))
+      !is_worth_a_change(node, gain))
     return "";
   return fmt::format("the path to the destination carries {:.3g} MB/s, and this node's link {:.0f}",
                      rate / 1e6, link / 1e6);

@@ -25,6 +25,10 @@ struct ProbePath {  // answered by on_probe()
   NodeId node = 0;
   std::uint64_t bytes_max = 0;
 };
+struct PathRate {
+  double bytes_per_second = 0;
+  bool is_network_bound = true;  // false if the network has mostly waited for either end
+};
 struct AvoidNode {  // in later placements, unless no other has room
   NodeId node = 0;
 };
@@ -42,20 +46,19 @@ class SpareTrial {
 
   struct Load {
     std::uint64_t bytes = 0;
-    bool has_answered = false;  // the destination has, to one of the moves
+    bool is_silent = false;  // the destination has been asked, and has answered no move
   };
   struct Input {
     std::map<NodeId, Load> loads;    // of the moves that have not begun to freeze
     std::vector<NodeId> candidates;  // other nodes that could take the ranks
     double link_limit = 0;  // in bytes a second, by the source's interfaces or a cap; 0 if unknown
     bool has_deadline = false;
-    bool may_compare = true;  // false if there is no time for that
+    bool may_compare = true;  // for speed; false if there is no time, or no link
   };
 
   void advance(const Input& input, Instant now);
 
-  // In bytes a second; nothing if the probe has failed.
-  void on_probe(NodeId node, std::optional<double> rate);
+  void on_probe(NodeId node, std::optional<PathRate> found);  // nothing if the probe has failed
 
   // Meanwhile the moves send nothing, which would distort the probes, and do not freeze.
   bool is_under_way() const { return step_ != Step::idle; }
@@ -74,6 +77,7 @@ class SpareTrial {
   void compare(const Input& input, std::uint64_t bytes_max, Instant now);
   void judge(const Input& input);
   std::string find_fault(NodeId node, const Input& input) const;
+  bool is_worth_a_change(NodeId node, double seconds_saved) const;
   bool seems_slow(NodeId node, const Input& input) const;
   bool is_no_better(NodeId candidate, NodeId left) const;
   double best_candidate_rate() const;
@@ -85,6 +89,7 @@ class SpareTrial {
   std::set<NodeId> tried_;                  // those that have been on trial; only grows
   std::set<NodeId> candidates_;             // of the last comparison
   std::set<NodeId> unanswered_;             // at most one probe of a node is under way
+  std::set<NodeId> host_bound_;             // a probe of theirs was not network-bound
   std::map<NodeId, double> rates_;          // the best that each path has shown; above zero
   std::map<NodeId, double> side_by_side_;   // the rates of the last comparison
   std::map<NodeId, Instant> silent_since_;  // destinations that have not answered their moves

@@ -140,9 +140,7 @@ class DrainTask {
   void on_stall_answer(std::uint32_t stall, StallReadiness readiness) {
     common_stalls_.on_answer(stall, readiness);
   }
-  void on_probe(NodeId node, std::optional<double> bytes_per_second) {
-    spare_trial_.on_probe(node, bytes_per_second);
-  }
+  void on_probe(NodeId node, std::optional<PathRate> found) { spare_trial_.on_probe(node, found); }
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);

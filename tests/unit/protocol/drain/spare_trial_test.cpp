@@ -24,7 +24,8 @@ class Trial : public testing::Test {
   // In MB/s; 0 for a probe that fails.
   void answer(const std::map<NodeId, double>& rates) {
     for (const auto& [node, rate] : rates)
-      trial.on_probe(node, rate > 0 ? std::optional(1e6 * rate) : std::nullopt);
+      trial.on_probe(
+          node, rate > 0 ? std::optional(PathRate{1e6 * rate, is_network_bound}) : std::nullopt);
     advance();
   }
 
@@ -34,7 +35,8 @@ class Trial : public testing::Test {
   }
 
   SpareTrial trial;
-  SpareTrial::Input input{.loads = {{1, {100'000'000, true}}}, .candidates = {2, 3, 4}};
+  SpareTrial::Input input{.loads = {{1, {100'000'000}}}, .candidates = {2, 3, 4}};
+  bool is_network_bound = true;
   Instant now{1h};
   std::vector<NodeId> probed;
   std::set<NodeId> avoided;
@@ -95,6 +97,18 @@ TEST_F(Trial, CandidatesThatAreAsSlowAreNoBetter) {
   EXPECT_THAT(left, IsEmpty());
 }
 
+TEST_F(Trial, AnEndThatLacksCpusCountsOnlyIfMuchIsAtStake) {
+  is_network_bound = false;
+  advance();
+  answer({{1, 10}});
+  EXPECT_FALSE(trial.is_under_way());
+  input.loads = {{5, {1'000'000'000}}};
+  advance();
+  answer({{5, 10}});
+  answer({{5, 10}, {2, 500}, {3, 500}, {4, 500}});
+  EXPECT_THAT(left, ElementsAre(5));
+}
+
 TEST_F(Trial, OneBadProbeDoesNotCondemn) {
   advance();
   answer({{1, 1}});
@@ -117,7 +131,7 @@ TEST_F(Trial, ComparesNothingIfThereIsNoTime) {
 }
 
 TEST_F(Trial, ASilentDestinationIsLeftToItsMovesWhileTheCandidatesAreTried) {
-  input.loads[1] = {1000, false};
+  input.loads[1] = {1000, true};
   advance();
   EXPECT_THAT(probed, IsEmpty());
   pass(500ms);
@@ -129,7 +143,7 @@ TEST_F(Trial, ASilentDestinationIsLeftToItsMovesWhileTheCandidatesAreTried) {
 
 TEST_F(Trial, ADeadlineDoesNotWaitForASilentDestination) {
   input.has_deadline = true;
-  input.loads[1].has_answered = false;
+  input.loads[1].is_silent = true;
   advance();
   pass(500ms);
   answer({{4, 100}});
