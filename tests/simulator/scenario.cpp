@@ -64,6 +64,8 @@ std::vector<Rank> torus_neighbours(Rank rank, std::uint32_t rank_count) {
 Scenario draw_scenario(Dice& dice) {
   Scenario scenario;
   scenario.spec.nodes.resize(dice.between(2, 8));
+  for (NodeId node = 0; node < scenario.spec.node_count(); ++node)
+    scenario.spec.nodes[node].address.host = std::to_string(node);
   scenario.spec.first_nodes.resize(dice.between(2, 6));
   const std::uint32_t hosts = dice.between(1, std::min(4U, scenario.spec.node_count()));
   for (NodeId& node : scenario.spec.first_nodes) node = dice.below(hosts);
