@@ -166,7 +166,10 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
   const bool is_refused = lack == Lack::parting && !left_out_of_order(rank, node).empty();
   if (lack == Lack::parting && !is_refused && leaves_some_behind(rank, request)) {
     attempts.is_inseparable = true;  // so it waits for the others of its group
-    attempts.holds_freeze = false;
+    // Those that this drain is moving cannot come back by themselves, so it calls them off.
+    const auto is_moving = [&](Rank other) { return std::ranges::count(moving_, other) > 0; };
+    attempts.holds_freeze = attempts.bars_order =
+        is_drain() && std::ranges::any_of(group_here(rank, node), is_moving);
     return;
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;
