@@ -28,7 +28,18 @@ tick in which the pass began; and a file that was open for writing and changed s
 
 ## Measurements
 
-MEASUREMENTS
+One rank, stop-and-copy, 100,000 unrelated files of 50 kB and an empty spare. Each row is one drain on a machine with 32 cores and
+a load of 80 to 180, so take the times as rough.
+
+| Build | Disks | Freeze | Without the files |
+|---|---|---|---|
+| First | Directories of one ext4 | 1.05, 1.04 and 0.94 s | 0.11 to 0.17 s |
+| Inode table built with hash tables | The same | 0.87 s | |
+| Its rules in one array, and the tables in an arena | An ext4 for each node | 0.44 s | 0.13 s |
+
+The walk in the freeze took 0.14 to 0.24 s throughout. The guess had been that it would be the cost, but the table of virtual inode numbers was:
+0.69 s of CPU time, in ordered maps that were copied once for each shared file system. The first pass took 29 to 36 s.
+Removing that store took up to 150 s on the busy disk, and the drain waited for it. It now waits for 10 s at most.
 
 ## What went wrong
 
@@ -36,4 +47,7 @@ MEASUREMENTS
 - Other users' entries were all taken from the destination, so a file that root's job had removed came back
   (`process/exited-neighbour-removed-others-file`). Where the user can remove such names, the destination now shows only those that the source has too.
 - At first the last pass did not look at mappings, since the first pass's look is enough in theory. One process that the first pass missed then lost its stores in silence.
+- A root that the site has given another group, as `chown USER` leaves it, refused every move. A root's own owner and group now may differ.
+- Another user's directory that could be entered but not listed was passed over in silence. It now refuses.
+- A store's removal was not synced, so an aborted one came back after a loss of power.
 - The tests keep each node's disk image on a tmpfs, which is a root like any other: 128 MiB travelled with every drain. They now declare it.

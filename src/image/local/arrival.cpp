@@ -1,5 +1,6 @@
 #include "image/local/arrival.h"
 
+#include <fcntl.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "image/local/left_stores.h"
 #include "image/local/new_root.h"
 #include "image/local/paths.h"
 #include "image/local/tree_sender.h"
@@ -18,18 +20,27 @@
 namespace ferry::image::local {
 namespace {
 
+// Its own files and directories, and those with which it probes the order of listings.
+constexpr std::uint64_t inodes_of_a_store = 17;
+
 // What a pass adds to one file system.
 struct Need {
-  int descriptor = -1;
+  Fd directory;
   std::string root;
   std::uint64_t bytes = 0;
   std::uint64_t files = 0;
 };
 
+// The root may be missing, until its store is made.
+Result<Fd> open_nearest(const std::string& path) {
+  Result<Fd> opened = open_file(path, O_PATH);
+  return is_missing(opened) && path != "/" ? open_nearest(directory_of(path)) : std::move(opened);
+}
+
 // A file system that has no limit gives its size as zero.
 Result<> check_room(const Need& need) {
   struct statvfs disk{};
-  if (fstatvfs(need.descriptor, &disk) != 0) return fail_errno("cannot measure {}", need.root);
+  if (fstatvfs(need.directory.get(), &disk) != 0) return fail_errno("cannot measure {}", need.root);
   const std::uint64_t free_bytes = disk.f_bavail * disk.f_frsize;
   constexpr std::string_view fix = "make room, or leave some out with --same-everywhere";
   if (disk.f_blocks > 0 && free_bytes < need.bytes) {
@@ -76,16 +87,16 @@ struct Arrival::State {
     while (!roots.empty()) roots.pop_back();
   }
 
-  Result<> create_roots(const Plan& first) {
+  // What earlier arrivals have left goes before the room is measured.
+  void look_at_roots(const Plan& first) {
     for (const RootPlan& root : first.roots) {
       if (root.is_unused && !works_in_time([path = root.path] { return can_store_in(path); })) {
         log_info("{} cannot be written here; the job has no files in it", root.path);
         passed_over.insert(root.path);
       } else {
-        FERRY_TRY(roots.emplace_back(scope, root).create());
+        remove_unfinished_stores(root.path);
       }
     }
-    return {};
   }
 
   Plan without_passed_over(Plan all) const {
@@ -108,16 +119,15 @@ struct Arrival::State {
   Result<> check_room_for(const Plan& next) {
     std::map<std::uint64_t, Need> needs;
     std::uint64_t in_memory = 0;
-    for (std::size_t index = 0; const NewRoot& root : roots) {
+    for (std::size_t index = 0; index < next.roots.size(); ++index) {
       const RootPlan& now = next.roots[index];
       const RootPlan before = plan ? plan->roots[index] : RootPlan();
-      const int top = root.receiver().top();
-      const std::uint64_t device = status_at(top, "").value_or(Status()).id.device;
-      Need& need = needs.try_emplace(device, Need{top, now.path}).first->second;
+      Fd directory = FERRY_TRY(open_nearest(now.path));
+      if (is_in_memory(directory.get())) in_memory += now.bytes;
+      const std::uint64_t device = status_at(directory.get(), "").value_or(Status()).id.device;
+      Need& need = needs.try_emplace(device, Need{std::move(directory), now.path}).first->second;
       need.bytes += now.bytes - std::min(now.bytes, before.bytes);
-      need.files += now.files - std::min(now.files, before.files);
-      if (is_in_memory(top)) in_memory += now.bytes;
-      ++index;
+      need.files += now.files - std::min(now.files, before.files) + (plan ? 0 : inodes_of_a_store);
     }
     for (const auto& [device, need] : needs) FERRY_TRY(check_room(need));
     const std::uint64_t more = in_memory - std::min(in_memory, memory_bytes);
@@ -175,10 +185,13 @@ Result<> Arrival::receive(Stream& stream) {
     FERRY_TRY(send_message(stream, here));
   }
   const auto all = FERRY_TRY(receive_message<Plan>(stream));
-  if (!state.plan) FERRY_TRY(state.create_roots(all));
+  if (!state.plan) state.look_at_roots(all);
   Plan plan = state.without_passed_over(all);
-  if (plan.roots.size() != state.roots.size()) return fail("the source has changed its roots");
+  if (state.plan && plan.roots.size() != state.roots.size())
+    return fail("the source has changed its roots");
   FERRY_TRY(state.check_room_for(plan));
+  for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
+    FERRY_TRY(state.roots.emplace_back(state.scope, plan.roots[index]).create());
   FERRY_TRY(state.receive_roots(stream, all));
   state.plan = std::move(plan);
   if (all.roots.empty()) return {};

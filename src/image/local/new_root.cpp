@@ -7,7 +7,6 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/random.h"
-#include "image/local/left_stores.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
 
@@ -60,7 +59,6 @@ Result<> NewRoot::create() {
   const WorkingAt working(root);
   must_remove_ = true;
   FERRY_TRY(make_missing(root));
-  remove_unfinished_stores(root);
   if (mkdir(directory.c_str(), S_IRWXU) != 0 || chmod(directory.c_str(), S_IRWXU) != 0) {
     const int number = errno == ENOENT ? EACCES : errno;
     return tl::unexpected(Error{

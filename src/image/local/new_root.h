@@ -14,7 +14,7 @@ class NewRoot {
   NewRoot(const NewRoot&) = delete;
   ~NewRoot();
 
-  // Makes the root too, if this host lacks it, and removes what earlier arrivals have left there.
+  // Makes the root too, if this host lacks it.
   Result<> create();
 
   Result<> receive(Stream& stream, const RootPlan& plan, const MetadataPolicy& policy);
