@@ -237,7 +237,7 @@ struct Departure::State {
   Result<std::shared_ptr<const UnusedDisks>> watch_unused(Sources& found,
                                                           const std::vector<Tree>& trees) const {
     if (std::ranges::count(found.mounts, "", &Mount::type) > 0) return scope.unused_disks;
-    const auto unused = std::make_shared<UnusedDisks>();
+    auto unused = std::make_shared<UnusedDisks>();
     const auto point_of = [&](const std::string& path) {
       const Mount* const mount = mount_at(path, found.mounts);
       return mount != nullptr ? mount->point : "";
