@@ -46,7 +46,8 @@ void clean_up(int keeper_pid, const std::string& scratch_directory,
               const keeper::SetLeftovers& leftovers) {
   if (keeper_pid != 0) reap(keeper_pid);
   if (access(scratch_directory.c_str(), F_OK) == 0)
-    clear_scratch_directory(leftovers.directory.empty() ? scratch_directory : leftovers.directory, leftovers.fate, leftovers.temporary);
+    clear_scratch_directory(leftovers.directory.empty() ? scratch_directory : leftovers.directory,
+                            leftovers.fate, leftovers.temporary);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,

@@ -63,7 +63,12 @@ class Run:
         method = dice.choice(["auto", "auto", "stop-and-copy", "pre-copy"])
         loses_power = bool(self.nodes.disks) and dice.random() < 0.3
         print(f"drain {source} --to {destination} --method {method}", "and cut its power" * loses_power)
-        self.job.drain(source, "--to", destination, "--method", method)
+        drained = self.job.ferry("drain", source, "--to", destination, "--method", method)
+        # A file in a directory that the ranks have closed to themselves cannot be read, so they stay.
+        if drained.status == 1 and "the user may not read it" in drained.stderr:
+            loses_power = False
+        else:
+            drained.ok()
         if loses_power:
             self.nodes.power_off(source)
             self.nodes.network.reconnect(source)

@@ -4,10 +4,10 @@
 
 #include "image/files/client_cache.h"
 #include "image/files/nameless.h"
+#include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/properties/compare.h"
 #include "image/transfer.h"
-#include "image/files/names.h"
 
 namespace ferry::image {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <mutex>
 
+#include "image/file_ids/restore.h"
 #include "image/local/arrival.h"
 #include "image/process.h"
-#include "image/file_ids/restore.h"
 
 namespace ferry::image {
 

@@ -9,6 +9,7 @@
 #include "image/destination/target_tree.h"
 #include "image/destination/twin_host.h"
 #include "image/files/client_cache.h"
+#include "image/files/names.h"
 #include "image/files/old_pages.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
@@ -16,7 +17,6 @@
 #include "image/replay/twin_filter.h"
 #include "image/trace/tracer.h"
 #include "image/wire.h"
-#include "image/files/names.h"
 
 namespace ferry::image {
 namespace {

@@ -48,7 +48,7 @@ class TargetTree {
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
   TreeDescriptors descriptors_;                      // from complete() to finish()
-  RestoredIds ids_;  // from finish() on
+  RestoredIds ids_;                                  // from finish() on
 };
 
 }  // namespace ferry::image

@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <climits>
-#include <ranges>
 #include <map>
+#include <ranges>
 
 #include "image/file_ids/guest_memory.h"
 #include "image/file_ids/listing_order.h"
@@ -158,9 +158,10 @@ std::vector<FileRule> OwnRules::all() const {
   return rules_;
 }
 
-Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
-                          const FileRestorer& files, const GroupFiles& group,
-                          const TreeImage& image) {
+Result<RestoredIds> restore_file_ids(const Process::State& rank,
+                                     std::span<const RemoteMemory* const> memories,
+                                     const FileRestorer& files, const GroupFiles& group,
+                                     const TreeImage& image) {
   const std::vector<Guest> guests = FERRY_TRY(find_guests(memories, image));
   if (guests.empty()) return RestoredIds();
   const int pid = rank.kept->pid();

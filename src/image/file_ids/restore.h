@@ -1,10 +1,11 @@
 // Giving a rebuilt process the device and inode numbers that it knows.
 #pragma once
 
+#include <mutex>
+
 #include "image/files/file_restorer.h"
 #include "image/image.h"
 #include "image/local/copied_file.h"
-#include <mutex>
 
 namespace ferry::image {
 
@@ -35,9 +36,10 @@ struct RestoredIds {
 
 // Once memory, descriptors and directories are in place. `memories` go with the image's processes,
 // which all get the same numbers, as do the programs that they start from now on.
-Result<RestoredIds> restore_file_ids(const Process::State& rank, std::span<const RemoteMemory* const> memories,
-                          const FileRestorer& files, const GroupFiles& group,
-                          const TreeImage& image);
+Result<RestoredIds> restore_file_ids(const Process::State& rank,
+                                     std::span<const RemoteMemory* const> memories,
+                                     const FileRestorer& files, const GroupFiles& group,
+                                     const TreeImage& image);
 
 // After the commit, when every rank that arrives along has added its rules.
 Result<> add_rules_of_companions(const Process::State& rank,

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <set>
 
-#include "image/proc.h"
 #include "image/files/names.h"
+#include "image/proc.h"
 
 namespace ferry::image {
 namespace {

@@ -103,7 +103,7 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   if (has_other_name &&
       (!is_unlinked(path) || is_networked(source) || is_at_or_below(path, scratch_mount)))
     return with_another_name(path);
-  const FileKind kind = reachable || has_other_name ? kind_at(path)
+  const FileKind kind = reachable || has_other_name   ? kind_at(path)
                         : path.starts_with("/memfd:") ? FileKind::memfd
                                                       : FileKind::unlinked;
 

@@ -1,5 +1,7 @@
 #include "image/local/store.h"
 
+#include "base/catching.h"
+#include "base/log.h"
 #include "image/local/paths.h"
 #include "image/local/real_paths.h"
 
@@ -24,7 +26,13 @@ std::string Store::host_path(const std::string& seen_path) const {
 
 void Store::watch(Host host) {
   const std::scoped_lock lock(mutex_);
-  if (!real_paths_) real_paths_ = std::make_unique<RealPaths>(roots_, work_paths_, std::move(host));
+  if (real_paths_) return;
+  // The ranks already run here. The next move and the job's end check the store in any case.
+  const Result<> started = catching([&] {
+    real_paths_ = std::make_unique<RealPaths>(roots_, work_paths_, std::move(host));
+    return Result<>();
+  });
+  if (!started) say("no links or stop files reach the job's files: {}", started.error().message);
 }
 
 void Store::stop_watching() {
