@@ -63,7 +63,12 @@ enum class Cordon : std::uint8_t { open, draining, drained };
 
 // See drain/common_stalls.h.
 constexpr std::uint32_t all_stalls = UINT32_MAX;
-enum class StallReadiness : std::uint8_t { some_are_not_ready, all_are_ready, no_other_drain };
+enum class StallReadiness : std::uint8_t {
+  some_are_not_ready,
+  all_are_ready,
+  no_other_drain,
+  storm,  // only for stall 0, which asks nothing else: many nodes are being drained
+};
 
 // The node's interfaces for new links, and for the state of ranks, to the nodes that it has needed.
 struct NetworkUse {

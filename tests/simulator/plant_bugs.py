@@ -163,7 +163,7 @@ STORM_BUGS = [
     ("a deadline allows no oversubscription", "src/protocol/drain/placing.cpp",
      " || is_before_deadline(now),", ","),
     ("the first notice stalls the job before the others have come", "src/protocol/drain/common_stalls.cpp",
-     "if (now < std::min(others_until_, latest)) return false;", ""),
+     "if (company_ >= Company::few) return true;", "return true;"),
 ]
 
 

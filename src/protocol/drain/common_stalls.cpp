@@ -6,10 +6,21 @@
 
 namespace ferry::protocol::drain {
 
+bool CommonStalls::knows_company(Instant latest, Instant now) {
+  if (company_ >= Company::few) return true;
+  if (now >= latest || granted_ == all_stalls || (company_ == Company::asked && now >= until_)) {
+    company_ = Company::few;
+  } else if (company_ == Company::unknown && now >= until_) {
+    company_ = Company::asked;
+    until_ = now + timeouts::common_stall_min;
+    question_ = {0};
+  }
+  return company_ == Company::few;
+}
+
 // Nodes of one job take about equally long, so a node waits at most as long as it has worked.
 bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   if (stall <= granted_) return true;
-  if (now < std::min(others_until_, latest)) return false;
   const bool has_waited = stall <= ready_;
   if (!has_waited) {
     ready_ = stall;
@@ -24,6 +35,8 @@ bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
 }
 
 void CommonStalls::on_answer(std::uint32_t stall, StallReadiness readiness) {
+  if (stall == 0 && company_ == Company::asked)
+    company_ = readiness == StallReadiness::storm ? Company::storm : Company::few;
   if (stall != ready_ || stall <= granted_) return;
   if (readiness == StallReadiness::some_are_not_ready) question_ = {stall};
   if (readiness == StallReadiness::all_are_ready) granted_ = stall;

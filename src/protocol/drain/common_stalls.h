@@ -24,8 +24,11 @@ class CommonStalls {
   // Snapshots count from 1, and the freeze is all_stalls. No wait lasts beyond `latest`.
   bool may_begin(std::uint32_t stall, Instant latest, Instant now);
   void on_answer(std::uint32_t stall, StallReadiness readiness);
-  // No stall begins earlier, so that the drains that start until then can join it.
-  void expect_others(Instant until) { others_until_ = until; }
+  // Other notices may come until then. Their drains are to share this one's stalls.
+  void expect_others(Instant until) { company_ = Company::unknown, until_ = until; }
+  // Must hold before the first may_begin(). No wait lasts beyond `latest`.
+  bool knows_company(Instant latest, Instant now);
+  bool is_in_storm() const { return company_ == Company::storm; }
   void go_on_alone() { ready_ = granted_ = all_stalls; }
 
   std::uint32_t stalls_ready() const { return ready_; }
@@ -33,11 +36,13 @@ class CommonStalls {
   bool take_timeout() { return std::exchange(timed_out_, false); }
 
  private:
+  enum class Company : std::uint8_t { unknown, asked, few, storm };
+
   const Instant began_;
   std::uint32_t ready_ = 0;    // only grows
   std::uint32_t granted_ = 0;  // only grows; at most ready_
-  Instant until_;              // the end of the wait, while granted_ is below ready_
-  Instant others_until_;
+  Instant until_;  // the end of the wait, while granted_ is below ready_ or the company is open
+  Company company_ = Company::few;
   std::optional<AskForStall> question_;
   bool timed_out_ = false;
 };

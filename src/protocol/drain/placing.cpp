@@ -160,13 +160,13 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
                           const NodeState& node, Instant now) {
   Attempts& attempts = attempts_.at(rank);
   attempts.next_at = now + timeouts::drain_tick;
-  attempts.holds_freeze = true;
+  const bool held_freeze = std::exchange(attempts.holds_freeze, true);
   // This node may be cut off by a partition. Wait: the partition heals, or else the job stops.
   if (lack == Lack::others || !node.sees_every_rank) return;
   const bool is_refused = lack == Lack::parting && !left_out_of_order(rank, node).empty();
   if (lack == Lack::parting && !is_refused && leaves_some_behind(rank, request)) {
     attempts.is_inseparable = true;  // so it waits for the others of its group
-    attempts.holds_freeze = false;
+    attempts.holds_freeze = held_freeze;
     return;
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;

@@ -171,6 +171,10 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
   const auto awaits_freeze = [&](Rank rank) { return node.leaving.at(rank).awaits_freeze(); };
   if (std::ranges::none_of(planned_, awaits_freeze)) planner_.reset();
   if (!planner_ && (must_wait || std::ranges::none_of(moving_, awaits_freeze))) return false;
+  if (!common_stalls_.knows_company(std::min(latest_freeze(node), due_), now)) {
+    if (const auto question = common_stalls_.take_question()) actions_.emplace_back(*question);
+    return false;
+  }
   PlannerInput input{.free_memory_bytes = node.free_memory_bytes,
                      .must_wait = must_wait,
                      .due = due_,
@@ -202,6 +206,11 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
   RankProfiles profiles;
   planned_.clear();
   move::Method method = options_.method;
+  // A common stall is as long as its worst twin makes it, and every node waits for the last twin.
+  if (method == move::Method::automatic && common_stalls_.is_in_storm()) {
+    log(LogLevel::info, "no replay: many nodes have a notice");
+    method = move::Method::precopy;
+  }
   for (const auto& [rank, twin] : input.twins) {
     const move::RankProfile& profile = profiles[rank] = node.profile(rank);
     planned_.push_back(rank);

@@ -9,7 +9,12 @@ namespace {
 constexpr std::size_t absent_nodes_per_heartbeat = 4;
 constexpr std::size_t held_questions_max = 4096;
 
+// From this many drains on, even a whole copy in their common stall costs each only a quarter of
+// it.
+constexpr std::size_t drains_in_a_storm = 4;
+
 StallReadiness readiness_for(const StallQuery& asked, const RankTable::DrainingNodes& draining) {
+  if (asked.stall == 0 && draining.size() >= drains_in_a_storm) return StallReadiness::storm;
   StallReadiness readiness = StallReadiness::no_other_drain;
   for (const auto& [node, stalls_ready] : draining) {
     if (node == asked.asker) continue;

@@ -279,9 +279,18 @@ TEST(CommonStalls, TellsOfATimeoutThatComesWithAnAnswer) {
 TEST(CommonStalls, WaitsForOtherNoticesOnlyWhileTheDeadlineAllows) {
   CommonStalls stalls{Instant()};
   stalls.expect_others(Instant(2s));
-  EXPECT_FALSE(stalls.may_begin(1, never, Instant(1s)));
+  EXPECT_FALSE(stalls.knows_company(never, Instant(1s)));
   EXPECT_FALSE(stalls.take_question());
-  EXPECT_TRUE(stalls.may_begin(1, Instant(1s), Instant(1s)));
+  EXPECT_TRUE(stalls.knows_company(Instant(1s), Instant(1s)));
+}
+
+TEST(CommonStalls, LearnsOfAStormOnceOtherNoticesHaveHadTimeToCome) {
+  CommonStalls stalls{Instant()};
+  stalls.expect_others(Instant(2s));
+  EXPECT_FALSE(stalls.knows_company(never, Instant(2s)));
+  stalls.on_answer(stalls.take_question().value().stall, StallReadiness::storm);
+  EXPECT_TRUE(stalls.knows_company(never, Instant(2s)));
+  EXPECT_TRUE(stalls.is_in_storm());
 }
 
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
