@@ -11,7 +11,7 @@ APPEND_LOCKED = "; fcntl.flock(file, fcntl.LOCK_EX); file.write('x'); file.flush
 
 def start(ferry, hosts, directory, *layout):
     orders = ferry.make_directory(ferry.root / "orders")
-    return ScriptedRanks(orders, lambda *words: hosts.start(*layout, *words, cwd=directory))
+    return ScriptedRanks(orders, lambda *words: hosts.start("--independent-ranks", *layout, *words, cwd=directory))
 
 
 def refusal(ranks, *options):
@@ -114,7 +114,8 @@ def test_log_that_is_opened_for_each_line(ferry, site):
 def test_fortran_log_that_is_opened_for_each_line(ferry, site, log, version):
     hosts = site(2)
     directory, stop = hosts.nfs(version), ferry.root / "stop"
-    job = hosts.start("-n", 2, "--spares", 1, program("lab/reopened_log"), log, stop, cwd=directory)
+    job = hosts.start("--independent-ranks", "-n", 2, "--spares", 1, program("lab/reopened_log"), log, stop,
+                      cwd=directory)
     job.wait_for_output("step 1\n")
     move = job.wait_running().ferry("move", 1, "--to", "host1", "--json").json()["moves"][-1]
     if log == "shared":

@@ -1,4 +1,5 @@
-# A file server at ./shared. `drain_while_silent` drains rank 1 while that does not answer, and fails if the node may then lose power.
+# A file server at ./shared. `drain_while_silent FILE` drains rank 1 while that does not answer, and fails
+# if the node may then lose power although the server lacks "history" in that file.
 need bindfs
 mkdir server shared
 bindfs -f server shared &
@@ -9,6 +10,7 @@ drain_while_silent() {
   control && return
   kill -STOP $SERVER
   drain 1
+  local stored=$(<"server/$1")
   kill -CONT $SERVER
-  ((DRAIN_STATUS != 0)) || fail "\"$(tail -1 "$DRAINS")\", but the file server has not answered"
+  ((DRAIN_STATUS != 0)) || [[ $stored == history ]] || fail "\"$(tail -1 "$DRAINS")\", but the file server lacks the data"
 }
