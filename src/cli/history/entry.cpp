@@ -42,7 +42,6 @@ std::string advise(const move::Outcome& outcome, const std::string& destination)
     case undrain:
       return fmt::format("try another node, or run `ferry undrain {}`", destination);
     case free_slot:
-      return fmt::format("try another node, make room on {}, or give --oversubscribe", destination);
     case make_room:
       return fmt::format("try another node, or make room on {}", destination);
     case mend_at_source:
