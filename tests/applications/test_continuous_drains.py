@@ -56,6 +56,7 @@ class Site:
         for host in self.hosts.names:
             self.reset(self.disk, host)
         return self.hosts.start("-n", RANKS, "--spares", NODES - nodes, "--ppn", RANKS // nodes,
+                                *["--independent-ranks"] * (self.layout == "shared"),
                                 *self.application.command.split(), cwd=self.directory, env=ENVIRONMENT)
 
     def disk_of(self, host):
