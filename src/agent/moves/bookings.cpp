@@ -53,7 +53,9 @@ std::optional<move::DestinationAborted> Bookings::try_to_book(const move::Prepar
     return refuse("is still busy with an earlier move of the rank", try_later);
   }
   if (free_slots() == 0 && !request.oversubscribes) {
-    return refuse(fmt::format("has no room: no slot of its {} is free; --oversubscribe allows more", node.slots), free_slot);
+    return refuse(fmt::format("has no room: no slot of its {} is free; --oversubscribe allows more",
+                              node.slots),
+                  free_slot);
   }
   const std::uint64_t memory_bytes = needs.present_bytes();
   if (const std::uint64_t free = room_for({}); free < memory_bytes) {
