@@ -155,7 +155,7 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
                           const NodeState& node, Instant now) {
   Attempts& attempts = attempts_.at(rank);
   attempts.next_at = now + timeouts::drain_tick;
-  attempts.holds_freeze = true;
+  const bool held_freeze = std::exchange(attempts.holds_freeze, true);
   // This node may be cut off by a partition. Wait: the partition heals, or else the job stops.
   if (lack == Lack::others || !node.sees_every_rank) return;
   const bool is_refused = lack == Lack::parting && !left_out_of_order(rank, node).empty();
@@ -163,8 +163,8 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
     attempts.is_inseparable = true;  // so it waits for the others of its group
     // Those that this drain is moving cannot come back by themselves, so it calls them off.
     const auto is_moving = [&](Rank other) { return std::ranges::count(moving_, other) > 0; };
-    attempts.holds_freeze = attempts.bars_order =
-        is_drain() && std::ranges::any_of(group_here(rank, node), is_moving);
+    attempts.bars_order = is_drain() && std::ranges::any_of(group_here(rank, node), is_moving);
+    attempts.holds_freeze = held_freeze || attempts.bars_order;
     return;
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;
