@@ -1,11 +1,12 @@
 """What a rank has written on a node's own disk travels with it, or is refused by name."""
 
+import re
 import subprocess
 
 import pytest
 
 from harness import FERRY, program, wait_until
-from harness.own_disks import PARTED, OwnDisks, names_seen_by
+from harness.own_disks import PARTED, OwnDisks, names_seen_by, seen_by
 from harness.steps import Steps
 
 LOGGER = program("moves/reopened_log")
@@ -80,20 +81,30 @@ def test_parted_ranks_take_their_closed_files_and_the_node_may_lose_power(ferry,
     finish(ferry, job)
 
 
-@pytest.mark.parametrize("script, name, reason", [
-    (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK", "b0", "has made the hard link"),
-    ("mkfifo pipe$FERRY_RANK", "pipe0", "named pipe"),
-    ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch", "many0", "more than 4096"),
-], ids=["hard link", "named pipe", "too many"])
-@pytest.mark.parametrize("made, check", [
-    ("open('a', 'w').close(); os.link('a', 'b')", "assert os.path.samefile('a', 'b') and os.stat('a').st_nlink == 2"),
-    ("os.mkfifo('pipe')", "import stat; assert stat.S_ISFIFO(os.stat('pipe').st_mode)"),
-    ("os.mkdir('many'); [open(f'many/{i}', 'w').close() for i in range(12000)]",
-     "assert sorted(map(int, os.listdir('many'))) == list(range(12000))"),
+@pytest.mark.parametrize("script, is_right", [
+    (": > a$FERRY_RANK; ln a$FERRY_RANK b$FERRY_RANK",
+     lambda top: (top / "a0").samefile(top / "b0") and (top / "a0").stat().st_nlink == 2),
+    ("mkfifo pipe$FERRY_RANK", lambda top: (top / "pipe0").is_fifo()),
+    ("mkdir many$FERRY_RANK; seq -f many$FERRY_RANK/%g 4100 | xargs touch",
+     lambda top: sorted(int(path.name) for path in (top / "many0").iterdir()) == list(range(1, 4101))),
 ], ids=["hard link", "named pipe", "many"])
-def test_links_pipes_and_many_files_travel(ferry, hosts, made, check):
-    steps = Steps(ferry, hosts, made, check)
-    steps.move("host1", "host2")
+def test_links_pipes_and_many_files_travel(ferry, hosts, script, is_right):
+    job = start(ferry, hosts, script)
+    for node in "host1", "host2":
+        job.move([0], node)
+        assert is_right(seen_by(job, 0, ferry.directory))
+    finish(ferry, job)
+
+
+def test_what_remains_of_a_crowded_directory_travels(ferry, cluster):
+    steps = Steps(
+        ferry, cluster(2, private_directory=ferry.directory),
+        "os.mkdir('out'); [open(f'out/{i:016}', 'w').close() for i in range(12000)]",
+        "[os.unlink(f'out/{i:016}') for i in range(1, 11999)]",
+        "assert sorted(map(int, os.listdir('out'))) == [0, 11999]")
+    steps.move("host1")
+    steps.advance()
+    steps.move("host0")
     steps.finish()
 
 
@@ -105,6 +116,16 @@ def test_nothing_is_refused_in_a_directory_that_both_nodes_see(ferry, hosts):
     job.drain("host0", "--to", "host1")
     assert names_seen_by(job, 0, ferry.directory) == ["log.0", "log.1"]
     finish(ferry, job)
+
+
+def test_nothing_stays_behind_in_the_working_directory(ferry, hosts):
+    hosts.shell("host0", "touch everywhere tides.nc")
+    hosts.shell("host1", "touch everywhere")
+    job = start(ferry, hosts)
+    job.move([0], "host1")
+    assert names_seen_by(job, 0, ferry.directory) == ["everywhere", "log.0", "log.1", "tides.nc"]
+    finish(ferry, job)
+    assert files_on(ferry, hosts, "host1") == ["everywhere"]
 
 
 def start_consumer(ferry, hosts, script, removal):
@@ -135,6 +156,21 @@ def test_an_input_that_the_rank_has_removed_is_not_there_when_it_returns(ferry, 
     steps.move("host0")
     steps.finish()
     assert files_on(ferry, hosts, "host0") == []
+
+
+def test_a_directory_that_the_rank_has_removed_goes_at_home_unless_somebody_has_filled_it(ferry, hosts):
+    hosts.shell("host0", "mkdir -m 777 users")
+    job = start_consumer(ferry, hosts,
+                         "mkdir -p both; [ $FERRY_RANK = 1 ] || mkdir -p cleaned filled own users",
+                         "for name in 'both', 'filled', 'own', 'users': os.rmdir(name)")
+    job.move([0], "host1")
+    hosts.shell("host0", "touch filled/theirs; rmdir cleaned")
+    consume(ferry, job)
+    job.move([0], "host0")
+    assert names_seen_by(job, 0, ferry.directory) == ["cleaned"]
+    (ferry.root / "stop").touch()
+    job.wait().ok()
+    assert hosts.shell("host0", "find . -mindepth 1").split() == ["./filled", "./filled/theirs"]
 
 
 @pytest.mark.parametrize("hindrance", ["size=4m", "noexec"])
@@ -176,7 +212,9 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
     wait_until(lambda: used_kibibytes() > 1024, "the file to begin arriving")
     destination.shell(f"mount -o remount,size=28m {disk}")
     (attempt,) = move.wait().json()["moves"]
-    assert attempt["outcome"] == ("refused" if directory == "." else "aborted") and "restart.0: No space left" in attempt["reason"]
+    assert attempt["outcome"] == ("refused" if directory == "." else "aborted")
+    sent = "restart.[01]" if directory == "." else "restart.0"  # the working directory travels whole
+    assert re.search(f"{sent}( at the destination)?: No space left", attempt["reason"])
     wait_until(lambda: used_kibibytes() == 0, "the part that arrived to be removed")
     assert job.rank(0)["node"] == "host0"
     job.move([0], "host2")
@@ -184,15 +222,22 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
     finish(ferry, job)
 
 
-@pytest.mark.parametrize("step", ["os.makedirs('a/b/c')", "os.makedirs('a/b/c'); os.chdir('a/b')"],
+@pytest.mark.parametrize("script", ["mkdir -p a$FERRY_RANK/b/c", "mkdir -p a$FERRY_RANK/b; cd a$FERRY_RANK/b"],
                          ids=["directories", "working directory"])
-def test_a_directory_that_the_destination_cannot_create_costs_only_the_move(ferry, hosts, step):
-    steps = Steps(ferry, hosts, step, "pass")
-    hosts.shell("host1", "mount -o remount,nr_inodes=3 .")
-    assert "inodes" in refusal(steps.job, "host1")
+def test_a_directory_that_the_destination_cannot_create_costs_only_the_move(ferry, hosts, script):
+    """The inodes run out after the first pass, so it is the freeze that meets a new directory."""
+    job = start_consumer(ferry, hosts, script, "os.makedirs('late/b')")
+    hosts.holds.arm("source.flush")
+    move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", inside=job.inside)
+    hosts.holds.wait("source.flush")
+    consume(ferry, job)
+    hosts.shell("host1", "mount -o remount,nr_inodes=$(($(df --output=iused . | tail -1) + 1)) .")
+    hosts.holds.release("source.flush")
+    failed = move.wait()
+    assert failed.status == 1 and ("No space left" in failed.stdout or "inodes" in failed.stdout)
     wait_until(lambda: files_on(ferry, hosts, "host1") == [], "the store to be removed")
-    steps.move("host2")
-    steps.finish()
+    assert "inodes" in refusal(job, "host1")
+    consume_and_return(ferry, job, "host2")
 
 
 def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry, hosts):
@@ -200,6 +245,19 @@ def test_a_program_that_a_wrapper_has_staged_may_be_at_the_destination_too(ferry
     job = start(ferry, hosts, 'cp "$1" staged$FERRY_RANK; set -- ./staged$FERRY_RANK "$2"')
     job.move([0], "host1")
     finish(ferry, job)
+
+
+def test_a_file_travels_that_was_made_after_very_many_others(ferry, hosts):
+    """All but the last are removed again."""
+    script = ('for i in $(seq 132); do mkdir -p many/$i; seq -f many/$i/%g 1000 | xargs touch; done; '
+              ': > last; rm -r many; exec "$@"')
+    job = hosts.start("-n", 1, "--spares", 3, "sh", "-c", script,
+                      "sh", LOGGER, ferry.root / "stop").wait_running()
+    job.wait_for_output("step ")
+    job.move([0], "host1")
+    assert names_seen_by(job, 0, ferry.directory) == ["last", "log.0"]
+    (ferry.root / "stop").touch()
+    job.wait().ok()
 
 
 def test_closed_files_take_none_of_the_destinations_descriptors(ferry, hosts):
