@@ -74,13 +74,13 @@ def test_much_closed_input_bars_no_move(ferry, hosts):
     "view = mmap.mmap(file.fileno(), 1); view[0] = ord('5'); view.close(); file.close()"],
     ids=["closed", "open", "through a mapping"])
 def test_a_write_reaches_the_next_node_and_leaves_its_own_input_alone(ferry, hosts, write):
-    stage_as_the_user(hosts, hosts.names)
+    stage(hosts, hosts.names)
     steps = Steps(ferry, hosts, "file = open('input', 'r+b', buffering=0)", write, "assert open('input').read() == '5\\n'")
     steps.move("host1")
     steps.advance()
     steps.move("host2")
     steps.finish()
-    assert hosts.shell("host1", "cat input") == hosts.shell("host2", "cat input") == "3\n"
+    assert [hosts.shell(name, "cat input") for name in hosts.names] == ["5\n", "3\n", "3\n"]
 
 
 def stage_as_the_user(hosts, names):
@@ -115,4 +115,4 @@ def test_an_empty_file_that_is_open_is_not_shared_with_another_node(ferry, hosts
     steps = Steps(ferry, hosts, "file = open('input', 'r+')", "print('output', file=file, flush=True)")
     steps.move("host1")
     steps.finish()
-    assert hosts.shell("host1", "cat input") == ""
+    assert [hosts.shell(name, "cat input") for name in ("host0", "host1")] == ["output\n", ""]
