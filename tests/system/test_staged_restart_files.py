@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.own_disks import hosts  # noqa: F401
+from harness.own_disks import hosts, seen_by  # noqa: F401
 from harness.steps import Steps
 
 OLD_RESTART = "printf old >restart"
@@ -30,6 +30,20 @@ def test_the_rank_finds_its_own_version_on_every_node(ferry, hosts, change, foun
     assert steps.job.stdout.count(f"found {found}") == 2
 
 
+def test_files_that_differ_from_the_original_by_one_byte_are_kept(ferry, hosts):
+    large = "truncate -s 65M large; echo {} >>large; touch -d @{} large"
+    hosts.stage(hosts.names, "head -c 600K /dev/zero >small; " + large.format("a", 1000))
+    hosts.stage(["host1"], "truncate -s -1 small; printf x >>small")
+    hosts.stage(["host2"], large.format("b", 1000))
+    steps = Steps(ferry, hosts, "for name in 'small', 'large': open(name, 'w').close()", "pass")
+    own = {node: hosts.shell(node, "md5sum small large") for node in ("host1", "host2")}
+    for node in own:
+        steps.move(node)
+        assert [seen_by(steps.job, 0, ferry.directory / name).stat().st_size for name in ("small", "large")] == [0, 0]
+    steps.finish()
+    assert {node: hosts.shell(node, "md5sum small large") for node in own} == own
+
+
 def test_a_copy_that_a_process_uses_is_not_replaced(ferry, hosts):
     hosts.stage(hosts.names, OLD_RESTART)
     reader = ferry.spawn("sh", "-c", "exec <restart; echo open; exec sleep 1000",
@@ -49,6 +63,17 @@ def test_a_file_that_somebody_else_has_removed_stays_on_the_other_nodes(ferry, h
     hosts.shell("host0", "rm restart")
     steps.move("host1")
     assert hosts.shell("host1", "cat restart") == "old"
+    steps.finish()
+
+
+def test_opening_a_staged_file_keeps_the_ranks_lock_and_shows_it_no_child(ferry, hosts):
+    hosts.stage(["host0"], OLD_RESTART)
+    steps = Steps(ferry, hosts, """
+import fcntl, signal
+signal.signal(signal.SIGCHLD, lambda *_: os.abort())
+reader = open('restart'); fcntl.lockf(reader, fcntl.LOCK_SH); writer = open('restart', 'a')
+assert 'POSIX' in open(f'/proc/self/fdinfo/{reader.fileno()}').read()
+assert open('/proc/thread-self/children').read() == ''""", "pass")
     steps.finish()
 
 
