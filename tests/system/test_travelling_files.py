@@ -66,9 +66,10 @@ def test_a_group_that_the_copy_cannot_have_is_a_loss(ferry, hosts):
         pytest.skip("root can give any group")
     job = start_consumer(ferry, hosts, "umask 027; touch file$FERRY_RANK", "")
     hosts.network.hosts["host0"].shell(f"chgrp {FOREIGN_GROUP} {ferry.directory}/file0")
-    assert f"the group {FOREIGN_GROUP}" in job.refusal(0, "host1")
+    assert f"the group {FOREIGN_GROUP}" in refusal(job, "host1")
     job.move([0], "host1", "--accept", "file-attributes")
     assert seen_by(job, 0, ferry.directory / "file0").stat().st_mode & 0o777 == 0o600
+    consume(ferry, job)
     (ferry.root / "stop").touch()
     job.wait().ok()
 
@@ -81,7 +82,8 @@ def test_a_directory_stays_private_where_those_above_it_are_more_open(ferry, hos
     job = start_consumer(ferry, hosts, "mkdir -m 755 above/open$FERRY_RANK", "")
     job.move([0], "host1")
     assert seen_by(job, 0, ferry.directory / "above").stat().st_mode & 0o777 == 0o700
-    assert hosts.shell("host1", "stat -c %a above .ferry-store-*; ls -A above").split() == ["755", "700"]
+    assert hosts.shell("host1", "stat -c %a above .ferry-store-*; ls -A above").split() == ["755", "300"]
+    consume(ferry, job)
     (ferry.root / "stop").touch()
     job.wait().ok()
 
@@ -100,7 +102,7 @@ def test_a_link_is_replaced_on_a_return_and_must_not_lose_its_target(ferry, host
 def test_a_rank_that_empties_its_tmpdir_still_takes_its_files(ferry, hosts):
     job = start(ferry, hosts, "echo early > early$FERRY_RANK; find $TMPDIR -mindepth 1 -delete")
     job.move([0], "host1")
-    assert {"early0", "log.0"} <= set(names_seen_by(job, 0, ferry.directory))
+    assert names_seen_by(job, 0, ferry.directory) == ["early0", "early1", "log.0", "log.1"]
     finish(ferry, job)
 
 
@@ -159,6 +161,8 @@ def test_a_store_goes_with_the_last_rank_that_uses_it(ferry, hosts):
     job.move([1], "host2")
     assert files_on(ferry, hosts, "host1") == [] and len(stores_on("host2")) == 2
     finish(ferry, job)
+    assert files_on(ferry, hosts, "host2") == []
+    assert {f"{name}{rank}" for name in ("log.", "staged", "stream") for rank in (0, 1)} <= set(files_on(ferry, hosts, "host0"))
 
 
 # Writes a directory for each step, as OpenFOAM does, and keeps the last three.
@@ -215,7 +219,7 @@ def test_files_in_a_directory_that_the_rank_cannot_enter_refuse_the_move(ferry, 
     steps = Steps(ferry, cluster(2, private_directory=ferry.directory),
                   "os.mkdir('out'); open('out/log', 'w').close(); os.chmod('out', 0o600)",
                   "os.chmod('out', 0o700)", "os.stat('out/log')")
-    assert "/out" in steps.job.ferry("move", 0, "--to", "host1").stderr
+    assert f"{ferry.directory}/out" in steps.job.ferry("move", 0, "--to", "host1").stderr
     steps.advance()
     steps.move("host1")
     steps.finish()
@@ -229,6 +233,15 @@ def test_an_old_copy_goes_from_a_directory_that_has_become_read_only(ferry, clus
     steps.advance()
     steps.move("host0")
     steps.finish()
+
+
+def test_no_outdated_file_stays_in_a_read_only_directory_of_the_first_node(ferry, hosts):
+    steps = Steps(ferry, hosts, "os.mkdir('out'); open('out/a', 'w').close(); open('out/b', 'w').close();"
+                                "os.chmod('out', 0o555)",
+                  "for name in 'ab':\n with open(f'out/{name}', 'w') as file: print(name, file=file)")
+    steps.job.drain("host0")
+    steps.finish()
+    assert hosts.shell("host0", "stat -c %a out; ls -A out; cat out/a out/b").split() == ["555", "a", "b", "a", "b"]
 
 
 def test_a_directory_that_is_renamed_during_a_second_stay_is_still_the_ranks(ferry, cluster):
