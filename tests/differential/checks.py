@@ -5,8 +5,6 @@ import re
 import textwrap
 from collections import Counter
 
-from generator import STAGED_INPUT
-
 # Failing closed must not mean never moving. A smaller sample proves nothing either way.
 MOVED_SHARE_MIN = 0.8
 SAMPLE_SIZE_MIN = 50
@@ -39,12 +37,11 @@ def differing_file(expected, found):
     return ""
 
 
-def misleading_leftover(expected, found):
-    """A file on a node that the rank has left must be staged input, be marked as stale, or be final."""
-    for (node, path), text in sorted(found.leftovers.items()):
-        staged = path.endswith(f"/{STAGED_INPUT}") and text in expected.leftovers.values()
-        if not staged and "/.ferry-stale-" not in path and text != expected.files.get(path):
-            return f"an outdated file is left on a node\n{node}: {path} {text}"
+def changed_spare(expected, found):
+    """The other nodes must end as if no rank had been there: with their staged input, and nothing else."""
+    for node, path in sorted(expected.on_spares.keys() | found.on_spares.keys()):
+        if (text := found.on_spares.get((node, path))) != expected.on_spares.get((node, path)):
+            return f"a spare's disk has changed\n{node}: {path} {text}"
     return ""
 
 
@@ -55,7 +52,7 @@ def compare(expected, found):
     if found.death:
         return f"the job died\n{found.death}"
     return (first_difference(expected.log, found.log) or differing_file(expected.files, found.files)
-            or misleading_leftover(expected, found))
+            or changed_spare(expected, found))
 
 
 def kind_of(failure):

@@ -12,7 +12,6 @@ import time
 import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
-from string import Template
 
 from generator import ENDING, STAGED_INPUT, WRAPPERS
 from harness import BUILD, Cluster, Ferry, HoldPoints, wait_until
@@ -31,8 +30,8 @@ class Record:
     """All that one run of a program has shown."""
 
     log: list = field(default_factory=list)
-    files: dict = field(default_factory=dict)  # on the rank's last node and the shared disk
-    leftovers: dict = field(default_factory=dict)  # regular files on the other nodes
+    files: dict = field(default_factory=dict)  # on the rank's first node and the shared disk
+    on_spares: dict = field(default_factory=dict)  # all that is on the other nodes
     moves: list = field(default_factory=list)  # as in `ferry move --json`
     death: str = ""  # why the job did not end with status 0
 
@@ -103,20 +102,8 @@ class Testbed:
         return any(children_of(thread) for agent in self.cluster.agents.values()
                    for thread in Path(f"/proc/{agent.process.pid}/task").iterdir())
 
-    def list_leftovers(self, node, reports):
-        """In a directory that the rank has made read-only ferry cannot rename a file, and must say so."""
-        files = self.list_files(self.disks_of(node))
-
-        def is_excused(path):
-            real_path = Template(path).safe_substitute(self.environment)
-            return (files.get(os.path.dirname(path)) == "mode=40555"
-                    and f"cannot rename the old copy of {real_path}: Permission denied" in reports)
-        return [(path, text) for path, text in files.items() if "size=" in text and not is_excused(path)]
-
     def run(self, lines, with_moves):
         self.reset_disks()
-        agents = self.cluster.agents
-        said_before = {node: len(agent.stderr) for node, agent in agents.items()}
         run = Run(self, [*lines, *ENDING], with_moves)
         try:
             run.finish()
@@ -124,10 +111,10 @@ class Testbed:
         except (AssertionError, BrokenPipeError) as error:
             run.record.death = f"{error}"[-600:] + run.job.stderr[-1000:]
         run.record.log = run.job.stdout.replace(str(self.ferry.root), "").splitlines()
-        run.record.files = self.list_files({**self.disks_of(run.node), "$SHARED": self.shared})
-        run.record.leftovers = {
-            (node, path): text for node, agent in agents.items() if node != run.node
-            for path, text in self.list_leftovers(node, agent.stderr[said_before[node]:])}
+        first, *spares = self.cluster.names
+        run.record.files = self.list_files({**self.disks_of(first), "$SHARED": self.shared})
+        run.record.on_spares = {(node, path): text for node in spares
+                                for path, text in self.list_files(self.disks_of(node)).items()}
         return run.record
 
 
