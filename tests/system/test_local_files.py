@@ -236,6 +236,7 @@ def test_a_directory_that_the_destination_cannot_create_costs_only_the_move(ferr
     failed = move.wait()
     assert failed.status == 1 and ("No space left" in failed.stdout or "inodes" in failed.stdout)
     wait_until(lambda: files_on(ferry, hosts, "host1") == [], "the store to be removed")
+    hosts.shell("host1", "mount -o remount,nr_inodes=2 .")
     assert "inodes" in refusal(job, "host1")
     consume_and_return(ferry, job, "host2")
 
