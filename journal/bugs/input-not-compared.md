@@ -14,6 +14,6 @@ counts as a log. A name that the listing omits gets a note of its own. Four more
 
 **Cost.** Moves with these differences need `--accept local-files`.
 
-**Test.** `tests/system/test_local_directories.py -k 'compared or difference or busy'`.
+**Test.** `tests/system/test_local_directories.py -k 'travel or large or difference or busy'`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

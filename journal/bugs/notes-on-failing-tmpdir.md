@@ -13,6 +13,6 @@ tmpfs.
 **Cost.** Notes take memory, 256 MiB at most for a rank. A rank that has once needed more notes can no longer move; before, the
 disk was the limit.
 
-**Test.** `disks/notes-on-failing-tmpdir`; `test_local_files.py -k could_not_note` for the bound.
+**Test.** `disks/notes-on-failing-tmpdir`; `test_local_files.py -k very_many_others` for the bound.
 
 **Found by.** The reviews of 0432b01.
