@@ -10,7 +10,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 	-DFERRY_BUILD_EXAMPLES=$(1) -DFERRY_BUILD_TESTS=$(2)
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
-.PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale audit audit-short asan fuzz
+.PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale asan fuzz
 .PHONY: reproducers applications lab lab-short differential differential-short stress-ng
 
 all:
@@ -154,17 +154,13 @@ soak: everything
 nine-days: everything
 	FERRY_BUILD=$(BUILD) tests/nine_days/run $(NINE_DAYS)
 
-# AUDIT takes scenarios and options: make audit AUDIT="weather --seed 7 --each 1"
-audit: everything
-	FERRY_BUILD=$(BUILD) tests/audit/run $(AUDIT)
-
-audit-short: everything
-	FERRY_BUILD=$(BUILD) tests/audit/run --quick --each 1 --seconds 4
-
 # PROMISES takes scenarios and options: make promises PROMISES="--minutes 30 twins disks"
-.PHONY: promises
+.PHONY: promises promises-short
 promises: everything
 	FERRY_BUILD=$(BUILD) tests/promises/run $(PROMISES)
+
+promises-short: everything
+	FERRY_BUILD=$(BUILD) tests/promises/run --short
 
 asan: everything
 	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link

@@ -1,37 +1,51 @@
 """ferry's own RDMA links, on Soft-RoCE."""
 
 import itertools
+import json
 import re
-from collections import Counter
+import time
 
 import pytest
 
-from checks import outcome, rank_logs
+from checker.ranks import Ranks
+from checker.record import Record
 from harness import BUILD, SOURCE, Ferry, program
 from harness.hold_points import HoldPoints
 from harness.other_mpis import PACKAGES
-from record import Record
-from session import Keyboard, add_reference, workload_arguments, workload_program
+from recorder import programs
+from recorder.driver import tail
 
 WARNING = "falls back from RDMA to TCP"
+PARTING = "local-sharing,local-files"
 TCP_APART = ["--interface", "eth0"]  # from the RDMA device's interface
 
 
 class Audit:
-    """The audit's workload, whose ranks write down every message that they send and get."""
+    """The program of tests/promises, whose ranks write down every message that they send and get."""
+
+    SEED, FEATURES = 19, "sparse,churn,threads,windows,ledgers,loud"
 
     def __init__(self, ferry, hosts, *options, ranks=2, mpi=""):
-        self.hosts = hosts
-        self.record = Record(seed=19, ranks=ranks, megabytes=1, shares_a_file=False, mpi=mpi)
-        self.job = hosts.start("--accept", "local-sharing,local-files",  # its ranks leave old copies
-                               "-n", ranks, *options, workload_program(ferry, self.record),
-                               *workload_arguments(self.record, steps=0), stdin=Keyboard(ferry, self.record).outlet)
-        self.job.wait_for_output(" step 0 ", ranks)
+        self.hosts, self.ranks, self.built, self.records = hosts, ranks, ferry.root / "built", ferry.root / "records"
+        for name in {mpi or "openmpi4", "openmpi4"}:
+            programs.build(name, self.built, mpis=BUILD / "mpis")
+        self.records.mkdir()
+        ferry.give(self.records)
+        self.job = hosts.start("--accept", PARTING, "-n", ranks, *options, *self.program(mpi or "openmpi4", self.records))
         self.job.wait_running()
+        self.take_steps(0)
+
+    def program(self, mpi, records, *more):
+        return [*programs.command(mpi, "c", self.built), f"seed={self.SEED}", f"with={self.FEATURES}",
+                f"records={records}", *more]
+
+    def step(self):
+        beats = [tail(self.records / f"beat.{rank}") for rank in range(self.ranks)]
+        return min(int(lines[-1].split()[-1]) if lines else -1 for lines in beats)
 
     def take_steps(self, count=2):
-        steps = self.job.stdout.count(" step ")
-        self.job.wait_for_output(" step ", steps + (count + 1) * self.record.ranks)
+        due = max(self.step(), 0) + count + 1
+        self.job.wait_for(lambda: self.step() >= due, f"step {due}")
 
     def ports(self):
         return [rank["rdma_port"] for rank in self.job.status()["ranks"]]
@@ -55,16 +69,21 @@ class Audit:
     def finish(self):
         """Holds the record against the promises, and the output against an undisturbed run's.
         Returns the warnings of a fallback."""
-        ranks = self.job.status()["ranks"]
-        self.hosts.shell(ranks[0]["node"], f"kill -USR1 {ranks[0]['pid']}")
-        run, record = self.job.wait().ok(), self.record
-        record.launchers = [{"status": run.status, "stdout": run.stdout, "stderr": run.stderr}]
-        record.rank_logs = [[self.hosts.shell(rank["node"], f"cat rank_log.{rank['rank']}")] for rank in ranks]
-        add_reference(record)
-        tally = Counter()
-        assert [*rank_logs.check(record, tally), *outcome.check(record, tally)] == []
-        assert tally["messages"] > 0 and tally["lines equal to mpirun's"] > 0
-        print(dict(tally))
+        (self.records / "stop").touch()
+        run, reference = self.job.wait().ok(), self.records / "reference"
+        (reference / "tmp").mkdir(parents=True)
+        steps = tail(self.records / "log.0")[-1].removeprefix("Z ")
+        undisturbed = self.program("openmpi4", reference, f"steps={steps}")
+        assert programs.run_under_mpirun(undisturbed, self.ranks, reference).returncode == 0
+        plan = dict(seed=self.SEED, ranks=self.ranks, mpi="", homes=[None] * self.ranks, caching=False, slurm=None,
+                    input=None, load={"mb": 1})
+        launcher = dict(kind="launcher", number=0, time=0, end=time.time(), status=run.status)
+        for name, text in [("plan.json", json.dumps(plan)), ("driver.jsonl", json.dumps(launcher) + "\n"),
+                           ("stdout.0", run.stdout), ("stderr.0", run.stderr)]:
+            (self.records / name).write_text(text)
+        checker = Ranks(Record(self.records))
+        assert checker.broken == {} and checker.made[1] > 0 and checker.made[2] > 0
+        print(dict(checker.made))
         return [line for line in run.stderr.splitlines() if WARNING in line]
 
 

@@ -35,7 +35,7 @@ def judge(directory, forged=None):
 def main():
     task = json.load(sys.stdin)
     with tempfile.TemporaryDirectory() as stage:
-        shell(f"mount -t tmpfs -o mode=755 audit {stage}")
+        shell(f"mount -t tmpfs -o mode=755 stage {stage}")
         for name, source in task["binds"].items():
             shell(f"mkdir {stage}/{name}; mount --bind {source} {stage}/{name}")
         shell(f"mount --move {stage} {ROOT}; mount -t tmpfs shm /dev/shm")

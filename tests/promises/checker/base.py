@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from datetime import datetime
 
 NEVER = float("inf")
+# These promise a speed or a count that depends on one, which the short form cannot ask of a busy machine.
+OF_SPEED = {8, 9, 19, 89}
 
 
 def option(command, name):
@@ -75,6 +77,8 @@ class Checks:
         self.count()
 
     def hold(self, promise, holds, text="", checks=1):
+        if promise in OF_SPEED and self.plan.get("short"):
+            return
         self.made[promise] += checks
         if not holds:
             self.broken[promise].append(text)

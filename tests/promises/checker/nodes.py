@@ -129,7 +129,7 @@ class Nodes(Checks):
                 self.hold(56, not event["crowded"], f"{event['crowded']} stayed crowded: {event['places']}")
         for move in self.history:
             if is_spread(move) and move["outcome"] == "committed":
-                home = self.plan["nodes"][move["rank"] // self.plan["per_node"]]
+                home = self.plan["homes"][move["rank"]]
                 self.hold(
                     57,
                     move["from"] != home or move["epoch"] > 1,

@@ -101,6 +101,9 @@ class Outcome(Checks):
 
     def hold_crash(self, words):
         nodes, time = {event["node"] for event in self.crashes}, self.crashes[0]["time"]
+        if "rank" in self.crashes[0]:  # the kill may have met an incarnation that had left
+            is_named = f"rank {self.crashes[0]['rank']}" in words
+            return self.hold(90, self.status == 0 or self.status in (125, 137) and is_named, f"exit {self.status}: {words}")
         lost = [rank for rank, stays in enumerate(self.stays) if stays and stays[-1][0] in nodes]
         if self.status == 0:
             return self.hold(

@@ -21,6 +21,8 @@ PROMISE_OF_VALUE = {
     "giant": 64,
     "session": 64,
     "mappings": 67,
+    "advice": 67,
+    "ghosts": 75,
     "state": 68,
     "common": 81,
     "neighbour": 80,
@@ -101,7 +103,7 @@ class Ranks(Checks):
 
     def check_paths(self):
         for rank, stays in enumerate(self.stays):
-            chain = [self.plan["nodes"][rank // self.plan["per_node"]]]
+            chain = [self.plan["homes"][rank]]
             for epoch in range(1, max(self.commits[rank], default=0) + 1):
                 ways = {(move["from"], move["to"]) for move in self.commits[rank].get(epoch, [])}
                 self.hold(
@@ -178,12 +180,34 @@ class Ranks(Checks):
                 (piece or int(offset) == len(data)) and hash_of(piece) == int(digest, 16),
                 f"{length} bytes of input at {offset} are wrong",
             )
+        for event in self.record.of("typed") if self.complete else []:
+            pieces = [tuple(map(int, line.split()[:2])) for line in self.record.facts[0]["I"]]
+            read = sum(length for _, length in pieces)
+            self.hold(87, read == event["bytes"], f"{event['bytes']} bytes were typed, and rank 0 got {read}")
+
+    def check_file_numbers(self):
+        """Each line lists files that exist at one time, some both by name and by descriptor."""
+        for rank, facts in enumerate(self.record.facts):
+            first = {}
+            for line in facts["N"]:
+                pairs = {tuple(word.split("=")) for word in line.split()}
+                changed = [name for name, numbers in pairs if first.setdefault(name, numbers) != numbers]
+                self.hold(79, not changed, f"rank {rank}'s {changed} got other numbers: {line}")
+                self.hold(79, len({numbers for _, numbers in pairs}) == len(pairs), f"rank {rank} has two as one: {line}")
+
+    def check_shells(self):
+        """The range of a rank's pids is no fence, so only the shells of about the same time must differ."""
+        parents = {}
+        for rank, facts in enumerate(self.record.facts):
+            for step, pid in map(str.split, facts["K"]):
+                other = parents.setdefault((int(step) // 256, pid), rank)
+                self.hold(73, other == rank, f"ranks {other} and {rank} each had a shell with pid {pid}")
 
     def check_signals(self):
         sent = self.record.of("signal")
         due = sum(bool(event.get("seen")) or event["time"] < self.end - 90 for event in sent)
         for rank, facts in enumerate(self.record.facts):
-            if sent and self.complete:
+            if self.complete and facts["G"]:
                 self.hold(
                     88,
                     due <= int(facts["G"][-1]) <= len(sent),
@@ -192,6 +216,10 @@ class Ranks(Checks):
                 )
 
     def check_numbered_signals(self):
+        meant = {str(number): e["rank"] for e in self.record.of("numbered signals") for number, _ in e["sent"]}
+        for rank, facts in enumerate(self.record.facts):
+            strays = [number for number in facts["J"] if meant.get(number) != rank]
+            self.hold(70, not strays, f"rank {rank} got the signals {strays[:8]}, which were not for it", 0)
         for event in self.record.of("numbered signals") if self.complete else []:
             arrived = Counter(map(int, self.record.facts[event["rank"]]["J"]))
             until = min(self.left_at(event), self.end)

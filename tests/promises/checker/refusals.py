@@ -27,7 +27,8 @@ class Refusals(Checks):
             return
         if self.plan["obstacle"]:
             return self.hold_obstacle(order, *self.plan["obstacle"])
-        if order["status"] and not self.record.of("rot"):
+        # On a busy machine any deadline of a move may pass, so the short form judges no single attempt.
+        if order["status"] and not self.record.of("rot") and not self.plan["short"]:
             for move in (order["answer"] or {}).get("moves", []):
                 if move["reason"]:
                     holds = self.may_refuse(order, move, alone)

@@ -41,6 +41,15 @@ void children(void) {
   value("worker", mix(answer, hash(with_worker, 65536)));
 }
 
+// The rank is inside system() most of the time.
+void run_shell(void) {
+  int pid;
+  value("system", system(path("sleep 0.03; echo $$ > child.%d; exit 7", rank)));
+  FILE* file = fopen(path("child.%d", rank), "re");
+  need(file && fscanf(file, "%d", &pid) == 1 && fclose(file) == 0, "reading the shell's pid");
+  note("K %ld %d\n", step, pid);
+}
+
 void end_children(void) {
   int status = -1;
   value("sink-status", pclose(sink));

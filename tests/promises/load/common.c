@@ -72,6 +72,12 @@ long checked(long result, int good, const char* call) {
   return result;
 }
 
+void need(bool holds, const char* what) {
+  if (holds) return;
+  checked(-1, 0, what);
+  _exit(70);
+}
+
 const char* path(const char* format, ...) {
   static __thread char texts[4][512];
   static __thread int next;
@@ -87,6 +93,17 @@ long nanoseconds(clockid_t clock) {
   struct timespec now;
   clock_gettime(clock, &now);
   return now.tv_sec * 1000000000L + now.tv_nsec;
+}
+
+void nap(long microseconds) {
+  struct timespec rest = {microseconds / 1000000, microseconds % 1000000 * 1000};
+  while (microseconds > 0 && nanosleep(&rest, &rest) != 0) need(errno == EINTR, "nanosleep");
+}
+
+long incarnation(void) {
+  char text[64] = "";
+  need(readlink("/proc/self/ns/pid", text, sizeof text - 1) > 0, "readlink");
+  return hash(text, sizeof text);
 }
 
 void* beat(void* unused) {

@@ -14,9 +14,11 @@ u64 hash_of_file(const char* name) {
 static void note_listing(const char* directory) {
   struct dirent** entries;
   int count = SYS(scandir(directory, &entries, NULL, alphasort));
+  flockfile(record);
   note("V listing %ld", step);
   for (int i = 0; i < count; free(entries[i++])) note(" %s", entries[i]->d_name);
   note("\n");
+  funlockfile(record);
   if (count >= 0) free(entries);
 }
 

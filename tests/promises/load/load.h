@@ -17,10 +17,12 @@
 //   C PID                             the pid of a child
 //   M KIBIBYTES                       the most memory that it has had on this node
 //   U CLOCK USER FAULTS               its CPU time and usage so far
-//   O GREETING CPU...                 a variable from the launcher, and the CPUs that it is bound
-//   to X WHAT                            a call has failed Q LINES                           it
-//   fails on request, after so many lines of standard output Z STEPS                           the
-//   end
+//   K STEP PID                        the pid of that step's shell
+//   N NAME=DEVICE:INODE...            the numbers of files that exist at one time
+//   O GREETING CPU...                 a variable from the launcher, and its CPUs
+//   X WHAT                            a call has failed
+//   Q LINES                           it fails on request, after so many lines of standard output
+//   Z STEPS                           the end
 // RECORDS/beat.RANK has a thread's heartbeats: NUMBER REALTIME NODE MONOTONIC PID HOST STEP.
 #pragma once
 
@@ -29,10 +31,12 @@
 #include <fcntl.h>
 #include <inttypes.h>
 #include <mpi.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdatomic.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -77,10 +81,13 @@ u64 hash(const void* from, size_t length);
 u64 hash_of_file(const char* name);
 const char* path(const char* format, ...);
 long nanoseconds(clockid_t clock);
+void nap(long microseconds);
+long incarnation(void);  // changes with each move
 
 void note(const char* format, ...);
 void value(const char* name, u64 x);
 long checked(long result, int good, const char* call);
+void need(bool holds, const char* what);  // or the rank ends
 #define MPI(call)                                 \
   ({                                              \
     int r_ = MPI_##call;                          \
@@ -112,6 +119,9 @@ void flood(void), passive_targets(void);
 void peak(void), keep_secret(void), note_usage(void);
 void file_traits(void), project(void), job_tmpdir(void), common_log(void);
 void process_state(void), oddity(void), note_launch(void), stay_aloof(void);
+u64 churn_memory(void), hash_memory(void);
+void give_advice(void), exchange_cards(void), run_shell(void);
+void keep_ledgers(void), close_ledgers(void), start_locking(void), stop_locking(void);
 
 // For the main programs. run_step gives 0 after the last step.
 void set_option(const char* word);

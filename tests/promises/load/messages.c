@@ -6,9 +6,27 @@ struct message {
   int length;
 };
 
+// Ring neighbours talk all the time. Others do so seldom, and so hold stale addresses.
+static int sparse_count(u64 roll, int distance) {
+  if (roll % 6000 == 0) return 1500;
+  if (distance == 1 || distance == ranks - 1) return 1 + roll % 4;
+  if (step % 4 == 2 && with("every-pair")) return 1;
+  return roll % 400 == 1 ? 3 : 0;
+}
+
+// Some lengths are at a power of two, or next to it.
+static int sparse_length(u64 roll, int index) {
+  u64 spread = roll >> 20;
+  if (index > 8) return 8 + spread % 200;
+  if (roll % 500 == 0) return 8 + spread % (3 << 20);
+  if (roll % 50 == 1) return (4096 << spread % 7) - 1 + (spread >> 8) % 3;
+  return 8 + spread % 3000;
+}
+
 static int messages_between(int lane, int from, int to) {
   int distance = (to - from + ranks) % ranks;
   u64 roll = dice(lane, from, to);
+  if (with("sparse")) return sparse_count(roll, distance);
   if (distance != 1 && distance != ranks - 1 && roll % 3) return 0;
   int flood = (roll >> 8) % 40 == 0 || to == (int)(mix(options.seed, step / 64) % ranks);
   return (roll >> 16) % (2 * options.traffic * (flood ? 6 : 1) + 1);
@@ -16,6 +34,7 @@ static int messages_between(int lane, int from, int to) {
 
 static int length_of(int lane, int from, int to, int index) {
   u64 roll = mix(dice(lane, from, to), index);
+  if (with("sparse")) return sparse_length(roll, index);
   int class = roll % 200;
   long most = class < 4     ? 1
               : class < 120 ? 100
@@ -88,6 +107,15 @@ static void receive_probed(struct lane* lane, int tag, int count, u64* chains) {
   }
 }
 
+static void send_as_one_item(struct message m, int to, int tag, MPI_Comm comm,
+                             MPI_Request* request) {
+  MPI_Datatype whole;
+  MPI(Type_contiguous(m.length, MPI_BYTE, &whole));
+  MPI(Type_commit(&whole));
+  MPI(Isend(m.bytes, 1, whole, to, tag, comm, request));
+  MPI(Type_free(&whole));
+}
+
 void* exchange(void* argument) {
   struct lane* lane = argument;
   int tag = step % 30000, sends = 0, receives = 0, n = 0;
@@ -105,7 +133,9 @@ void* exchange(void* argument) {
       fill(m.bytes, m.length, mix(digest, number));
       memcpy(m.bytes, &number, 8);
       note_message('S', lane->id, to, out[n] = m);
-      if (dice(3, n, rank) % 8 || to == rank)
+      if (with("sparse") && dice(3, n, rank) % 8 == 1)
+        send_as_one_item(m, to, tag, lane->comm, &requests[n]);
+      else if (dice(3, n, rank) % 8 || to == rank)
         MPI(Isend(m.bytes, m.length, MPI_BYTE, to, tag, lane->comm, &requests[n]));
       else
         MPI(Issend(m.bytes, m.length, MPI_BYTE, to, tag, lane->comm, &requests[n]));

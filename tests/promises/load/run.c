@@ -29,11 +29,22 @@ static void note_signals(void) {
 
 // ---- Standard streams
 
+static long offset;
+
 static void input(void) {
-  static long offset;
   char block[2048];
   size_t got = fread(block, 1, 1 + dice(27, 0, 0) % sizeof block, stdin);
   note("I %ld %zu %" PRIx64 "\n", offset, got, hash(block, got));
+  offset += got;
+}
+
+// Takes what has been typed, and waits for nothing.
+static void read_keys(void) {
+  char block[4096];
+  if (poll(&(struct pollfd){.fd = 0, .events = POLLIN}, 1, 0) != 1) return;
+  long got = SYS(read(0, block, sizeof block));
+  if (got < 0) return;
+  note("I %ld %ld %" PRIx64 "\n", offset, got, hash(block, got));
   offset += got;
 }
 
@@ -104,23 +115,29 @@ void begin_run(void) {
   pthread_create(&heart, NULL, beat, NULL);
   for (int i = 0; i < 2; i++) MPI(Comm_dup(MPI_COMM_WORLD, &lanes[i].comm));
   if (with("windows")) open_windows();
+  if (with("rivals")) start_locking();
   digest = mix(options.seed, rank);
   note_usage();
 }
 
-static void exchange_messages(void) {
+static u64 exchange_messages(void) {
   pthread_t second;
   if (with("threads")) pthread_create(&second, NULL, exchange, &lanes[1]);
   exchange(&lanes[0]);
   if (with("threads")) pthread_join(second, NULL);
-  digest = mix(digest, mix(lanes[0].digest, lanes[1].digest));
+  return mix(lanes[0].digest, lanes[1].digest);
+}
+
+static void exchange_further_messages(void) {
   if (with("floods")) flood();
+  if (with("cards")) exchange_cards();
   if (with("sessions") && step % 8 == 0) renew_from_session(&lanes[0].comm);
   if (with("giant")) giant_message();
 }
 
 static void use_files(void) {
   if (with("files")) files();
+  if (with("ledgers")) keep_ledgers();
   if (with("traits")) file_traits();
   if (with("project")) project();
   if (with("staged")) job_tmpdir();
@@ -130,9 +147,29 @@ static void use_files(void) {
   if (with("locks")) locks();
 }
 
+static void* churn(void* learned) {
+  *(u64*)learned = churn_memory();
+  return NULL;
+}
+
+// A thread is born and dies in every step, so that freezes meet both.
+static void exchange_and_churn(void) {
+  pthread_t helper;
+  u64 learned;
+  need(pthread_create(&helper, NULL, churn, &learned) == 0, "pthread_create");
+  u64 exchanged = exchange_messages();
+  pthread_join(helper, NULL);
+  digest = mix(digest, mix(exchanged, learned));
+}
+
 int run_step(void) {
-  exchange_messages();
-  compute();
+  if (with("churn"))
+    exchange_and_churn();
+  else
+    digest = mix(digest, exchange_messages());
+  exchange_further_messages();
+  if (!with("churn")) compute();
+  if (with("advice")) give_advice();
   if (with("aloof"))
     stay_aloof();
   else if (options.peak)
@@ -146,12 +183,15 @@ int run_step(void) {
   use_files();
   if (with("children")) children();
   if (with("input") && rank == 0) input();
+  if (with("keys") && rank == 0) read_keys();
+  if (with("shells")) run_shell();
   output();
   note_signals();
   note_usage();
   fflush(record);
   if (with("failing")) fail_if_asked();
   if (options.pace) usleep(dice(32, rank, 0) % (2 * options.pace));
+  if (options.pace && with("sparse") && dice(33, rank, 0) % 3000 == 0) nap(200 * options.pace);
   return (step % 4 != 3 || !is_over()) && ++step;
 }
 
@@ -163,6 +203,9 @@ void note_own_work(int64_t result) {
 void end_run(void) {
   long steps = step + 1;
   MPI(Barrier(MPI_COMM_WORLD));
+  if (with("rivals")) stop_locking();
+  if (with("ledgers")) close_ledgers();
+  if (with("churn")) digest = mix(digest, hash_memory());
   if (with("windows")) close_windows();
   if (with("children")) end_children();
   step = -1;

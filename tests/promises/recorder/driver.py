@@ -33,6 +33,24 @@ def tail(path, size=400):
     return []
 
 
+class Keyboard:
+    """The pipe that launchers read the job's input from. It outlives them, and never ends."""
+
+    def __init__(self, text):
+        self.text, self.typed, self.lock = text, 0, threading.Lock()
+        self.replace(0)
+
+    def replace(self, offset):
+        """By a new pipe, which holds all that was typed from that offset on."""
+        with self.lock:
+            self.outlet, self.inlet = os.pipe()
+            os.write(self.inlet, self.text[offset : self.typed])
+
+    def type(self, count):
+        with self.lock:
+            self.typed += os.write(self.inlet, self.text[self.typed : self.typed + count])
+
+
 class Driver:
     def __init__(self, plan, cgroup_prefix):
         self.plan, self.events = plan, []
@@ -46,7 +64,7 @@ class Driver:
         self.paused, self.claims, self.lock = set(), set(), threading.Lock()
         self.launcher, self.launchers, self.launcher_lock = None, itertools.count(), threading.Lock()
         self.services, self.stuck_once = {}, False
-        self.signal_numbers = itertools.count(1)
+        self.signal_numbers, self.actor_numbers = itertools.count(1), itertools.count()
 
     def note(self, kind, **fields):
         event = {"kind": kind, "time": time.time(), **fields}
@@ -172,11 +190,13 @@ class Driver:
                         )
         self.command("status", kill_after=20)
 
-    def start_launcher(self, words, on="head"):
-        number = next(self.launchers)
-        stdin = (
-            self.stdin if self.plan["input"] == "pipe" else open(ROOT / "input" if self.plan["input"] else os.devnull)
-        )
+    def job_input(self):
+        if self.plan["input"] == "keys":
+            return self.keyboard.outlet
+        return self.stdin if self.plan["input"] == "pipe" else open(ROOT / "input" if self.plan["input"] else os.devnull)
+
+    def start_launcher(self, words, on="head", stdin=None):
+        number, stdin = next(self.launchers), stdin or self.job_input()
         paths = [RECORDS / f"{stream}.{number}" for stream in ("stdout", "stderr")]
         with open(paths[0], "w") as out, open(paths[1], "w") as err:
             argv = self.slurm.submission(words, *paths) if self.slurm else [FERRY, *words]
@@ -212,6 +232,6 @@ class Driver:
                     if (
                         "\tT (stopped)" in proc(pid, "status")
                         and not self.paused & {name, "job"}
-                        and "pauser" in self.plan["actors"]
+                        and any("pauser" in actor for actor in self.plan["actors"])
                     ):
                         send([pid], signal.SIGCONT)

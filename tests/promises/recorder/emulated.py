@@ -75,6 +75,7 @@ def make_plan(name, seed, mpis, seconds):
         plan["mpi"] = "openmpi4"
     if plan["rdma"]:  # the device has an interface of its own, so TCP outlasts its faults
         plan["options"] = ["--link", "rdma", "--interface", "eth0"]
+    plan["homes"] = ["host0", "host0", "host1", "host1"]
     plan["load"] = {"mb": 1, "traffic": 2, "big": 300000, "pace": 20000, "group": 2, "seed": seed,
                     "with": ",".join(plan.pop("features"))}
     return plan

@@ -10,8 +10,8 @@ HERE = Path(__file__).resolve().parent.parent
 NAME = "load"
 
 
-def build(mpi, directory):
-    """A job sees `directory` as ROOT/programs, and the other MPIs in ROOT/mpis."""
+def build(mpi, directory, mpis=ROOT / "mpis"):
+    """A job sees `directory` as ROOT/programs, and the other MPIs in `mpis`."""
     (directory / mpi).mkdir(parents=True, exist_ok=True)
     compiler, libraries = ["mpicc.openmpi"], []
     if mpi != "openmpi4":
@@ -19,7 +19,7 @@ def build(mpi, directory):
 
         prefix = OtherMpi(None, mpi).prefix
         compiler = ["cc", f"-I{prefix}/include"]
-        libraries = [f"-L{prefix}/lib", f"-Wl,-rpath,{ROOT}/mpis/{mpi}/lib", "-lmpi"]
+        libraries = [f"-L{prefix}/lib", f"-Wl,-rpath,{mpis}/{mpi}/lib", "-lmpi"]
     compiler += ["-O2", "-Wall", "-D_GNU_SOURCE", "-pthread", *sorted(HERE.glob("load/*.c"))]
     subprocess.run([*compiler, *libraries, "-o", directory / mpi / NAME], check=True)
     if mpi == "openmpi4":  # the one that Debian's mpi4py and mpi_f08 are built for

@@ -6,7 +6,7 @@ A forgery that the record has no material for raises LookupError or StopIteratio
 import copy
 
 from .. import Checker
-from . import clauses, launchers, moves, refusals, site, trials  # they fill FORGERIES
+from . import answers, clauses, launchers, moves, refusals, site, trials  # they fill FORGERIES
 from .common import FORGERIES
 
 
@@ -30,5 +30,6 @@ def forge(record, done):
             forgery(forged)
         except (LookupError, StopIteration):
             continue
-        caught[forgery.__name__] = promise in Checker(forged).broken
+        broken = Checker(forged).broken
+        caught[forgery.__name__] = promise in broken if promise else not broken
     return caught

@@ -2,13 +2,13 @@
 
 import random
 
-from . import clauses, launchers, moves, site, trials  # they fill SCENARIOS
+from . import clauses, endurance, launchers, moves, site, trials  # they fill SCENARIOS
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
 
 
-def make_plan(name, seed, mpis, method=None):
+def make_plan(name, seed, mpis, method=None, short=False):
     rng = random.Random(f"{name} {seed}")
     plan = dict(scenario=name, seed=seed, mpi=rng.choice(["openmpi4", *MPIS]), nobody=rng.random() < 0.6, ssh=False,
                 own_directories=rng.random() < 0.5, shared_home=rng.random() < 0.5, cloned_disks=rng.random() < 0.5,
@@ -20,7 +20,8 @@ def make_plan(name, seed, mpis, method=None):
                 pace=rng.choice([2000, 20000, 40000]), durations=[0.3, 1, 3, 3, 6, 11], rest=0.5,
                 linger=rng.choice([0, 150]), language="c", tmpdir=None, name_servers=False, whole_packets=False,
                 memory_limit=None, peak=0, after_drains=False, slurm=None, script_host=None, seat="head", nudges=0.7,
-                obstacle=None, caching=False, own_cpus=False, ignored=None, subcommand="run",
+                obstacle=None, caching=False, own_cpus=False, ignored=None, subcommand="run", prefix=[], orderly=False,
+                steps=0, short=short,
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
     if method and len(plan["methods"]) > 1:  # the limits of the others are for their own method
@@ -29,9 +30,13 @@ def make_plan(name, seed, mpis, method=None):
         plan["mpi"] = mpis[seed % len(mpis)]
     if plan["language"] != "c":
         plan["mpi"] = "openmpi4"
-    plan["load"] = {key: plan.pop(key) for key in ("mb", "peak", "dirty", "traffic", "big", "pace", "linger")}
+    plan["load"] = {key: plan.pop(key) for key in ("mb", "peak", "dirty", "traffic", "big", "pace", "linger", "steps")}
     plan["load"].update({"with": ",".join(plan.pop("features")), "group": plan["per_node"]})
     plan["nodes"] = [f"n{number}" for number in range(plan["active"] + plan["spares"])]
-    plan["ranks"] = plan["active"] * plan["per_node"]
-    plan["actors"].append("watcher")
+    plan.setdefault("ranks", plan["active"] * plan["per_node"])
+    share, extra = divmod(plan["ranks"], plan["active"])
+    plan["homes"] = [name for at, name in enumerate(plan["nodes"][: plan["active"]]) for _ in range(share + (at < extra))]
+    plan["actors"] += ["watcher"] * (not plan["orderly"])
+    if short:
+        plan["seconds"] *= endurance.SHORT_SHARE
     return plan

@@ -1,11 +1,6 @@
 // Memory that changes in every way that a copy made while the rank runs could miss. Nothing is
 // overwritten or given up before it is hashed, so one stale page alters every later digest.
-#include <string.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include "workload.h"
+#include "load.h"
 
 enum { page_bytes = 4096, strip_bytes = 4 * page_bytes, plot_count = 32, most_plot_pages = 48 };
 
@@ -24,17 +19,17 @@ static char* map(char* place, size_t length) {
   return bytes;
 }
 
-static struct plot claim(size_t length, uint64_t key) {
+static struct plot claim(size_t length, u64 key) {
   struct plot plot = {map(NULL, length), length};
   fill(plot.bytes, length, key);
   return plot;
 }
 
-void claim_memory(size_t bytes) {
+static void claim_memory(size_t bytes) {
   need(pipe(loop) == 0, "pipe");
   estate = (struct plot){map(NULL, bytes), bytes};
-  if (seed % 4 < 2) madvise(estate.bytes, bytes, MADV_HUGEPAGE);
-  fill(estate.bytes, bytes / 2, mix(seed, rank));
+  if (options.seed % 4 < 2) madvise(estate.bytes, bytes, MADV_HUGEPAGE);
+  fill(estate.bytes, bytes / 2, mix(options.seed, rank));
   // The other half is like a model's fields, and worth compressing.
   double* field = (double*)(estate.bytes + bytes / 2);
   for (size_t index = 0; index < bytes / 16; index++) field[index] = rank + index / 1024.0;
@@ -42,12 +37,12 @@ void claim_memory(size_t bytes) {
 }
 
 // A twin would wait for ever for what it has written to a pipe.
-static void write_by_kernel(char* place, uint64_t word) {
-  if (has_habit("twins")) return (void)memcpy(place, &word, 8);
+static void write_by_kernel(char* place, u64 word) {
+  if (with("pipeless")) return (void)memcpy(place, &word, 8);
   need(write(loop[1], &word, 8) == 8 && read(loop[0], place, 8) == 8, "the pipe");
 }
 
-static void write_and_protect(struct plot* plot, uint64_t die) {
+static void write_and_protect(struct plot* plot, u64 die) {
   fill(plot->bytes, plot->length, die);
   need(mprotect(plot->bytes, plot->length, PROT_NONE) == 0, "mprotect");
 }
@@ -58,18 +53,18 @@ static void resize(struct plot* plot, size_t length) {
   need(plot->bytes != MAP_FAILED, "mremap");
 }
 
-static void replace(struct plot* plot, size_t length, uint64_t die) {
+static void replace(struct plot* plot, size_t length, u64 die) {
   need(munmap(plot->bytes, plot->length) == 0, "munmap");
   *plot = claim(length, die);
 }
 
-static uint64_t open_plot(struct plot plot) {
+static u64 open_plot(struct plot plot) {
   need(mprotect(plot.bytes, plot.length, PROT_READ | PROT_WRITE) == 0, "mprotect");
   return hash(plot.bytes, plot.length);
 }
 
-static uint64_t rework(struct plot* plot, uint64_t die) {
-  uint64_t learned = open_plot(*plot);
+static u64 rework(struct plot* plot, u64 die) {
+  u64 learned = open_plot(*plot);
   size_t length = page_bytes * (1 + (die >> 8) % most_plot_pages);
   switch (die % 5) {
     case 0:
@@ -91,10 +86,10 @@ static uint64_t rework(struct plot* plot, uint64_t die) {
 }
 
 // Most touches fall on a hot sixteenth; the rest come rarely, as a late surprise for a pre-copy.
-static uint64_t touch_page(uint64_t die) {
+static u64 touch_page(u64 die) {
   size_t pages = estate.length / page_bytes;
   char* page = estate.bytes + (die >> 16) % (die % 4 ? pages / 16 : pages) * page_bytes;
-  uint64_t learned = hash(page, page_bytes);
+  u64 learned = hash(page, page_bytes);
   if (die % 61 == 0)
     need(madvise(page, page_bytes, MADV_DONTNEED) == 0, "madvise");
   else if (die % 7 == 0)
@@ -111,12 +106,12 @@ static void shift(char* from, char* to) {
 }
 
 // Contents change although nothing is written: two strips swap places, or one is mapped anew.
-static uint64_t rezone(uint64_t die) {
+static u64 rezone(u64 die) {
   size_t strips = estate.length / strip_bytes;
   char* one = estate.bytes + (die >> 8) % strips * strip_bytes;
   char* other = estate.bytes + (die >> 32) % strips * strip_bytes;
   if (one == other || die % 8 == 0) {
-    uint64_t learned = hash(one, strip_bytes);
+    u64 learned = hash(one, strip_bytes);
     map(one, strip_bytes);
     return learned;
   }
@@ -138,16 +133,17 @@ static void fork_briefly(void) {
   need(child > 0 && waitpid(child, NULL, 0) == child, "fork");
 }
 
-uint64_t churn_memory(long step, uint64_t digest) {
+u64 churn_memory(void) {
+  if (step == 0) claim_memory(options.mb << 20);
   if (digest % 300 == 0) fork_briefly();
-  uint64_t learned = step % 4 ? digest : rework(&plots[digest % plot_count], mix(digest, step));
+  u64 learned = step % 4 ? digest : rework(&plots[digest % plot_count], mix(digest, step));
   if (step % 8 == 1) learned = rezone(learned);
   for (int count = 0; count < 16; count++) learned = mix(learned, touch_page(learned));
   return learned;
 }
 
-uint64_t hash_memory(void) {
-  uint64_t learned = hash(estate.bytes, estate.length);
+u64 hash_memory(void) {
+  u64 learned = hash(estate.bytes, estate.length);
   for (int index = 0; index < plot_count; index++) learned = mix(learned, open_plot(plots[index]));
   return learned;
 }

@@ -1,15 +1,7 @@
 // One thread for each kind of lock competes with the other ranks, whether or not MPI makes
 // progress. Under the lock it reads a counter, waits, and writes the next number. So two ranks that
 // are inside one section write down the same number.
-#include <fcntl.h>
-#include <pthread.h>
-#include <stdatomic.h>
-#include <stdio.h>
-#include <string.h>
-#include <sys/file.h>
-#include <unistd.h>
-
-#include "workload.h"
+#include "load.h"
 
 enum kind { by_flock, by_fcntl, by_description, kinds };
 
@@ -25,17 +17,15 @@ static bool set_lock(int file, enum kind kind, bool take, bool wait) {
 
 static void count(int counter, enum kind kind, long microseconds) {
   long number = 0;
-  struct home before = find_home();
   need(pread(counter, &number, sizeof number, 0) >= 0, "reading a counter");
   nap(microseconds);
   number++;
   need(pwrite(counter, &number, sizeof number, 0) == sizeof number, "writing a counter");
-  note("section %d %ld %d\n", kind, number, strcmp(before.text, find_home().text) != 0);
+  note("T lock.section.%d %ld\n", kind, number - 1);
 }
 
 static int open_for_all(const char* stem, enum kind kind) {
-  char name[32];
-  snprintf(name, sizeof name, "%s.%d", stem, kind);
+  const char* name = path("%s/%s.%d", options.records, stem, kind);
   int file = open(name, O_RDWR | O_CREAT, 0600);
   need(file >= 0, name);
   return file;
@@ -46,12 +36,12 @@ static int open_for_all(const char* stem, enum kind kind) {
 static void* compete(void* argument) {
   enum kind kind = (intptr_t)argument;
   int lock = open_for_all("lock", kind);
-  int counter = kind == by_fcntl ? lock : open_for_all("counter", kind);
+  int counter = kind == by_fcntl ? lock : open_for_all("sections", kind);
   for (long turn = 0; !closing; turn++) {
-    uint64_t dice = draw(turn, 40 + kind, rank);
-    if (dice % 16 == 0) need(set_lock(lock, kind, true, true), "waiting for a lock");
-    while (dice % 16 != 0 && !set_lock(lock, kind, true, false)) nap(200);
-    count(counter, kind, (dice >> 8) % 4 == 0 ? (dice >> 16) % 1500000 : 1000);
+    u64 roll = mix(mix(options.seed, turn), mix(kind, rank));
+    if (roll % 16 == 0) need(set_lock(lock, kind, true, true), "waiting for a lock");
+    while (roll % 16 != 0 && !set_lock(lock, kind, true, false)) nap(200);
+    count(counter, kind, (roll >> 8) % 4 == 0 ? (roll >> 16) % 1500000 : 1000);
     need(set_lock(lock, kind, false, false), "unlocking");
     nap(1000);
   }

@@ -1,10 +1,6 @@
-// A large mapping whose contents rest while the advice on it changes in every step. The rank log
-// gets the flags that each part was given, beside those that the kernel shows a step later.
-#include <stdio.h>
-#include <string.h>
-#include <sys/mman.h>
-
-#include "workload.h"
+// A large mapping whose contents rest while the advice on it changes in every step. The record
+// gets the flags that the kernel shows a step later.
+#include "load.h"
 
 enum { page_bytes = 4096, fallow_bytes = 96 << 20, part_count = 4 };
 
@@ -20,7 +16,6 @@ static const struct {
 enum { kind_count = sizeof kinds / sizeof *kinds };
 
 static char* fallow;
-static unsigned given[part_count];
 
 // One bit for each part.
 static unsigned parts_within(unsigned long start, unsigned long end) {
@@ -55,28 +50,25 @@ static void read_flags(unsigned found[part_count]) {
 // A reading that began in one incarnation and ended in the next is made of two lists.
 static void note_flags(void) {
   unsigned found[part_count];
-  struct home before;
+  long before;
   do {
-    before = find_home();
+    before = incarnation();
     read_flags(found);
-  } while (strcmp(before.text, find_home().text) != 0);
-  note("advice %x%x%x%x %x%x%x%x\n", given[0], given[1], given[2], given[3], found[0], found[1],
-       found[2], found[3]);
+  } while (before != incarnation());
+  value("advice", found[0] << 12 | found[1] << 8 | found[2] << 4 | found[3]);
 }
 
 // Even ranks keep the mapping in one piece.
-static void change_advice(uint64_t die) {
+static void change_advice(u64 die) {
   int kind = die % kind_count, on = die >> 8 & 1;
   int first = rank % 2 ? (die >> 16) % part_count : 0;
   int end = rank % 2 ? first + 1 + (die >> 24) % (part_count - first) : part_count;
   need(madvise(fallow + borders[first], borders[end] - borders[first],
                on ? kinds[kind].on : kinds[kind].off) == 0,
        "madvise");
-  for (int part = first; part < end; part++)
-    given[part] = (given[part] & ~(1u << kind)) | on << kind;
 }
 
-uint64_t give_advice(long step, uint64_t digest) {
+void give_advice(void) {
   if (step == 0) {
     fallow = mmap(NULL, fallow_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     need(fallow != MAP_FAILED, "mmap");
@@ -84,5 +76,5 @@ uint64_t give_advice(long step, uint64_t digest) {
   }
   note_flags();
   change_advice(digest);
-  return hash(fallow + borders[step % part_count], page_bytes);
+  digest = mix(digest, hash(fallow + borders[step % part_count], page_bytes));
 }
