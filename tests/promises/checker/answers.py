@@ -7,8 +7,18 @@ from .base import Checks, attempts, is_spread, named_nodes, option
 NUMBER = (int, float)
 NODE = {"name": str, "state": str, "pid": int, "ranks": list}
 RANK = {"rank": int, "node": str, "epoch": int, "pid": int}
-MOVE = {"rank": int, "from": str, "to": str, "epoch": int, "outcome": str, "reason": str, "freeze_seconds": NUMBER,
-        "bytes": int, "channels": int, "control_messages": int}
+MOVE = {
+    "rank": int,
+    "from": str,
+    "to": str,
+    "epoch": int,
+    "outcome": str,
+    "reason": str,
+    "freeze_seconds": NUMBER,
+    "bytes": int,
+    "channels": int,
+    "control_messages": int,
+}
 NODE_STATES = {"active", "spare", "draining", "drained", "lost", "starting"}
 
 
@@ -74,7 +84,9 @@ class Answers(Checks):
     def check_single_execution(self):
         """A drain closes its nodes first, so no rank has cause to leave one twice."""
         for order in self.orders:
-            counts = Counter((move["rank"], order["words"][0] == "drain" and move["from"]) for move in commits_of(order))
+            counts = Counter(
+                (move["rank"], order["words"][0] == "drain" and move["from"]) for move in commits_of(order)
+            )
             self.hold(23, max(counts.values(), default=1) == 1, f"{self.describe(order)} moved a rank twice")
 
     def check_untold_moves(self):
@@ -101,11 +113,21 @@ class Answers(Checks):
 
     def lawful_spreads(self):
         """A rank may leave a crowded node unasked, but not the node on which it started or was placed."""
-        placed = {(move["rank"], move["epoch"]) for order in self.orders if option(order, "--to")
-                  for move in commits_of(order) if move["to"] in option(order, "--to").split(",")}
-        return {(move["rank"], move["epoch"]): move for move in self.history
-                if move.get("outcome") == "committed" and is_spread(move)
-                and move["from"] != self.plan["homes"][move["rank"]] and (move["rank"], move["epoch"] - 1) not in placed}
+        placed = {
+            (move["rank"], move["epoch"])
+            for order in self.orders
+            if option(order, "--to")
+            for move in commits_of(order)
+            if move["to"] in option(order, "--to").split(",")
+        }
+        return {
+            (move["rank"], move["epoch"]): move
+            for move in self.history
+            if move.get("outcome") == "committed"
+            and is_spread(move)
+            and move["from"] != self.plan["homes"][move["rank"]]
+            and (move["rank"], move["epoch"] - 1) not in placed
+        }
 
     def check_effects(self):
         """Where commands come one at a time, only their commits and spreading out change places."""
@@ -125,7 +147,9 @@ class Answers(Checks):
         is_drain, states = order["words"][0] == "drain", {n["name"]: n["state"] for n in after["answer"]["nodes"]}
         if order["status"]:
             has_excuse = self.record.of("power-off") or option(order, "--timeout")
-            self.hold(13, has_excuse or is_drain and len(named_nodes(order)) == len(states), f"{what}: {order['errors']}")
+            self.hold(
+                13, has_excuse or is_drain and len(named_nodes(order)) == len(states), f"{what}: {order['errors']}"
+            )
         elif is_drain and "--dry-run" not in order["words"]:
             self.hold(11, all(states[name] == "drained" for name in named_nodes(order)), f"after {what}: {states}")
         elif "--dry-run" not in order["words"]:

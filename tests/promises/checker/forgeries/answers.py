@@ -10,9 +10,18 @@ def _alone(record, *commands):
     record.event_log = []
     record.events = [event for event in record.events if event["kind"] not in ("command", "stop", "service-exit")]
     record.events += [
-        {"kind": "command", "words": [*words.split(), "--json"], "on": "head", "status": status, "answer": answer,
-         "errors": "ferry: rank 0 stays on n0, in phase copy", "time": begin + at / 100, "end": begin + at / 100 + 0.005}
-        for at, (words, status, answer) in enumerate(commands)]
+        {
+            "kind": "command",
+            "words": [*words.split(), "--json"],
+            "on": "head",
+            "status": status,
+            "answer": answer,
+            "errors": "ferry: rank 0 stays on n0, in phase copy",
+            "time": begin + at / 100,
+            "end": begin + at / 100 + 0.005,
+        }
+        for at, (words, status, answer) in enumerate(commands)
+    ]
     record.events += [{"kind": "stop", "time": begin + 60}]
     record.of("launcher")[-1]["end"], record.of("teardown")[0]["time"] = begin + 70, begin + 80
     record.logs = {}
@@ -22,19 +31,44 @@ def _alone(record, *commands):
 
 def _status(record, node, epoch, state="active", copies=1, **rank):
     places = [node, *record.plan["homes"][1:]]
-    ranks = [{"rank": number, "node": place, "epoch": 0, "pid": 2, "movable": True, "obstacle": ""}
-             for number, place in enumerate(places)]
+    ranks = [
+        {"rank": number, "node": place, "epoch": 0, "pid": 2, "movable": True, "obstacle": ""}
+        for number, place in enumerate(places)
+    ]
     ranks[0].update(epoch=epoch, **rank)
-    nodes = [{"name": name, "state": state if name == node else "active", "pid": 1,
-              "ranks": [number for number, place in enumerate(places) if place == name]}
-             for name in record.plan["nodes"]]
+    nodes = [
+        {
+            "name": name,
+            "state": state if name == node else "active",
+            "pid": 1,
+            "ranks": [number for number, place in enumerate(places) if place == name],
+        }
+        for name in record.plan["nodes"]
+    ]
     return "status", 0, {"job": "j", "state": "running", "nodes": nodes, "ranks": ranks[:1] * (copies - 1) + ranks}
 
 
 def _move(source="n0", to="n1", epoch=1, **changes):
-    return {"id": f"0.{epoch}", "time": 0, "rank": 0, "from": source, "to": to, "epoch": epoch, "outcome": "committed",
-            "reason": "", "phase": "copy", "freeze_seconds": 1, "bytes": 10**7, "channels": 1, "control_messages": 1,
-            "method": "pre-copy", "dirty_tracking": True, "predicted_bytes": 0, "twin_failure": "", **changes}
+    return {
+        "id": f"0.{epoch}",
+        "time": 0,
+        "rank": 0,
+        "from": source,
+        "to": to,
+        "epoch": epoch,
+        "outcome": "committed",
+        "reason": "",
+        "phase": "copy",
+        "freeze_seconds": 1,
+        "bytes": 10**7,
+        "channels": 1,
+        "control_messages": 1,
+        "method": "pre-copy",
+        "dirty_tracking": True,
+        "predicted_bytes": 0,
+        "twin_failure": "",
+        **changes,
+    }
 
 
 def _order(words, *moves, status=0, **answer):
@@ -54,8 +88,14 @@ def _toured(record, first_order, route, cause="spreading out: crowded"):
     moves = [_move(f"n{a}", f"n{b}", epoch) for epoch, (a, b) in enumerate(zip(route, route[1:], strict=False), 1)]
     moves[-1]["cause"] = cause
     orders = [_order(first_order if move["epoch"] == 1 else f"drain {move['from']}", move) for move in moves[:-1]]
-    _alone(record, *orders, _status(record, f"n{route[-2]}", len(orders)), _order("drain n0 --dry-run"),
-           _status(record, f"n{route[-1]}", len(moves)), _history(*moves))
+    _alone(
+        record,
+        *orders,
+        _status(record, f"n{route[-2]}", len(orders)),
+        _order("drain n0 --dry-run"),
+        _status(record, f"n{route[-1]}", len(moves)),
+        _history(*moves),
+    )
 
 
 def _untold(record, words, **answer):
@@ -81,8 +121,16 @@ def _stopped(record, words, *events):
 
 
 def _signal_to_pid(record, *arrivals):
-    record.events.append({"kind": "numbered signals", "time": record.time_of("begin"), "rank": 0, "node": "nowhere",
-                          "asked": 0, "sent": [[10**6, 0]]})
+    record.events.append(
+        {
+            "kind": "numbered signals",
+            "time": record.time_of("begin"),
+            "rank": 0,
+            "node": "nowhere",
+            "asked": 0,
+            "sent": [[10**6, 0]],
+        }
+    )
     for rank in arrivals:
         record.facts[rank]["J"].append(str(10**6))
 
@@ -170,8 +218,12 @@ FORGED = {
     "error_line_lost": (85, _error_line_lost),
     "silent_stop": (39, lambda r: _stopped(r, "", {**_CRASH, "node": "elsewhere"})),
     "cut_half_named": (41, lambda r: _stopped(r, "ferry: rank 1 on n1 is stuck", _RIFT)),
-    "lost_rank_unnamed": (39, lambda r: _stopped(r, "ferry: n1 was lost with ranks 0-1",
-                                                 {"kind": "lost ranks", "node": "n1", "ranks": [0, 1, 2]})),
+    "lost_rank_unnamed": (
+        39,
+        lambda r: _stopped(
+            r, "ferry: n1 was lost with ranks 0-1", {"kind": "lost ranks", "node": "n1", "ranks": [0, 1, 2]}
+        ),
+    ),
     "narrow_path_unnamed": (42, lambda r: r.events.append({"kind": "narrows stay", "node": "other", "time": 0})),
     "command_crashed": (44, lambda r: _alone(r, ("status", -11, None))),
     "commit_without_a_freeze": (24, _commit_without_a_freeze),

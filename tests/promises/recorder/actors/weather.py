@@ -42,10 +42,18 @@ def network_breaker(job, rng):
     names = rng.sample(list(job.hosts), len(job.hosts))
     border = rng.randint(1, len(names) - 1)
     sides, pair = (names[:border], names[border:]), (names[:1], names[1:2])
-    shape, ways = rng.choice([("partition", [sides, sides[::-1]]), ("one-way partition", [sides]),
-                              ("broken link", [pair, pair[::-1]]), ("loss", [(names, names)])])
+    shape, ways = rng.choice(
+        [
+            ("partition", [sides, sides[::-1]]),
+            ("one-way partition", [sides]),
+            ("broken link", [pair, pair[::-1]]),
+            ("loss", [(names, names)]),
+        ]
+    )
     with job.fault("cut", shape=shape, ways=ways):
-        job.lab.drop("weather", *(between(job, *way) + " numgen random mod 100 < 10" * (shape == "loss") for way in ways))
+        job.lab.drop(
+            "weather", *(between(job, *way) + " numgen random mod 100 < 10" * (shape == "loss") for way in ways)
+        )
         time.sleep(_outage(rng))
         job.lab.drop("weather")
     job.calm.wait(rng.uniform(0.5, 3))

@@ -134,7 +134,7 @@ def interrupts(rng):
 @scenario
 def usage(rng):
     """The exit statuses that scripts depend on"""
-    return _job(rng, 2, 0, [], seconds=0, options=["--job", "audited"], finale="try_usages")
+    return _job(rng, 2, 0, [], seconds=0, options=["--job", "audited"], orderly=True, finale="try_usages")
 
 
 @scenario
