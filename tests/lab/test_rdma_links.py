@@ -16,7 +16,6 @@ from recorder import programs
 from recorder.driver import tail
 
 WARNING = "falls back from RDMA to TCP"
-PARTING = "local-sharing,local-files"
 TCP_APART = ["--interface", "eth0"]  # from the RDMA device's interface
 
 
@@ -31,7 +30,7 @@ class Audit:
             programs.build(name, self.built, mpis=BUILD / "mpis")
         self.records.mkdir()
         ferry.give(self.records)
-        self.job = hosts.start("--accept", PARTING, "-n", ranks, *options, *self.program(mpi or "openmpi4", self.records))
+        self.job = hosts.start("--accept", "local-sharing", "-n", ranks, *options, *self.program(mpi or "openmpi4", self.records))
         self.job.wait_running()
         self.take_steps(0)
 

@@ -3,7 +3,9 @@
 from .answers import Answers
 from .commands import Commands
 from .clauses import Clauses
+from .emergencies import Emergencies
 from .endgames import Endgames
+from .homes import Homes
 from .launchers import Launchers
 from .nodes import Nodes
 from .outcome import Outcome
@@ -13,5 +15,7 @@ from .site import Site
 from .trials import Trials
 
 
-class Checker(Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Launchers, Site, Trials, Clauses):
+class Checker(
+    Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Homes, Emergencies, Launchers, Site, Trials, Clauses
+):
     """Runs every method whose name begins with check_."""

@@ -55,6 +55,11 @@ class Checks:
         self.status = (
             self.launcher.get("status") if self.launcher.get("end", NEVER) < record.time_of("teardown") else None
         )
+        self.all_words = " / ".join(line for line in record.printed[-1]["stderr"] if not line.startswith("@"))
+        self.last_words = self.all_words[-600:]
+        # The ranks have all ended well, and the status is 125 only since their files could not go home.
+        self.deferred = self.status == 125 and bool(record.of("deferred")) and all(facts["Z"] for facts in record.facts)
+        self.status = 0 if self.deferred else self.status
         self.complete = self.status == 0
         self.crashes = [event for event in record.of("power-off") if event["why"] == "crash"]
         # From here on, commands may meet a job that is ending.

@@ -135,7 +135,7 @@ class Commands(Checks):
                 self.hold(94, not peace, f"{what}: {status['errors'][:200]}")
                 continue
             for node in status["answer"]["nodes"]:
-                if self.plan["slots"]:
+                if self.plan["slots"] and not self.may_oversubscribe(status["end"]):
                     self.hold(
                         25, len(node["ranks"]) <= self.plan["slots"], f"{what}: {node['name']} has {node['ranks']}"
                     )
@@ -163,6 +163,13 @@ class Commands(Checks):
                         rank["movable"] or status["time"] < self.started or self.is_planned(rank["obstacle"]),
                         f"{what}: rank {rank['rank']}: {rank['obstacle']}",
                     )
+
+    def may_oversubscribe(self, time):
+        """A deadline or --oversubscribe allows that, if no node has room."""
+        events = self.record.of("sigterm", "sick", "notice", "rot")
+        events += [order for order in self.orders if {"--oversubscribe", "--here"} & set(order["words"])]
+        is_roomy = self.plan["slots"] >= self.plan["ranks"] or self.record.of("storm") and self.plan["spares"] > 1
+        return not is_roomy and any(event["time"] < time for event in events)
 
     def is_planned(self, obstacle):
         return self.plan["obstacle"] and re.search(self.plan["obstacle"][1], obstacle)

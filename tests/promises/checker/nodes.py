@@ -58,11 +58,9 @@ class Nodes(Checks):
                     )
         for event in self.record.of("sigterm"):
             is_late = self.launcher.get("end", NEVER) < event["time"] + PATIENCE - 1
-            is_tied = self.works_locally and not self.empty_nodes({**event, "nodes": [event["node"]], "words": []})
-            self.totals["drains refused for want of an empty node"] += is_tied and not event.get("left")
             self.hold(
                 26,
-                event.get("left") or is_late or is_tied,
+                event.get("left") or is_late,
                 f"the agent of {event['node']} stayed after SIGTERM {self.at(event['time'])}",
             )
 

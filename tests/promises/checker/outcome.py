@@ -7,8 +7,7 @@ from .base import NEVER, Checks, logged_at
 
 class Outcome(Checks):
     def check_outcome(self):
-        record = self.record
-        words = " / ".join(line for line in record.printed[-1]["stderr"] if not line.startswith("@"))[-600:]
+        record, words = self.record, self.all_words[-3000:]
         for event in record.of("stuck"):
             self.hold(
                 44 if "command" in event["what"] else 6, False, f"stuck: {event['what']} {self.at(event['time'])}"
@@ -28,7 +27,7 @@ class Outcome(Checks):
         absences = [event for event in record.of("fault") if event["what"] == "launcher away"]
         causes = [
             (12, len(self.orders)),
-            (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang")])),
+            (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang", "outage")])),
             (49, len([e for e in record.of("fault") if e["what"] == "second network"])),
             (86, len(record.of("launcher")) - 1 + len(absences)),
             (40, len([e for e in record.of("power-off") if e["why"] == "drained"])),

@@ -21,6 +21,8 @@ PROMISE_OF_VALUE = {
     "giant": 64,
     "session": 64,
     "mappings": 67,
+    "estate": 102,
+    "estate-foreign": 103,
     "advice": 67,
     "ghosts": 75,
     "state": 68,
@@ -269,35 +271,14 @@ class Ranks(Checks):
                 self.hold(89, not awake, f"ranks {awake} ran while the job was suspended {self.at(event['time'])}")
 
     def check_disks(self):
-        for event in self.record.of("disk"):
-            named = [name for name in event["files"] if name.endswith(("/journal", "/restart", "/stream"))]
-            self.hold(
-                76,
-                not named or event["time"] > self.end,
-                f"{event['node']} was drained {self.at(event['time'])} and has {named}",
-            )
-        for event in self.record.of("salvage"):
-            confirmed = self.record.facts[event["rank"]]["D"]
-            restart, grid = event["files"].get("restart", {}), event["files"].get("grid", {})
-            self.hold(
-                77,
-                not confirmed
-                or (restart.get("step") or 0) >= int(confirmed[-1])
-                and grid.get("size") == 100000
-                and not grid["zeros"],
-                f"rank {event['rank']} had synced its grid and step {confirmed[-1:]}, "
-                f"but {event['node']} has {event['files']}",
-            )
         for event in self.record.of("all disks"):
             for rank, facts in enumerate(self.record.facts):
+                last = dict(event["last_places"]).get(rank)
+                found = {digest for node, digests in event["hashes"].items() if last in (None, node) for digest in digests}
                 for name, oldest in [("grid", 0), ("restart.new", int(facts["D"][-1]))] if facts["D"] else []:
                     good = {
                         digest
                         for file, step, digest in map(str.split, facts["B"])
                         if file == name and int(step) >= oldest
                     }
-                    self.hold(
-                        77,
-                        good & set(event["hashes"]),
-                        f"no disk has rank {rank}'s synced {name} of step {oldest}, under any name",
-                    )
+                    self.hold(77, good & found, f"{last or 'every disk'} lacks rank {rank}'s synced {name} of step {oldest}")

@@ -138,6 +138,7 @@ static void exchange_further_messages(void) {
 static void use_files(void) {
   if (with("files")) files();
   if (with("ledgers")) keep_ledgers();
+  if (with("heritage")) tend_estate();
   if (with("traits")) file_traits();
   if (with("project")) project();
   if (with("staged")) job_tmpdir();

@@ -136,7 +136,9 @@ class Driver:
         self.services[name] = process
         self.aside(lambda: self.note("service-exit", status=process.wait(), node=name))
         port = f":{SLURMD_PORT if self.slurm else 22 if self.plan['ssh'] else PORT:04X} 00000000:0000 0A"
-        self.wait_until(lambda: port in proc(host.init, "net/tcp"), 30, 0.02)
+        end = time.time() + 30
+        while port not in proc(host.init, "net/tcp") and time.time() < end:
+            time.sleep(0.02)
 
     def command(self, *words, on="head", kill_after=None, wants_json=True, **fields):
         words = [*map(str, words), *["--json"] * wants_json]

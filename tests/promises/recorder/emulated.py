@@ -75,6 +75,7 @@ def make_plan(name, seed, mpis, seconds):
         plan["mpi"] = "openmpi4"
     if plan["rdma"]:  # the device has an interface of its own, so TCP outlasts its faults
         plan["options"] = ["--link", "rdma", "--interface", "eth0"]
+    plan["short"] = False
     plan["homes"] = ["host0", "host0", "host1", "host1"]
     plan["load"] = {"mb": 1, "traffic": 2, "big": 300000, "pace": 20000, "group": 2, "seed": seed,
                     "with": ",".join(plan.pop("features"))}
@@ -183,7 +184,7 @@ class EmulatedJob:
 
     def drive(self):
         plan, records = self.plan, self.mount / "records"
-        words = ["-n", plan["ranks"], "--spares", 1, "--bind-to", "none", *plan["options"]]
+        words = ["-n", plan["ranks"], "--spares", 1, "--bind-to", "none", "--accept", "local-sharing", *plan["options"]]
         self.launcher = self.site.start(*words, *self.program(plan["mpi"], records), cwd=self.mount / "work")
         launch = self.note("launcher", number=0)
         self.await_steps("the job's start")

@@ -50,14 +50,18 @@ def command(mpi, language, built=ROOT / "programs"):
     }[language]
 
 
-def run_under_mpirun(program, ranks, directory):
-    """Each rank's output goes to files in `directory`, which must have a `tmp`."""
+def run_under_mpirun(program, ranks, directory, homes=()):
+    """Each rank's output goes to files in `directory`, which must have a `tmp`. `homes` has each one's subdirectory."""
     settings = {"mpi_yield_when_idle": "1", "btl": "self,vader", "osc": "sm,pt2pt",
                 "btl_vader_backing_directory": directory / "tmp"}
+    script = 'exec >stdout.$OMPI_COMM_WORLD_RANK 2>stderr.$OMPI_COMM_WORLD_RANK; '
+    if homes:
+        script += f"cd $(echo {' '.join(homes)} | cut -d ' ' -f $((OMPI_COMM_WORLD_RANK + 1))); "
+    script += 'exec "$@"'
     return subprocess.run(
         ["timeout", "600", "mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
          *(word for setting in settings.items() for word in ("--mca", *setting)), "-n", str(ranks),
-         "sh", "-c", 'exec "$@" >stdout.$OMPI_COMM_WORLD_RANK 2>stderr.$OMPI_COMM_WORLD_RANK', "-", *program],
+         "sh", "-c", script, "-", *program],
         cwd=directory,
         env={"PATH": "/usr/bin:/bin", "TMPDIR": directory / "tmp"},
         stdin=subprocess.DEVNULL,

@@ -6,7 +6,7 @@ A forgery that the record has no material for raises LookupError or StopIteratio
 import copy
 
 from .. import Checker
-from . import answers, clauses, launchers, moves, refusals, site, trials  # they fill FORGERIES
+from . import answers, clauses, launchers, moves, refusals, site, trials, whole_nodes  # they fill FORGERIES
 from .common import FORGERIES
 
 
@@ -25,6 +25,7 @@ def forge(record, done):
             type(facts)(list, {kind: list(lines) for kind, lines in facts.items()}) for facts in record.facts
         ]
         forged.printed = [{stream: list(lines) for stream, lines in printed.items()} for printed in record.printed]
+        forged.event_log = copy.deepcopy(record.event_log)
         forged.packed = list(record.packed)
         try:
             forgery(forged)

@@ -177,13 +177,6 @@ def file_came_back(record):
     _spoil_file(record, "flag")
 
 
-@breaks(76)
-def old_copy_kept(record):
-    next(event for event in record.of("disk") if event["time"] < record.time_of("stop") - 6)["files"].append(
-        "out.0/journal"
-    )
-
-
 @breaks(79)
 def inode_changed(record):
     record.facts[0]["F"].append(next(line for line in record.facts[0]["F"] if line.startswith("name")) + "1")

@@ -1,13 +1,13 @@
-"""Forgeries of drains that plead local files without a right to."""
+"""Forgeries of drains that fail without a right to."""
 
 from .. import Checker
-from ..base import attempts, named_nodes
-from ..refusals import FUSE_LOCK, JOINS, SHARING
+from ..base import attempts
+from ..refusals import SHARING
 from .common import breaks
 
 
 def _free_drains(checker):
-    """Those that must succeed unless local files tie their ranks."""
+    """Those that must succeed."""
     return (
         order
         for order in checker.record.commands("drain")
@@ -23,122 +23,33 @@ def _free_drains(checker):
     )
 
 
-def _refuse(record, order, **fields):
+def _refuse(record, reason):
     """Turns a drain that has succeeded into one that has been refused."""
-    reason = f"it would share /media/disk/user with a rank of the destination; give {SHARING}"
+    order = next(order for order in _free_drains(Checker(record)) if order["status"] == 0)
     for move in order["answer"]["moves"]:
-        move.update(outcome="refused", phase="prepare", reason=reason, **fields)
-        beats = record.beats[move["rank"]]
-        beats[:] = [beat for beat in beats if int(beat[1]) / 1e9 < order["time"]]
+        move.update(outcome="refused", phase="prepare", reason=reason)
     order["answer"]["ok"] = False
     order.update(status=1, errors=f"ferry: {reason}")
-
-
-def _true_refusal(record):
-    checker = Checker(record)
-    order = next(order for order in _free_drains(checker) if checker.left_behind(order))
-    return checker, order, [move for move in order["answer"]["moves"] if move["outcome"] != "committed"]
+    return order
 
 
 @breaks(26)
 def agent_stayed_until_the_end(record):
-    if Checker(record).works_locally:
-        raise LookupError
     event, end = record.of("sigterm")[0], record.of("launcher")[-1]["end"]
     event.update(left=False, time=end - 200, end=end)
 
 
 @breaks(13)
-def empty_node_passed_over(record):
-    checker = Checker(record)
-    order = next(
-        order
-        for order in _free_drains(checker)
-        if checker.works_locally and order["status"] == 0
-        if len(checker.empty_nodes(order)) >= len(named_nodes(order))
-    )
-    _refuse(record, order, to=[*checker.occupied(order["time"]) - set(named_nodes(order))][0])
+def whole_group_refused(record):
+    _refuse(record, f"it would be parted from its group; give {SHARING}")
 
 
 @breaks(13)
-def node_that_has_just_emptied_passed_over(record):
-    _, order, _ = _true_refusal(record)
-    record.plan = {**record.plan, "nodes": [*record.plan["nodes"], "new"]}
-    for words, seconds in [(["drain", "new"], 0.002), (["undrain", "new"], 0.001)]:
-        time = order["time"] - seconds
-        record.events.append({**order, "words": words, "time": time, "end": time, "status": 0, "owned": False})
-        record.events[-1]["answer"] = {"ok": True}
+def drain_gave_up_with_room(record):
+    _refuse(record, "the destination was silent")
 
 
 @breaks(13)
-def ranks_without_local_files_refused(record):
-    _true_refusal(record)
-    record.plan = {**record.plan, "own_directories": False, "tmpdir": None}
-
-
-@breaks(13)
-def one_rank_refused_for_another_reason(record):
-    _, _, moves = _true_refusal(record)
-    others = [move for move in moves if move["rank"] != moves[0]["rank"]]
-    for move in (move for move in moves if move["rank"] == others[-1]["rank"]):
-        move["reason"] = "the destination was silent"
-
-
-@breaks(13)
-def one_rank_never_tried(record):
-    _, order, moves = _true_refusal(record)
-    last = [move for move in moves if move["rank"] != moves[0]["rank"]][-1]
-    order["answer"]["moves"] = [move for move in order["answer"]["moves"] if move["rank"] != last["rank"]]
-
-
-@breaks(13)
-def refused_for_a_rank_that_was_not_there(record):
-    for move in _true_refusal(record)[2]:
-        move["to"] = "elsewhere" + move["from"]
-
-
-@breaks(13)
-def refused_for_a_shared_directory(record):
-    for move in _true_refusal(record)[2]:
-        move["reason"] = JOINS.sub("it would share /media/work with a rank of the destination", move["reason"])
-
-
-def _plead_lock(move, neighbour):
-    move["reason"] = (
-        f"it or rank {neighbour} has locked /media/work/table, and that FUSE mount keeps its locks within their node; "
-        f"give {SHARING}"
-    )
-
-
-def _refuse_drain_for_a_lock(record):
-    checker = Checker(record)
-    order = next(order for order in _free_drains(checker) if checker.locks_on_fuse and order["status"] == 0)
-    _refuse(record, order, to=order["answer"]["moves"][0]["to"])
-    for move in order["answer"]["moves"]:
-        _plead_lock(move, min(checker.companions(order, move) - {move["rank"]}, default=0))
-    return order
-
-
-@breaks(13)
-def drain_refused_for_a_lock_on_fuse(record):
-    _refuse_drain_for_a_lock(record)
-
-
-@breaks(13)
-def disturbed_drain_refused_for_a_lock_on_fuse(record):
-    order = _refuse_drain_for_a_lock(record)
+def disturbed_drain_refused_for_fuse_although_it_is_accepted(record):
+    order = _refuse(record, "it uses the FUSE mount /media/work; give --accept fuse")
     record.events.append({**order, "words": ["undrain", "elsewhere"], "status": 2, "owned": False, "answer": None})
-
-
-@breaks(13)
-def lock_of_a_rank_that_began_elsewhere(record):
-    checker = Checker(record)
-    move = next(
-        move
-        for order in checker.orders
-        if order["status"] and checker.started < order["time"] and order["end"] < checker.end
-        for move in (order["answer"] or {}).get("moves", [])
-        if FUSE_LOCK.search(move["reason"])
-    )
-    first_nodes = [stays[0][0] for stays in checker.stays]
-    _plead_lock(move, next(rank for rank, node in enumerate(first_nodes) if node != first_nodes[move["rank"]]))

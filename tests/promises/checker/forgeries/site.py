@@ -148,13 +148,15 @@ def children_with_one_pid(record):
 
 
 @breaks(77, needs_exit_0=False)
-def synced_file_empty(record):
-    record.of("salvage")[0]["files"]["grid"]["zeros"] = True
+def synced_file_only_on_another_node(record):
+    event = record.of("all disks")[0]
+    event["hashes"]["other"] = event["hashes"].pop(dict(event["last_places"])[0])
 
 
 @breaks(77, needs_exit_0=False)
 def synced_file_on_no_disk(record):
-    record.of("all disks")[0]["hashes"].remove(record.facts[0]["B"][0].split()[2])
+    hashes, grid = record.of("all disks")[0]["hashes"], record.facts[0]["B"][0].split()[2]
+    hashes.update({node: [digest for digest in digests if digest != grid] for node, digests in hashes.items()})
 
 
 @breaks(78)

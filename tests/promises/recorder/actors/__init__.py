@@ -4,11 +4,13 @@ from .absences import *
 from .administrators import *
 from .clauses import *
 from .faults import *
+from .emergencies import *
 from .endgames import *
 from .finales import *
 from .operators import *
 from .outages import *
 from .racers import *
 from .strangers import *
+from .travels import *
 from .trials import *
 from .weather import *

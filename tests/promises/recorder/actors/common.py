@@ -26,11 +26,6 @@ def node_state(job, name):
     return next((node["state"] for node in answer.get("nodes", []) if node["name"] == name), None)
 
 
-def list_disk(job, name):
-    directory = job.hosts[name].path(job.lab.directory)
-    return [str(path.relative_to(directory)) for path in directory.glob("out.*/*")]
-
-
 def switch_off(job, name, why):
     with job.launcher_lock:
         hit = job.launcher.event["on"] == name and job.launcher.poll() is None

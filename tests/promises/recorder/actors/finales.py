@@ -1,12 +1,11 @@
 """What ends a job in place of the plain stop."""
 
-import contextlib
 import signal
-import struct
 import time
 from collections import Counter
 
-from ..lab import DISK, ROOT, send
+from .. import homes
+from ..lab import DISK, ROOT, send, shell
 from .common import await_log_line, between, hash_of, order_options, switch_off, switch_on
 
 
@@ -103,7 +102,7 @@ def spread(job, rng, threads):
     job.command("history", last=True)
 
 
-def _cut_all_power(job):
+def cut_all_power(job):
     job.paused.add("job")
     for name in job.nodes:
         send(job.hosts[name].having("agent", "rank"), signal.SIGSTOP)
@@ -117,7 +116,7 @@ def _cut_all_power(job):
 def blackout(job, rng, threads):
     """All nodes lose power at one instant."""
     job.settle(threads)
-    job.last_places, job.given_up = _cut_all_power(job), []
+    job.last_places, job.given_up = cut_all_power(job), []
 
 
 def aftershock(job, rng, threads):
@@ -130,40 +129,48 @@ def aftershock(job, rng, threads):
         await_log_line(job, rng.choice(["the state is sent", "commit begins", "committed"]), 10)
         time.sleep(rng.random() ** 3 * 0.2)
         job.last_places, job.given_up = {}, []
-        _cut_all_power(job)
+        cut_all_power(job)
         return
     order = job.command(*words)
     moves = (order["answer"] or {}).get("moves", [])
-    job.last_places = _cut_all_power(job) | {
+    job.last_places = cut_all_power(job) | {
         move["rank"]: move["to"] for move in moves if move["outcome"] == "committed"
     }
     job.given_up = words[1:2] * (order["status"] == 0)
 
 
 def salvage(job):
-    """After all power was lost: what the disks have of the files that the ranks had synced."""
-    hashes = set()
+    """After all power was lost: what the disks have under any name, and what `ferry recover` makes of that."""
+    hashes = {}
     for name in set(job.nodes) - set(job.given_up):
         host = job.hosts[name]
+        if host.init:
+            host.power_off()
         host.boot(empty_disk=False)
-        hashes.update(
+        hashes[name] = [
             f"{hash_of(path.read_bytes()):x}"
             for path in host.path(DISK).rglob("*")
             if not path.is_symlink() and path.is_file() and path.stat().st_size < 250000
-        )
-        for rank in (rank for rank, place in job.last_places.items() if place == name):
-            found = {}
-            for file in "restart", "grid":
-                with contextlib.suppress(OSError):
-                    data = host.path(job.lab.directory / f"out.{rank}" / file).read_bytes()
-                    found[file] = {
-                        "size": len(data),
-                        "zeros": bytes(64) in data,
-                        "step": struct.unpack("q", data[:8])[0] if len(data) >= 8 else None,
-                    }
-            job.note("salvage", rank=rank, node=name, files=found)
-        host.power_off()
-    job.note("all disks", hashes=sorted(hashes))
+        ]
+    job.note("all disks", hashes=hashes, last_places=list(job.last_places.items()))
+    homes.restart_agents(job, empty=job.given_up)
+    homes.recover(job)
+
+
+def _has_been_drained(job, name):
+    return any(e["kind"] == "command" and e.get("owned") and e["status"] == 0 and name in e["words"] for e in job.events)
+
+
+def cut_and_recover(job):
+    """What has gone home must outlast a loss of power, and no older copy may come back over it."""
+    for name in job.nodes:
+        if job.hosts[name].init:
+            if not _has_been_drained(job, name):  # then its files may be no safer than under mpirun
+                shell(f"sync -f {job.hosts[name].path(DISK)}")
+            job.hosts[name].power_off()
+            job.services.pop(name, None)
+    homes.restart_agents(job)
+    homes.recover(job, by_names=True)
 
 
 def patience(job, rng, threads):

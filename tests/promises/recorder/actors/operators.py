@@ -7,7 +7,7 @@ import time
 from ..driver import PATIENCE
 from ..lab import ROOT, proc, queue_signal, send
 from ..slurm import JOB_ID
-from .common import attach, duration, list_disk, node_state, order_options, restart, switch_off
+from .common import attach, duration, node_state, order_options, restart, switch_off
 
 
 def reclaimer(job, rng):
@@ -26,9 +26,6 @@ def reclaimer(job, rng):
             job.calm.wait(rng.random() ** 2 * 2)
             job.command("undrain", *names)
             return
-        if "files" in job.plan["load"]["with"] and job.plan["own_directories"]:
-            for name in names:
-                job.note("disk", node=name, files=list_disk(job, name))
         if rng.random() < job.plan["power_off"]:
             for name in names:
                 switch_off(job, name, "drained")

@@ -77,7 +77,7 @@ def bad_destination(job, rng):
         job.command("undrain", source)
         return
     name = spares[0]
-    if how == "full":  # with no old copies, whose removal would make room
+    if how == "full":  # with nothing whose removal would make room
         switch_off(job, name, "drained")
         switch_on(job, rng, name, empty=True)
         await_return(job, rng, name)

@@ -2,7 +2,7 @@
 
 import random
 
-from . import clauses, endurance, launchers, moves, site, trials  # they fill SCENARIOS
+from . import clauses, endurance, launchers, moves, site, trials, whole_nodes  # they fill SCENARIOS
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
@@ -21,9 +21,14 @@ def make_plan(name, seed, mpis, method=None, short=False):
                 linger=rng.choice([0, 150]), language="c", tmpdir=None, name_servers=False, whole_packets=False,
                 memory_limit=None, peak=0, after_drains=False, slurm=None, script_host=None, seat="head", nudges=0.7,
                 obstacle=None, caching=False, own_cpus=False, ignored=None, subcommand="run", prefix=[], orderly=False,
-                steps=0, short=short,
+                steps=0, short=short, default_timeout=False, epilogue=None,
                 failures=["exit", "abort", "kill", "stop", "SIGINT", "SIGTERM"])
     plan.update(SCENARIOS[name](rng))
+    # Ranks that work on their node's own disk share it. The others are declared free to part, in either way.
+    works_locally = plan["own_directories"] or plan["tmpdir"] == "local"
+    plan.setdefault("parting", None if works_locally else "independent" if seed % 4 == 3 else "accepted")
+    if "windows" in plan["features"] or "passive" in plan["features"]:  # so that they stay in shared memory
+        plan["parting"] = plan["parting"] and "accepted"
     if method and len(plan["methods"]) > 1:  # the limits of the others are for their own method
         plan["methods"] = [method]
     if plan["mpi"] not in mpis:

@@ -4,7 +4,6 @@ from .common import scenario
 
 SECONDS = 10
 SHORT_SHARE = 0.4  # of each scenario's time, in the short form
-PARTING = "local-sharing,local-files"
 # Longest first. The others take a minute or more, however briefly they are troubled.
 SHORT = ["throng", "weather", "twin_weather", "casualty", "exile", "cleft", "snuffed", "hangups", "local_disks",
          "pauses", "rivals", "shells", "summons", "reclaims", "orderly", "races", "relay", "advice",
@@ -20,7 +19,7 @@ def _job(rng, nodes, spares, actors, *, more=(), threads=True, local=False, rank
     return {**dict(active=nodes - spares, spares=spares, ranks=ranks, per_node=-(-ranks // (nodes - spares)),
                    slots=max(16, ranks), mb=rng.choice([8, 32, 64]), pace=3000, big=50000, features=features,
                    input="keys", environment=untracked, own_directories=local, own_kernels=False, unbound=True,
-                   options=["--accept", PARTING, *options], ragged=False, linger=0, rest=0.001, methods=[None, None],
+                   options=list(options), parting="accepted", ragged=False, linger=0, rest=0.001, methods=[None, None],
                    seconds=SECONDS, actors=list(actors)), **plan}
 
 

@@ -45,7 +45,7 @@ def caches(rng):
     shares = rng.random() < 0.3
     return dict(_LIGHT, caching=True, own_directories=False, own_kernels=True, power_off=0, mb=rng.choice([1, 18]),
                 features=["common"] if shares else ["files", *some(rng, "traits", "children")],
-                obstacle=[81, "--accept nfs-writers"] if shares else None,
+                parting=None if shares else "accepted",
                 language=rng.choice(["c", "c", "fortran", "python"]), wrapper=rng.choice(["none", wrapper(rng)]),
                 actors=["reclaimer", "mover"])
 
