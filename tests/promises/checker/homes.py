@@ -106,11 +106,11 @@ class Homes(Checks):
 
     def check_restart_files(self):
         """However the job has ended, its first nodes have what it had synced, or something later."""
-        for event in self.record.of("trees")[-1:] if "files" in self.plan["load"]["with"] and not self.complete else []:
+        for event in self.record.of("trees")[-1:] if "files" in self.plan["load"]["with"] else []:
             if self.crashes and event["when"] != "recovered":
                 continue
             for rank, home in enumerate(self.plan["homes"]):
-                if not self.record.facts[rank]["D"] or not self.crashes and self.was_away(home):
+                if not self.record.facts[rank]["D"] or not self.crashes and (self.complete or self.was_away(home)):
                     continue
                 tree, due = event["trees"][home], int(self.record.facts[rank]["D"][-1])
                 begins = re.search("begins ([0-9a-f]{16})", tree.get(f"out.{rank}/restart", ""))
