@@ -50,7 +50,7 @@ def main():
     except Exception:
         verdict = {"errors": [traceback.format_exc()]}
     if verdict.get("broken") or verdict["errors"] or task["keep"]:
-        shutil.copytree(RECORDS, Path(task["directory"]), dirs_exist_ok=True, ignore=shutil.ignore_patterns("pipe.*"))
+        shutil.copytree(RECORDS, Path(task["directory"]), dirs_exist_ok=True, ignore=shutil.ignore_patterns("pipe.*", "fail.*"))
     print(json.dumps(verdict), flush=True)
     os._exit(0)
 

@@ -18,7 +18,7 @@ def _estate(rng, **plan):
 def homecoming(rng):
     """Groups with equal names travel, join and return, beside a neighbour's job. At the end all power is cut"""
     return _estate(rng, spares=rng.choice([1, 2]), racy=True, power_off=0.5, seconds=20, finale="halt", epilogue="cut",
-                   actors=["reclaimer", "group_mover", "neighbour", *some(rng, "mover"), *weather(rng)])
+                   actors=["reclaimer", "group_mover", "neighbour", *some(rng, "mover", "sniper"), *weather(rng)])
 
 
 @scenario
