@@ -60,6 +60,7 @@ def trespasser(job, rng):
     for word in *variables.get(job.plan["mpi"], ["FI_PROVIDER=tcp"]), "-i":
         program = job.program(job.plan["mpi"], "/tmp", steps=4)
         words = ["env", f"FERRY_HOME={ROOT}/home/other", FERRY, "run", "--local", 2, "-n", 2, "--bind-to", "none"]
+        words += ["--accept", "fuse"]
         process = job.hosts["head"].spawn(
             "timeout", 60, *words, "env", word, *program, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
         )
