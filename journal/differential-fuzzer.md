@@ -40,7 +40,7 @@ can show: changed inode numbers, pids that children had had before, short copies
 
 ## What it found
 
-These were new. [bugs.md](../docs/bugs.md) names a test for each.
+These were new. [early-bugs.md](early-bugs.md) names a test for each.
 
 | Found | Program, shrunk | Now |
 |---|---|---|

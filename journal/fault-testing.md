@@ -33,7 +33,7 @@ no ferry at all. The ticks use `write` now.
 
 ## What was found
 
-Six bugs, all in docs/bugs.md, none in the vote or the channels. Each was a node or a command that took
+Six bugs, all in early-bugs.md, none in the vote or the channels. Each was a node or a command that took
 its own partial view for the truth.
 
 The worst first looked harmless. Seven cases failed because a cut-off destination had removed the

@@ -103,7 +103,7 @@ A search for the bug's siblings found three more, each with a run that lost data
   new one's inode number, and the second look passed it. The number is now read from `/proc` first, and a difference is kept with the process.
 
 The last is half a cure: an `ls` on that node destroys the evidence just as well, and we found no call that asks such a file system about
-an open file and not its name. [operating.md](../docs/operating.md#files-that-lose-their-names) lists what stays unseen.
+an open file and not its name. [The limits](../docs/limits.md) list what stays unseen.
 It also errs on the safe side. A rank that has reopened the name looks the same, and stays refused; so can one that replaces and maps a file
 in the instant of the look. Holding on to the old descriptor would tell them apart, but would also hold its locks.
 

@@ -51,4 +51,4 @@ With timeouts of 600 s, a moved rank got 4 of 5 names wrong before, and none aft
 
 The lab's test crashed in about one job of eight, and we suspected the rewriting of [the loader's ids](file-ids.md). The kernel's dump
 of the registers showed a thread whose whole stack was zeros, and `smaps` at the source gave that stack no pages. It was a huge page that NUMA
-balancing had hidden ([bugs.md](../docs/bugs.md)). Forty moves of one job never showed it: it depends on the address layout.
+balancing had hidden ([early-bugs.md](early-bugs.md)). Forty moves of one job never showed it: it depends on the address layout.

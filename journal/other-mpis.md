@@ -79,7 +79,7 @@ It also frees Open MPI 5 from needing libfabric.
 
 ## Standing cost
 
-[mpi.md](../docs/mpi.md) has the ratios. The medians behind them, ferry / mpiexec, in ms for a step and
+docs/mpi.md at 73ba6eef has the ratios. The medians behind them, ferry / mpiexec, in ms for a step and
 µs for 8 bytes, with 4 ranks a node on an idle machine with 32 cores:
 
 | | Step within a node | Step across nodes | 8 bytes within a node | 8 bytes across nodes |

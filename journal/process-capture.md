@@ -85,7 +85,7 @@ The 55 ms to capture 1.5 GB grows with memory, and nothing in that step but `sma
 
 [Child processes](process-trees.md) were refused at first. Refused by name: foreign sockets and pipes, devices, System V memory, inotify,
 io_uring, seccomp filters, a main thread that has ended. What is lost without a word is
-[listed for users](../docs/operating.md#what-a-move-does-not-keep). Most of that list comes from one search by readers who
+[listed for users](../docs/limits.md#what-a-move-does-not-keep). Most of that list comes from one search by readers who
 had not written the code, each entry with a run that showed it.
 
 That search also found that a private mapping of a file that is gone, which went as plain memory, read as zeros after

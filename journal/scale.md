@@ -1,7 +1,7 @@
 # Scale
 
 **Problem.** The simulator said that a drain costs the same in a job of any size. It knows nothing of
-descriptors, kernels or the time that a connection takes. docs/scale.md has the figures; this is
+descriptors, kernels or the time that a connection takes. [large-jobs.md](large-jobs.md) has the figures; this is
 what the runs changed.
 
 ## Different kernels

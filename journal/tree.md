@@ -39,7 +39,7 @@ without ranks fail for good, showed it wrong:
 3. A launcher that reaches both sides attached to the lone spare, and was told at once that all was
    lost. Now it leaves such a root for one that accounts for more ranks.
 
-After these fixes and the three smaller ones in docs/bugs.md, 20,000 seeds passed both storm tests.
+After these fixes and the three smaller ones in early-bugs.md, 20,000 seeds passed both storm tests.
 
 Reading the code that calls the tree turned up one more: a destination that dies before its first
 report made the root name the healthy source. A source now says for a while where each rank went.

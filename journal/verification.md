@@ -45,7 +45,7 @@ rightly stopped. They passed again at 6f12ae8.
 
 ### What it found
 
-Five bugs, all in docs/bugs.md. Four were in the tree, and two of those stopped a healthy job. The
+Five bugs, all in early-bugs.md. Four were in the tree, and two of those stopped a healthy job. The
 guess had been that the vote and the flush were the risk, and the plan to fake the tree; neither the
 vote nor the flush failed once. Those two bugs were at seeds 65,752 and 235,142, so the 10,000 seeds
 of `make test` would have missed them: run the million after a change to the tree.

@@ -1,6 +1,6 @@
-# Bugs found
+# Early bugs
 
-Each was found in code that had landed, and was fixed by 0432b01. Later ones have [a file each](../journal/bugs/README.md).
+Each was found in code that had landed, and was fixed by 0432b01. Later ones have [a file each](bugs/README.md).
 
 | Symptom | Cause | Reproduced by |
 |---|---|---|
@@ -94,11 +94,11 @@ Each was found in code that had landed, and was fixed by 0432b01. Later ones hav
 | Links and state streams made as a cut healed could keep 536-byte packets for life | The agents' own dial asked for them for the whole address | `mesh_test.cpp` |
 | Named pipes, and input that a rank had not yet opened, stayed behind in silence | Only regular files that it had open or had written were known | `test_local_files.py -k "pipe or stay_behind"` |
 | `--auto-drain` blamed a slow node while the job waited for a rank with more work | The phase had changed, and the busy node was not among the six that it asked | `straggler_detector_test.cpp`, `shape_test.cpp` |
-| On a jittery network pre-copy took two to three times as long as a raw copy | Every late round trip was taken for a queue, so the pace stayed at its floor | [Real machines](../journal/state-copy.md#pacing) only |
+| On a jittery network pre-copy took two to three times as long as a raw copy | Every late round trip was taken for a queue, so the pace stayed at its floor | [Real machines](state-copy.md#pacing) only |
 | The ranks of one drain froze up to 40 s apart, and the job stalled more than once | Each judged `--timeout` alone, and waited only 5 s for the others' pre-copy | `precopy_time_test.cpp`; `test_drain.py -k long_precopy` |
 | On a crowded node a rank was frozen inside a critical section under a file lock | It got 1 ms between stops, too little to be given a CPU, and reading `/proc/locks` used up the timeout | `image_test --gtest_filter=Locks.ProcessIsFrozen*`, four at once beside 40 busy loops on 2 cores |
 | On a machine with several NUMA nodes a rank could arrive with its memory on another socket | The agent's threads touched the pages first | `near_memory_test.cpp`; found by reading |
-| Ranks with cores of their own yielded at every poll now and then, and a small allreduce took a tenth longer | A visit of the service thread passed for a turn on a shared core | [Benchmarks](../journal/standing-cost.md#small-messages-a-second-time) only |
+| Ranks with cores of their own yielded at every poll now and then, and a small allreduce took a tenth longer | A visit of the service thread passed for a turn on a shared core | [Benchmarks](standing-cost.md#small-messages-a-second-time) only |
 | An all-to-all between every pair of 2,048 ranks stopped the job | The kernel probed every idle link each 2 s, and every slow call was looked up over TLS and at the root | `test_channels.py -k probe`, `dialer_test.cpp`, `shape_test.cpp`; `bench/scale/run all-to-all --ranks 2048` |
 | Calls to a slow rank could use up its agent's descriptors | The only bound on their queue was the size of the job | `test_channels.py -k its_descriptors` |
 | A launch with 170 ranks of MPICH to a core lost all its nodes | Starved agents became orphans, and their search starved the rest | `shape_test.cpp` |
