@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include "agent/link_broker/link_broker.h"
+#include "agent/local_scope.h"
 #include "agent/moves/fences.h"
-#include "agent/moves/left_copies.h"
+#include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
 #include "agent/moves/node_memory.h"
+#include "base/kernel_time.h"
 #include "base/lifetime.h"
 #include "base/log.h"
 #include "net/file_worker.h"
@@ -52,15 +54,21 @@ struct MoveContext {
   NodeMemory memory{context, ranks};
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
-  LeftCopies left_copies;
-  protocol::drain::Cargo local_files;  // as of the DrainForecast's last look
+  LocalStores stores;
+  std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths =
+      std::make_shared<std::atomic<bool>>();
+  Lifetime lifetime;
+  Duration started = unix_time();
+  DeclaredDirectories declared_by_order;  // by the one that last started a move or a handover
+  protocol::drain::Cargo local_files;     // as of the LocalSurvey's last look
+  std::shared_ptr<const image::local::UnusedDisks> unused_disks;  // likewise
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
   AbandonedWork abandoned_arrival;
 
-  // Shared by the tasks that remove aborted arrivals or stale copies. Drains and new arrivals wait
-  // for them.
+  // Shared by the tasks that remove aborted arrivals or outdated stores. Drains and new arrivals
+  // wait for them.
   std::weak_ptr<Lifetime> discarding;
   Instant discard_deadline;
 
@@ -81,17 +89,32 @@ struct MoveContext {
     return token ? token->watch() : Lifetime::Watch();
   }
 
-  // After all other work of that worker.
-  void rename_stale(net::FileWorker& worker, LeftCopies::Copies stale, net::Task done) {
-    const std::shared_ptr<void> token = stale.empty() ? nullptr : begin_discard();
-    worker.run([stale = std::move(stale), token] { return LeftCopies::rename(stale), Result<>(); },
-               [this, has_copies = token != nullptr, done](const Result<>& renamed) {
-                 if (!renamed && has_copies) {
-                   say("copies that are out of date keep their names: {}", renamed.error().message);
-                   abandoned_arrival = {watch_discard(), renamed.error()};
-                 }
-                 done();
-               });
+  image::local::Scope local_scope(Rank rank, const AcceptedLosses& accepted = {}) const {
+    image::local::Scope scope = agent::local_scope(context, rank, started, accepted);
+    scope.declared.add(declared_by_order);
+    scope.unused_disks = unused_disks;
+    return scope;
+  }
+
+  void adopt_store(Rank rank, const StorePtr& store) {
+    if (!stores.on_arrived(rank, store)) return;
+    review_real_paths();
+    store->watch({[flag = has_ranks_on_real_paths] { return flag->load(); },
+                  [this, &loop = context.loop, alive = lifetime.watch()](const Error& damage) {
+                    loop.post([this, alive, damage] {
+                      if (!alive.has_ended())
+                        tree.stop_job({protocol::exit_stopped_by_ferry, damage.message});
+                    });
+                  }});
+  }
+
+  // After a rank has come, gone or exited.
+  void review_real_paths() {
+    *has_ranks_on_real_paths =
+        std::ranges::any_of(ranks.reports(), [this](const protocol::RankReport& report) {
+          const auto process = ranks.process(report.rank);
+          return process && !process->store();
+        });
   }
 
   move::VoterId issue_voter_id() { return {context.incarnation, ++voter_ids_issued}; }

@@ -3,6 +3,7 @@
 
 #include "agent/moves/drain_driver.h"
 #include "agent/moves/drain_forecast.h"
+#include "agent/moves/local_survey.h"
 
 namespace ferry::agent {
 
@@ -29,9 +30,11 @@ class Moves {
   bool is_busy() const;  // whether a rank is arriving or leaving
   bool holds_files() const { return handover_.holds_files(); }
 
-  // When the job ends: aborts all moves, and accepts no new ones. `done` is called when the copies
-  // that ranks have left here have been renamed.
-  void end(net::Task done);
+  // The copies of local files that groups have here, also after their ranks have exited.
+  std::vector<StorePtr> stores() const { return move_context_.stores.stores(); }
+
+  // When the job ends: aborts all moves, and accepts no new ones.
+  void end();
 
   // After end(), for an agent that is about to exit.
   void rescue_output();
@@ -88,6 +91,7 @@ class Moves {
   HandoverDriver handover_;
   PathProbeSink probe_sink_{move_context_.context.loop};
   DrainForecast forecast_{move_context_};
+  LocalSurvey local_survey_{move_context_};
   std::optional<OutputRescue> output_rescue_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
@@ -95,7 +99,6 @@ class Moves {
   std::uint64_t cordon_count_ = 0;
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
-  net::FileWorker file_worker_;
   std::vector<std::shared_ptr<CordonWait>> cordon_waits_;
   net::Timer advance_;
 };

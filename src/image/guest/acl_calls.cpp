@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <string_view>
 
-#include "image/guest/attribute_calls.h"
 #include "image/guest/next.h"
 #include "image/guest/owner_calls.h"
 #include "image/guest/state.h"
@@ -61,7 +60,6 @@ int finish_set(int result, Location file, const char* name, const void* value, s
                        int flags) noexcept {                                                      \
     const Location file = location_of(target __VA_OPT__(, ) __VA_ARGS__);                         \
     const FreshPath fresh(file.name);                                                             \
-    before_attribute_change(target __VA_OPT__(, ) __VA_ARGS__);                                   \
     return finish_set(FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags), file, name, \
                       value, size, flags);                                                        \
   }

@@ -48,10 +48,11 @@ struct Prediction {
 
 // What the first stream says is next.
 struct PrecopyRound {};
-struct InputFiles {  // see files/input_digests.h
-  std::vector<std::string> paths;
+struct LocalPass {};  // see source/local_files.h
+struct LocalTrial {   // takes its place in a dry run
+  std::vector<local::RootUsage> roots;
 };
 using Stage = std::variant<Layout, PrecopyRound, TreeImage, ReplayRequest, Snapshot, LogChunk,
-                           DigestRequest, InputFiles>;
+                           DigestRequest, LocalPass, LocalTrial>;
 
 }  // namespace ferry::image

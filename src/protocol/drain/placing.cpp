@@ -134,10 +134,6 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
   // Only an MPI process is sure not to execute another program during its pre-copy.
   const bool precopies = options_.method != move::Method::stop_and_copy &&
                          has_mpi_process(node.running.at(rank).stage);
-  std::vector<Bytes> assumed_arrivals;
-  for (const move::PlannedMove& planned : options_.assumed.moves) {
-    if (planned.destination == placed.destination) assumed_arrivals.push_back(planned.local_use);
-  }
   moving_.push_back(rank);
   log(LogLevel::info, "rank {}: placed on {}{}", rank, spec_.nodes.at(placed.destination).name,
       placed.oversubscribes ? ", beyond its slots" : "");
@@ -147,13 +143,12 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
                                    .witnesses = std::move(witnesses),
                                    .dry_run = options_.dry_run,
                                    .precopies = precopies,
-                                   .assumed_arrivals = std::move(assumed_arrivals),
                                    .oversubscribes = placed.oversubscribes,
                                    .awaits_method = precopies && !options_.dry_run},
                                   options_.accepted,
                                   answer.node_list,
-                                  remaining(node),
-                                  placed.is_inseparable});
+                                  placed.is_inseparable,
+                                  options_.declared});
 }
 
 void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& request,
@@ -166,7 +161,10 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
   const bool is_refused = lack == Lack::parting && !left_out_of_order(rank, node).empty();
   if (lack == Lack::parting && !is_refused && leaves_some_behind(rank, request)) {
     attempts.is_inseparable = true;  // so it waits for the others of its group
-    attempts.holds_freeze = false;
+    // Those that this drain is moving cannot come back by themselves, so it calls them off.
+    const auto is_moving = [&](Rank other) { return std::ranges::count(moving_, other) > 0; };
+    attempts.holds_freeze = attempts.bars_order =
+        is_drain() && std::ranges::any_of(group_here(rank, node), is_moving);
     return;
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;

@@ -69,8 +69,8 @@ struct StartMove {          // on_move_ended(); until then the rank is in NodeSt
   move::Source::Plan plan;  // the driver adds the id and probe_cooldown_until
   std::vector<std::string> accepted;
   fence::NodeList node_list;
-  std::vector<Rank> remaining;  // all that the order has yet to move
   bool is_inseparable = false;  // from the others that start now towards that node and have this
+  DeclaredDirectories declared;
 };
 struct SteerMove {
   enum class Kind : std::uint8_t {
@@ -101,6 +101,7 @@ struct ReportProgress {
 // In a dry run, the driver only looks whether the exited ranks could be handed over.
 struct AdvanceHandover {  // on_handover() or on_handover_failed(), before any other event
   std::vector<std::string> accepted;
+  DeclaredDirectories declared;
 };
 struct Log {
   LogLevel level = LogLevel::info;
@@ -136,13 +137,10 @@ class DrainTask {
   // `heard_at` is when this node last heard from any other.
   void on_move_ended(move::Outcome outcome, bool found_child, Instant heard_at, Instant now);
   // In a dry run, before the move's end.
-  void on_planned(Rank rank, Bytes local_use) { local_uses_[rank] = std::move(local_use); }
   void on_stall_answer(std::uint32_t stall, StallReadiness readiness) {
     common_stalls_.on_answer(stall, readiness);
   }
-  void on_probe(NodeId node, std::optional<double> bytes_per_second) {
-    spare_trial_.on_probe(node, bytes_per_second);
-  }
+  void on_probe(NodeId node, std::optional<PathRate> found) { spare_trial_.on_probe(node, found); }
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);
@@ -267,7 +265,6 @@ class DrainTask {
   // move that starts meanwhile joins the freeze, and gets no twin.
   std::optional<Planner> planner_;
   SpareTrial spare_trial_;
-  std::map<Rank, Bytes> local_uses_;     // from on_planned()
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows
   // Of placements and retries; the next outcome counts them.

@@ -13,7 +13,7 @@ f = open(name); w.Barrier(); open("ready", "w").close()
 while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02); s = open(name).read()
 print(s.strip())
 G
-start -n 2 -x TMPDIR=$disk /usr/bin/python3 p.py ${ASK:-1}
+start -n 2 --independent-ranks -x TMPDIR=$disk /usr/bin/python3 p.py ${ASK:-1}
 drain 0 --to 127.0.0.11 || fail "set-up: $(drain_complaint)"; sleep .5
 move 0 2
 finish

@@ -13,7 +13,7 @@ w.Barrier(); open("ready", "w").close()
 while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02); s = open(top + "/token").read()
 print(s.strip())
 G
-start -n 2 -x TMPDIR=$disk /usr/bin/python3 p.py ${ASK:-1}
+start -n 2 --independent-ranks -x TMPDIR=$disk /usr/bin/python3 p.py ${ASK:-1}
 for n in 0 1 2; do (cd ..; on_node $n sh -c "umask 077; echo two >new; mv new token"); done; sleep .5
 drain 0
 finish

@@ -1,0 +1,40 @@
+#include "image/source/local_files.h"
+
+#include "base/random.h"
+#include "image/replay/messages.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+
+LocalFiles::LocalFiles(const local::Scope& scope, const std::shared_ptr<const local::Store>& store)
+    : offer_{.id = random_number(), .group = scope.group, .has_store = store != nullptr},
+      departure_(scope, store) {}
+
+Result<LocalOffer> LocalFiles::offer() const {
+  LocalOffer offer = offer_;
+  offer.disks = FERRY_TRY(local::describe_disks());
+  return offer;
+}
+
+Result<> LocalFiles::send_ahead(Stream& stream, std::span<const int> keepers) {
+  FERRY_TRY(send_message(stream, Stage(LocalPass{})));
+  return departure_.send_ahead(stream, keepers);
+}
+
+Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
+  FERRY_TRY(send_message(stream, Stage(LocalPass{})));
+  FERRY_TRY(departure_.capture(stream, keepers));
+  FERRY_TRY(receive_message<bool>(stream));  // the other ranks may open their files from now on
+  is_captured_ = true;
+  return {};
+}
+
+Result<> LocalFiles::try_out(Stream& stream, ByteView disks) const {
+  const auto destination = FERRY_TRY(decode<local::Disks>(disks));
+  const local::Estimate estimate = FERRY_TRY(departure_.inspect(destination));
+  FERRY_TRY(send_message(stream, Stage(LocalTrial{estimate.usage})));
+  FERRY_TRY(receive_message<bool>(stream));
+  return {};
+}
+
+}  // namespace ferry::image
