@@ -28,7 +28,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                    agent::remove_contact(job_);
                  loop_.stop();
                }),
-      homecoming_(loop, spec, credentials, console_),
+      homecoming_(loop, spec, credentials, console_, predecessor != 0),
       witness_(loop, mesh_, random_number()),
       suspension_(loop) {
   log_.begin(spec);

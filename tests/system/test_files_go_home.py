@@ -105,8 +105,9 @@ def test_a_job_that_does_not_succeed_brings_its_files_back_too(site, how, status
     assert (site.files("host0"), site.files("host2")) == (CHANGED, {})
 
 
-def test_files_go_home_without_a_launcher(site):
+def test_files_go_home_without_a_launcher(ferry, site):
     site.drain_and_change()
+    wait_until(lambda: list(ferry.home.glob("returns/*.launcher.json")), "the launcher's record")
     site.job.process.kill()
     site.end()
     wait_until(lambda: site.run("host1", "ls -A") == "", "the store to go")

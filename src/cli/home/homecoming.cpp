@@ -9,11 +9,13 @@ using namespace protocol::home;
 using agent::home::directories_of;
 
 Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
-                       const net::Credentials& credentials, const Console& console)
+                       const net::Credentials& credentials, const Console& console,
+                       bool has_predecessor)
     : loop_(loop),
       spec_(spec),
       credentials_(credentials),
       console_(console),
+      has_predecessor_(has_predecessor),
       record_(loop, spec, launcher_node),
       record_timer_(loop) {
   record_timer_.every(timeouts::home_record_interval, [this] {
@@ -35,7 +37,7 @@ int Homecoming::finish(int job_status) {
   record_.note_holders(holders, directories_of(spec_));
   const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
   for (const std::string& line : verdict.lines) say("{}", line);
-  if (verdict.is_complete && record_.has_written()) remove_records();
+  if (verdict.is_complete && (has_predecessor_ || record_.has_written())) remove_records();
   return exit_status_after(verdict, job_status);
 }
 

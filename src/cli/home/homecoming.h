@@ -12,7 +12,7 @@ class Homecoming {
   // From now on, it keeps the launcher's record for `ferry recover`. `spec` and `console` must
   // outlive it.
   Homecoming(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
-             const Console& console);
+             const Console& console, bool has_predecessor);
 
   // Once the job is over: runs the loop until the files are back, tells the user what was not as
   // expected, and returns the status to exit with.
@@ -30,6 +30,7 @@ class Homecoming {
   const protocol::JobSpec& spec_;
   net::Credentials credentials_;
   const Console& console_;
+  bool has_predecessor_;  // an earlier launcher, which may have left its record
   agent::home::RecordKeeper record_;
   net::Timer record_timer_;
   bool is_interrupted_ = false;
