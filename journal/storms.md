@@ -73,6 +73,9 @@ In the one remaining case that was traced, the simulated network had delivered a
 The guess was that the sources' probes disturbed each other's spares. The logs showed otherwise: the nodes chose one twin or two, and all waited for the slowest to catch up, until the deadline
 stopped them. Twins saved the job 3 s once for all drains together, and kept every node for 9 s more of a notice of 30 s. So notices in a storm get none. Drains without a deadline keep theirs.
 
+One run at the full 96 nodes, on those five cores and at a load of 166, missed the targets: 16.7 s against 9.9 s, with stalls of 10.5 and 3.0 s. An inspection took 3 s there, and the probes
+put a copy at 5 to 11 s, so 20 nodes saw their deadline near and froze without the others. The job lived, and each spare had one node's ranks. That size needs an idle machine.
+
 ## All or nothing
 
 The root places all of a drain's ranks or none. While one rank waits for another destination, the others do not freeze. If it has a lasting obstacle or no room, they are called off at once.
