@@ -310,7 +310,8 @@ std::size_t Ranks::backlog(Rank rank) const {
 std::vector<protocol::RankReport> Ranks::reports() const {
   std::vector<protocol::RankReport> all;
   all.reserve(hosted_.size());
-  for (const auto& [rank, hosted] : hosted_) all.push_back(hosted->report);
+  for (const auto& [rank, hosted] : hosted_)
+    all.emplace_back(hosted->report).has_store = hosted->process && hosted->process->store();
   return all;
 }
 

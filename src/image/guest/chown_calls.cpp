@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "image/guest/attribute_calls.h"
 #include "image/guest/next.h"
 #include "image/guest/owner_calls.h"
 
@@ -14,7 +13,6 @@ extern "C" {
 
 int fchownat(int directory, const char* name, uid_t user, gid_t group, int flags) noexcept {
   const FreshPath fresh(directory, name);
-  before_owner_change(directory, name, flags, user, group);
   return finish_chown(FERRY_NEXT(fchownat)(directory, name, user, group, flags),
                       {directory, name, (flags & AT_SYMLINK_NOFOLLOW) == 0}, user, group);
 }
@@ -28,7 +26,6 @@ int lchown(const char* name, uid_t user, gid_t group) noexcept {
 }
 
 int fchown(int descriptor, uid_t user, gid_t group) noexcept {
-  before_owner_change(descriptor, "", AT_EMPTY_PATH, user, group);
   return finish_chown(FERRY_NEXT(fchown)(descriptor, user, group), {descriptor}, user, group);
 }
 }

@@ -16,7 +16,7 @@ void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   const bool tries_handover =
       options_.dry_run && !ranks_ && node.has_exited_ranks && find_failure(node).empty();
   if (!tries_handover && (!is_drain() || !find_failure(node).empty())) return complete(node);
-  actions_.emplace_back(AdvanceHandover{options_.accepted});
+  actions_.emplace_back(AdvanceHandover{options_.accepted, options_.declared});
 }
 
 void DrainTask::on_handover(std::string waiting_for, const NodeState& node) {
@@ -83,8 +83,7 @@ void DrainTask::complete(const NodeState& node) {
   for (const move::Outcome& outcome : outcomes_) {
     if (!completion.failure.empty()) break;  // the real drain would move nothing
     if (outcome.ending != Ending::planned || !node.running.contains(outcome.rank)) continue;
-    completion.planned.push_back(
-        {outcome.destination, node.memory_bytes(outcome.rank), local_uses_[outcome.rank]});
+    completion.planned.push_back({outcome.destination, node.memory_bytes(outcome.rank)});
   }
   std::string summary = summarize(completion.failure, node);
   summary.empty() ? log(LogLevel::info, "done") : log(LogLevel::warning, "failed: {}", summary);

@@ -131,7 +131,7 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                  [&](const Prepared& prepared) {
                    if (step_ != Step::preparing) return;
                    outcome_.warning = prepared.warning;
-                   needs_neighbours_ = prepared.needs_neighbours;
+                   destination_disks_ = prepared.disks;
                    twin_obstacle_ = prepared.twin_obstacle;
                    preparation_ = now - phase_began_;
                    enter(Step::opening, now);

@@ -14,7 +14,7 @@ w.Barrier(); open("ready", "w").close()
 while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.05)
 if w.rank == 0: print("done")
 G
-start -n 6 --map-by node -x TMPDIR=$disk /usr/bin/python3 p.py ${ASK:-1}
+start -n 6 --independent-ranks --map-by node -x TMPDIR=$disk /usr/bin/python3 p.py ${ASK:-1}
 drain 0
 finish
 must_move done

@@ -11,7 +11,7 @@ f = open("disk/input"); w.Barrier(); open("ready", "w").close()
 while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02); s = open("disk/input").read()
 print(s.strip())
 G
-start -n 2 /usr/bin/python3 p.py
+start -n 2 --independent-ranks /usr/bin/python3 p.py
 drain 0 --to 127.0.0.11 || fail "set-up: $(drain_complaint)"; sleep .5
 move 0 2
 finish
