@@ -156,7 +156,6 @@ class DescriptorInspector {
           .status = seen.status,
           .inode_before_look = leading_number(value_after(seen.info, "ino")),
           .written = (seen.flags & O_ACCMODE) != O_RDONLY,
-          .write_only = (seen.flags & O_ACCMODE) == O_WRONLY,
           .flags = seen.flags,
           .linking = linking_of(seen)};
       return OpenFile{FERRY_TRY(files_.add_open(opened)), offset};

@@ -64,11 +64,6 @@ Result<std::vector<SeenFile>> GuestMemory::seen_files() const {
   return newest_first(FERRY_TRY(FERRY_READ_PREFIX(seen, usage_.seen_count)), usage_.seen_count);
 }
 
-Result<std::vector<SeenFile>> GuestMemory::listed_directories() const {
-  return newest_first(FERRY_TRY(FERRY_READ_PREFIX(listed, usage_.listed_count)),
-                      usage_.listed_count);
-}
-
 Result<std::vector<PendingPath>> GuestMemory::pending_paths() const {
   std::vector<PendingPath> paths = FERRY_TRY(FERRY_READ_PREFIX(pending, usage_.pending_count));
   std::erase_if(paths, [](const PendingPath& path) { return path.name == 0; });

@@ -17,8 +17,7 @@ class GuestMemory {
 
   const FileUsage& usage() const { return usage_; }
   Result<std::vector<SeenFile>> first_on_each_device() const;
-  Result<std::vector<SeenFile>> seen_files() const;          // the newest first
-  Result<std::vector<SeenFile>> listed_directories() const;  // also the newest first
+  Result<std::vector<SeenFile>> seen_files() const;  // the newest first
   Result<std::vector<PendingPath>> pending_paths() const;
   Result<IdMap> read_map(const FreeMemory& free_memory = {}) const;  // fails if it does not fit
 

@@ -62,7 +62,6 @@ struct FileUsage {
   std::uint32_t tree_walks = 0;
   std::uint32_t device_count = 0;
   std::uint64_t seen_count = 0;
-  std::uint64_t listed_count = 0;
   std::uint64_t pending_count = 0;
 };
 
@@ -71,7 +70,6 @@ struct GuestState {
   std::array<SeenFile, 256> first_on_device;
   std::array<PendingPath, 1024> pending;  // a ring
   std::array<SeenFile, 4096> seen;        // a ring of the files on local disks
-  std::array<SeenFile, 64> listed;        // a ring of the directories that the process has listed
   IdTable ids;
 };
 

@@ -13,9 +13,6 @@
 namespace ferry::image {
 namespace {
 
-// Each entry adds about 7 microseconds to the freeze.
-constexpr std::size_t listed_entries_max = 512;
-
 std::string place_of(std::string_view path) {
   return fmt::format("root{}", path);
 }
@@ -69,25 +66,6 @@ class Collector {
     }
   }
 
-  void add_entry(const std::string& path) {
-    const std::string place = place_of(path);
-    if (const auto status = reader_.status_of(place, false)) add_with_size(place, false, *status);
-  }
-
-  // Likewise for the entries of a directory, as long as `entries_left` lasts.
-  void add_entries(int pid, const std::string& directory, std::size_t& entries_left) {
-    const auto own = reader_.status_of(place_of(directory), true);
-    if (!own || !listed_.insert(id_of(*own)).second ||
-        reader_.is_networked(place_of(directory), id_of(*own).device))
-      return;
-    std::error_code error;
-    std::filesystem::directory_iterator entry(seen_by(pid, directory), error);
-    for (; !error && entry != decltype(entry)() && entries_left > 0; entry.increment(error)) {
-      add_entry(directory + "/" + entry->path().filename().native());
-      --entries_left;
-    }
-  }
-
   KnownFiles finish() && {
     std::ranges::move(absent_, std::back_inserter(known_.files));
     return std::move(known_);
@@ -125,7 +103,6 @@ class Collector {
   KnownFiles known_;
   std::vector<KnownFile> absent_;
   std::set<FileId> ids_;
-  std::set<FileId> listed_;
   std::set<std::string> parents_;
 };
 
@@ -173,14 +150,6 @@ void add_local_disks(int pid, Collector& collector) {
   for (const Mount& mount : mounts) {
     if (is_on_local_disk(mount.point, mounts)) collector.add(place_of(mount.point));
   }
-}
-
-// readdir gives an entry's inode number too.
-Result<> add_listed_entries(int pid, const GuestMemory& guest, Collector& collector) {
-  std::size_t entries_left = listed_entries_max;
-  for (const SeenFile& directory : FERRY_TRY(guest.listed_directories()))
-    collector.add_entries(pid, path_of(directory), entries_left);
-  return {};
 }
 
 Result<> check_no_library(int pid) {
@@ -231,7 +200,6 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
     collector.add(fmt::format("fd/{}", number));
   if (list != nullptr) add_scratch_directory(pid, collector);
   FERRY_TRY(add_seen_files(*guest, collector));
-  FERRY_TRY(add_listed_entries(pid, *guest, collector));
   if (list != nullptr) add_local_disks(pid, collector);
   if (list != nullptr) add_deleted_mapped_files(*list, collector);
   return std::move(collector).finish();

@@ -72,7 +72,6 @@ struct File {
   bool written = false;   // the process can write it
   bool executed = false;  // a program or a library
   bool mapped_shared = false;
-  bool open_write_only = false;
   std::optional<std::uint64_t> digest;
   std::optional<std::string> link_target;  // set if the file is a symbolic link
   NamelessNeeds nameless;

@@ -93,8 +93,7 @@ Result<bool> FileTable::is_replacement(FileIndex index, std::uint64_t inode_befo
 }
 
 Result<FileIndex> FileTable::add_open(const Opened& opened) {
-  const auto& [source, path, status, inode_before_look, written, write_only, flags, linking] =
-      opened;
+  const auto& [source, path, status, inode_before_look, written, flags, linking] = opened;
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
@@ -112,7 +111,6 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
       is_on_fuse(source))
     return fail("it has {} open, which another machine has replaced", path);
   files_[index].written |= written;
-  files_[index].open_write_only |= write_only;
   if (linking == Linking::barred) files_[index].nameless.may_get_a_name = false;
   if (linking == Linking::unknown && !reachable) unknown_linking_ = path;
   const bool needs_a_name =

@@ -28,7 +28,6 @@ class FileTable {
     struct stat status{};
     std::uint64_t inode_before_look = 0;  // before ferry's first stat, if the kernel reports it
     bool written = false;
-    bool write_only = false;
     int flags = 0;
     Linking linking = Linking::allowed;
   };

@@ -94,23 +94,6 @@ void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
   }
 }
 
-// Another rank that reads a file as it grows would miss the rest. That is acceptable only for other
-// processes, such as a user's `tail -f`.
-void find_readers(int other, const Files& ours, FileObstacles& found) {
-  for (const int number : list_proc(other, "fd").value_or(std::vector<int>())) {
-    const std::string link = proc_path(other, fmt::format("fd/{}", number));
-    const std::string path = read_link(link).value_or("");
-    for (const auto& [inode, file] : ours) {
-      if (!file->open_write_only || file->path != path || inode_at(link) != inode) continue;
-      found.try_emplace(
-          path, Error{fmt::format(
-                    "the destination cannot see {}, which it is writing and process {} here "
-                    "reads; put the file on a shared file system",
-                    path, other)});
-    }
-  }
-}
-
 std::string pid_namespace_of(int pid) {
   return read_link(proc_path(pid, "ns/pid")).value_or("");
 }
@@ -150,7 +133,6 @@ Result<> check_unshared(int pid, const std::vector<File>& files,
     find_mappings(other, ours, accepted, found);
     if (parted.contains(space)) continue;
     find_writes(other, open_for_writing(other), ours, found);
-    if (inode_at(seen_by(other, notes_directory))) find_readers(other, ours, found);
   }
   if (found.empty()) return {};
   return tl::unexpected(found.begin()->second);

@@ -18,9 +18,9 @@ using HostPaths = std::multimap<std::string, std::string>;
 
 HostPaths open_for_writing(int pid);
 
-// Looks for those that a process outside the tree of `pid` has open for writing, shares pages of
-// while either may write, or reads while the tree writes. An error if there is one. Neighbours that
-// get the same copy do not count. Of those that the user lets it leave, only pages do.
+// An error if a process outside the tree of `pid` has one open for writing, or shares its pages
+// while either may write. Neighbours that get the same copy do not count. Of those that the user
+// lets it leave, only pages do.
 Result<> check_unshared(int pid, const std::vector<File>& files,
                         std::span<const NeighbourRank> neighbours, const AcceptedLosses& accepted);
 

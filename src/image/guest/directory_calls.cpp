@@ -67,20 +67,15 @@ Entry* copy_entry(const dirent64* entry, Entry* room) {
   return room;
 }
 
-// A listing that has a position prevents a move away from the directory. So the directory is
-// recorded only when the listing ends.
 void end_listing(DIR* listing) {
   DIR* const volatile unknown = listing;  // or the compiler trusts the header's `nonnull`
-  if (unknown == nullptr) return;
-  record_listed({dirfd(listing)});
-  OrderedListing::end(listing);
+  if (unknown != nullptr) OrderedListing::end(listing);
 }
 
 template <class Entry, class Scan>
 int scan_translated(int directory, const char* name, Entry*** entries, bool is_sorted, Scan scan) {
   const FreshPath fresh(directory, name);
   const int count = scan();
-  if (count >= 0) record_listed({directory, name});
   int kept = std::min(count, 0);
   for (int i = 0; i < count; ++i) {
     Entry* const entry = (*entries)[i];
@@ -232,7 +227,6 @@ void seekdir(DIR* listing, long position) noexcept {
 ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
   ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
   if (size <= 0) return size;
-  record_listed({directory});
   for (ssize_t offset = 0; offset < size;) {
     auto* const entry = reinterpret_cast<dirent64*>(static_cast<char*>(buffer) + offset);
     const ssize_t bytes = entry->d_reclen;

@@ -79,18 +79,4 @@ void record_seen(FileId virtual_id, mode_t mode, const Location& location) {
   hint = index;
 }
 
-void record_listed(const Location& directory) {
-  GuestState* const state = guest_state();
-  if (state == nullptr) return;
-  const KeptErrno kept;
-  SeenFile file;
-  write_path(directory, file.path);
-  // MPI_Init alone would fill the ring with these.
-  if (is_at_or_below(file.path.data(), "/sys")) return;
-  std::atomic_ref count(state->usage.listed_count);
-  const SeenFile& newest = state->listed[(count - 1) % state->listed.size()];
-  if (file.path[0] == '/' && file.path != newest.path)
-    state->listed[count++ % state->listed.size()] = file;
-}
-
 }  // namespace ferry::image

@@ -29,9 +29,6 @@ struct Location {
 // Records a file, so that the next move keeps its id.
 void record_seen(FileId virtual_id, mode_t mode, const Location& location);
 
-// Likewise for the ids of the directory's entries.
-void record_listed(const Location& directory);
-
 // Whether this host may still have cached what is older than the process's arrival.
 bool cache_may_be_outdated();
 
