@@ -16,6 +16,10 @@ from .pool import USER_ID, on_each
 DISK = Path("/ferry-lab/disk")
 EXPORT = DISK / "export"
 AS_USER = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+# Every guest gets these from this machine over 9p, where a search for local files takes many minutes.
+SAME_EVERYWHERE = [word for path in sorted(Path("/").iterdir())
+                   if path.is_dir() and not path.is_symlink() and path.name not in ("dev", "proc", "run", "sys")
+                   for word in ("--same-everywhere", path)]
 
 
 class LabFerry(Ferry):
@@ -64,7 +68,7 @@ class Site:
         self._huge_pages = dict(zip(self.names, itertools.repeat(huge_pages)
                                     if isinstance(huge_pages, int) else huge_pages))
         self._key, self._hostfile = ferry.root / "key", ferry.root / "hostfile"
-        self.run_options = ["--launcher", "none", "--key", self._key, "--hostfile", self._hostfile]
+        self.run_options = ["--launcher", "none", "--key", self._key, "--hostfile", self._hostfile, *SAME_EVERYWHERE]
         self._mounts = itertools.count()
 
     def __enter__(self):
