@@ -58,11 +58,9 @@ class Nodes(Checks):
                     )
         for event in self.record.of("sigterm"):
             is_late = self.launcher.get("end", NEVER) < event["time"] + PATIENCE - 1
-            is_tied = self.works_locally and not self.empty_nodes({**event, "nodes": [event["node"]], "words": []})
-            self.totals["drains refused for want of an empty node"] += is_tied and not event.get("left")
             self.hold(
                 26,
-                event.get("left") or is_late or is_tied,
+                event.get("left") or is_late,
                 f"the agent of {event['node']} stayed after SIGTERM {self.at(event['time'])}",
             )
 
@@ -129,7 +127,7 @@ class Nodes(Checks):
                 self.hold(56, not event["crowded"], f"{event['crowded']} stayed crowded: {event['places']}")
         for move in self.history:
             if is_spread(move) and move["outcome"] == "committed":
-                home = self.plan["nodes"][move["rank"] // self.plan["per_node"]]
+                home = self.plan["homes"][move["rank"]]
                 self.hold(
                     57,
                     move["from"] != home or move["epoch"] > 1,

@@ -7,8 +7,7 @@ from .base import NEVER, Checks, logged_at
 
 class Outcome(Checks):
     def check_outcome(self):
-        record = self.record
-        words = " / ".join(line for line in record.printed[-1]["stderr"] if not line.startswith("@"))[-600:]
+        record, words = self.record, self.all_words[-3000:]
         for event in record.of("stuck"):
             self.hold(
                 44 if "command" in event["what"] else 6, False, f"stuck: {event['what']} {self.at(event['time'])}"
@@ -28,7 +27,7 @@ class Outcome(Checks):
         absences = [event for event in record.of("fault") if event["what"] == "launcher away"]
         causes = [
             (12, len(self.orders)),
-            (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang")])),
+            (38, len([e for e in record.of("fault") if e["what"] in ("pause", "cut", "suspend", "hang", "outage")])),
             (49, len([e for e in record.of("fault") if e["what"] == "second network"])),
             (86, len(record.of("launcher")) - 1 + len(absences)),
             (40, len([e for e in record.of("power-off") if e["why"] == "drained"])),
@@ -101,7 +100,12 @@ class Outcome(Checks):
 
     def hold_crash(self, words):
         nodes, time = {event["node"] for event in self.crashes}, self.crashes[0]["time"]
+        if "rank" in self.crashes[0]:  # the kill may have met an incarnation that had left
+            is_named = f"rank {self.crashes[0]['rank']}" in words
+            return self.hold(90, self.status == 0 or self.status in (125, 137) and is_named, f"exit {self.status}: {words}")
         lost = [rank for rank, stays in enumerate(self.stays) if stays and stays[-1][0] in nodes]
+        if self.plan["finale"] == "last_gasp":  # the ranks have ended, and only their files are at stake
+            return self.hold(39, self.status in (0, 125), f"exit {self.status}: {words}")
         if self.status == 0:
             return self.hold(
                 39,

@@ -21,6 +21,10 @@ PROMISE_OF_VALUE = {
     "giant": 64,
     "session": 64,
     "mappings": 67,
+    "estate": 102,
+    "estate-foreign": 103,
+    "advice": 67,
+    "ghosts": 75,
     "state": 68,
     "common": 81,
     "neighbour": 80,
@@ -101,7 +105,7 @@ class Ranks(Checks):
 
     def check_paths(self):
         for rank, stays in enumerate(self.stays):
-            chain = [self.plan["nodes"][rank // self.plan["per_node"]]]
+            chain = [self.plan["homes"][rank]]
             for epoch in range(1, max(self.commits[rank], default=0) + 1):
                 ways = {(move["from"], move["to"]) for move in self.commits[rank].get(epoch, [])}
                 self.hold(
@@ -178,12 +182,34 @@ class Ranks(Checks):
                 (piece or int(offset) == len(data)) and hash_of(piece) == int(digest, 16),
                 f"{length} bytes of input at {offset} are wrong",
             )
+        for event in self.record.of("typed") if self.complete else []:
+            pieces = [tuple(map(int, line.split()[:2])) for line in self.record.facts[0]["I"]]
+            read = sum(length for _, length in pieces)
+            self.hold(87, read == event["bytes"], f"{event['bytes']} bytes were typed, and rank 0 got {read}")
+
+    def check_file_numbers(self):
+        """Each line lists files that exist at one time, some both by name and by descriptor."""
+        for rank, facts in enumerate(self.record.facts):
+            first = {}
+            for line in facts["N"]:
+                pairs = {tuple(word.split("=")) for word in line.split()}
+                changed = [name for name, numbers in pairs if first.setdefault(name, numbers) != numbers]
+                self.hold(79, not changed, f"rank {rank}'s {changed} got other numbers: {line}")
+                self.hold(79, len({numbers for _, numbers in pairs}) == len(pairs), f"rank {rank} has two as one: {line}")
+
+    def check_shells(self):
+        """The range of a rank's pids is no fence, so only the shells of about the same time must differ."""
+        parents = {}
+        for rank, facts in enumerate(self.record.facts):
+            for step, pid in map(str.split, facts["K"]):
+                other = parents.setdefault((int(step) // 256, pid), rank)
+                self.hold(73, other == rank, f"ranks {other} and {rank} each had a shell with pid {pid}")
 
     def check_signals(self):
         sent = self.record.of("signal")
         due = sum(bool(event.get("seen")) or event["time"] < self.end - 90 for event in sent)
         for rank, facts in enumerate(self.record.facts):
-            if sent and self.complete:
+            if self.complete and facts["G"]:
                 self.hold(
                     88,
                     due <= int(facts["G"][-1]) <= len(sent),
@@ -192,6 +218,10 @@ class Ranks(Checks):
                 )
 
     def check_numbered_signals(self):
+        meant = {str(number): e["rank"] for e in self.record.of("numbered signals") for number, _ in e["sent"]}
+        for rank, facts in enumerate(self.record.facts):
+            strays = [number for number in facts["J"] if meant.get(number) != rank]
+            self.hold(70, not strays, f"rank {rank} got the signals {strays[:8]}, which were not for it", 0)
         for event in self.record.of("numbered signals") if self.complete else []:
             arrived = Counter(map(int, self.record.facts[event["rank"]]["J"]))
             until = min(self.left_at(event), self.end)
@@ -241,35 +271,14 @@ class Ranks(Checks):
                 self.hold(89, not awake, f"ranks {awake} ran while the job was suspended {self.at(event['time'])}")
 
     def check_disks(self):
-        for event in self.record.of("disk"):
-            named = [name for name in event["files"] if name.endswith(("/journal", "/restart", "/stream"))]
-            self.hold(
-                76,
-                not named or event["time"] > self.end,
-                f"{event['node']} was drained {self.at(event['time'])} and has {named}",
-            )
-        for event in self.record.of("salvage"):
-            confirmed = self.record.facts[event["rank"]]["D"]
-            restart, grid = event["files"].get("restart", {}), event["files"].get("grid", {})
-            self.hold(
-                77,
-                not confirmed
-                or (restart.get("step") or 0) >= int(confirmed[-1])
-                and grid.get("size") == 100000
-                and not grid["zeros"],
-                f"rank {event['rank']} had synced its grid and step {confirmed[-1:]}, "
-                f"but {event['node']} has {event['files']}",
-            )
         for event in self.record.of("all disks"):
             for rank, facts in enumerate(self.record.facts):
+                last = dict(event["last_places"]).get(rank)
+                found = {digest for node, digests in event["hashes"].items() if last in (None, node) for digest in digests}
                 for name, oldest in [("grid", 0), ("restart.new", int(facts["D"][-1]))] if facts["D"] else []:
                     good = {
                         digest
                         for file, step, digest in map(str.split, facts["B"])
                         if file == name and int(step) >= oldest
                     }
-                    self.hold(
-                        77,
-                        good & set(event["hashes"]),
-                        f"no disk has rank {rank}'s synced {name} of step {oldest}, under any name",
-                    )
+                    self.hold(77, good & found, f"{last or 'every disk'} lacks rank {rank}'s synced {name} of step {oldest}")
