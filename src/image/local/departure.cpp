@@ -266,10 +266,17 @@ struct Departure::State {
     return {};
   }
 
+  // Only the job's own files must keep their groups. A copy may inherit that of its root.
+  bool can_have_group(const Status& file, const Status& root) const {
+    const bool is_the_jobs = file.owner == geteuid() && file.times.changed >= arrived();
+    return !is_the_jobs || geteuid() == 0 || S_ISLNK(file.mode) || file.group == getegid() ||
+           file.group == root.group || group_member(file.group) != 0;
+  }
+
   // Gives the root's bytes.
   Result<std::uint64_t> add_to(Estimate& estimate, const Source& source, const Tree& tree) const {
     std::uint64_t bytes = 0;
-    Result<> readable;
+    Result<> movable;
     for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
       const auto path = [&] { return joined(source.path, joined(directory.path, entry.name)); };
       const Status& status = entry.status;
@@ -278,12 +285,17 @@ struct Departure::State {
       if (status.times.changed >= arrived() && !S_ISDIR(status.mode) &&
           estimate.changed_files++ == 0)
         estimate.changed_example = path();
-      if (readable && S_ISREG(status.mode) && (status.mode & S_IRUSR) == 0 && geteuid() != 0) {
+      if (movable && S_ISREG(status.mode) && (status.mode & S_IRUSR) == 0 && geteuid() != 0) {
         errno = EACCES;
-        readable = refuse_unreadable(path(), scope.accepted);
+        movable = refuse_unreadable(path(), scope.accepted);
+      }
+      if (movable && !can_have_group(status, tree.front().status)) {
+        movable = scope.accepted.check(Loss::file_attributes,
+                                       "{} has the group {}, which its copy cannot have", path(),
+                                       status.group);
       }
     });
-    FERRY_TRY(std::move(readable));
+    FERRY_TRY(std::move(movable));
     estimate.bytes += bytes;
     if (is_in_memory(source.top.get())) estimate.memory_bytes += bytes;
     return bytes;
