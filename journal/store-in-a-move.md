@@ -51,6 +51,7 @@ Neither the store nor the deletion was measured alone: the old way and the new n
 - The keeper could not reach its scratch directory once the store covered `/tmp`. It keeps a descriptor of the host's root. Where `/tmp` is a bind mount from the scratch disk,
   its rename into the store still failed with `EXDEV`, until both paths led through one mount.
 - The store's thread starts after the commit. When the test of failing calls let a call fail there, the agent died with the rank.
+- A drain removed the unchanged store of an exited rank on its worker, and told the loop afterwards. If the job ended in between, the return home missed that store and gave 125. The loop decides now.
 - A dry run first checked no room, since only a real pass made a store.
 
 ## What is left

@@ -48,19 +48,30 @@ bool ExitedFiles::sync(const AcceptedLosses& accepted) {
         for (const auto& [store, scope] : left) {
           const std::string path = FERRY_TRY(find_only_copy(scope, store, *disks));
           if (!path.empty()) synced.only_copy = path;
-          if (path.empty() && store && store->remove()) synced.removed.push_back(store);
+          if (path.empty() && store) synced.unchanged.push_back(store);
         }
         return synced;
       },
       [this, number = ++syncs_](Result<Synced> synced) {
-        for (const StorePtr& store : synced.value_or(Synced()).removed)
-          move_context_.stores.forget(store);
+        if (synced) remove(synced->unchanged);
         if (number != syncs_) return;
         synced_ = synced ? std::move(*synced) : Synced{.failure = synced.error().message};
         step_ = Step::synced;
         move_context_.on_change();
       });
   return false;
+}
+
+// Once the job is ending, the stores belong to their return home.
+void ExitedFiles::remove(const std::vector<StorePtr>& unchanged) {
+  if (move_context_.ended) return;
+  for (const StorePtr& store : unchanged) {
+    move_context_.stores.forget(store);
+    worker_.run([store, discarding = move_context_.begin_discard()] {
+      if (const Result<> removed = store->remove(); !removed)
+        say("an unchanged copy of the job's local files stays: {}", removed.error().message);
+    });
+  }
 }
 
 std::string ExitedFiles::failure(const AcceptedLosses& accepted) const {

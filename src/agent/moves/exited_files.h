@@ -38,10 +38,12 @@ class ExitedFiles {
   struct Synced {
     image::FileList local;
     std::string failure;
-    std::vector<StorePtr> removed;  // they had no changes
-    std::string only_copy;          // the path of a local file that has changed
+    std::vector<StorePtr> unchanged;  // since their files left home
+    std::string only_copy;            // the path of a local file that has changed
   };
   enum class Step : std::uint8_t { idle, syncing, synced };
+
+  void remove(const std::vector<StorePtr>& unchanged);
 
   MoveContext& move_context_;
   Step step_ = Step::idle;
