@@ -1,0 +1,168 @@
+"""Open bugs in which a moved group's local files meet the user's other work. Each job exits 0."""
+
+import pytest
+
+from harness import wait_until
+from harness.cluster import PORT
+from harness.scripted_ranks import ScriptedRanks
+from test_files_go_home import Standing
+
+
+class WrongFiles(Exception):
+    """Apart from AssertionError, so that a set-up which fails is no expected failure."""
+
+
+def expect(found, wanted):
+    if found != wanted:
+        raise WrongFiles(f"{found!r} in place of {wanted!r}")
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=WrongFiles, reason=reason)
+
+
+@pytest.fixture
+def site(ferry, cluster):
+    return Standing(ferry, cluster)
+
+
+def drain(site):
+    site.launch("-n", 1, "--spares", 2)
+    site.job.drain("host0", "--to", "host1")
+
+
+def wait_for_link(site, name):
+    wait_until(lambda: site.run("host1", f"cat {name} || true"), "the group's file to show at its real path")
+
+
+def pass_on_file(site, node, directory):
+    """Makes new files there until rank 0 sees one. The watch is then running, and has seen all earlier files."""
+    stem = site.run(node, "mktemp -u probe-XXXXXX").strip()
+
+    def has_arrived():
+        site.run(node, f"mktemp {directory}/{stem}-XXXXXX")
+        return site.ranks.run(0, f"result = any(name.startswith('{stem}') for name in os.listdir())") == "True"
+    wait_until(has_arrived, "a new file to reach the rank")
+
+
+@open_bug("one group's watch for stop files follows the link into the other group's store")
+def test_a_joined_group_does_not_get_the_new_files_of_the_other(ferry, site):
+    site.run("host1", "mkdir old; printf 1 >old/file")
+    site.launch("-n", 2, "--spares", 1, cwd=ferry.make_directory(ferry.directory / "old"))
+    site.job.drain("host1", "--to", "host2")
+    wait_until(lambda: site.run("host2", "cat old/file || true"), "the first group's link")
+    site.job.drain("host0", "--to", "host2")
+    pass_on_file(site, "host2", "old")
+    site.ranks.must(1, "open('log', 'a').write('of 1')")
+    pass_on_file(site, "host2", "old")
+    site.ranks.must(0, "open('log', 'a').write('of 0')")
+    site.end().ok()
+    expect(site.files("host0")["old/log"], "of 0")
+
+
+@open_bug("a root counts as cleaned only if all its files are gone")
+def test_output_that_a_cleaner_removes_from_the_drained_node_goes_home(site):
+    site.launch("-n", 1, "--spares", 2)
+    site.ranks.must(0, "open('old/day-1', 'w').write('1')")
+    site.job.drain("host0", "--to", "host1")
+    site.run("host0", "rm -r old")
+    site.ranks.must(0, "open('old/day-2', 'w').write('2')")
+    site.end().ok()
+    expect(site.files("host0").get("old/day-1"), "1")
+
+
+@open_bug("other work on the destination writes into the store through its links")
+def test_other_work_on_the_destination_leaves_the_groups_files_alone(site):
+    drain(site)
+    wait_for_link(site, "old/file")
+    site.run("host1", "mkdir -p old; printf other >old/file; printf other >old/output")
+    site.end().ok()
+    expect((site.files("host0")["old/file"], site.files("host1").get("old/output")), ("old/file", "other"))
+
+
+@open_bug("an editor's rename replaces the store's link, and not the group's file")
+def test_an_edit_on_the_present_node_reaches_the_ranks(site):
+    drain(site)
+    wait_for_link(site, "input")
+    site.run("host1", "sed -i s/input/edited/ input")
+    site.end().ok()
+    expect(site.files("host0")["input"], "edited")
+
+
+@open_bug("a file that is written anew with equal contents counts as unchanged")
+def test_a_result_that_equals_the_removed_one_of_the_last_run_goes_home(site):
+    drain(site)
+    site.run("host0", "rm restart")
+    site.ranks.must(0, "open('restart', 'w').write('restart')")
+    site.end().ok()
+    expect(site.files("host0").get("restart"), "restart")
+
+
+@open_bug("a reader's checkpoint makes the outdated database the later version")
+def test_a_look_at_a_database_on_the_first_node_does_not_leave_it_outdated_with_status_0(site):
+    count = """/usr/bin/python3 -c "import sqlite3; db = sqlite3.connect('db')
+print(db.execute('select count(*) from t').fetchone()[0]); db.close()" """
+    site.launch("-n", 1, "--spares", 2)
+    site.ranks.must(0, "db = sqlite3.connect('db'); db.executescript('pragma journal_mode=wal; create table t(x)')")
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(0, "db.executescript('insert into t values(1)'); db.close()")
+    site.run("host0", count)
+    if site.end().status != 125:
+        expect(site.run("host0", count), "1\n")
+
+
+@open_bug("the original of a stop file that was passed on is never removed")
+def test_a_stop_file_that_the_job_has_removed_does_not_stop_the_next_step(site):
+    drain(site)
+    site.job.ferry("undrain", "host0").ok()
+    site.job.move([0], "host0")
+    site.ranks.must(0, "open('restart', 'w').write('day 18')")
+    pass_on_file(site, "host0", ".")
+    site.run("host0", "touch STOP")
+    site.ranks.must(0, "while not os.path.exists('STOP'): time.sleep(0.01)\nos.remove('STOP')")
+    site.end().ok()
+    expect("STOP" in site.files("host0"), False)
+
+
+@open_bug("a rename goes home as a removal and a new file")
+def test_the_scripts_log_stays_whole_if_the_job_renames_its_directory(ferry, site):
+    go_on = ferry.root / "go-on"
+    text = f"exec >old/log; echo before; until [ -e {go_on} ]; do sleep 0.1; done; echo after"
+    script = ferry.spawn("sh", "-c", text, inside=site.network.inside("host0"))
+    wait_until(lambda: site.files("host0").get("old/log"), "the log's first line")
+    drain(site)
+    site.ranks.must(0, "os.rename('old', 'new')")
+    site.end().ok()
+    go_on.touch()
+    script.wait().ok()
+    expect(site.files("host0")["new/log"], "before/after/")
+
+
+@open_bug("the first job to end gives its outdated copy of the other's files their names")
+def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, site):
+    names, port = site.nodes.names[:2], PORT + 1
+    env = {"FERRY_HOME": str(ferry.make_directory(ferry.root / "second-home")), "TMPDIR": ""}
+    key, hostfile = ferry.root / "key", ferry.root / "second-hostfile"
+    hostfile.write_text("".join(f"{name} slots=1 port={port}\n" for name in names))
+    agents = [ferry.spawn("env", f"HOSTNAME={name}", ferry.program, "agent", "--listen", f"0.0.0.0:{port}",
+                          "--key", key, inside=site.network.inside(name), env={"FERRY_HOME": env["FERRY_HOME"]})
+              for name in names]
+    for name, agent in zip(names, agents):
+        agent.wait_for(lambda name=name: site.network.hosts[name].shell(f"ss -Hltn sport = {port}"), "it to listen")
+
+    def start_second(*words):
+        job = ferry.start("--launcher", "none", "--key", key, "--hostfile", hostfile, "-n", 1, "--spares", 1, *words,
+                          inside=site.network.inside("head"), env=env)
+        ask = job.ferry
+        job.ferry = lambda *arguments: ask(*arguments, env=env)
+        return job
+
+    second = ScriptedRanks(ferry.make_directory(ferry.root / "second-orders"), start_second)
+    second.must(0, "open('output', 'w').write('day 1')")
+    drain(site)
+    second.job.drain("host0")
+    site.nodes.power_off("host0")
+    second.must(0, "open('output', 'w').write('day 2')")
+    site.end().ok()
+    second.finish()
+    expect(site.files("host1")["output"], "day 2")
