@@ -147,7 +147,7 @@ def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, si
     agents = [ferry.spawn("env", f"HOSTNAME={name}", ferry.program, "agent", "--listen", f"0.0.0.0:{port}",
                           "--key", key, inside=site.network.inside(name), env={"FERRY_HOME": env["FERRY_HOME"]})
               for name in names]
-    for name, agent in zip(names, agents):
+    for name, agent in zip(names, agents, strict=True):
         agent.wait_for(lambda name=name: site.network.hosts[name].shell(f"ss -Hltn sport = {port}"), "it to listen")
 
     def start_second(*words):
