@@ -59,9 +59,13 @@ class Emergencies(Checks):
 
     def check_revenants(self):
         for event in self.record.of("revenant"):
-            self.hold(110, event["waited"] and event["ended"], f"the wait for {event['node']} did not end as it was set")
+            self.hold(
+                110, event["waited"] and event["ended"], f"the wait for {event['node']} did not end as it was set"
+            )
             holds = not event["ranks"] and "running" not in event["states"]
-            self.hold(111, holds, f"20 s after {event['node']} woke it had {event['ranks']} processes: {event['states']}")
+            self.hold(
+                111, holds, f"20 s after {event['node']} woke it had {event['ranks']} processes: {event['states']}"
+            )
             for later in self.record.of("next job"):
                 seconds = later["end"] - event["woke"]
                 self.hold(111, later["status"] == 0 and seconds < 2 * SOON, f"its agent was busy for {seconds:.0f} s")

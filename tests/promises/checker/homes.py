@@ -15,7 +15,9 @@ def comparable(tree):
 
 def differences(found, due):
     names = sorted(name for name in found.keys() | due.keys() if found.get(name) != due.get(name))
-    return [f"{name}: {found.get(name)}, not {due.get(name)}" for name in names[:3]] + [f"{len(names)} in all"] * bool(names)
+    return [f"{name}: {found.get(name)}, not {due.get(name)}" for name in names[:3]] + [f"{len(names)} in all"] * bool(
+        names
+    )
 
 
 class Homes(Checks):
@@ -30,26 +32,43 @@ class Homes(Checks):
                     self.hold(101, other["to"] == move["to"], f"ranks {first} and {rank} parted in epoch {epoch}")
             for status in self.record.commands("status")[-1:] if not self.plan["ragged"] else []:
                 places = [found["node"] for found in (status["answer"] or {}).get("ranks", [])]
-                holds = status["end"] > self.end or not places or status["answer"]["moves"] or places[first] == places[rank]
+                holds = (
+                    status["end"] > self.end or not places or status["answer"]["moves"] or places[first] == places[rank]
+                )
                 self.hold(101, holds, f"ranks {first} and {rank} ended apart: {places}")
             for node, since, until in self.stays[rank]:
                 if until - since > 5 and until < self.end:
-                    holds = any(stay[0] == node and stay[1] < until and since < stay[2] + 5 for stay in self.stays[first])
+                    holds = any(
+                        stay[0] == node and stay[1] < until and since < stay[2] + 5 for stay in self.stays[first]
+                    )
                     self.hold(101, holds, f"rank {rank} ran on {node} {self.at(since)}, without rank {first}")
 
     def was_away(self, node):
         """Without power, an agent or room, at some time between the job's last step and the launcher's end."""
         last_step = min((stays[-1][2] for stays in self.stays if stays), default=NEVER)
-        for event in self.record.of("power-off", "sigterm", "absence", "rot"):
-            back = min((e["end"] for e in self.record.of("return") if e["node"] == node and e["time"] > event["time"]
-                        and e.get("back")), default=NEVER)
-            if event["node"] == node and event["time"] < self.launcher.get("end", NEVER) and back > last_step:
-                return True
-        return False
+        losses = [event for event in self.record.of("power-off", "sigterm", "absence") if event["node"] == node]
+        losses = [
+            event
+            for event in losses
+            if event["time"] < self.launcher.get("end", NEVER) and not event.get("only_arrival")
+        ]
+        if not losses:
+            return False
+        starts = [event["time"] for event in self.record.of("power-on") if event["node"] == node]
+        since = min((time for time in starts if time > losses[-1]["time"]), default=NEVER)
+        since = losses[-1]["time"] + 3 if losses[-1].get("only_agent") else since
+        return not any(
+            found["name"] == node and found["state"] in ("active", "spare")
+            for status in self.record.commands("status")
+            if since < status["time"] and status["end"] < last_step
+            for found in (status["answer"] or {}).get("nodes", [])
+        )
 
     def was_wiped(self, node, since=0):
-        return any(event["node"] == node and (event["empty_disk"] or self.plan["second_disks"]) and event["time"] > since
-                   for event in self.record.of("power-on"))
+        return any(
+            event["node"] == node and (event["empty_disk"] or self.plan["second_disks"]) and event["time"] > since
+            for event in self.record.of("power-on")
+        )
 
     def check_deferrals(self):
         if self.deferred:
@@ -58,10 +77,16 @@ class Homes(Checks):
         for event in self.record.of("absence"):
             must_defer = event["how"] == "full" or event["how"] == "no agent" and not self.plan["ssh"]
             holds = self.complete and self.deferred == must_defer
-            self.hold(104, holds, f"exit {self.launcher.get('status')} with {event['node']} {event['how']}: {self.last_words}")
+            self.hold(
+                104, holds, f"exit {self.launcher.get('status')} with {event['node']} {event['how']}: {self.last_words}"
+            )
 
     def check_trees(self):
-        due = {node: comparable(tree) for event in self.record.of("reference trees") for node, tree in event["trees"].items()}
+        due = {
+            node: comparable(tree)
+            for event in self.record.of("reference trees")
+            for node, tree in event["trees"].items()
+        }
         staged = {node: tree for event in self.record.of("staged trees") for node, tree in event["trees"].items()}
         for event in self.record.of("trees") if self.complete and not self.crashes else []:
             if self.deferred and event["when"] == "at the end":
@@ -69,16 +94,25 @@ class Homes(Checks):
             promise = 104 if event["when"] == "at the end" else 105
             for home in due:
                 self.hold_home(promise, event, home, due[home])
-            hosts_of_the_homeless = {self.stays[rank][-1][0] for rank, home in enumerate(self.plan["homes"]) if self.was_away(home)}
+            hosts_of_the_homeless = {
+                self.stays[rank][-1][0] for rank, home in enumerate(self.plan["homes"]) if self.was_away(home)
+            }
             for node in event["trees"].keys() - due.keys() - hosts_of_the_homeless:
-                wrong = differences(comparable(event["trees"][node]), {} if self.was_wiped(node) else staged.get(node, {}))
+                wrong = differences(
+                    comparable(event["trees"][node]), {} if self.was_wiped(node) else staged.get(node, {})
+                )
                 self.hold(103, not wrong, f"the spare {node}, {event['when']}, has {wrong}")
 
     def hold_home(self, promise, event, home, due):
         found = comparable(event["trees"].get(home, {}))
-        guests = [other for rank, other in enumerate(self.plan["homes"]) if self.was_away(other) and self.stays[rank][-1][0] == home]
-        if self.plan["parting"]:  # an outdated duplicate may stand beside the file
-            found = {name: value for name, value in found.items() if not SET_ASIDE.search(name)}
+        guests = [
+            other
+            for rank, other in enumerate(self.plan["homes"])
+            if self.was_away(other) and self.stays[rank][-1][0] == home
+        ]
+        # Parted ranks have accepted outdated duplicates of each other's files, also of those that are gone by now.
+        if self.plan["parting"] and self.plan["homes"].count(home) > 1:
+            found = {name: value for name, value in found.items() if name in due}
         wrong = differences(found, due)
         if wrong and (guests or self.was_away(home) and not self.deferred):
             return self.hold_homeless(promise, event, home, due)
@@ -87,20 +121,37 @@ class Homes(Checks):
     def hold_homeless(self, promise, event, home, due):
         """Each file is where its group has ended, or at home, under its name or beside another of that name."""
         ends = {self.stays[rank][-1][0] for rank, node in enumerate(self.plan["homes"]) if node == home}
-        found = {(SET_ASIDE.sub(r"\2", name), value) for node in {*ends, home} for name, value in event["trees"].get(node, {}).items()}
+        found = {
+            (SET_ASIDE.sub(r"\2", name), value)
+            for node in {*ends, home}
+            for name, value in event["trees"].get(node, {}).items()
+        }
         lost = sorted(name for name, value in due.items() if (name, value) not in found)
         if ends <= event["trees"].keys():
-            self.hold(promise, not lost, f"{len(lost)} files of {home} are not on {ends}, {event['when']}: {lost[:3]}", len(due))
+            self.hold(
+                promise,
+                not lost,
+                f"{len(lost)} files of {home} are not on {ends}, {event['when']}: {lost[:3]}",
+                len(due),
+            )
         if self.was_away(home):
-            self.hold(104, any(node in self.last_words for node in ends), f"nothing says that {home}'s files are on {ends}")
+            self.hold(
+                104, any(node in self.last_words for node in ends), f"nothing says that {home}'s files are on {ends}"
+            )
 
     def check_neighbours(self):
         for event in self.record.of("trees"):
             for node, tree in event["trees"].items():
-                lines = [e for e in self.record.of("neighbour") if e["node"] == node and not self.was_wiped(node, e["time"])]
+                lines = [
+                    e for e in self.record.of("neighbour") if e["node"] == node and not self.was_wiped(node, e["time"])
+                ]
                 if lines and not any(map(self.was_away, self.plan["homes"])):
                     found = tree.get("neighbour.log", "")
-                    self.hold(103, found.startswith(f"{9 * len(lines)} bytes"), f"the neighbour wrote {len(lines)} lines on {node}, and has {found}")
+                    self.hold(
+                        103,
+                        found.startswith(f"{9 * len(lines)} bytes"),
+                        f"the neighbour wrote {len(lines)} lines on {node}, and has {found}",
+                    )
         for event in self.record.of("stop file"):
             self.hold(103, event["seen"] or not event["stayed"], f"a stop file on {event['node']} never reached rank 0")
 
@@ -116,4 +167,8 @@ class Homes(Checks):
                 begins = re.search("begins ([0-9a-f]{16})", tree.get(f"out.{rank}/restart", ""))
                 step = int.from_bytes(bytes.fromhex(begins[1]), "little") if begins else None
                 holds = step is not None and step >= due and tree.get(f"out.{rank}/grid", "").startswith("100000 bytes")
-                self.hold(105 if self.crashes else 104, holds, f"rank {rank} had synced step {due}, and {home} has {step}, {event['when']}")
+                self.hold(
+                    105 if self.crashes else 104,
+                    holds,
+                    f"rank {rank} had synced step {due}, and {home} has {step}, {event['when']}",
+                )

@@ -20,8 +20,8 @@ def _fault(record, what):
 def group_parted(record):
     if record.plan["parting"] or record.plan["homes"][1] != record.plan["homes"][0] or Checker(record).crashes:
         raise LookupError
-    Checker(record).commits[0][1]
-    for move in Checker(record).commits[1][1]:
+    commits = Checker(record).commits
+    for move in commits[1][1] if commits[0][1] else []:
         move["to"] = "elsewhere"
 
 
@@ -53,6 +53,8 @@ def old_copy_kept(record):
 
 @breaks(104)
 def removal_not_applied(record):
+    if record.plan["parting"]:
+        raise LookupError
     _tree(record, "at the end")["out.0/dump.0"] = "directory"
 
 

@@ -31,8 +31,9 @@ def _give_notice(job, name, how, seconds):
         sick.update(drained=done, end=time.time())
     else:
         words, on = (["--here"], name) if how == "here" else ([name], "head")
-        order = job.command("drain", *words, "--deadline", f"{seconds:.2f}", on=on, wants_json=how != "here",
-                            owned=True, nodes=[name])
+        order = job.command(
+            "drain", *words, "--deadline", f"{seconds:.2f}", on=on, wants_json=how != "here", owned=True, nodes=[name]
+        )
         done, event["errors"] = order["status"] == 0, order["errors"]
     event.update(done=bool(done), end=time.time())
     if done:
