@@ -17,10 +17,8 @@ enum class Loss : std::uint8_t {
   credentials,
   epoll_events,
   ipc_objects,
-  dangling_links,
   file_attributes,
   nameless_files,
-  removed_files,
   limits,
   local_files,
   local_sharing,
@@ -35,9 +33,14 @@ enum class Loss : std::uint8_t {
   write_errors,
   exited_files,
   unsynced_mounts,
+  fuse,
+  old_pages,
 };
 
 std::string_view name_of(Loss loss);
+
+// For the state machines, which link to no table.
+constexpr std::string_view local_sharing_name = "local-sharing";
 
 struct AcceptedLosses {
   std::vector<std::string> names;

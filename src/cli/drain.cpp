@@ -10,7 +10,9 @@
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
 #include "cli/rejoin/agent_restart.h"
+#include "cli/seconds.h"
 #include "cli/subcommands.h"
+#include "protocol/drain/deadline.h"
 
 namespace ferry::cli {
 namespace {
@@ -19,6 +21,7 @@ struct DrainOptions : MoveArguments {
   bool no_wait = false;
   bool here = false;
   bool stay_on = false;
+  std::optional<double> deadline_seconds;
 };
 
 // A node that is out of touch may have been given a rank since it last reported.
@@ -92,11 +95,16 @@ void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
   summary.add_remark(is_drained ? state + ", and may lose power" : state);
 }
 
-void drain(const Contact& contact, std::span<const NodeId> nodes, const move::DrainOrder& order,
+void drain(const Contact& contact, std::span<const NodeId> nodes, move::DrainOrder order,
            Instant limit, Summary& summary) {
   // All nodes are cordoned first, so that none of them sends its ranks to another of them.
   if (nodes.size() > 1 && !order.move_options.dry_run) {
-    dispatch(contact, to_each(nodes, move::CordonOrder{}), Clock::now() + timeouts::cordon);
+    const Instant began = Clock::now();
+    Duration wait = timeouts::cordon;
+    if (const auto deadline = order.move_options.deadline)
+      wait = std::min(wait, protocol::drain::patience_within(*deadline));
+    dispatch(contact, to_each(nodes, move::CordonOrder{}), began + wait);
+    order.move_options.deadline_doubt = Clock::now() - began;
   }
   Completions completions = order.move_options.dry_run
                                 ? dispatch_dry_run(contact, nodes, order, limit)
@@ -135,6 +143,11 @@ Result<int> run(const DrainOptions& options) {
     return give_up(exit_bad_usage, usage.error());
   auto move_options = options.move_options(options.here ? "ferry drain --here" : "ferry drain");
   if (!move_options) return give_up(exit_bad_usage, move_options.error());
+  if (options.deadline_seconds) {
+    const auto deadline = checked_seconds("--deadline", *options.deadline_seconds);
+    if (!deadline) return give_up(exit_bad_usage, deadline.error());
+    move_options->deadline = *deadline;
+  }
   if (options.here) {
     explain_interrupts("each job's drain", "NAME");
     drain_this_host({*move_options, !options.no_wait}, options.limit(), summary);
@@ -165,6 +178,10 @@ Action declare_drain(Syntax& syntax) {
   syntax.flag("--here", options->here,
               "Drain this host in every job that runs on it; for root, in those of all users");
   syntax.option("--to", "NODE,...", options->to, "Move the ranks to these nodes and no others");
+  // Empties the node in time, at the price of a longer stall. Off, since only the caller knows when
+  // the power goes. Give it for a reclaim notice. See journal/deadlines.md.
+  syntax.option("--deadline", "SECONDS", options->deadline_seconds,
+                "The nodes lose power then: use a method that is done in time, and keep trying");
   options->declare_move_options(syntax);
   // Frees the caller; the drain is no faster. Off, since status 0 then does not mean that the node
   // is empty. Turn it on in a caller with a time limit, such as Slurm's health check. See

@@ -8,7 +8,9 @@
 #include "base/loss.h"
 #include "base/text.h"
 #include "cli/console/standard_input.h"
+#include "cli/directory_options.h"
 #include "cli/foreground.h"
+#include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
@@ -20,6 +22,7 @@
 #include "cli/reach.h"
 #include "cli/seconds.h"
 #include "cli/slurm/needed_nodes.h"
+#include "cli/status/parting.h"
 #include "cli/subcommands.h"
 #include "net/interfaces.h"
 
@@ -41,8 +44,10 @@ struct Options : LaunchLine {
   bool no_spread = false;
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
+  std::optional<double> notice_seconds;
   std::string event_log;
   std::vector<std::string> accept;
+  DeclaredDirectories directories;
   bool independent_ranks = false;
   std::string interfaces;
 };
@@ -69,7 +74,7 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
   syntax.flag("--assume-no-kill", job.assume_no_kill,
               "The job has Slurm's --no-kill, though ferry cannot see that");
   syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
-                "How long a node with ranks may be silent before the job stops (default 60)");
+                "How long a node with ranks may be silent before the job stops (default 900)");
 }
 
 void declare_ranks(Syntax& syntax, RunOptions& job) {
@@ -97,6 +102,8 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
                 "Run this shell command on each node, and drain one where it fails");
   syntax.option("--health-period", "SECONDS", options.health_seconds,
                 "The pause between two runs of the health command (default 5)");
+  syntax.option("--notice", "SECONDS", options.notice_seconds,
+                "The time that a node has after SIGTERM or a failed health command (default 30)");
   // Lets refused moves go on, also those that nobody ordered; no gain in speed. Off, since the loss
   // can change the result. Name one if the program is known not to depend on it. See
   // journal/new-refusals.md.
@@ -107,6 +114,7 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
   // journal/groups.md.
   syntax.flag("--independent-ranks", options.independent_ranks,
               "The ranks share nothing on a node, so any may move without the others");
+  declare_directory_options(syntax, options.directories);
   // Keeps the events beyond the job's end and the 2,000 that agents remember; no gain in speed.
   // Off, since it needs a file. Give one for a long job. See journal/history.md.
   syntax.option("--event-log", "FILE", options.event_log,
@@ -128,6 +136,8 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const Options& options)
     auto_drain_config.health_period =
         FERRY_TRY(checked_seconds("--health-period", *options.health_seconds));
   }
+  if (options.notice_seconds)
+    auto_drain_config.notice = FERRY_TRY(checked_seconds("--notice", *options.notice_seconds));
   return auto_drain_config;
 }
 
@@ -226,6 +236,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   plan.spec.link = options.link;
   plan.spec.independent_ranks = options.independent_ranks;
+  plan.spec.declared = FERRY_TRY(checked_directories(options.directories));
   plan.spec.accepted = FERRY_TRY(AcceptedLosses::parse(options.accept)).names;
   return plan;
 }
@@ -270,6 +281,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   }
   slurm::warn_of_needed_nodes(launch.spec().nodes);
   warn_of_launchers_host(launch.spec());
+  warn_of_fuse(launch.spec());
   launch.start_watch();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
@@ -300,6 +312,7 @@ int run(Options& options) {
   const Logging logging(*log_options, "launcher");
   const protocol::JobSpec& spec = plan->spec;
   for (const std::string& note : notes) say("{}", note);
+  warn_of_need_to_part(spec);
   log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
            spec.rank_count(), spec.node_count());
   net::Task then;

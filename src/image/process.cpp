@@ -9,7 +9,6 @@
 #include "base/codec.h"
 #include "base/kernel_time.h"
 #include "image/borrow.h"
-#include "image/files/local_directories.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -148,7 +147,15 @@ void Process::send_signal(int number) {
 }
 
 void Process::set_leftovers(Leftovers fate) {
-  state_->kept->set_leftovers(fate);
+  keeper::SetLeftovers leftovers{fate};
+  const std::string& scratch = state_->kept->scratch_directory();
+  if (state_->store && fate == Leftovers::publish && !scratch.empty()) {
+    leftovers.directory = scratch;
+    for (const local::StoredRoot& root : state_->store->roots())
+      leftovers.directory = local::original_of(leftovers.directory, root.record.aliases);
+    leftovers.temporary = state_->store->host_path(parent_of(parent_of(scratch)));
+  }
+  state_->kept->set_leftovers(std::move(leftovers));
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {
@@ -170,8 +177,8 @@ std::function<std::set<std::string>()> Process::finder_of_written_paths() const 
   };
 }
 
-std::vector<std::string> Process::left_paths() const {
-  return list_left_paths(state_->left_copies, state_->left_directories);
+std::shared_ptr<local::Store> Process::store() const {
+  return state_->store;
 }
 
 void Process::set_main_pid(int own_pid) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/declared_directories.h"
 #include "base/time.h"
 #include "base/timeouts/job.h"
 #include "protocol/binding.h"
@@ -59,6 +60,7 @@ struct AutoDrainConfig {
   bool auto_drain = false;
   std::string health_command;
   Duration health_period = timeouts::default_health_interval;
+  Duration notice = timeouts::default_notice;  // after SIGTERM or a failed health command
 };
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };
@@ -73,6 +75,7 @@ struct AgentOptions {
   std::vector<std::string> step_options;    // for srun
   std::string step_name;                    // of every step that carries agents of this job
   std::optional<std::string> munge_socket;  // if Slurm uses MUNGE; empty for its default
+  std::string key_file;                     // of standing agents; empty for the default
 };
 
 // How nodes leave the job and return to it without a command.
@@ -115,6 +118,7 @@ struct JobSpec {
   RejoinConfig rejoin_config;
   std::vector<std::string> interfaces;  // names or subnets; empty to take the fastest network
   std::vector<std::string> accepted;    // names of the losses that every move may cause
+  DeclaredDirectories declared;
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }
@@ -128,6 +132,13 @@ struct JobSpec {
       if (first_nodes[rank] == node) ranks.push_back(rank);
     }
     return ranks;
+  }
+
+  std::size_t most_ranks_at_launch() const {
+    std::vector<std::size_t> counts(node_count());
+    std::size_t most = 0;
+    for (const NodeId node : first_nodes) most = std::max(most, ++counts[node]);
+    return most;
   }
 
   // Whether two nodes are on one machine, as stand-in nodes are.

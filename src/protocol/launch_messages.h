@@ -46,6 +46,7 @@ struct AskInterfaces {
   NodeId asker = 0;
 };
 struct AskAddresses {};  // answered by Addresses
+struct AskDisks {};      // answered by Disks
 
 // From a caller with a ticket. Answered by EncryptedKey, Declined, or Serving if the job is not
 // here.
@@ -58,7 +59,26 @@ struct TryPath {
   Bytes padding;
 };
 
+// Answered by Accepted.
+struct SetNodeTimeout {
+  tree::NodeTimeout node_timeout;
+};
+
+// To the root: the scheduler has given these nodes up. Answered by Accepted.
+struct NodesDown {
+  std::vector<NodeId> nodes;
+};
+
+// From `ferry watch`. Answered by WatchClaimed.
+struct ClaimWatch {
+  std::uint64_t watch = 0;
+};
+
 struct Accepted {};
+
+struct WatchClaimed {
+  bool is_granted = false;  // not while another watch serves the job
+};
 
 struct EncryptedKey {
   std::string delivery;
@@ -73,6 +93,10 @@ struct Addresses {
   std::vector<std::string> ips;  // by node: the name server's last answer, if there was one
 };
 
+struct Disks {
+  Bytes encoded;  // an image::local::Disks; empty if the agent cannot tell
+};
+
 struct Cpu {
   std::vector<std::string> features;
 };
@@ -84,11 +108,13 @@ struct Declined {
 
 struct Serving {
   bool this_job = false;
+  std::optional<tree::Ending> ending;  // if the agent has served this job to its end
 };
 
-using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
-                                   AskInterfaces, TryPath, AskAddresses, AskKey>;
+using LaunchRequest =
+    std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay, AskInterfaces, TryPath,
+                 AskAddresses, AskKey, SetNodeTimeout, NodesDown, ClaimWatch, AskDisks>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
-                                 PathTried, Addresses, EncryptedKey>;
+                                 PathTried, Addresses, EncryptedKey, WatchClaimed, Disks>;
 
 }  // namespace ferry::protocol

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_identity.h"
+#include "base/time.h"
 #include "protocol/ids.h"
 #include "protocol/move_phase.h"
 
@@ -42,6 +44,7 @@ struct RankReport {
   std::string rdma_port;         // the last that it has opened on this node, unless that has failed
   MpiProgram program;            // the last that has started
   std::uint8_t exit_status = 0;  // not 0 only if that program may fail alone
+  bool has_store = false;        // its local files are in a private store, which no other node sees
   bool operator==(const RankReport&) const = default;
 };
 
@@ -52,6 +55,7 @@ struct MoveReport {
   NodeId destination = 0;
   MovePhase phase = MovePhase::prepare;
   bool in_doubt = false;  // the source has consented, and cannot learn how the vote has ended
+  std::uint64_t memory_bytes = 0;  // from the source, once it has inspected the rank
   bool operator==(const MoveReport&) const = default;
 };
 
@@ -59,13 +63,25 @@ enum class Cordon : std::uint8_t { open, draining, drained };
 
 // See drain/common_stalls.h.
 constexpr std::uint32_t all_stalls = UINT32_MAX;
-enum class StallReadiness : std::uint8_t { some_are_not_ready, all_are_ready, no_other_drain };
+enum class StallReadiness : std::uint8_t {
+  some_are_not_ready,
+  all_are_ready,
+  no_other_drain,
+  storm,  // only for stall 0, which asks nothing else: many nodes are being drained
+};
 
 // The node's interfaces for new links, and for the state of ranks, to the nodes that it has needed.
 struct NetworkUse {
   std::vector<std::string> messages;
   std::vector<std::string> state;
   bool operator==(const NetworkUse&) const = default;
+};
+
+// What a drain would carry now, and how long the fastest method would take.
+struct DrainEstimate {
+  std::uint64_t bytes = 0;
+  Duration time{};
+  bool operator==(const DrainEstimate&) const = default;
 };
 
 struct NodeReport {
@@ -85,6 +101,11 @@ struct NodeReport {
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
   std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
+  bool holds_files = false;      // it has a store of local files, or something to say about one
+  DiskIdentity disks;
+  std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
+  std::uint64_t placements_taken = 0;  // see placement::Ticket
+  DrainEstimate drain_estimate;
   bool operator==(const NodeReport&) const = default;
 };
 

@@ -1,5 +1,6 @@
 // What the decisions of a DrainTask and of the Handover do.
 #include "base/overloaded.h"
+#include "base/timeouts/moves.h"
 #include "simulator/agent.h"
 
 namespace ferry::simulator {
@@ -11,9 +12,11 @@ void Moves::drain(const move::MoveOptions& options, Task done) {
   stage_.trace("node {} is to be drained", agent_.self);
   cordon_ = Cordon::draining;
   witness_.retire(stage_.now());
-  for (auto& [id, move] : incoming_) move.machine.abort_move({"it is being drained"}, stage_.now());
+  for (auto& [id, move] : incoming_)
+    move.machine.abort_move({"it is being drained", move::RetryPolicy::undrain}, stage_.now());
   agent_.tree.report_now(stage_.now());
   on_drained_ = std::move(done);
+  stuck_in_drain_.clear();
   order(std::nullopt, options);
 }
 
@@ -55,7 +58,12 @@ drain::NodeState Moves::sample() const {
         source.replaying(),
 
         move.twin,
-        move.link_bytes_per_second};
+        move.link_bytes_per_second,
+        source.plan().destination,
+        source.has_destination_answered(),
+        source.awaits_method(),
+        source.preparation(),
+        move.memory_bytes};
   }
   node.memory_bytes = [this](Rank rank) { return cluster_.process(rank).exited() ? 0 : 1; };
   node.profile = [this](Rank) {
@@ -76,19 +84,20 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
     acted |= !std::holds_alternative<drain::AdvanceHandover>(action);
     std::visit(
         Overloaded{
-            [&](drain::RequestClusterView) { request_cluster_view(task); },
+            [&](drain::RequestPlacement& question) { request_placement(task, question.request); },
             [&](drain::AskForStall question) { ask_for_stall(task, question.stall); },
-            [&](drain::StartMove& start) { start_for(task, std::move(start.plan)); },
+            [&](drain::StartMove& start) { start_for(task, std::move(start)); },
             [&](drain::SteerMove order) { steer(order); },
             [&](drain::MeasureLink order) {
               work(*find_outgoing(order.rank),
                    [](Outgoing& it) { it.link_bytes_per_second = 1e9; });
             },
+            [&](drain::ProbePath probe) { probe_path(task, probe.node); },
             [&](drain::StartTwin& order) { start_twin(*find_outgoing(order.rank)); },
             [&](drain::EndReplay& order) { find_outgoing(order.rank)->replay_is_over = true; },
             [&](drain::AbortMove& abort) {
               find_outgoing(abort.rank)
-                  ->machine.abort(abort.reason, move::RetryPolicy::none, stage_.now());
+                  ->machine.abort(abort.reason, abort.retry_policy, stage_.now());
             },
             [&](drain::AdvanceHandover) { acted |= hand_over(task); },
             [&](drain::Log& log) { stage_.trace("node {}: {}", agent_.self, log.line); },
@@ -101,15 +110,17 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
   return acted;
 }
 
-void Moves::request_cluster_view(const std::shared_ptr<DrainTask>& task) {
-  agent_.request_cluster_view(
-      [this, asker = std::weak_ptr(task)](const std::vector<NodeView>& nodes) {
-        const auto alive = asker.lock();
-        if (!alive) return;
-        drain::NodeState node = sample();
-        if (stage_.dice.percent(50)) node.with_local_files = {0};  // all then go to one node
-        alive->on_cluster_view({.nodes = nodes}, node, stage_.now());
-        serve(alive);
+void Moves::request_placement(const std::shared_ptr<DrainTask>& task, placement::Request request) {
+  const std::uint64_t serial = ++placements_asked_;
+  request.ticket = {agent_.incarnation, serial};
+  agent_.request_placement(
+      request, [this, serial, asker = std::weak_ptr(task)](const placement::Placement& answer) {
+        if (const auto alive = asker.lock()) {
+          alive->on_placement(answer, 0, sample(), stage_.now());
+          serve(alive);
+        }
+        placements_taken_ = std::max(placements_taken_, serial);
+        if (!answer.placed.empty() && cordon_ != Cordon::open) agent_.tree.report_now(stage_.now());
       });
 }
 
@@ -121,10 +132,30 @@ void Moves::ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t 
   });
 }
 
-void Moves::start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan) {
+// Some paths are slow, the same for a whole run.
+void Moves::probe_path(const std::shared_ptr<DrainTask>& task, NodeId node) {
+  ++stage_.tally["paths probed"];
+  Network& network = cluster_.network;
+  const bool passes = cluster_.agent(node) != nullptr && network.passes(agent_.self, node) &&
+                      network.passes(node, agent_.self);
+  const auto [rate, is_new] = path_rates_.try_emplace(node, 1e9);
+  if (is_new && stage_.dice.percent(cluster_.scenario.slow_path_percent)) rate->second = 1e6;
+  agent_.later(passes ? work_time() : timeouts::path_probe_dial,
+               [node, found = passes ? std::optional(drain::PathRate{rate->second}) : std::nullopt,
+                asker = std::weak_ptr(task)] {
+                 if (const auto alive = asker.lock()) alive->on_probe(node, found);
+               });
+}
+
+void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartMove start) {
+  Source::Plan& plan = start.plan;
   require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
   std::erase(plan.witnesses, launcher_node);  // there is none here
-  launch(std::move(plan)).task = task;
+  if (task->is_drain()) stuck_in_drain_.erase(plan.rank);
+  Outgoing& move = launch(std::move(plan));
+  move.task = task;
+  move.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
+  move.is_inseparable = start.is_inseparable;
 }
 
 void Moves::start_twin(Outgoing& move) {
@@ -148,12 +179,19 @@ void Moves::start_twin(Outgoing& move) {
 void Moves::steer(drain::SteerMove order) {
   using enum drain::SteerMove::Kind;
   Outgoing& move = *find_outgoing(order.rank);
+  if (order.kind == skip_precopy) ++stage_.tally["pre-copies skipped for a deadline"];
+  if (order.kind == allow_precopy || order.kind == skip_precopy)
+    return move.machine.choose_method(order.kind == allow_precopy, stage_.now());
   if (order.kind == keep_waiting) return move.machine.keep_waiting(stage_.now());
   if (order.kind == cut_precopy_short) return move.machine.on_precopied(stage_.now());
   for (const auto& [id, other] : outgoing_) {
     require(other.task != move.task || !(other.machine.preparing() || other.machine.replaying()),
             "rank {} freezes while rank {} of the same order is being prepared", order.rank,
             other.machine.plan().rank);
+  }
+  for (const Rank stuck : stuck_in_drain_) {
+    require(!move.task->is_drain() || !sample().running.contains(stuck),
+            "a drain freezes rank {}, though rank {} may have to stay", order.rank, stuck);
   }
   move.machine.proceed(stage_.now());
 }
@@ -223,6 +261,7 @@ void Moves::on_complete(const DrainTask& task, const move::Completion& completio
   if (!task.is_drain() || completion.failure.starts_with(undrained)) return;
   if (completion.failure.empty()) return std::exchange(on_drained_, nullptr)();
   ++stage_.tally["drains failed"];
+  on_drain_failed(completion);
   undrain();
 }
 

@@ -25,6 +25,7 @@ class Moves {
 
   // `done` is called if the node has handed over its ranks and every duty.
   void drain(const protocol::move::MoveOptions& options, Task done);
+  std::function<void(const protocol::move::Completion&)> on_drain_failed = [](const auto&) {};
   bool has_orders() const { return !tasks_.empty(); }
   void undrain();  // unless the drain is over
   void on_tree_retired() { handover_.on_left_tree(); }
@@ -40,6 +41,7 @@ class Moves {
   bool act();  // whether there was anything to do
   Instant deadline() const;
   bool has_frozen(Rank rank) const;
+  std::uint32_t count_free_slots() const;  // a node that has no slots in the spec has no limit
   void describe(protocol::NodeReport& report) const;
 
  private:
@@ -65,6 +67,8 @@ class Moves {
     std::shared_ptr<DrainTask> task;   // null if it came from start()
     std::shared_ptr<MoveGroup> group;  // likewise
     bool awaits_group = false;
+    std::uint64_t memory_bytes = 0;  // as its task sees it
+    bool is_inseparable = false;
   };
   using HarmedRank = std::pair<Rank, std::weak_ptr<DrainTask>>;
   struct Incoming {
@@ -92,8 +96,10 @@ class Moves {
   protocol::drain::Duties sample_duties() const;
   bool serve(const std::shared_ptr<DrainTask>& task);
   void ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t stall);
-  void request_cluster_view(const std::shared_ptr<DrainTask>& task);
-  void start_for(const std::shared_ptr<DrainTask>& task, Source::Plan plan);
+  void request_placement(const std::shared_ptr<DrainTask>& task,
+                         protocol::placement::Request request);
+  void start_for(const std::shared_ptr<DrainTask>& task, protocol::drain::StartMove start);
+  void probe_path(const std::shared_ptr<DrainTask>& task, NodeId node);
   void start_twin(Outgoing& move);
   void steer(protocol::drain::SteerMove order);
   bool hand_over(const std::shared_ptr<DrainTask>& task);
@@ -103,12 +109,14 @@ class Moves {
 
   // move_group.cpp
   void form_groups();
+  bool must_stay_together(NodeId destination) const;
+  void require_whole_group(Rank rank, const std::vector<Outgoing*>& members) const;
   void follow_group(Outgoing& move);
   void decide_arrivals();
 
   // move_source.cpp
   void perform(Outgoing& move, const Source::Action& action);
-  void work(Outgoing& move, std::function<void(Outgoing&)> finish);
+  void work(Outgoing& move, std::function<void(Outgoing&)> finish, Duration extra_time = {});
   void give_up_work(MoveId id);
   bool hangs();
   void beat(MoveId id, bool again);
@@ -134,14 +142,18 @@ class Moves {
   protocol::move::Timing timing_;
   protocol::move::Witness witness_;
   std::uint64_t voter_ids_issued_ = 0;
+  std::uint64_t placements_asked_ = 0;
+  std::uint64_t placements_taken_ = 0;
   Instant probe_cooldown_until_;
-  Instant hung_until_;  // a file system of this node
+  Instant hung_until_;                   // a file system of this node
+  std::map<NodeId, double> path_rates_;  // in bytes a second
   std::map<MoveId, Outgoing> outgoing_;
   std::map<MoveId, Incoming> incoming_;
 
   protocol::Cordon cordon_ = protocol::Cordon::open;
   std::vector<std::shared_ptr<DrainTask>> tasks_;
   std::vector<HarmedRank> harmed_by_twins_;  // and the orders whose attempts they have failed
+  std::set<Rank> stuck_in_drain_;  // its last attempt failed, and not for something that passes
   protocol::drain::Handover handover_;
   std::shared_ptr<bool> sending_exited_rank_;  // null unless it is
   Task on_drained_;                            // set while a drain is under way

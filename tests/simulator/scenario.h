@@ -1,6 +1,7 @@
 // What a run sets out to do. The rest is left to the dice as it goes.
 #pragma once
 
+#include "base/disk_identity.h"
 #include "protocol/channel/host.h"
 #include "protocol/job_spec.h"
 #include "simulator/network.h"
@@ -21,7 +22,10 @@ struct Scenario {
   Weather weather;
   Duration jitter = 0s;
   std::size_t socket_buffer_bytes = 64 * kibibyte;
-  Duration work_max = 1ms;         // that one step of a move takes
+  Duration work_max = 1ms;  // that one step of a move takes
+  Duration precopy_time{};  // in addition to that
+  Duration copy_time{};     // likewise
+  std::uint32_t slow_path_percent = 12;
   std::uint32_t whim_percent = 0;  // of receives that come late, and of steps that fail
 
   // Moves, drains and faults crowd around these times, as the messages do.
@@ -30,6 +34,9 @@ struct Scenario {
   bool hosts_may_die = false;
   Duration heal_at{};
   bool must_not_stop = false;  // however long the faults last
+
+  std::uint32_t nodes_per_host = 1;  // neighbours by number, which share every disk
+  DiskIdentity disks_of(NodeId node) const { return {.kernel = 1 + node / nodes_per_host}; }
 
   // Faults may then outlast the node timeout, which is allowed to stop the job.
   bool in_cooldown() const { return !must_not_stop && spec.node_timeout < 2 * heal_at + 10s; }

@@ -115,7 +115,7 @@ def in_mid_copy(stage, phase):
     rewritten, point, method = COPIES[phase]
     scene = stage(*LAYOUT, LONG_TIMEOUT, [*LIGHT_TRAFFIC, "--state", "40M", "--rewrite", rewritten])
     drain, _ = scene.hold_at(point, *DRAIN, "--bandwidth", "10MB/s", "--method", method)
-    enough = 4e6 + (scene.network.bytes_received("host3") if phase == "snapshot" else 0)
+    enough = 4e6 + scene.network.bytes_received("host3")
     scene.holds.release(point)
     wait_until(lambda: scene.network.bytes_received("host3") > enough, "the copy to begin")
     return scene, drain
@@ -233,8 +233,9 @@ def test_the_destinations_disk_fills_up_in_mid_copy(ferry, stage):
     scene, disk = with_a_local_file(ferry, stage)
     scene.trial.wait_for_progress()
     drain, _ = scene.hold_at("source.copy", *DRAIN)
+    scene.network.hosts["host1"].shell(f"head -c 4096 /dev/urandom >{disk}/late; chown --reference={ferry.root} {disk}/late")
     scene.network.hosts["host3"].shell(
-        f"mount -o remount,size=4k {disk}; head -c 4096 /dev/zero >{disk}/filler")
+        f"mount -o remount,size=4m {disk}; head -c 4M /dev/zero >{disk}/filler 2>/dev/null || true")
     scene.holds.release("source.copy")
     check_second_choice(scene, drain, "has room for 0")
     assert scene.network.hosts["host3"].shell(f"ls -A {disk}") == "filler\n"

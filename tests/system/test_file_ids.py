@@ -50,9 +50,9 @@ def test_a_file_that_was_only_looked_at(ferry, hosts):
     for name, files in ("host0", "staged single"), ("host1", "other staged"):
         hosts.network.hosts[name].shell(f"cd {ferry.directory}; touch {files}")
     run_steps(ferry, hosts, f"{FILE_ID}; staged, single = file_id('staged'), file_id('single')",
-              ("host1", "assert file_id('staged') == staged and file_id('other') not in (staged, single)"),
-              ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"),
-              options=("--accept", "local-files"))
+              ("host1", "assert (file_id('staged'), file_id('single')) == (staged, single); open('other', 'x').close();"
+                        "assert file_id('other') not in (staged, single)"),
+              ("host2 host0", "assert (file_id('staged'), file_id('single')) == (staged, single)"))
 
 
 LISTINGS = {
@@ -81,7 +81,8 @@ def test_no_new_file_gets_the_id_of_a_deleted_one_that_is_mapped(ferry, sharing)
     (ferry.directory / "deleted").write_text("text")
     (ferry.root / "next").hardlink_to(ferry.directory / "deleted")
     steps = Steps(ferry, None, FILE_ID + MAP_AND_DELETE.format(sharing), "assert file_id('../next') != old")
-    steps.move("local1", "local0")
+    for node in "local1", "local0":
+        steps.job.move([0], node, "--accept", "nameless-files")
     steps.finish()
 
 

@@ -67,7 +67,7 @@ def rename_on_server(served, job, name):
 
 
 def test_a_mapping_that_two_ranks_share_on_a_file_server_is_refused(ferry, served):
-    job = ready(served.hosts.start("-n", 2, "--spares", 1, program("moves/shared_counter"),
+    job = ready(served.hosts.start("--independent-ranks", "-n", 2, "--spares", 1, program("moves/shared_counter"),
                                    served.directory / "count", "named"))
     assert f"shares memory ({served.directory}/count)" in reason_to_stay(job, "host1")
     finish(ferry, job)
@@ -101,7 +101,7 @@ def test_a_file_that_another_machine_has_replaced(ferry, served, action):
 
 
 @pytest.mark.parametrize("actions, reason", [
-    ("map first link first second unlink first", "is now {}/second"),
+    ("map first link first second unlink first", "{}/first, which has been removed and may have another name"),
     ("read first link first second unlink first write second", "{}/first (deleted) open, which now has another"),
     (f"write first link first second rename first {HIDDEN_BY_NFS}", "open, which now has another name"),
     (f"map first link first second rename first {HIDDEN_BY_NFS}", "may have another name")])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.own_disks import hosts  # noqa: F401
+from harness.own_disks import hosts, seen_by  # noqa: F401
 from harness.steps import Steps
 
 OLD_RESTART = "printf old >restart"
@@ -30,17 +30,18 @@ def test_the_rank_finds_its_own_version_on_every_node(ferry, hosts, change, foun
     assert steps.job.stdout.count(f"found {found}") == 2
 
 
-def test_an_original_is_known_by_its_contents(ferry, hosts):
+def test_files_that_differ_from_the_original_by_one_byte_are_kept(ferry, hosts):
     large = "truncate -s 65M large; echo {} >>large; touch -d @{} large"
     hosts.stage(hosts.names, "head -c 600K /dev/zero >small; " + large.format("a", 1000))
     hosts.stage(["host1"], "truncate -s -1 small; printf x >>small")
     hosts.stage(["host2"], large.format("b", 1000))
     steps = Steps(ferry, hosts, "for name in 'small', 'large': open(name, 'w').close()", "pass")
-    assert f"different file at {ferry.directory}/small" in steps.job.refusal(0, "host1")
-    assert f"different file at {ferry.directory}/large" in steps.job.refusal(0, "host2")
-    hosts.stage(["host2"], large.format("a", 2000))
-    steps.move("host2")
+    own = {node: hosts.shell(node, "md5sum small large") for node in ("host1", "host2")}
+    for node in own:
+        steps.move(node)
+        assert [seen_by(steps.job, 0, ferry.directory / name).stat().st_size for name in ("small", "large")] == [0, 0]
     steps.finish()
+    assert {node: hosts.shell(node, "md5sum small large") for node in own} == own
 
 
 def test_a_copy_that_a_process_uses_is_not_replaced(ferry, hosts):
@@ -49,24 +50,23 @@ def test_a_copy_that_a_process_uses_is_not_replaced(ferry, hosts):
                          inside=hosts.network.inside("host1"))
     reader.wait_for_output("open")
     steps = Steps(ferry, hosts, "open('restart', 'w').close()", "pass")
-    assert "different file" in steps.job.refusal(0, "host1")
+    steps.move("host1")
+    assert hosts.shell("host1", f"cat restart /proc/{reader.pid}/fd/0") == "oldold"
     reader.process.kill()
     reader.wait()
-    steps.move("host1")
     steps.finish()
 
 
 def test_a_file_that_somebody_else_has_removed_stays_on_the_other_nodes(ferry, hosts):
     hosts.stage(hosts.names, OLD_RESTART)
-    steps = Steps(ferry, hosts, "open('restart', 'r+').close()", "pass")
+    steps = Steps(ferry, hosts, "open('restart', 'r+').close()", "assert os.listdir() == []")
     hosts.shell("host0", "rm restart")
-    assert f"only the destination has {ferry.directory}/restart," in steps.job.refusal(0, "host1")
-    steps.job.move([0], "host1", "--accept", "local-files")
+    steps.move("host1")
     assert hosts.shell("host1", "cat restart") == "old"
     steps.finish()
 
 
-def test_noting_the_original_keeps_the_ranks_lock_and_shows_it_no_child(ferry, hosts):
+def test_opening_a_staged_file_keeps_the_ranks_lock_and_shows_it_no_child(ferry, hosts):
     hosts.stage(["host0"], OLD_RESTART)
     steps = Steps(ferry, hosts, """
 import fcntl, signal
@@ -77,7 +77,7 @@ assert open('/proc/thread-self/children').read() == ''""", "pass")
     steps.finish()
 
 
-def test_the_child_that_reads_an_original_costs_no_attempt(ferry, hosts):
+def test_opening_many_staged_files_costs_no_attempt(ferry, hosts):
     hosts.stage(hosts.names, "seq 4000 | xargs truncate -s 64K; touch -d @1000 *")
     steps = Steps(ferry, hosts, "pass", "for name in os.listdir(): open(name, 'r+').close()", "pass")
     steps.begin_next()

@@ -27,6 +27,8 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
+#include "base/timeouts/rejoin.h"
+#include "image/local/disks.h"
 #include "net/tunnels.h"
 
 namespace ferry::agent {
@@ -46,11 +48,12 @@ protocol::Offer with_tunnel_noted(protocol::Offer offer) {
 
 struct Job::Parts {
   Parts(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
-        Incarnation incarnation, net::Task over)
+        Incarnation incarnation, home::Service& service, net::Task over)
       : spec(std::move(offer.spec)),
         permit(offer.permit),
         rejoins(offer.running),
         on_over(std::move(over)),
+        home_service(service),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
         context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
@@ -71,7 +74,8 @@ struct Job::Parts {
     output.on_settled([this] { leave_if_finished(); });
     mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
     serve_commands();
-    contact_check.every(timeouts::contact_check_interval, [this] { restore_contact(); });
+    home_service.begin_job(spec, context.self, {credentials, permit}, !rejoins);
+    check_contact_later();
   }
 
   void serve_commands() {
@@ -108,7 +112,14 @@ struct Job::Parts {
             .on_signal = [this](int number) { ranks.signal_all(number); },
             .on_job_exit = [this](const protocol::JobExit&) { end(); },
             .on_absent = [this](const protocol::tree::Absent& absent) { invite(absent); },
-            .on_replaced = [this] { on_over(); }};
+            .on_replaced = [this] { on_over(); },
+            .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); }};
+  }
+
+  void use_node_timeout(Duration timeout) {
+    spec.node_timeout = timeout;
+    moves.set_node_timeout(timeout);
+    suspension_watch.restart();
   }
 
   Ranks::Handlers rank_handlers() {
@@ -127,6 +138,7 @@ struct Job::Parts {
     report.ranks = ranks.reports();
     report.quitting = quitting || drain_on_sigterm.has_value();
     report.networks = link_broker.paths().networks_in_use();
+    report.holds_files = has_tried_home ? home_service.has_news(spec.id) : !moves.stores().empty();
     moves.describe(report);
     slow_node_watch.describe(report);
     return report;
@@ -160,6 +172,7 @@ struct Job::Parts {
     link_broker.on_rank_change(rank);
     moves.on_rank_change(rank);
     obstacle_watch.on_rank_change(rank);
+    home_service.note_stores(spec.id, moves.stores());
     if (ranks.find(rank)) tree.report_now();  // a move itself reports a rank that leaves
     leave_if_finished();
   }
@@ -171,11 +184,31 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::Ping>(request)) return protocol::Serving{true};
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
     if (std::holds_alternative<protocol::AskAddresses>(request)) return tell_addresses();
+    if (std::holds_alternative<protocol::AskDisks>(request))
+      return protocol::Disks{
+          image::local::describe_disks().map(encode<image::local::Disks>).value_or(Bytes())};
     if (const auto* question = std::get_if<protocol::AskInterfaces>(&request))
       return link_broker.paths().tell_interfaces(question->asker);
     if (const auto* trial = std::get_if<protocol::TryPath>(&request))
       return protocol::PathTried{net::ends_at_callee(connection.socket()), trial->padding};
+    if (const auto* claim = std::get_if<protocol::ClaimWatch>(&request)) return grant(*claim);
+    if (const auto* setting = std::get_if<protocol::SetNodeTimeout>(&request)) {
+      tree.set_node_timeout(setting->node_timeout);
+      return protocol::Accepted{};
+    }
+    if (const auto* down = std::get_if<protocol::NodesDown>(&request)) {
+      for (const NodeId node : down->nodes) tree.note_down(node);
+      return protocol::Accepted{};
+    }
     return protocol::Declined{"its agent already serves this job"};
+  }
+
+  protocol::LaunchReply grant(protocol::ClaimWatch claim) {
+    if (claim.watch != watch && Clock::now() < watch_claimed_until)
+      return protocol::WatchClaimed{false};
+    watch = claim.watch;
+    watch_claimed_until = Clock::now() + timeouts::watch_claim;
+    return protocol::WatchClaimed{true};
   }
 
   protocol::Addresses tell_addresses() const {
@@ -222,29 +255,43 @@ struct Job::Parts {
   }
 
   // Somebody may have cleaned up too eagerly. To a node that is cut off, the end of the job looks
-  // the same.
-  void restore_contact() {
-    const bool cut_off = ending ? tree.has_given_up() : !tree.sees_every_rank();
-    if (!cut_off) contact.restore();
+  // the same. So it does to a node that has just woken, and still believes what it knew before.
+  void check_contact_later() {
+    const Instant due = Clock::now() + timeouts::contact_check_interval;
+    contact_check.at(due, [this, due] {
+      const bool cut_off = ending ? tree.has_given_up() : !tree.sees_every_rank();
+      if (!cut_off && Clock::now() < due + timeouts::tree_silence_max) contact.restore();
+      check_contact_later();
+    });
   }
 
   void end() {
     ending = true;
+    check_contact_later();
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
-    moves.end([this] {
-      moves_ended = true;
-      leave_if_finished();
-    });
+    moves.end();
     ranks.end_all();
     if (drain_on_sigterm) moves.rescue_output();
     leave_if_finished();
   }
 
   void leave_if_finished() {
-    if (!moves_ended || leaving || ranks.any_alive() || !output.settled()) return;
+    if (!ending || leaving || ranks.any_alive()) return;
+    if (!has_tried_home && !moves.stores().empty()) return bring_files_home();
+    home_service.note_ranks_gone(spec.id);
+    if (!output.settled()) return;
     leaving = true;
     tree.leave([this] { finish(); });
+  }
+
+  // The first nodes' agents stay meanwhile, since the root dismisses nobody before all have left.
+  void bring_files_home() {
+    if (homeward) return;
+    homeward = home_service.bring_back(spec.id, moves.stores(), [this] {
+      has_tried_home = true;
+      leave_if_finished();
+    });
   }
 
   void quit(int signal_number) {
@@ -297,17 +344,21 @@ struct Job::Parts {
     contact.remove(others_go_on ? if_restored : always, on_over);
   }
 
-  const protocol::JobSpec spec;
+  protocol::JobSpec spec;  // only its node timeout changes
   const net::Signature permit;
   const bool rejoins;
   net::Task on_over;
+  home::Service& home_service;
+  net::Pending homeward;
+  bool has_tried_home = false;
   bool ending = false;
-  bool moves_ended = false;
   bool leaving = false;
   bool quitting = false;     // finish_soon() was called
   bool others_stay = false;  // as the root said since: some agent is not quitting
   std::map<NodeId, Instant> next_trouble_line;
   Instant next_fallback_note;
+  std::uint64_t watch = 0;  // the last whose claim was granted
+  Instant watch_claimed_until;
   net::Mesh mesh;
   Context context;
   Commands commands;
@@ -331,9 +382,9 @@ struct Job::Parts {
 };
 
 Job::Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
-         net::Task on_over)
+         home::Service& home_service, net::Task on_over)
     : parts_(std::make_unique<Parts>(loop, with_tunnel_noted(std::move(offer)), credentials,
-                                     random_number(), std::move(on_over))) {}
+                                     random_number(), home_service, std::move(on_over))) {}
 
 Job::~Job() = default;
 
@@ -347,6 +398,10 @@ NodeId Job::self() const {
 
 bool Job::ending() const {
   return parts_->ending;
+}
+
+std::optional<protocol::tree::Ending> Job::binding_ending() const {
+  return parts_->tree.has_given_up() ? std::nullopt : parts_->tree.ending();
 }
 
 bool Job::is_still_looking() const {

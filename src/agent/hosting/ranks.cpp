@@ -287,7 +287,7 @@ std::vector<int> Ranks::take_held_signals(Rank rank) {
 void Ranks::forget(Rank rank) {
   if (Hosted* hosted = alive(rank)) {
     hosted->process->set_leftovers(image::Leftovers::remove);
-    count_departure(*hosted);
+    ++departures_;
   }
   if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
 }
@@ -310,7 +310,8 @@ std::size_t Ranks::backlog(Rank rank) const {
 std::vector<protocol::RankReport> Ranks::reports() const {
   std::vector<protocol::RankReport> all;
   all.reserve(hosted_.size());
-  for (const auto& [rank, hosted] : hosted_) all.push_back(hosted->report);
+  for (const auto& [rank, hosted] : hosted_)
+    all.emplace_back(hosted->report).has_store = hosted->process && hosted->process->store();
   return all;
 }
 

@@ -8,9 +8,9 @@
 namespace ferry::agent {
 
 // The claim comes first, so of two jobs that book at once at least one sees the other.
-std::optional<move::DestinationAborted> Bookings::book(Rank rank, const move::MemoryNeeds& needs) {
-  claim(needs.present_bytes(), needs.growth_bytes());
-  auto refusal = try_to_book(rank, needs);
+std::optional<move::DestinationAborted> Bookings::book(const move::Prepare& request) {
+  claim(request.memory.present_bytes(), request.memory.growth_bytes());
+  auto refusal = try_to_book(request);
   claim();
   return refusal;
 }
@@ -37,8 +37,9 @@ bool Bookings::add(Booking& booking, std::uint64_t bytes,
   return fits;
 }
 
-std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
-                                                              const move::MemoryNeeds& needs) {
+std::optional<move::DestinationAborted> Bookings::try_to_book(const move::Prepare& request) {
+  const Rank rank = request.rank;
+  const move::MemoryNeeds& needs = request.memory;
   using enum move::RetryPolicy;
   const protocol::NodeSpec& node = move_context_.context.spec.nodes[move_context_.context.self];
   const auto refuse = [&](const std::string& why, move::RetryPolicy policy) {
@@ -51,8 +52,10 @@ std::optional<move::DestinationAborted> Bookings::try_to_book(Rank rank,
   if (move_context_.ranks.find(rank) || bookings_.contains(rank)) {
     return refuse("is still busy with an earlier move of the rank", try_later);
   }
-  if (free_slots() == 0) {
-    return refuse(fmt::format("has no room: no slot of its {} is free", node.slots), make_room);
+  if (free_slots() == 0 && !request.oversubscribes) {
+    return refuse(fmt::format("has no room: no slot of its {} is free; --oversubscribe allows more",
+                              node.slots),
+                  free_slot);
   }
   const std::uint64_t memory_bytes = needs.present_bytes();
   if (const std::uint64_t free = room_for({}); free < memory_bytes) {
@@ -111,6 +114,12 @@ Result<> Bookings::add_files(Rank rank, std::uint64_t memory_bytes) {
   }
   take_from_surplus(needs, memory_bytes);
   return {};
+}
+
+std::uint64_t Bookings::room_for_files(Rank rank) const {
+  const move::MemoryNeeds& needs = bookings_.at(rank).needs;
+  const std::uint64_t surplus = fits_as_at_source(needs, 0) ? replacement_->surplus_bytes : 0;
+  return std::max(room_for(needs), std::min(room_for({}), surplus));
 }
 
 // A twin that shares a CPU with a running rank slows the job for as long as the replay lasts.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/timeouts/image.h"
 #include "base/timeouts/moves.h"
 #include "image/borrow.h"
 
@@ -73,7 +74,7 @@ void Incoming::act(const move::Send& send) {
 
 void Incoming::act(Destination::Book) {
   log_info("{}: asks for a slot and {} MiB", log_subject_, request_.memory.bytes / mebibyte);
-  const auto refusal = bookings_.book(rank(), request_.memory);
+  const auto refusal = bookings_.book(request_);
   booked_ = !refusal;
   if (booked_) move_context_.link_broker.hold(rank());
   feed([refusal](Destination& destination, Instant now) {
@@ -82,7 +83,7 @@ void Incoming::act(Destination::Book) {
 }
 
 void Incoming::act(Destination::GetReady) {
-  // An aborted arrival could remove a directory that this one has found, or take one for its own.
+  // A copy that is being removed may take the room that this one needs.
   const AbandonedWork& earlier = move_context_.abandoned_arrival;
   const bool is_hung = !earlier.state.has_ended();
   if (is_hung && Clock::now() >= earlier.awaited_until) return abort_move(earlier.error);
@@ -95,6 +96,7 @@ void Incoming::act(Destination::GetReady) {
   if (!place) return abort_move(place.error());
   worker_state_->host_resources = std::move(place->first);
   worker_state_->host_resources.free_memory = move_context_.memory.gauge();
+  worker_state_->host_resources.local_scope = move_context_.local_scope(rank());
   host_ends_ = std::move(place->second);
   const image::Manifest manifest{request_.memory.bytes, request_.requirements};
   worker_.run(
@@ -113,8 +115,8 @@ void Incoming::act(Destination::GetReady) {
             bookings_.add_files(rank(), worker_state_->restorer->file_memory_bytes());
         if (!added) return abort_move(added.error());
         const move::Prepared news{worker_state_->restorer->warning(),
-                                  worker_state_->restorer->needs_neighbours(),
-                                  bookings_.add_twin(rank()), bookings_.add_streams(rank())};
+                                  worker_state_->restorer->disks(), bookings_.add_twin(rank()),
+                                  bookings_.add_streams(rank())};
         feed([news](Destination& destination, Instant now) { destination.on_prepared(now, news); });
       });
 }
@@ -147,9 +149,11 @@ void Incoming::hear_heartbeat(const Result<protocol::MovePhase>& beat) {
 
 void Incoming::act(Destination::Receive) {
   log_info("{}: prepared; receiving its state", log_subject_);
+  const bool gets_copy = booked_ && !worker_state_->restorer->disks().empty();
   worker_.run(
-      [worker_state = worker_state_]() -> Result<> {
-        FERRY_TRY(worker_state->restorer->receive(worker_state->streams));
+      [worker_state = worker_state_,
+       room = gets_copy ? bookings_.room_for_files(rank()) : 0]() -> Result<> {
+        FERRY_TRY(worker_state->restorer->receive(worker_state->streams, room));
         worker_state->agent_state =
             FERRY_TRY(read_encoded<AgentRankState>(*worker_state->streams.front()));
         worker_state->lock_news.written_by_other_ranks =
@@ -189,6 +193,7 @@ void Incoming::act(Destination::Publish) {
 void Incoming::act(Destination::Run) {
   log_info("{}: committed", log_subject_);
   worker_.set_time_limit(Duration::max());  // the rank has no other place any more
+  if (worker_state_->restorer->needs_source_locks()) share_locks();
   worker_.run(
       [worker_state = worker_state_]() -> Result<> {
         worker_state->process = FERRY_TRY(worker_state->restorer->release(worker_state->lock_news));
@@ -197,6 +202,23 @@ void Incoming::act(Destination::Run) {
         return {};
       },
       [this](const Result<>& released) { released ? adopt() : fail_release(released.error()); });
+}
+
+// The word is repeated until the source answers, since a source that misses it keeps its locks.
+void Incoming::share_locks() {
+  worker_.run(
+      [worker_state = worker_state_] {
+        return worker_state->restorer->share_locks(worker_state->lock_news);
+      },
+      [this](const Result<>&) { announce_shared_locks(); });
+}
+
+void Incoming::announce_shared_locks() {
+  if (worker_state_->lock_news.source_unlocked || adopted_) return;
+  ++control_messages_;
+  move_context_.context.mesh.send(machine().plan().source, net::Topic::fence,
+                                  fence::Message(fence::Shared{machine().plan().id, rank()}));
+  timer_.after(timeouts::shared_lock_handover, [this] { announce_shared_locks(); });
 }
 
 void Incoming::fail_release(const Error& error) {
@@ -216,7 +238,7 @@ void Incoming::adopt() {
                                     .program = agent_state.program};
   adopted_ = true;
   log_info("{}: runs here as pid {}, in epoch {}", log_subject_, report.pid, report.epoch);
-  move_context_.left_copies.forget(rank());
+  move_context_.adopt_store(rank(), worker_state_->process->store());
   booked_ = false;
   bookings_.release(rank());
   const auto missed_signals = move_context_.tree.catch_up(agent_state.signals_seen);

@@ -1,6 +1,8 @@
 // Routes the events of a move to this node's role in that move. orders.cpp serves the commands.
 #include "agent/moves/moves.h"
 
+#include "image/disk_identity.h"
+#include "protocol/group.h"
 #include "protocol/move/group_commit.h"
 
 namespace ferry::agent {
@@ -12,13 +14,17 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       bookings_(move_context_),
       witness_(context.loop, context.mesh, context.incarnation),
       handover_(move_context_, witness_, incoming_),
-      file_worker_(context.loop),
       advance_(context.loop) {
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
   move_context_.fences.on_unlocked = [this](move::MoveId id) {
     if (const auto known = incoming_.find(id); known != incoming_.end())
       known->second.on_unlocked();
+  };
+  move_context_.fences.on_shared = [this](const fence::Shared& shared) {
+    if (const auto known = move_context_.leaving.find(shared.rank);
+        known != move_context_.leaving.end())
+      known->second->on_locks_shared(shared.move);
   };
   context.mesh.subscribe<move::SignalMessage>(
       net::Topic::late_signals, [this](NodeId from, const auto& message) {
@@ -69,9 +75,8 @@ bool Moves::is_busy() const {
   });
 }
 
-void Moves::end(net::Task done) {
+void Moves::end() {
   move_context_.ended = true;
-  move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), std::move(done));
   for (DrainDriver& task : tasks_) task.cancel("the job is ending");
   for (auto& [id, incoming] : incoming_) incoming.abort_move("the job is ending");
 }
@@ -139,6 +144,7 @@ void Moves::receive_as_destination(NodeId from, move::MoveId id,
 }
 
 void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
+  if (ticket == path_probe_ticket) return probe_sink_.take(std::move(stream));
   if (ticket == exited_rank_ticket) {
     exited_rank_receivers_.emplace_back(move_context_, std::move(stream));
     return;
@@ -168,11 +174,13 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 }
 
 void Moves::on_rank_change(Rank rank) {
+  local_survey_.start();
   move_context_.on_change();
   if (move_context_.leaving.contains(rank)) move_context_.leaving.at(rank)->on_rank_change();
+  if (!stores().empty()) move_context_.review_real_paths();
   if (move_context_.hosts(rank)) return;
-  if (move_context_.running_ranks() == 0)
-    move_context_.rename_stale(file_worker_, move_context_.left_copies.take_all(), [] {});
+  if (move_context_.ranks.notes_of_exited().contains(rank) && move_context_.ranks.find(rank))
+    move_context_.stores.on_exited(rank);
   move_context_.unanswered_resumes.erase(rank);
   move_context_.memory.forget(rank);
 }
@@ -181,11 +189,19 @@ void Moves::describe(protocol::NodeReport& report) const {
   report.cordon = move_context_.cordon;
   report.drain_under_way = std::ranges::any_of(tasks_, &DrainDriver::is_drain);
   report.stalls_ready = stalls_ready();
+  report.drain_estimate = forecast_.estimate();
+  report.disks = image::own_disk_identity();
+  report.placements_taken = move_context_.placements_taken;
+  std::vector<Rank> running;
+  for (const protocol::RankReport& rank : report.ranks) {
+    if (!rank.exited) running.push_back(rank.rank);
+  }
+  report.largest_group = protocol::largest_group(move_context_.context.spec, running);
   report.free_slots = bookings_.free_slots();
   report.free_memory_bytes = bookings_.free_memory_bytes();
   for (const auto& [rank, outgoing] : move_context_.leaving) {
-    if (move_context_.hosts(rank) && !outgoing->finished())
-      report.moves.push_back(outgoing->report());
+    if (!move_context_.hosts(rank) || outgoing->finished()) continue;
+    report.moves.emplace_back(outgoing->report()).memory_bytes = outgoing->progress().memory_bytes;
   }
   // A failed move stays listed until its source answers. If the source has died, the root can then
   // name the move.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "agent/moves/drain_driver.h"
+#include "agent/moves/drain_forecast.h"
+#include "agent/moves/local_survey.h"
 
 namespace ferry::agent {
 
@@ -18,14 +20,21 @@ class Moves {
   bool has_orders() const { return !tasks_.empty(); }
 
   void cordon();
+  std::uint64_t cordon_count() const {
+    return cordon_count_;
+  }  // also of those that found it closed
+  void reopen_unasked(const std::string& cause);  // calls off its drains, and opens the node
+  void set_node_timeout(Duration timeout) { move_context_.timing.node_timeout = timeout; }
   bool is_open() const { return move_context_.cordon == protocol::Cordon::open; }
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_busy() const;  // whether a rank is arriving or leaving
   bool holds_files() const { return handover_.holds_files(); }
 
-  // When the job ends: aborts all moves, and accepts no new ones. `done` is called when the copies
-  // that ranks have left here have been renamed.
-  void end(net::Task done);
+  // The copies of local files that groups have here, also after their ranks have exited.
+  std::vector<StorePtr> stores() const { return move_context_.stores.stores(); }
+
+  // When the job ends: aborts all moves, and accepts no new ones.
+  void end();
 
   // After end(), for an agent that is about to exit.
   void rescue_output();
@@ -35,7 +44,7 @@ class Moves {
   void on_rank_change(Rank rank);
   void on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream);
 
-  // Fills in the cordon, the free slots and memory, and the moves under way.
+  // Fills in the cordon, the room and the moves under way. The report must have its ranks.
   void describe(protocol::NodeReport& report) const;
 
  private:
@@ -56,7 +65,8 @@ class Moves {
   std::string find_objection(const move::Order& order) const;
   std::shared_ptr<Client> find_client(move::OrderId id) const;
   std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
-  void reopen(const std::string& cause);
+  void undrain(const std::string& for_drains, const std::string& cause, bool unasked = false);
+  void reopen(const std::string& cause, bool unasked = false);
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
   void answer_when_in_tree(Caller caller);
   void answer_when_root_knows(Caller caller);
@@ -79,13 +89,16 @@ class Moves {
   std::map<move::MoveId, Incoming> incoming_;
   std::list<ExitedRankReceiver> exited_rank_receivers_;
   HandoverDriver handover_;
+  PathProbeSink probe_sink_{move_context_.context.loop};
+  DrainForecast forecast_{move_context_};
+  LocalSurvey local_survey_{move_context_};
   std::optional<OutputRescue> output_rescue_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<Caller> cancellers_;
+  std::uint64_t cordon_count_ = 0;
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
-  net::FileWorker file_worker_;
   std::vector<std::shared_ptr<CordonWait>> cordon_waits_;
   net::Timer advance_;
 };

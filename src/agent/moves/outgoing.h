@@ -1,6 +1,8 @@
 // A rank that is leaving this node: carries out what its move::Source decides.
 #pragma once
 
+#include <semaphore>
+
 #include "agent/driver.h"
 #include "agent/moves/agent_rank_state.h"
 #include "agent/moves/late_signals.h"
@@ -20,16 +22,29 @@
 
 namespace ferry::agent {
 
+// What the moves of a MoveGroup share if their ranks see the same local files.
+struct LocalTransfer {
+  enum class Step : std::uint8_t { idle, sending_ahead, sent_ahead, capturing, captured };
+
+  StorePtr store;
+  std::shared_ptr<image::LocalFiles> files;
+  std::set<Rank> ranks;    // whose destination needs the copy; all are inseparable
+  std::set<Rank> exited;   // before the latest pass began
+  Step step = Step::idle;  // never goes back
+};
+
 class Outgoing final : public Driver<move::Source, Pauses::skip> {
  public:
   Outgoing(MoveContext& move_context, move::Source::Plan plan, AcceptedLosses accepted,
-           fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group,
-           std::vector<Rank> order_ranks);
+           fence::NodeList node_list, std::shared_ptr<protocol::drain::MoveGroup> group);
   ~Outgoing() override;
 
   void proceed();
   void keep_waiting();
-  void cut_precopy_short() { worker_state_->precopy_progress.cut_short = true; }
+  void cut_precopy_short() {
+    worker_state_->precopy_progress.cut_short = true;
+    meter_->yielding = false;
+  }
   void measure_link(std::uint64_t bytes_max);
   void start_twin(const move::TwinPlan& plan);
   void end_replay(const move::ReplayLimits& limits);
@@ -40,9 +55,9 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   // Tells the group how far this move is, and takes the next step if the group allows it now. Must
   // follow every MoveContext::on_change.
   void follow_group();
-  std::set<Rank> local_sharers() const;  // with this rank; empty if it has none
 
   void on_receipt(const move::SignalReceipt& receipt);
+  void on_locks_shared(move::MoveId id);
 
   // Whether the move is over, the source's copy is gone if it was given up, and its late signals
   // are forwarded.
@@ -50,7 +65,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   bool has_flushed() const { return flush_sent_; }
   bool found_child() const { return found_child_; }  // the move was refused for a child process
   move::Outcome outcome() const;
-  const Bytes& local_use() const { return worker_state_->manifest.local_use; }  // of a dry run
 
   Rank rank() const { return machine().plan().rank; }
   protocol::MoveReport report() const { return machine().report(); }
@@ -74,8 +88,8 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
     std::shared_ptr<image::Checkpointer> checkpointer;
     image::Manifest manifest;
     image::SharedFiles shared_files;
+    std::counting_semaphore<> may_release_locks{0};
     image::PrecopyProgress precopy_progress;
-    image::FileAnswer file_answer;
     image::ReplayProgress replay_progress;
     std::vector<std::unique_ptr<Stream>> streams;  // state_streams_max at most
   };
@@ -113,12 +127,18 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void stop();
   void capture();
   void send_agent_state();
-  std::vector<image::LocalNeighbour> neighbours() const;
+  std::vector<image::NeighbourRank> neighbours() const;
+  std::shared_ptr<LocalTransfer> find_local_transfer() const;
+  void join_local_transfer();
+  void pass_local_files(LocalTransfer::Step done, net::Task then);
+  void fail_local_pass(const Error& error);
+  void follow_local_transfer();
+  void remove_left_store();
+  void send_state();
   void report_to_group();
   void wait_for_group(GroupStep step);
   void await_companions_if_sent();
   void open_state_streams(const net::Paths& paths, std::size_t count_max);
-  void digest_input();
   void watch_paths(const net::Paths& paths);
   void open_stream(StreamPlace place, const net::Path& path,
                    std::function<void(std::unique_ptr<Stream>)> use);
@@ -136,7 +156,6 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void let_run_here();
   void refuse(const Error& obstacle);
   void forward(Bytes signals);
-  LeftCopies::Copies take_stale_copies();
   void lose_destination(const Error& error);
 
   MoveContext& move_context_;
@@ -145,10 +164,10 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   std::weak_ptr<image::Checkpointer> checkpointer_;
   SharedFileCheck file_check_;
   std::shared_ptr<protocol::drain::MoveGroup> group_;
-  std::vector<Rank> order_ranks_;
-  std::set<Rank> local_sharers_;           // as of the inspection or the freeze
   std::optional<GroupStep> awaited_step_;  // this move does nothing until its companions reach it
-  std::set<Rank> companions_;              // fixed once the rank is packed
+  std::shared_ptr<LocalTransfer> local_;
+  std::optional<std::pair<LocalTransfer::Step, net::Task>> after_local_pass_;
+  std::set<Rank> companions_;  // fixed once the rank is packed
   bool files_cleared_ = false;
   bool state_sent_ = false;
   AgentRankState agent_state_;
@@ -178,6 +197,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   bool resumed_here_ = false;
   bool output_packed_ = false;
   bool copy_dying_ = false;
+  net::Timer removal_timer_{move_context_.context.loop};
   bool lost_late_signals_ = false;
   bool found_child_ = false;
   std::optional<LateSignalSender> late_signals_;

@@ -22,13 +22,15 @@ constexpr Duration status_complete = 750ms;
 constexpr Duration status_in_doubt = 10s;
 // How long to wait for any answer at all, before the job counts as out of reach.
 constexpr Duration status_any = 15s;
+// The status of a large job does not mention drains that would take less than this.
+constexpr Duration notable_drain = 1s;
 // How long to wait for a node to confirm its cordon. A slower node is cordoned a little later, by
 // its own drain.
 constexpr Duration cordon = 2s;
 // How long to wait for the root to learn of a cordon, so that the user's next command finds it.
 constexpr Duration cordon_at_root = 1s;
-// How long an agent may be silent during an order. It normally reports several times a second. This
-// is longer than the default node timeout.
+// How long an agent may be silent during an order. It normally reports several times a second. The
+// order outlasts a command that gives up.
 constexpr Duration order_silence = 90s;
 // The extra time after --timeout, in which the agent aborts its moves and resumes the ranks.
 constexpr Duration abort_after_timeout = 5s;

@@ -14,6 +14,7 @@
 #include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch/slurm_allocation.h"
+#include "cli/launch/text_file.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
 #include "cli/slurm/munge.h"
@@ -28,26 +29,9 @@ using Kind = protocol::Binding::Kind;
 
 Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
   if (path.empty()) return std::vector<RankFileEntry>();
-  auto entries = read_file(path).and_then(parse_rank_file);
+  auto entries = read_text_file(path).and_then(parse_rank_file);
   if (!entries) return fail("bad rank file {}: {}", path, entries.error().message);
   return entries;
-}
-
-Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job) {
-  AgentOptions agents{launcher, FERRY_TRY(split_shell_words(options.agent_prefix)),
-                      options.log_directory, options.ssh};
-  if (launcher == Launcher::none && !agents.prefix.empty()) {
-    return fail("--launcher none starts no agent; drop --agent-prefix, and start each under it");
-  }
-  const char* usual_ssh = std::getenv("FERRY_SSH");
-  if (agents.ssh.empty())
-    agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";
-  agents.allocation = slurm::variable("SLURM_JOB_ID");
-  agents.step_options = options.step_options;
-  agents.step_name = slurm::step_name_of(job);
-  if (launcher == Launcher::slurm)
-    agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
-  return agents;
 }
 
 std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& nodes) {
@@ -156,6 +140,24 @@ void note_differences(const RunOptions& options, const Nodes& nodes,
 }
 
 }  // namespace
+
+Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job) {
+  AgentOptions agents{launcher, FERRY_TRY(split_shell_words(options.agent_prefix)),
+                      options.log_directory, options.ssh};
+  if (launcher == Launcher::none && !agents.prefix.empty()) {
+    return fail("--launcher none starts no agent; drop --agent-prefix, and start each under it");
+  }
+  const char* usual_ssh = std::getenv("FERRY_SSH");
+  if (agents.ssh.empty())
+    agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";
+  agents.allocation = slurm::variable("SLURM_JOB_ID");
+  agents.step_options = options.step_options;
+  agents.step_name = slurm::step_name_of(job);
+  if (launcher == Launcher::slurm)
+    agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
+  if (!options.key_file.empty()) agents.key_file = std::filesystem::absolute(options.key_file);
+  return agents;
+}
 
 Result<Plan> make_plan(const RunOptions& options) {
   const std::vector<RankFileEntry> rank_file = FERRY_TRY(read_rank_file(options.rank_file));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command_line.h"
+#include "cli/directory_options.h"
 #include "cli/moves/dispatch.h"
 
 namespace ferry::cli {
@@ -14,8 +15,10 @@ struct MoveArguments {
   std::optional<double> timeout_seconds;
   std::optional<std::string> bandwidth;
   bool dry_run = false;
+  bool oversubscribe = false;
   std::string reason;
   std::vector<std::string> accept;
+  DeclaredDirectories directories;
   std::string method = "auto";
 
   void declare_basics(Syntax& syntax);

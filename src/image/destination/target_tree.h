@@ -29,10 +29,9 @@ class TargetTree {
   Result<> for_each(const TreeImage& image,
                     const std::function<Result<>(RestoreTarget&, const Image&)>& step);
 
-  Result<> finish(const TreeImage& image, const FileRestorer& files,
+  Result<> finish(const TreeImage& image, const FileRestorer& files, const GroupFiles& group,
                   const std::vector<ExternalFd>& external_fds, const NodeMap& node_map);
-  // After the commit, if other ranks may have brought files.
-  Result<> meet_neighbours(const TreeImage& image);
+  Result<> meet_companions(const TreeImage& image);  // after the commit
   Result<> let_go();
 
  private:

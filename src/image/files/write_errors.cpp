@@ -20,7 +20,7 @@ Result<> WriteErrors::check(const std::vector<File>& files, const AcceptedLosses
   Result<> outcome;
   for (const File& file : files) {
     const auto error = known.find({file.device, file.stamp.inode});
-    if (error == known.end() || !file.held || !file.written) continue;
+    if (error == known.end() || !file.written) continue;
     error_numbers_.insert(*error);
     outcome = accepted.check(Loss::write_errors,
                              "a write to {} has failed ({}), and after a move it would not hear of "

@@ -1,6 +1,6 @@
 // Preloaded into the program: the C library's ways to list a directory or walk a tree, with virtual
-// inode numbers and without stale copies. A process is moved in the middle of a listing only if
-// both hosts see the directory.
+// inode numbers and without the stores of other ranks. A process is moved in the middle of a
+// listing only if both hosts see the directory.
 #include <dirent.h>
 #include <fts.h>
 #include <ftw.h>
@@ -11,25 +11,25 @@
 #include <cstring>
 #include <utility>
 
-#include "image/files/stale_name.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/lookups.h"
 #include "image/guest/next.h"
+#include "image/guest/ordered_listing.h"
 #include "image/guest/state.h"
 #include "image/guest/tree_walk.h"
+#include "image/local/store_name.h"
 
 using namespace ferry::image;
 
 namespace {
 
 template <class Entry>
-bool is_stale(const Entry* entry) {
-  return entry != nullptr && std::string_view(entry->d_name).starts_with(stale_prefix);
+bool is_store(const Entry* entry) {
+  return entry != nullptr && std::string_view(entry->d_name).starts_with(local::store_prefix);
 }
 
 // For the path of an entry below the root of a walk.
-bool has_stale_part(std::string_view path) {
-  const std::size_t place = path.rfind(stale_prefix);
+bool is_in_store(std::string_view path) {
+  const std::size_t place = path.rfind(local::store_prefix);
   return place != path.npos && place > 0 && path[place - 1] == '/';
 }
 
@@ -47,33 +47,51 @@ Entry* translated(int directory, const char* name, Entry* entry) {
   return entry;
 }
 
+// On x86-64 the two kinds of entry are one type under two names.
+dirent64* read_entry(DIR* listing) {
+  static_assert(sizeof(dirent) == sizeof(dirent64));
+  dirent64* entry = FERRY_NEXT(readdir64)(listing);
+  while (is_store(entry)) entry = FERRY_NEXT(readdir64)(listing);
+  return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;
+}
+
+dirent64* next_entry(DIR* listing) {
+  OrderedListing* const ordered = OrderedListing::begin(listing, read_entry);
+  return ordered != nullptr ? ordered->next() : read_entry(listing);
+}
+
+template <class Entry>
+Entry* copy_entry(const dirent64* entry, Entry* room) {
+  if (entry == nullptr) return nullptr;
+  std::memcpy(room, entry, offsetof(dirent64, d_name) + std::strlen(entry->d_name) + 1);
+  return room;
+}
+
 // A listing that has a position prevents a move away from the directory. So the directory is
 // recorded only when the listing ends.
 void end_listing(DIR* listing) {
   DIR* const volatile unknown = listing;  // or the compiler trusts the header's `nonnull`
-  if (unknown != nullptr) record_listed({dirfd(listing)});
-}
-
-// The C library lists the tree by calls of its own, which no wrapper sees.
-void note_walk(const char* root) {
-  record_any_seen();
-  if (*root != '\0') note_listing(AT_FDCWD, root);
+  if (unknown == nullptr) return;
+  record_listed({dirfd(listing)});
+  OrderedListing::end(listing);
 }
 
 template <class Entry, class Scan>
-int scan_translated(int directory, const char* name, Entry*** entries, Scan scan) {
+int scan_translated(int directory, const char* name, Entry*** entries, bool is_sorted, Scan scan) {
   const FreshPath fresh(directory, name);
   const int count = scan();
   if (count >= 0) record_listed({directory, name});
   int kept = std::min(count, 0);
   for (int i = 0; i < count; ++i) {
     Entry* const entry = (*entries)[i];
-    if (is_stale(entry)) {
+    if (is_store(entry)) {
       std::free(entry);
     } else {
       (*entries)[kept++] = translated(directory, name, entry);
     }
   }
+  if (!is_sorted && kept > 0)
+    sort_listing(directory, name, {reinterpret_cast<dirent64**>(*entries), std::size_t(kept)});
   return kept;
 }
 
@@ -84,7 +102,7 @@ struct Visitor {
   static inline thread_local Function current = nullptr;
 
   static int visit(const char* path, const Status* real, Rest... rest) {
-    if (has_stale_part(path)) return 0;
+    if (is_in_store(path)) return 0;
     Status status = *real;
     const FileId id = to_virtual({status.st_dev, status.st_ino});
     status.st_dev = id.device;
@@ -103,7 +121,6 @@ int walk_translated(const char* root, int (*visit)(const char*, const Status*, R
   const auto outer = std::exchange(Translator::current, visit);
   const int result = in_tree_walk([&] {
     const FreshPath fresh(root);
-    note_walk(root);
     return walk(&Translator::visit);
   });
   Translator::current = outer;
@@ -113,10 +130,7 @@ int walk_translated(const char* root, int (*visit)(const char*, const Status*, R
 template <class Open>
 auto* open_walk(char* const* roots, Open open) {
   begin_tree_walk();
-  for (char* const* root = roots; *root != nullptr; ++root) {
-    const FreshPath fresh(*root);
-    note_walk(*root);
-  }
+  for (char* const* root = roots; *root != nullptr; ++root) revalidate_if_needed(AT_FDCWD, *root);
   auto* const walk = open();
   if (walk == nullptr) end_tree_walk();
   return walk;
@@ -140,13 +154,13 @@ Entry* with_virtual_id(int options, Entry* entry) {
 
 #define FERRY_DIRECTORY_CALLS(size)                                                                \
   dirent##size* readdir##size(DIR* listing) {                                                      \
-    dirent##size* entry = FERRY_NEXT(readdir##size)(listing);                                      \
-    while (is_stale(entry)) entry = FERRY_NEXT(readdir##size)(listing);                            \
-    return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;                     \
+    return reinterpret_cast<dirent##size*>(next_entry(listing));                                   \
   }                                                                                                \
   int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
+    if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry))                \
+      return *entry = copy_entry(ordered->next(), room), 0;                                        \
     int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
-    while (error == 0 && is_stale(*entry))                                                         \
+    while (error == 0 && is_store(*entry))                                                         \
       error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                 \
     if (error == 0) translated(dirfd(listing), "", *entry);                                        \
     return error;                                                                                  \
@@ -155,7 +169,7 @@ Entry* with_virtual_id(int options, Entry* entry) {
                       int (*filter)(const dirent##size*),                                          \
                       int (*order)(const dirent##size**, const dirent##size**)) {                  \
     return in_tree_walk([&] {                                                                      \
-      return scan_translated(directory, name, entries, [&] {                                       \
+      return scan_translated(directory, name, entries, order != nullptr, [&] {                     \
         return FERRY_NEXT(scandirat##size)(directory, name, entries, filter, order);               \
       });                                                                                          \
     });                                                                                            \
@@ -179,7 +193,7 @@ Entry* with_virtual_id(int options, Entry* entry) {
   }                                                                                                \
   FTSENT##size* fts##size##_read(FTS##size* walk) {                                                \
     FTSENT##size* entry = FERRY_NEXT(fts##size##_read)(walk);                                      \
-    while (entry != nullptr && has_stale_part(entry->fts_path))                                    \
+    while (entry != nullptr && is_in_store(entry->fts_path))                                       \
       entry = FERRY_NEXT(fts##size##_read)(walk);                                                  \
     return with_virtual_id(walk->fts_options, entry);                                              \
   }                                                                                                \
@@ -205,6 +219,16 @@ void rewinddir(DIR* listing) noexcept {
   FERRY_NEXT(rewinddir)(listing);
 }
 
+long telldir(DIR* listing) noexcept {
+  const OrderedListing* const ordered = OrderedListing::of(listing);
+  return ordered != nullptr ? ordered->position() : FERRY_NEXT(telldir)(listing);
+}
+
+void seekdir(DIR* listing, long position) noexcept {
+  OrderedListing* const ordered = OrderedListing::of(listing);
+  ordered != nullptr ? ordered->seek(position) : FERRY_NEXT(seekdir)(listing, position);
+}
+
 ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
   ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
   if (size <= 0) return size;
@@ -212,7 +236,7 @@ ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
   for (ssize_t offset = 0; offset < size;) {
     auto* const entry = reinterpret_cast<dirent64*>(static_cast<char*>(buffer) + offset);
     const ssize_t bytes = entry->d_reclen;
-    if (is_stale(entry)) {
+    if (is_store(entry)) {
       size -= bytes;
       std::memmove(entry, reinterpret_cast<char*>(entry) + bytes, size - offset);
     } else {

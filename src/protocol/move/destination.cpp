@@ -26,7 +26,7 @@ void Destination::on_booked(Instant now) {
 void Destination::on_prepared(Instant now, Prepared prepared) {
   if (step_ != Step::preparing) return;
   warning_ = std::move(prepared.warning);
-  needs_neighbours_ = prepared.needs_neighbours;
+  disks_ = std::move(prepared.disks);
   streams_max_ = prepared.streams_max;
   twin_obstacle_ = std::move(prepared.twin_obstacle);
   announce(Step::prepared, now);
@@ -165,18 +165,26 @@ void Destination::tick(Instant now) {
 // A source in doubt stops the job after one node timeout. So the result is kept for two node
 // timeouts.
 Instant Destination::timeout_at() const {
-  if (is_undecided()) return heard_at_ + timing_.node_timeout;
+  if (is_undecided()) return heard_at_ + patience();
   if (step_ <= Step::committed) {
     const bool awaits_source = needs_source_locks_ && !source_unlocked_;
     return awaits_source ? std::max(step_began_, heard_at_) + timing_.node_timeout : never;
   }
-  return done() ? never : step_began_ + 2 * (timing_.node_timeout + timing_.silence);
+  return done() ? never : step_began_ + 2 * (patience() + timing_.silence);
+}
+
+// No source can be in doubt about a move that was never ready, so such a move need not keep this
+// node booked through a long silence.
+Duration Destination::patience() const {
+  if (has_been_ready_) return timing_.node_timeout;
+  return std::min<Duration>(timing_.node_timeout, timeouts::brief_node_timeout_max);
 }
 
 void Destination::announce(Step step, Instant now) {
   FERRY_CHECK(step > step_);
   FERRY_CHECK(step != Step::committed || step_ == Step::releasing);
   FERRY_CHECK(step != Step::destination_aborted || step_ < Step::committed);
+  has_been_ready_ |= step == Step::ready;
   step_ = step;
   step_began_ = now;
   tell_state();
@@ -188,7 +196,7 @@ void Destination::tell_state() {
     case Step::preparing:
       return tell_source(Booked{});
     case Step::prepared:
-      return tell_source(Prepared{warning_, needs_neighbours_, twin_obstacle_, streams_max_});
+      return tell_source(Prepared{warning_, disks_, twin_obstacle_, streams_max_});
     case Step::ready:
       return tell_source(Ready{warning_});
     case Step::requesting:

@@ -100,6 +100,7 @@ class Destination {
   void tell_source(decltype(FromDestination::news) news);
   void tell_witness(ToWitness message);
   Instant timeout_at() const;
+  Duration patience() const;
 
   Plan plan_;
   Timing timing_;
@@ -112,12 +113,13 @@ class Destination {
   Retry retry_;  // repeats the current state to the source; stopped when done
   std::optional<RegisteredWitness> witness_;  // set by a Consent that names plan_.voter_id
   std::vector<Companion> companions_;         // likewise
+  bool has_been_ready_ = false;               // only turns true
   bool needs_source_locks_ = false;           // set once, by on_published()
   bool source_unlocked_ = false;              // only turns true
   std::string warning_;                       // the latest; it includes the earlier warnings
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows
-  bool needs_neighbours_ = false;             // set once, by on_prepared()
+  Bytes disks_;                               // set once, by on_prepared()
   std::uint32_t streams_max_ = 0;             // likewise
   std::string twin_obstacle_;                 // likewise
   std::vector<Action> actions_;

@@ -45,6 +45,7 @@ struct Prepare {
   Epoch epoch = 0;  // the rank's epoch after the move
   MemoryNeeds memory;
   Bytes requirements;
+  bool oversubscribes = false;  // the rank needs no free slot
 };
 
 struct Consent {
@@ -95,8 +96,8 @@ using ToWitness = std::variant<Invite, RequestCommit, RequestAbort, OutcomeRepor
 struct Booked {};
 struct Prepared {
   std::string warning;
-  bool needs_neighbours = false;  // those that the rank shares files on its node's disk with
-  std::string twin_obstacle;      // why the destination should not run a twin; empty if it can
+  Bytes disks;                // see image::Restorer::disks()
+  std::string twin_obstacle;  // why the destination should not run a twin; empty if it can
   std::uint32_t streams_max = streams_min;  // that its memory allows
 };
 

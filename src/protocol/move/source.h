@@ -25,7 +25,8 @@ class Source {
     bool dry_run = false;           // stop when the move is prepared
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
-    std::vector<Bytes> assumed_arrivals;  // the local_use of a dry run's earlier moves there
+    bool oversubscribes = false;
+    bool awaits_method = false;  // the pre-copy waits for choose_method()
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered
@@ -78,6 +79,10 @@ class Source {
   bool precopying() const { return step_ == Step::precopying; }
   bool replaying() const { return step_ == Step::replaying; }
   bool prepared() const { return step_ == Step::gathering || step_ == Step::replayed; }
+  bool awaits_method() const {
+    return step_ == Step::registering && !invited_ && plan_.awaits_method;
+  }
+  void choose_method(bool precopies, Instant now);
   void replay(Instant now);  // at most once, before proceed()
   void proceed(Instant now);
   void keep_waiting(Instant now);  // restarts that wait
@@ -94,8 +99,10 @@ class Source {
   MoveReport report() const;
   const Plan& plan() const { return plan_; }
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
-  bool needs_neighbours() const { return needs_neighbours_; }
+  const Bytes& destination_disks() const { return destination_disks_; }
   const std::string& twin_obstacle() const { return twin_obstacle_; }
+  bool has_destination_answered() const { return destination_.has_value(); }
+  Duration preparation() const { return preparation_; }  // 0 until the destination is prepared
   bool is_destination_ready() const { return ready_; }
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
   bool stays() const { return step_ > Step::withdrawing && outcome_.ending != Ending::committed; }
@@ -162,6 +169,7 @@ class Source {
   Instant phase_began_;                   // the time before this is in outcome_.phase_times
   Silence silence_;                       // reset by each message or heartbeat from the destination
   Retry retry_;                           // repeats ask(); stopped by each new step
+  Duration preparation_{};                // set from opening on
   std::optional<Prepare> request_;        // set from booking on
   std::optional<VoterId> destination_;    // set from preparing on, and never changed
   std::optional<Instant> flush_began_;    // set from flushing on, which a dry run never reaches
@@ -172,8 +180,8 @@ class Source {
   Instant invitation_ends_ = never;  // never, unless one is invited
   std::optional<RegisteredWitness> witness_;
 
-  bool needs_neighbours_ = false;  // set once, from the destination's Prepared
-  std::string twin_obstacle_;      // likewise
+  Bytes destination_disks_;    // set once, from the destination's Prepared
+  std::string twin_obstacle_;  // likewise
 
   bool has_destination_lost_stream_ = false;  // and its abort has ended the move
 

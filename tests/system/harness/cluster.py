@@ -13,8 +13,8 @@ PORT = 7600
 class Cluster:
     """Nodes host0, host1, ... and hosts without agents for the launcher and the commands.
 
-    `slots` is one number for all nodes, or a list with one for each. At `disk_directory` each node has
-    a Disk of its own, which loses power with the node.
+    `slots` is one number for all nodes, or a list with one for each; None states no slots.
+    At `disk_directory` each node has a Disk of its own, which loses power with the node.
     """
 
     def __init__(self, ferry, node_count, slots=16, agent_env=None, logins=("head",),
@@ -23,13 +23,15 @@ class Cluster:
         self.names = [f"host{index}" for index in range(node_count)]
         self.network = Network([*self.names, *logins], **network_options)
         self.agents, self.disks = {}, {}
+        self.run_options = []  # for each job
+        self._images = []  # the options that keep the images of the disks from travelling as local files
         self._agent_env = agent_env
         self._key = ferry.root / "key"
         self._key.write_text(secrets.token_hex(32))
         ferry.give(self._key).chmod(0o600)
         self._hostfile = ferry.root / "hostfile"
         counts = slots if isinstance(slots, list) else [slots] * node_count
-        self._hostfile.write_text("".join(f"{name} slots={count} port={PORT}\n"
+        self._hostfile.write_text("".join(name + f" slots={count}" * (count is not None) + f" port={PORT}\n"
                                           for name, count in zip(self.names, counts)))
         self.network.publish_names(ferry.root / "hosts")
         for name in self.names:
@@ -38,6 +40,7 @@ class Cluster:
             if disk_directory:
                 store = ferry.make_directory(ferry.root / f"disk-of-{name}")
                 self.disks[name] = Disk(self.network.hosts[name], disk_directory, store)
+                self._images += ["--same-everywhere", store]
             self.start_agent(name)
 
     def start_agent(self, name):
@@ -51,8 +54,8 @@ class Cluster:
         """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
         options["env"] = {"TMPDIR": "", **(env or {})}
         return self.ferry.start("--launcher", "none", "--key", self._key, "--hostfile",
-                                self._hostfile, *arguments, inside=self.network.inside(on),
-                                **options)
+                                self._hostfile, *self._images, *self.run_options, *arguments,
+                                inside=self.network.inside(on), **options)
 
     def command(self, *arguments, on="head", **options):
         return self.ferry.command(*arguments, inside=self.network.inside(on), **options)
@@ -84,6 +87,16 @@ class Cluster:
         self.kill(name)
         if disk:
             disk.remount()
+
+    def power_off_together(self, names):
+        """No node hears of another's end, or has time to act on it."""
+        self.network.isolate_all(names)
+        for name in names:
+            self.power_off(name)
+
+    def has_drained(self, name):
+        """From the agent's log, so that asking costs the job nothing."""
+        return "event drained" in (self.ferry.home / f"logs/{name}.log").read_text()
 
     def restart(self, name):
         self.kill(name)

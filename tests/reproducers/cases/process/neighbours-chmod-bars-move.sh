@@ -12,7 +12,7 @@ w.Barrier(); open("ready", "w").close()
 while w.allreduce(not os.path.exists("stop"), MPI.LAND): time.sleep(.02)
 print("done")
 G
-start -n 2 -x OUT_DIRECTORY=$disk/out /usr/bin/python3 p.py ${MODE:-700}
+start -n 2 --independent-ranks -x OUT_DIRECTORY=$disk/out /usr/bin/python3 p.py ${MODE:-700}
 move 1 1
 finish
 must_move done done

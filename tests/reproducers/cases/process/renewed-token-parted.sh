@@ -3,7 +3,7 @@
 stage() { (umask ${MASK:-077}; echo one >token); }
 . "$CASES/obey.bash"
 NODES=(--launcher none --key "$SCRATCH/key" --spares 2 --host 127.0.0.10:2,127.0.0.11:1,127.0.0.12:1)
-start -n 2 ./program
+start -n 2 --independent-ranks ./program
 for n in 0 1 2; do on_node $n sh -c "umask ${MASK:-077}; echo two >new; mv new token"; done
 as 0 "cat token"; as 1 "cat token"
 drain 0
