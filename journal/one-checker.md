@@ -35,7 +35,8 @@ What differs:
 
 - Every node is a host in namespaces, so the short form needs root and loop devices, and is skipped without. 17 scenarios ran on stand-in nodes before.
   Random faults on stand-in nodes are no longer recorded.
-- The node timeout is 60 s where the audit took the default, and a wait fails after 150 s in place of 180. Both are stricter.
+- The node timeout is stated as 60 s, which was the default. A wait fails after 150 s in place of 180.
+- The release check has no step for each MPI any more, since each job draws its MPI. The short form takes Open MPI 4, as before.
 - Collectives, windows, MPI-IO, the manners of receiving and the lines of output are those of `load/`. Input is read once in a step, and heartbeats come every 10 ms in place of 5.
 - The same seed gives other choices, since the dice are others.
 - `tests/audit/standing`, which recorded on real machines, has no successor. It is in 73ba6eef.
@@ -45,7 +46,8 @@ It leaves out what a busy machine can break and the audit never judged: P8, P9, 
 
 ## The forgeries
 
-A sound record of `orderly` is forged in each of these ways, and the checker must find that promise broken. It caught all; `old_copy_kept` takes a record of `disks`.
+A sound record of `orderly` is forged in each of these ways, and the checker must find that promise broken. The short form fails unless it has tried and caught all.
+Old copies no longer lose their names, so that forgery is now one of a file that has not come home.
 A 74th, `lawful_spread`, must raise no alarm.
 
 | The audit's forgery | Now | Breaks |
@@ -77,7 +79,7 @@ A 74th, `lawful_spread`, must raise no alarm.
 | children share a pid | `shells_with_one_pid` | P73 |
 | child lost | `child_lost` | P65 |
 | child not waited for | `child_not_waited_for` | P65 |
-| old copy keeps its name | `old_copy_kept` | P76 |
+| old copy keeps its name | `outdated_file_at_home` | P104 |
 | false obstacle | `false_obstacle` | P69 |
 | unmovable without a reason | `unmovable_without_a_reason` | P69 |
 | false alarm of the launcher | `false_alarm_of_the_launcher` | P69 |

@@ -212,6 +212,7 @@ void end_run(void) {
   step = -1;
   collectives();  // only ends the one that is pending
   if (with("sessions")) MPI(Comm_free(&lanes[0].comm)), end_session();
+  if (with("sparse")) nap(options.linger * 2000 * (mix(options.seed, rank) % 3));
   MPI(Finalize());
   usleep(rank * options.linger * 1000);
   printf("@%d end %016" PRIx64, rank, digest);

@@ -13,8 +13,9 @@ from .common import FORGERIES
 def forge(record, done):
     """Tries the forgeries that are not in `done`. Gives for each whether it was caught."""
     caught = {}
+    has_failed = record.of("launcher")[-1].get("status") or any(e["why"] == "crash" for e in record.of("power-off"))
     for promise, forgery in FORGERIES:
-        if forgery.__name__ in done or forgery.needs_exit_0 and record.of("launcher")[-1].get("status"):
+        if forgery.__name__ in done or forgery.needs_exit_0 and has_failed:
             continue
         forged = copy.copy(record)
         forged.events, forged.beats = (

@@ -1,6 +1,5 @@
 """Forgeries for a job whose commands come one at a time, such as `orderly`."""
 
-from ..answers import commits_of
 from .common import breaks, replace_word, spoil_value
 
 
@@ -161,9 +160,9 @@ def _error_line_lost(record):
     del lines[own[1:][0]]
 
 
-def _commit_without_a_freeze(record):
-    order = next(order for order in record.commands("drain", "move") if commits_of(order))
-    order["answer"]["moves"] = [{**move, "freeze_seconds": 0} for move in order["answer"]["moves"]]
+def _outdated_at_home(record):
+    for kind, version in ("reference trees", "new"), ("trees", "old"):
+        record.events.append({"kind": kind, "time": 0, "when": "at the end", "trees": {"n0": {"restart": version}}})
 
 
 def _gave_up_on_a_child(record):
@@ -226,7 +225,8 @@ FORGED = {
     ),
     "narrow_path_unnamed": (42, lambda r: r.events.append({"kind": "narrows stay", "node": "other", "time": 0})),
     "command_crashed": (44, lambda r: _alone(r, ("status", -11, None))),
-    "commit_without_a_freeze": (24, _commit_without_a_freeze),
+    "commit_without_a_freeze": (24, lambda r: _moved(r, "move 0 --to n1", freeze_seconds=0)),
+    "outdated_file_at_home": (104, _outdated_at_home),
     "field_missing": (24, lambda r: _moved(r, "move 0 --to n1", reason=None)),
     "ok_but_failed": (24, lambda r: _alone(r, _order("move 0 --to n1", _move(), status=1, ok=True))),
     "dry_run_committed": (16, lambda r: _moved(r, "move 0 --to n1 --dry-run")),
@@ -254,6 +254,11 @@ FORGED = {
     # This one is lawful, and differs from the forged spreads in one point each. So nothing may be found.
     "lawful_spread": (None, lambda r: _toured(r, "drain n0", "010")),
 }
+
+# The short form fails unless it has tried all of these.
+REQUIRED = [*FORGED, "message_lost", "message_twice", "messages_swapped", "message_changed", "increment_lost",
+            "call_refused", "two_incarnations", "clock_jumped", "signal_twice", "digest_changed", "line_lost",
+            "job_ended", "crash_unnoticed", "job_stuck", "process_left"]
 
 
 def _register(name, promise, forge):

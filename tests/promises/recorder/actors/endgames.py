@@ -9,6 +9,7 @@ from ..driver import PATIENCE, RECORDS
 from ..lab import ROOT, proc, send, shell
 from .common import between, node_state, switch_off
 from .finales import failure
+from .operators import signaller
 from .racers import LONG_TIMEOUT
 
 _RACERS = ["hasty_mover", "hasty_mover", "hasty_drainer"]
@@ -32,6 +33,14 @@ def last_words(job, rng, threads):
     job.settle(threads)
     job.note("typed", bytes=job.keyboard.typed)
     _expect(job, lambda: _keys_read(job) >= job.keyboard.typed, "the job's input")
+
+
+def fill_the_record(job, rng, threads):
+    """However slow the machine is, each forgery must find its material."""
+    job.dismiss(threads)
+    _expect(job, lambda: job.step() > 64, "the job's first steps")
+    signaller(job, rng)
+    last_words(job, rng, threads)
 
 
 def tour(job, rng, threads):

@@ -31,7 +31,7 @@ def _enduring(rng, nodes, spares, actors, **plan):
 @scenario
 def orderly(rng):
     """One command at a time, each between two statuses"""
-    return _enduring(rng, rng.choice([2, 4]), 0, ["clerk"], orderly=True, finale="last_words")
+    return _enduring(rng, rng.choice([2, 4]), 0, ["clerk"], orderly=True, finale="fill_the_record")
 
 
 @scenario
