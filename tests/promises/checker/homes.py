@@ -113,6 +113,9 @@ class Homes(Checks):
         # Parted ranks have accepted outdated duplicates of each other's files, also of those that are gone by now.
         if self.plan["parting"] and self.plan["homes"].count(home) > 1:
             found = {name: value for name, value in found.items() if name in due}
+        # A squatter's empty file travels with the group that it meets, and comes back to a node that has been wiped.
+        squatted = {e["name"] for e in self.record.of("fault") if e["what"] == "squatter"} - due.keys()
+        found = {name: value for name, value in found.items() if name not in squatted or not value.startswith("0 ")}
         wrong = differences(found, due)
         if wrong and (guests or self.was_away(home) and not self.deferred):
             return self.hold_homeless(promise, event, home, due)

@@ -65,4 +65,5 @@ def recover(job, by_names=False):
             break
         time.sleep(2)
     event["due"] = 0
-    note_trees(job, "recovered")
+    if job.plan["own_directories"]:
+        note_trees(job, "recovered")
