@@ -22,7 +22,7 @@ class Clauses(Checks):
 
     def check_control_messages(self):
         """A lock that changes hosts costs three for each node with ranks. Failed attempts are charged to later ones."""
-        for_locks = 3 * self.plan["ranks"] * bool(re.search("locks|files", self.plan["load"]["with"]))
+        for_locks = 3 * self.plan["ranks"] * bool(re.search("locks|files|ledgers|rivals", self.plan["load"]["with"]))
         failures = [logged_at(line) for lines in self.record.logs.values() for line in lines if "fails after" in line]
         for order in self.orders:
             moves, retried = attempts(order), any(order["time"] - 1 < time < order["end"] for time in failures)
