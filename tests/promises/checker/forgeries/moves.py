@@ -94,7 +94,8 @@ def wrong_destination(record):
     order = next(
         order
         for order in record.commands("move")
-        if order["status"] == 0 and attempts(order) and order["end"] < record.time_of("stop") - 6
+        if order["status"] == 0 and order["end"] < record.time_of("stop") - 6
+        if any(move["outcome"] == "committed" for move in attempts(order))
     )
     order["words"][order["words"].index(option(order, "--to"))] = "elsewhere"
 
