@@ -28,10 +28,9 @@ class Audit:
         self.hosts, self.ranks, self.built, self.records = hosts, ranks, ferry.root / "built", ferry.root / "records"
         for name in {mpi or "openmpi4", "openmpi4"}:
             programs.build(name, self.built, mpis=BUILD / "mpis")
-        self.records.mkdir()
-        ferry.give(self.records)
-        self.job = hosts.start("--accept", "local-sharing", "-n", ranks, *options, *self.program(mpi or "openmpi4", self.records))
+        self.job = hosts.start("--accept", "local-sharing", "-n", ranks, *options, *self.program(mpi or "openmpi4", "."))
         self.job.wait_running()
+        self.homes = [rank["node"] for rank in self.job.status()["ranks"]]
         self.take_steps(0)
 
     def program(self, mpi, records, *more):
@@ -39,8 +38,8 @@ class Audit:
                 f"records={records}", *more]
 
     def step(self):
-        beats = [tail(self.records / f"beat.{rank}") for rank in range(self.ranks)]
-        return min(int(lines[-1].split()[-1]) if lines else -1 for lines in beats)
+        latest = dict(re.findall(r"^@(\d+) \d+ (\d+) ", self.job.stdout, re.M))
+        return min(int(latest.get(str(rank), -1)) for rank in range(self.ranks))
 
     def take_steps(self, count=2):
         due = max(self.step(), 0) + count + 1
@@ -68,9 +67,12 @@ class Audit:
     def finish(self):
         """Holds the record against the promises, and the output against an undisturbed run's.
         Returns the warnings of a fallback."""
-        (self.records / "stop").touch()
+        self.hosts.shell(self.job.rank(0)["node"], "touch stop")
         run, reference = self.job.wait().ok(), self.records / "reference"
         (reference / "tmp").mkdir(parents=True)
+        for rank, home in enumerate(self.homes):
+            for name in f"log.{rank}", f"beat.{rank}":
+                (self.records / name).write_text(self.hosts.shell(home, f"cat {name}"))
         steps = tail(self.records / "log.0")[-1].removeprefix("Z ")
         undisturbed = self.program("openmpi4", reference, f"steps={steps}")
         assert programs.run_under_mpirun(undisturbed, self.ranks, reference).returncode == 0
