@@ -60,7 +60,6 @@ def test_a_joined_group_does_not_get_the_new_files_of_the_other(ferry, site):
     expect(site.files("host0")["old/log"], "of 0")
 
 
-@open_bug("a root counts as cleaned only if all its files are gone")
 def test_output_that_a_cleaner_removes_from_the_drained_node_goes_home(site):
     site.launch("-n", 1, "--spares", 2)
     site.ranks.must(0, "open('old/day-1', 'w').write('1')")
@@ -89,7 +88,6 @@ def test_an_edit_on_the_present_node_reaches_the_ranks(site):
     expect(site.files("host0")["input"], "edited")
 
 
-@open_bug("a file that is written anew with equal contents counts as unchanged")
 def test_a_result_that_equals_the_removed_one_of_the_last_run_goes_home(site):
     drain(site)
     site.run("host0", "rm restart")

@@ -38,6 +38,10 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
   Summary summary;
   for (const auto& [root, plan] : plans) {
     add_steps(root, plan, summary);
+    if (!plan.saved_in.empty()) {
+      ++summary.conflict_count;
+      summary.conflicts.push_back({Conflict::Kind::saved, root + "/" + plan.saved_in, ""});
+    }
     for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
   }
   return summary;

@@ -219,7 +219,11 @@ Result<> sync_file_system(const std::string& path) {
 
 RealFiles real_files_in(const std::string& root) {
   return {[root](const std::string& path) { return look(root + "/" + path); },
-          [root](const std::string& path) { return list(root + "/" + path); }};
+          [root](const std::string& path) { return list(root + "/" + path); },
+          [root](const std::string& path) {
+            return local::status_at(AT_FDCWD, root + "/" + path).has_value();
+          },
+          geteuid()};
 }
 
 // It has the name and the lock of a store, and no record. So no walk enters it, and what a loss of

@@ -53,12 +53,12 @@ class Planner {
       : before_(versions.before), after_(versions.after), given_(circumstances), real_(real) {}
 
   Result<Plan> run() {
-    restores_ = given_.site != Site::kept || FERRY_TRY(was_emptied());
     plan_.history = given_.earlier;
     for (const auto& [path, state] : before_ | std::views::reverse)
       FERRY_TRY(plan_removal(path, state));
     for (const auto& [path, state] : after_)
       FERRY_TRY(is_directory(&state) ? plan_directory(path, state) : plan_file(path, state));
+    FERRY_TRY(plan_missing_files());
     FERRY_TRY(keep_hard_links());
     if (given_.site != Site::foreign) FERRY_TRY(plan_times_of_directories());
     return std::move(plan_);
@@ -76,20 +76,17 @@ class Planner {
     return view_[path] ? &*view_[path] : nullptr;
   }
 
-  // Whether all is gone from a root in which the group still worked. The copy is then the only one.
-  Result<bool> was_emptied() {
-    const auto is_changed = [&](const auto& entry) {
-      return !is_unchanged(entry.second, find(before_, entry.first));
-    };
-    if (std::ranges::none_of(after_, is_changed)) return false;
-    for (const auto& [path, state] : before_) {
-      if (!is_directory(&state) && FERRY_TRY(at(path)) != nullptr) return false;
-    }
-    return true;
+  // As at(), but it reads no contents.
+  Result<bool> exists(const std::string& path) {
+    if (view_.contains(path)) return view_[path].has_value();
+    const std::string parent = directory_of(path);
+    if (parent != "." && (!is_directory(FERRY_TRY(at(parent))) || made_.contains(parent)))
+      return false;
+    return real_.has(path);
   }
 
   bool should_restore(const std::string& path) const {
-    return restores_ && !given_.earlier.changed.contains(path);
+    return given_.site != Site::kept && !given_.earlier.changed.contains(path);
   }
 
   bool was_restored(const std::string& path, const FileState& here) const {
@@ -203,16 +200,63 @@ class Planner {
       plan_.history.restored.erase(path);
       return bring(path, after);
     }
-    const bool is_touched = after.mode != before->mode || after.modified != before->modified;
-    if (!is_touched && !should_restore(path)) return {};
+    const bool is_rewritten = after.modified != before->modified;
+    const bool may_be_output = before->changed >= given_.job_started;
+    if (!is_rewritten && after.mode == before->mode && !should_restore(path)) {
+      if (may_be_output && !FERRY_TRY(exists(path))) missing_.push_back(path);
+      return {};
+    }
     const FileState* here = FERRY_TRY(at(path));
     if (here != nullptr && have_equal_contents(*here, after)) {
       adjust(path, *here, after, before);
       return {};
     }
-    if (!should_restore(path) || (here != nullptr && !is_only_copy(path, *here))) return {};
+    if (given_.earlier.changed.contains(path)) return {};
+    const bool is_wanted =
+        here == nullptr || is_rewritten || (should_restore(path) && is_only_copy(path, *here));
+    if (!is_wanted) return {};
     if (here == nullptr || was_restored(path, *here)) plan_.history.restored[path] = after;
     return bring(path, after);
+  }
+
+  // These were written while the job ran, by the job or by a bystander: no walk can tell. They get
+  // their names back if the group has gone on working in a directory that the node has lost. The
+  // others are saved apart, so that no output is lost and no bystander's lock comes back.
+  Result<> plan_missing_files() {
+    const std::set<std::string> remade = made_;
+    for (const std::string& path : missing_) {
+      if (given_.earlier.changed.contains(path)) continue;
+      std::string above = directory_of(path);
+      while (above != "." && !remade.contains(above)) above = directory_of(above);
+      const FileState& after = after_.at(path);
+      if (above != ".") {
+        plan_.history.restored[path] = after;
+        FERRY_TRY(bring(path, after));
+      } else if (S_ISREG(after.mode) && after.size > 0) {
+        FERRY_TRY(save(path, after));
+      }
+    }
+    return {};
+  }
+
+  Result<> save(const std::string& path, const FileState& after) {
+    const auto is_own_directory = [&](const FileState& state) {
+      return is_directory(&state) && state.owner == real_.user;
+    };
+    plan_.saved_in = FERRY_TRY(second_name("removed", given_.tag, is_own_directory));
+    std::string target = plan_.saved_in;
+    for (const std::string_view name : split(path, "/")) {
+      if (FERRY_TRY(at(target)) == nullptr) {
+        plan_.steps.push_back({.kind = Kind::make_directory, .path = target, .mode = S_IRWXU});
+        view_[target] = FileState{.mode = S_IFDIR, .owner = real_.user};
+        made_.insert(target);
+      }
+      target = joined(target, name);
+    }
+    const auto is_equal = [&](const auto& state) { return have_equal_contents(state, after); };
+    if (const FileState* taken = FERRY_TRY(at(target)); taken && !is_equal(*taken))
+      target = FERRY_TRY(second_name(target, given_.tag, is_equal));
+    return FERRY_TRY(at(target)) == nullptr ? put(path, target) : Result<>();
   }
 
   // For a file that the group has not changed since it left, and that differs on the node. The
@@ -327,7 +371,7 @@ class Planner {
   const FileStates& after_;
   const Circumstances& given_;
   const RealFiles& real_;
-  bool restores_ = false;  // files that the group has not changed may be missing by accident
+  std::vector<std::string> missing_;  // removed on the node, and not changed by the group
   std::map<std::string, std::optional<FileState>> view_;
   std::set<std::string> made_;                      // directories
   std::map<std::string, std::string> directories_;  // the node's, by the group's path

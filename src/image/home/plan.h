@@ -21,7 +21,7 @@ struct Versions {
 };
 
 enum class Site : std::uint8_t {
-  kept,      // the first node, in the job's hands all along: what is missing was removed on purpose
+  kept,      // the first node, in the job's hands all along
   regained,  // the first node with a new agent: its disk may have been wiped
   foreign,   // another node, since the first is gone
 };
@@ -44,6 +44,8 @@ struct Circumstances {
 struct RealFiles {
   std::function<Result<std::optional<FileState>>(const std::string& path)> look;
   std::function<Result<std::vector<std::string>>(const std::string& directory)> list;
+  std::function<bool(const std::string& path)> has;
+  std::uint32_t user = 0;
 };
 
 struct Step {
@@ -73,7 +75,8 @@ struct Clash {
 struct Plan {
   std::vector<Step> steps;  // in order
   std::vector<Clash> clashes;
-  History history;  // the earlier one, and this plan
+  std::string saved_in;  // the directory, if any, with files that may be the job's and were removed
+  History history;       // the earlier one, and this plan
 
   std::vector<std::string> needed_files() const;
 };

@@ -35,6 +35,7 @@ struct Conflict {
     job_beside,   // the node's version stays, and the job's has the other name
     node_beside,  // the job's version has the name, and the node's older one has the other name
     not_removed,  // the job has removed the file, and the node has changed it
+    saved,  // the directory has files that were written during the job, and removed on the node
   };
   Kind kind = Kind::job_beside;
   std::string path;

@@ -15,6 +15,11 @@ std::string describe(const Conflict& conflict, const std::string& node) {
     case Conflict::Kind::node_beside:
       return fmt::format("{} had an older version of {}, so both are kept: the older is now {}",
                          node, conflict.path, conflict.other_path);
+    case Conflict::Kind::saved:
+      return fmt::format(
+          "files that were written during the job have been removed on {}; in case they are the "
+          "job's, they are kept in {}",
+          node, conflict.path);
     case Conflict::Kind::not_removed:
       break;
   }

@@ -100,6 +100,7 @@ TEST_F(Home, AppliesChangesRemovalsAndRenames) {
 
 TEST_F(Home, LeavesWhatOnlyTheNodeHasChanged) {
   leave_after("mkdir d; for f in log gone stays d/a; do printf $f >$f; done");
+  given_.job_started = unix_time() + 1s;
   run_in(home_, "printf more >>log; rm gone; printf b >d/b");
   run_in(copy_, "rm -r d");
   EXPECT_THAT(bring_back().clashes, IsEmpty());
@@ -186,12 +187,21 @@ TEST_F(Home, ANodeThatHasComeBackGetsWhatItHasLost) {
                          {"log", "ab"}}));
 }
 
-TEST_F(Home, ARootThatWasEmptiedGetsAllBack) {
-  leave_after("printf early >early");
-  run_in(home_, "rm early");
-  run_in(copy_, "printf late >late");
-  ASSERT_TRUE(carry_out(plan()));
-  EXPECT_EQ(tree_of(home_), tree_of(copy_));
+TEST_F(Home, WhatMayBeOutputIsNeverLostAndNoLockComesBack) {
+  run_in(home_, "mkdir out other; printf old >out/old; printf same >result; sleep 0.02");
+  given_.job_started = unix_time();
+  leave_after("sleep 0.02; printf 1 >out/1; printf 7 >other/lock; printf early >early; touch flag");
+  run_in(home_, "rm -r *");
+  run_in(copy_, "printf 2 >out/2; printf same >result");
+  EXPECT_EQ(bring_back().saved_in, "removed.job");
+  EXPECT_EQ(tree_of(home_), (Tree{{"out", "/"},
+                                  {"out/1", "1"},
+                                  {"out/2", "2"},
+                                  {"result", "same"},
+                                  {"removed.job", "/"},
+                                  {"removed.job/early", "early"},
+                                  {"removed.job/other", "/"},
+                                  {"removed.job/other/lock", "7"}}));
 }
 
 TEST_F(Home, AForeignNodeLosesNothingOfItsOwn) {
