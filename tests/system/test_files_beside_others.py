@@ -96,7 +96,6 @@ def test_a_result_that_equals_the_removed_one_of_the_last_run_goes_home(site):
     expect(site.files("host0").get("restart"), "restart")
 
 
-@open_bug("a reader's checkpoint makes the outdated database the later version")
 def test_a_look_at_a_database_on_the_first_node_does_not_leave_it_outdated_with_status_0(site):
     count = """/usr/bin/python3 -c "import sqlite3; db = sqlite3.connect('db')
 print(db.execute('select count(*) from t').fetchone()[0]); db.close()" """

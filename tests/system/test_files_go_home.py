@@ -170,15 +170,15 @@ print("after", flush=True)
     assert site.files("host0") == {**CHANGED, "log": "before/after/day 18"}
 
 
-@pytest.mark.parametrize("age, status", [("tomorrow", 0), ("yesterday", 125)])
-def test_a_file_that_has_changed_at_home_too_is_kept_beside_the_jobs(site, age, status):
+@pytest.mark.parametrize("age", ["tomorrow", "yesterday"])
+def test_a_file_that_has_changed_at_home_too_is_kept_beside_the_jobs(site, age):
     site.drain_and_change()
     site.run("host0", f"printf edited >restart; printf edited >scrap; touch -d {age} restart")
     ended = site.end()
     found = site.files("host0")
     (beside,) = (name for name in found if name.startswith("restart.ferry-"))
     assert found == {**CHANGED, "restart": "edited", beside: "day 18", "scrap": "edited"}
-    assert ended.status == status and beside in ended.stderr and "scrap" in ended.stderr
+    assert ended.status == 125 and beside in ended.stderr and "scrap" in ended.stderr
 
 
 def test_if_the_first_node_is_gone_the_files_get_their_names_where_the_group_ended(ferry, site):

@@ -159,7 +159,7 @@ class Planner {
     std::string target = first;
     if (here != nullptr && !fits(*here)) {
       target = FERRY_TRY(second_name(first, given_.tag, fits));
-      plan_.clashes.push_back({first, target, false, wanted && wanted->modified > here->modified});
+      plan_.clashes.push_back({first, target});
     }
     if (FERRY_TRY(at(target)) == nullptr) make_directory(target, path);
     return directories_[path] = target;
@@ -313,7 +313,7 @@ class Planner {
         FERRY_TRY(second_name(target, "before-" + given_.tag, [](const auto&) { return false; }));
     plan_.steps.push_back({Kind::set_aside, aside, target, here});
     view_[aside] = here;
-    plan_.clashes.push_back({target, aside, true, true});
+    plan_.clashes.push_back({target, aside, true});
     return put(path, target);
   }
 
@@ -321,7 +321,8 @@ class Planner {
     const FileState& after = after_.at(path);
     const std::string beside = FERRY_TRY(second_name(
         target, given_.tag, [&](const auto& state) { return have_equal_contents(state, after); }));
-    plan_.clashes.push_back({target, beside, false, after.modified > here.modified});
+    plan_.clashes.push_back(
+        {target, beside, false, is_unchanged(here, find(given_.earlier.written, path))});
     return FERRY_TRY(at(beside)) == nullptr ? put(path, beside) : Result<>();
   }
 

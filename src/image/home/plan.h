@@ -69,7 +69,7 @@ struct Clash {
   std::string path;
   std::string other_path;  // of the version that does not have the name; empty if the job has none
   bool job_has_name = false;
-  bool job_is_newer = false;
+  bool is_duplicate = false;  // the name has a later version, of another copy of the job's
 };
 
 struct Plan {

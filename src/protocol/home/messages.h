@@ -50,7 +50,7 @@ struct Summary {
   std::uint64_t path_count = 0;
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
-  bool has_older_in_place = false;  // a version that keeps its name is older than the job's
+  bool has_other_in_place = false;  // a version that is not the job's keeps a name
 };
 
 struct Outcome {

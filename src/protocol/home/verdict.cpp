@@ -68,10 +68,11 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
   }
   add_conflicts(summary, is_settled ? holder : outcome.first_node, verdict);
   // The files of a node that only stands in for the first one are no copies of the group's.
-  if (is_settled || !summary.has_older_in_place) return;
+  if (is_settled || !summary.has_other_in_place) return;
   verdict.leaves_outdated = true;
   verdict.lines.push_back(
-      fmt::format("a version that stays on {} is older than the job's; choose between them",
+      fmt::format("a version that keeps its name on {} is not the job's, and may be outdated; "
+                  "choose between them",
                   outcome.first_node));
 }
 

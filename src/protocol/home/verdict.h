@@ -14,7 +14,7 @@ struct HolderReport {
 struct Verdict {
   std::vector<std::string> lines;
   bool is_complete = true;       // no store is left
-  bool leaves_outdated = false;  // some first node has an older file in place of the job's
+  bool leaves_outdated = false;  // some first node has another file in place of the job's
 
   bool is_good() const { return is_complete && !leaves_outdated; }
 };

@@ -234,7 +234,7 @@ TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
     bring_back();
     run_in(top_, "rm -r copy; mv other copy");
     for (const Clash& clash : bring_back().clashes)
-      EXPECT_EQ(clash.job_is_newer, clash.job_has_name);
+      EXPECT_NE(clash.is_duplicate, clash.job_has_name);
     Tree found = tree_of(home_);
     EXPECT_EQ(std::tuple(found["a"], found["b"], found.count("dropped")),
               std::tuple("12", "12", 0));

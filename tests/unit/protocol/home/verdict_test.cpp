@@ -16,10 +16,10 @@ Verdict judge_one(Kind kind, Summary summary = {}) {
       Detail::surprises);
 }
 
-Summary with_conflict(bool is_older_in_place) {
+Summary with_conflict(bool is_other_in_place) {
   return {.conflicts = {{Conflict::Kind::job_beside, "/tmp/a", "/tmp/a.ferry-1"}},
           .conflict_count = 1,
-          .has_older_in_place = is_older_in_place};
+          .has_other_in_place = is_other_in_place};
 }
 
 TEST(HomeVerdict, SaysNothingOfAnOrdinaryReturn) {
