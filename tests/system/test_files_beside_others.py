@@ -135,7 +135,6 @@ def test_the_scripts_log_stays_whole_if_the_job_renames_its_directory(ferry, sit
     expect(site.files("host0")["new/log"], "before/after/")
 
 
-@open_bug("the first job to end gives its outdated copy of the other's files their names")
 def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, site):
     names, port = site.nodes.names[:2], PORT + 1
     env = {"FERRY_HOME": str(ferry.make_directory(ferry.root / "second-home")), "TMPDIR": ""}

@@ -114,6 +114,8 @@ class Planner {
     if (may_go) {
       plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
       view_[path].reset();
+    } else if (!is_directory(&before) && is_stale_copy(path, *here, before)) {
+      FERRY_TRY(set_aside(path, FileState(*here)));
     } else if (after == nullptr && !is_directory(&before) && !is_foreign) {
       plan_.clashes.push_back({.path = path});
     }
@@ -291,7 +293,9 @@ class Planner {
         is_there && have_equal_rights(here, after) && here.modified == after.modified;
     if (!is_whole && may_replace(path, here)) return put(path, target, here);
     if (is_there) return {};
-    return takes_name(path, here) ? displace(path, target, here) : put_beside(path, target, here);
+    if (!takes_name(path, here)) return put_beside(path, target, here);
+    FERRY_TRY(set_aside(target, here));
+    return put(path, target);
   }
 
   // Ranks that were parted after a move have outdated duplicates of each other's files, so the
@@ -304,17 +308,31 @@ class Planner {
       return after.modified > here.modified;
     const bool is_output =
         !is_unchanged(after, find(before_, path)) || after.modified >= given_.job_started;
+    if (is_output && is_stale_copy(path, here, after)) return true;
     return given_.site == Site::foreign && is_output && !is_directory(&here) &&
            here.owner == after.owner && here.changed < given_.job_started;
   }
 
-  Result<> displace(const std::string& path, const std::string& target, const FileState& here) {
+  // Another job from the same first node had this job's files as a bystander's, and may have ended
+  // first. Its copy is the version that left, or an earlier one. A file whose contents are older
+  // than its inode was not written on this node.
+  bool is_stale_copy(const std::string& path, const FileState& here, const FileState& own) const {
+    if (given_.site != Site::foreign || is_directory(&here) || here.owner != own.owner ||
+        here.changed < given_.job_started)
+      return false;
+    const FileState* before = find(before_, path);
+    return (is_unchanged(here, before) && here.modified == before->modified) ||
+           (here.born > here.modified && here.modified < own.modified);
+  }
+
+  Result<> set_aside(const std::string& target, const FileState& here) {
     const std::string aside =
         FERRY_TRY(second_name(target, "before-" + given_.tag, [](const auto&) { return false; }));
     plan_.steps.push_back({Kind::set_aside, aside, target, here});
     view_[aside] = here;
+    view_[target].reset();
     plan_.clashes.push_back({target, aside, true});
-    return put(path, target);
+    return {};
   }
 
   Result<> put_beside(const std::string& path, const std::string& target, const FileState& here) {

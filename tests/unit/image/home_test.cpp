@@ -222,6 +222,20 @@ TEST_F(Home, AForeignNodeLosesNothingOfItsOwn) {
                                   {"early", "first"}}));
 }
 
+TEST_F(Home, AnotherJobsStaleCopyGivesWayOnAForeignNode) {
+  leave_after("for f in restart removed earlier; do printf 1 >$f; done");
+  given_.site = Site::foreign;
+  run_in(home_, "rm earlier; printf 0 >earlier; touch -d @5 earlier");
+  if (states_of(home_)["earlier"].born == Duration()) GTEST_SKIP() << "no times of birth here";
+  run_in(copy_, "printf 2 >restart; printf 2 >earlier; rm removed");
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "2"},
+                                  {"restart.before-job", "1"},
+                                  {"earlier", "2"},
+                                  {"earlier.before-job", "0"},
+                                  {"removed.before-job", "1"}}));
+}
+
 TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
   for (const bool is_reversed : {false, true}) {
     run_in(top_, "rm -rf home; mkdir home");
