@@ -121,7 +121,6 @@ def test_a_stop_file_that_the_job_has_removed_does_not_stop_the_next_step(site):
     expect("STOP" in site.files("host0"), False)
 
 
-@open_bug("a rename goes home as a removal and a new file")
 def test_the_scripts_log_stays_whole_if_the_job_renames_its_directory(ferry, site):
     go_on = ferry.root / "go-on"
     text = f"exec >old/log; echo before; until [ -e {go_on} ]; do sleep 0.1; done; echo after"

@@ -52,6 +52,8 @@ Result<std::vector<std::string>> list(const std::string& directory) {
 
 // The kernel grants no lease while some process has the file open for writing.
 bool has_writer(const std::string& path) {
+  std::error_code no_file;
+  if (!fs::is_regular_file(fs::symlink_status(path, no_file))) return false;
   const Result<Fd> file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
   // An open within the moment of the lease sends a signal, and SIGIO would be fatal.
   if (!file || fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
@@ -85,8 +87,8 @@ class Applier {
         return remove(step);
       case Kind::put:
         return put(step);
-      case Kind::set_aside:
-        return set_aside(step);
+      case Kind::rename:
+        return move(step);
       case Kind::make_directory:
         if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
           return failure("make", step.path);
@@ -150,8 +152,11 @@ class Applier {
     return {};
   }
 
-  Result<> set_aside(const Step& step) const {
-    FERRY_TRY(check_as_seen(step.source, *step.seen));
+  // A rename loses nothing, so the file may have changed since the plan, as a log does.
+  Result<> move(const Step& step) {
+    open_parent(step.source);
+    if (local::status_at(AT_FDCWD, real(step.path)))
+      return fail_transient("{} keeps changing", real(step.path));
     if (rename(real(step.source).c_str(), real(step.path).c_str()) == 0) return {};
     return failure("rename", step.source);
   }
@@ -223,7 +228,7 @@ RealFiles real_files_in(const std::string& root) {
           [root](const std::string& path) {
             return local::status_at(AT_FDCWD, root + "/" + path).has_value();
           },
-          geteuid()};
+          [root](const std::string& path) { return has_writer(root + "/" + path); }, geteuid()};
 }
 
 // It has the name and the lock of a store, and no record. So no walk enters it, and what a loss of

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "image/home/renames.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::home {
@@ -54,6 +55,9 @@ class Planner {
 
   Result<Plan> run() {
     plan_.history = given_.earlier;
+    if (given_.site != Site::foreign) {
+      for (const Rename& rename : find_renames(before_, after_)) FERRY_TRY(plan_rename(rename));
+    }
     for (const auto& [path, state] : before_ | std::views::reverse)
       FERRY_TRY(plan_removal(path, state));
     for (const auto& [path, state] : after_)
@@ -65,13 +69,21 @@ class Planner {
   }
 
  private:
+  std::string real_name(const std::string& path) const {
+    for (std::string part = path; !real_names_.empty() && part != "."; part = directory_of(part)) {
+      if (const auto moved = real_names_.find(part); moved != real_names_.end())
+        return renamed(path, {part, moved->second});
+    }
+    return path;
+  }
+
   // What the node will have at the path after the steps so far. Null if nothing.
   Result<const FileState*> at(const std::string& path) {
     if (!view_.contains(path)) {
       const std::string parent = directory_of(path);
       const FileState* above = parent == "." ? nullptr : FERRY_TRY(at(parent));
       const bool may_exist = parent == "." || (is_directory(above) && !made_.contains(parent));
-      view_[path] = may_exist ? FERRY_TRY(real_.look(path)) : std::nullopt;
+      view_[path] = may_exist ? FERRY_TRY(real_.look(real_name(path))) : std::nullopt;
     }
     return view_[path] ? &*view_[path] : nullptr;
   }
@@ -82,7 +94,7 @@ class Planner {
     const std::string parent = directory_of(path);
     if (parent != "." && (!is_directory(FERRY_TRY(at(parent))) || made_.contains(parent)))
       return false;
-    return real_.has(path);
+    return real_.has(real_name(path));
   }
 
   bool should_restore(const std::string& path) const {
@@ -101,6 +113,68 @@ class Planner {
            (given_.site != Site::foreign && is_unchanged(here, find(before_, path)));
   }
 
+  // The node's own file gets the new name, so that a process which has it open, or works in it,
+  // keeps it. Where that cannot be, the rename is a removal and a new file.
+  Result<> plan_rename(Rename rename) {
+    for (const Rename& earlier : done_directories_) rename.from = renamed(rename.from, earlier);
+    if (!before_.contains(rename.from) || before_.contains(rename.to)) return {};
+    const FileState left = before_.at(rename.from);
+    const auto is_original = [&](const FileState* state) {
+      return state != nullptr && state->inode == left.inode && state->born == left.born &&
+             (state->mode & S_IFMT) == (left.mode & S_IFMT);
+    };
+    const FileState* there = FERRY_TRY(at(rename.to));
+    if (there == nullptr) {
+      const FileState* here = FERRY_TRY(at(rename.from));
+      if (!is_original(here) || (is_directory(here) && (here->mode & S_IWUSR) == 0) ||
+          !FERRY_TRY(has_clear_way(rename.to)))
+        return {};
+      FERRY_TRY(move(rename, FileState(*here)));
+    } else if (!is_original(there)) {
+      return {};
+    }
+    FileStates moved{{rename.from, left}};
+    for (auto below = before_.lower_bound(rename.from + '/');
+         below != before_.end() && local::is_within(below->first, rename.from); ++below)
+      moved.insert(*below);
+    local::erase_tree(before_, rename.from);
+    for (const auto& [path, state] : moved) {
+      plan_.history.changed.insert(path);
+      before_[renamed(path, rename)] = state;
+    }
+    if (is_directory(&left)) done_directories_.push_back(rename);
+    return {};
+  }
+
+  // Whether the directories above the path are there, or can be made before any removal.
+  Result<bool> has_clear_way(const std::string& path) {
+    for (std::string above = directory_of(path); above != "."; above = directory_of(above)) {
+      const FileState* before = find(before_, above);
+      if (before != nullptr && !is_directory(before)) return false;
+      const FileState* here = FERRY_TRY(at(above));
+      if (here && !(is_directory(here) && (before || here->owner == after_.at(above).owner)))
+        return false;
+    }
+    return true;
+  }
+
+  Result<> move(const Rename& rename, const FileState& here) {
+    FERRY_TRY(provide_directory(directory_of(rename.to)));
+    plan_.steps.push_back({Kind::rename, rename.to, rename.from, here});
+    real_names_[rename.to] = real_name(rename.from);
+    std::vector<std::string> left_already;
+    for (auto below = view_.lower_bound(rename.from + '/');
+         below != view_.end() && local::is_within(below->first, rename.from); ++below) {
+      if (!below->second) left_already.push_back(renamed(below->first, rename));
+    }
+    local::erase_tree(view_, rename.from);
+    local::erase_tree(view_, rename.to);
+    for (const std::string& path : left_already) view_[path].reset();
+    view_[rename.from].reset();
+    view_[rename.to] = here;
+    return {};
+  }
+
   Result<> plan_removal(const std::string& path, const FileState& before) {
     const FileState* after = find(after_, path);
     if (path == "." || (after && is_directory(after) == is_directory(&before))) return {};
@@ -108,9 +182,10 @@ class Planner {
     const FileState* here = FERRY_TRY(at(path));
     if (here == nullptr) return {};
     const bool is_foreign = given_.site == Site::foreign;
-    const bool may_go = is_directory(&before)
-                            ? !is_foreign && is_directory(here) && FERRY_TRY(will_be_empty(path))
-                            : may_replace(path, *here);
+    const bool may_go =
+        is_directory(&before)
+            ? !is_foreign && is_directory(here) && FERRY_TRY(will_be_empty(path))
+            : may_replace(path, *here) && (after || !real_.has_writer(real_name(path)));
     if (may_go) {
       plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
       view_[path].reset();
@@ -123,7 +198,7 @@ class Planner {
   }
 
   Result<bool> will_be_empty(const std::string& directory) {
-    for (const std::string& name : FERRY_TRY(real_.list(directory))) {
+    for (const std::string& name : FERRY_TRY(real_.list(real_name(directory)))) {
       const auto known = view_.find(joined(directory, name));
       if (known == view_.end() || known->second) return false;
     }
@@ -328,7 +403,7 @@ class Planner {
   Result<> set_aside(const std::string& target, const FileState& here) {
     const std::string aside =
         FERRY_TRY(second_name(target, "before-" + given_.tag, [](const auto&) { return false; }));
-    plan_.steps.push_back({Kind::set_aside, aside, target, here});
+    plan_.steps.push_back({Kind::rename, aside, target, here});
     view_[aside] = here;
     view_[target].reset();
     plan_.clashes.push_back({target, aside, true});
@@ -370,7 +445,10 @@ class Planner {
   // A directory gets the time that the group's changes gave it, and not that of these steps.
   Result<> plan_times_of_directories() {
     std::set<std::string> disturbed;
-    for (const Step& step : plan_.steps) disturbed.insert(directory_of(step.path));
+    for (const Step& step : plan_.steps) {
+      disturbed.insert(directory_of(step.path));
+      if (step.kind == Kind::rename) disturbed.insert(directory_of(step.source));
+    }
     for (const auto& [path, after] : after_) {
       const FileState* before = find(before_, path);
       if (!is_directory(&after) || !is_directory(before) || made_.contains(path)) continue;
@@ -386,7 +464,9 @@ class Planner {
     return {};
   }
 
-  const FileStates& before_;
+  FileStates before_;                              // by the names that the planned renames give
+  std::vector<Rename> done_directories_;           // renames that `before_` has
+  std::map<std::string, std::string> real_names_;  // before the steps, by the name after them
   const FileStates& after_;
   const Circumstances& given_;
   const RealFiles& real_;
@@ -404,7 +484,7 @@ class Planner {
 std::vector<std::string> Plan::needed_files() const {
   std::vector<std::string> paths;
   for (const Step& step : steps) {
-    if (step.kind != Kind::set_aside && !step.source.empty()) paths.push_back(step.source);
+    if (step.kind != Kind::rename && !step.source.empty()) paths.push_back(step.source);
   }
   std::ranges::sort(paths);
   return paths;

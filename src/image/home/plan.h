@@ -45,6 +45,7 @@ struct RealFiles {
   std::function<Result<std::optional<FileState>>(const std::string& path)> look;
   std::function<Result<std::vector<std::string>>(const std::string& directory)> list;
   std::function<bool(const std::string& path)> has;
+  std::function<bool(const std::string& path)> has_writer;  // some process has it open
   std::uint32_t user = 0;
 };
 
@@ -52,8 +53,8 @@ struct Step {
   enum class Kind : std::uint8_t {
     remove,
     make_directory,
-    put,        // the group's file `source` gets the name `path`
-    set_aside,  // the node's file `source` gets the name `path`
+    put,     // the group's file `source` gets the name `path`
+    rename,  // the node's file `source` gets the name `path`
     adjust,
   };
   Kind kind = Kind::put;

@@ -23,8 +23,9 @@ std::string describe(const Conflict& conflict, const std::string& node) {
     case Conflict::Kind::not_removed:
       break;
   }
-  return fmt::format("the job has removed {}, but it has changed on {} and is kept", conflict.path,
-                     node);
+  return fmt::format(
+      "the job has removed {}, but it has changed on {} or is being written there, and is kept",
+      conflict.path, node);
 }
 
 void add_conflicts(const Summary& summary, const std::string& node, Verdict& verdict) {

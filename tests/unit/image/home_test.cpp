@@ -159,6 +159,24 @@ TEST_F(Home, AWriterKeepsItsFile) {
   EXPECT_EQ(tree_of(home_)["log"], "one two three");
 }
 
+TEST_F(Home, AWriterKeepsItsFileAndDirectoryThroughRenames) {
+  leave_after("mkdir out; printf a >out/log; printf b >rotated; printf c >removed");
+  const std::uint64_t directory = before_["out"].inode;
+  std::vector<Fd> logs;
+  for (const char* name : {"out/log", "rotated", "removed"})
+    logs.push_back(*open_file(home_ / name, O_WRONLY | O_APPEND));
+  run_in(home_, "printf + >>out/log");
+  run_in(copy_, "mv out out.1; mv rotated rotated.1; printf new >rotated; rm removed");
+  EXPECT_EQ(bring_back().clashes.size(), 1);
+  for (const Fd& log : logs) ASSERT_TRUE(write_all(log.get(), as_bytes("!")));
+  EXPECT_EQ(tree_of(home_), (Tree{{"out.1", "/"},
+                                  {"out.1/log", "a+!"},
+                                  {"rotated", "new"},
+                                  {"rotated.1", "b!"},
+                                  {"removed", "c!"}}));
+  EXPECT_EQ(states_of(home_)["out.1"].inode, directory);
+}
+
 TEST_F(Home, AChangeAfterThePlanIsNotOverwritten) {
   leave_after("printf 1 >a");
   run_in(copy_, "printf 2 >a");
