@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/declared_directories.h"
 #include "base/time.h"
 #include "base/timeouts/job.h"
 #include "protocol/binding.h"
@@ -74,6 +75,7 @@ struct AgentOptions {
   std::vector<std::string> step_options;    // for srun
   std::string step_name;                    // of every step that carries agents of this job
   std::optional<std::string> munge_socket;  // if Slurm uses MUNGE; empty for its default
+  std::string key_file;                     // of standing agents; empty for the default
 };
 
 // How nodes leave the job and return to it without a command.
@@ -116,6 +118,7 @@ struct JobSpec {
   RejoinConfig rejoin_config;
   std::vector<std::string> interfaces;  // names or subnets; empty to take the fastest network
   std::vector<std::string> accepted;    // names of the losses that every move may cause
+  DeclaredDirectories declared;
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }

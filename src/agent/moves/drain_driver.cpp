@@ -48,8 +48,6 @@ bool DrainDriver::advance() {
   moves_.remove_if([this](const Outgoing& move) {
     if (!move.finished()) return false;
     move_context_.memory.end_replay(move.outcome().rank);
-    if (move.outcome().ending == protocol::move::Ending::planned)
-      machine_.on_planned(move.rank(), move.local_use());
     machine_.on_move_ended(move.outcome(), move.found_child(),
                            move_context_.context.mesh.heard_at(), Clock::now());
     return true;
@@ -135,6 +133,7 @@ void DrainDriver::act(drain::AskForStall question) {
 }
 
 void DrainDriver::act(drain::StartMove& start) {
+  move_context_.declared_by_order = start.declared;
   start.plan.id = move_context_.issue_voter_id();
   start.plan.probe_cooldown_until = move_context_.probe_cooldown_until;
   auto& group = new_groups_[start.plan.destination];
@@ -142,7 +141,7 @@ void DrainDriver::act(drain::StartMove& start) {
   group->add(start.plan.rank, start.plan.id);
   if (start.is_inseparable) group->make_inseparable(start.plan.rank);
   moves_.emplace_back(move_context_, std::move(start.plan), AcceptedLosses{start.accepted},
-                      std::move(start.node_list), group, std::move(start.remaining));
+                      std::move(start.node_list), group);
 }
 
 void DrainDriver::act(drain::SteerMove steer) {
@@ -184,6 +183,7 @@ void DrainDriver::act(const drain::ReportProgress& report) {
 }
 
 void DrainDriver::act(const drain::AdvanceHandover& advance) {
+  move_context_.declared_by_order = advance.declared;
   if (!is_drain() && !trial_) trial_.emplace(move_context_);
   Result<std::string> waiting_for =
       trial_ ? trial_->advance({advance.accepted})

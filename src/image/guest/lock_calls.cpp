@@ -15,7 +15,6 @@
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
-#include "image/guest/notes.h"
 
 namespace ferry::image {
 namespace {
@@ -75,12 +74,6 @@ int through_gate(int descriptor, bool interruptible, Call call) {
   return result;
 }
 
-template <class Call>
-int take_lock(int descriptor, bool exclusive, bool interruptible, Call call) {
-  if (exclusive) note_exclusive_lock(descriptor);
-  return through_gate(descriptor, interruptible, call);
-}
-
 int control(decltype(&fcntl) next, int descriptor, int command, void* argument) {
   const auto call = [&] { return next(descriptor, command, argument); };
   const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
@@ -89,13 +82,13 @@ int control(decltype(&fcntl) next, int descriptor, int command, void* argument) 
   const auto* range = static_cast<const struct flock*>(argument);
   if (tests) return through_gate(descriptor, false, call);
   const bool locks = sets && range != nullptr && range->l_type != F_UNLCK;
-  return locks ? take_lock(descriptor, range->l_type == F_WRLCK, waits, call) : call();
+  return locks ? through_gate(descriptor, waits, call) : call();
 }
 
 int lock_section(decltype(&lockf) next, int descriptor, int command, off_t length) {
   const auto call = [&] { return next(descriptor, command, length); };
   if (command == F_TEST) return through_gate(descriptor, false, call);
-  return command == F_ULOCK ? call() : take_lock(descriptor, true, command == F_LOCK, call);
+  return command == F_ULOCK ? call() : through_gate(descriptor, command == F_LOCK, call);
 }
 
 }  // namespace
@@ -130,7 +123,7 @@ FERRY_LOCK_CALLS(64)
 int flock(int descriptor, int operation) noexcept {
   const auto call = [&] { return FERRY_NEXT(flock)(descriptor, operation); };
   if ((operation & LOCK_UN) != 0) return call();
-  return take_lock(descriptor, (operation & LOCK_EX) != 0, (operation & LOCK_NB) == 0, call);
+  return through_gate(descriptor, (operation & LOCK_NB) == 0, call);
 }
 }
 #pragma GCC visibility pop

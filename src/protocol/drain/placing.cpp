@@ -134,10 +134,6 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
   // Only an MPI process is sure not to execute another program during its pre-copy.
   const bool precopies = options_.method != move::Method::stop_and_copy &&
                          has_mpi_process(node.running.at(rank).stage);
-  std::vector<Bytes> assumed_arrivals;
-  for (const move::PlannedMove& planned : options_.assumed.moves) {
-    if (planned.destination == placed.destination) assumed_arrivals.push_back(planned.local_use);
-  }
   moving_.push_back(rank);
   log(LogLevel::info, "rank {}: placed on {}{}", rank, spec_.nodes.at(placed.destination).name,
       placed.oversubscribes ? ", beyond its slots" : "");
@@ -147,13 +143,12 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
                                    .witnesses = std::move(witnesses),
                                    .dry_run = options_.dry_run,
                                    .precopies = precopies,
-                                   .assumed_arrivals = std::move(assumed_arrivals),
                                    .oversubscribes = placed.oversubscribes,
                                    .awaits_method = precopies && !options_.dry_run},
                                   options_.accepted,
                                   answer.node_list,
-                                  remaining(node),
-                                  placed.is_inseparable});
+                                  placed.is_inseparable,
+                                  options_.declared});
 }
 
 void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& request,

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/declared_directories.h"
 #include "protocol/move/outcome.h"
 #include "protocol/report.h"
 
@@ -13,7 +14,6 @@ namespace ferry::protocol::move {
 struct PlannedMove {
   NodeId destination = 0;
   std::uint64_t memory_bytes = 0;
-  Bytes local_use;  // where the rank works on its node's own disks
 };
 
 // What the real drain of several nodes would have changed, and so a dry run has to assume.
@@ -36,7 +36,8 @@ struct MoveOptions {
   bool oversubscribe = false;  // destinations may take more ranks than they have slots
   // The node loses power this long after the order. Unlike `timeout`, it never ends a drain.
   std::optional<Duration> deadline;
-  Duration deadline_doubt{};  // the power may go this much earlier, as the notice was seen late
+  Duration deadline_doubt{};     // the power may go this much earlier, as the notice was seen late
+  DeclaredDirectories declared;  // in addition to the job's own
 };
 
 struct ClusterView {

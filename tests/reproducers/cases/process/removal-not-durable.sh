@@ -1,5 +1,5 @@
 # MUST MOVE: a rank removes a staged file and syncs the directory. After the drain its new node loses power.
-# Rule: the file is not on that node's disk under its name.
+# Rule: the file is not among the rank's files on that node's disk.
 need mkfs.ext4
 need debugfs
 [[ -e /dev/loop-control ]] || skip "needs loop devices"
@@ -14,7 +14,11 @@ drain 1
 node=$(status ranks 1 node)
 cp "disk${node: -1}.img" cut.img || fail "set-up: cannot copy a disk"
 e2fsck -fy cut.img >/dev/null 2>&1
-left=$(debugfs -R 'cat /todo' cut.img 2>/dev/null)
+mkdir found && debugfs -R 'rdump / found' cut.img >/dev/null 2>&1
+files=found
+control || files=$(echo found/.ferry-store-*/tree)
+[[ -d $files ]] || fail "the drain exited with $DRAIN_STATUS, but after a loss of power the rank's node has no copy of its files"
+left=$(cat "$files/todo" 2>/dev/null)
 finish
 [[ -z $left ]] || fail "the drain exited with $DRAIN_STATUS, but after a loss of power the rank's node has the removed file again"
 must_move
