@@ -108,7 +108,7 @@ def test_an_old_page_that_an_outsider_has_mapped_is_never_read(ferry, site):
     ranks.finish()
 
 
-@pytest.mark.parametrize("has_written", [True, False])
+@pytest.mark.parametrize("has_written", [pytest.param(True, marks=pytest.mark.short), False])
 def test_a_silent_server_bars_the_loss_of_power_only_if_data_waits_for_it(ferry, site, has_written):
     """The rank opens the file by a raw system call. The source keeps dirty pages for 10 minutes."""
     hosts = site(2)

@@ -21,6 +21,7 @@ OUTAGE_SECONDS = 4  # longer than the parties of a move or the tree wait for eac
 MOVER = 2
 ROOT, PEER, SOURCE, WITNESS = "host0", "host1", "host2", "host3"
 DRAIN = ["drain", SOURCE, "--to", "host4,host5"]
+PROBE_BYTES = 2.3e6  # that one probe of a path sends for so small a rank, headers included
 
 
 def pytest_generate_tests(metafunc):
@@ -45,7 +46,8 @@ class Incident:
         if case.twist == Twist.TWIN:
             assert "its twin runs" in scene.log_of(SOURCE), "there is no twin"
         if case.twist == Twist.LARGE and case.moment.point == "source.flush":
-            assert scene.network.bytes_received(parties["destination"]) > 2e6, "nothing went ahead"
+            probed = PROBE_BYTES * scene.log_of(SOURCE).count(f"the path to {parties['destination']} ")
+            assert scene.network.bytes_received(parties["destination"]) > probed + 2e6, "nothing went ahead"
         assert parties["witness"] in ("", WITNESS)
         self.host = {**dict.fromkeys(["source", *PROCESSES], SOURCE), "destination": parties["destination"],
                      "witness": WITNESS, "peer": PEER, "root": ROOT, "launcher": "head",

@@ -1,11 +1,11 @@
-# Rank 1 writes a file on its node's disk. `start_stranger [COMMAND...]` starts, through that
-# command, a process whose mappings nobody can read until `end_stranger`.
+# Rank 1 writes a file on its node's disk, and keeps it open unless CLOSED is set. `start_stranger [COMMAND...]`
+# starts, through that command, a process whose mappings nobody can read until `end_stranger`.
 need bindfs
 [[ -c /dev/fuse ]] || skip "needs /dev/fuse"
 build stuck-stranger.c
 mv program stranger
 . "$CASES/own_disks.bash"
-start -n 2 sh -c 'exec 3>disk/result.$OMPI_COMM_WORLD_RANK; echo result >&3; exec /usr/bin/python3 -c "
+start -n 2 -x CLOSED="${CLOSED:-}" sh -c 'exec 3>disk/result.$OMPI_COMM_WORLD_RANK; echo result >&3; [ -z "$CLOSED" ] || exec 3>&-; exec /usr/bin/python3 -c "
 import os, time
 from mpi4py import MPI
 MPI.COMM_WORLD.Barrier()
