@@ -57,6 +57,7 @@ class Site:
         for index, host in enumerate(self.hosts.names):
             self.reset(self.disk, host, is_spare=index >= nodes)
         return self.hosts.start("-n", RANKS, "--spares", NODES - nodes, "--ppn", RANKS // nodes,
+                                *["--independent-ranks"] * (self.layout == "shared"),
                                 *self.application.command.split(), cwd=self.directory, env=ENVIRONMENT)
 
     def disk_of(self, host):

@@ -41,7 +41,8 @@ class Site:
 
     def files(self, name: str) -> dict[str, str]:
         """With those of ferry's hidden directories, and with symbolic links."""
-        lines = self.run(name, "find . ! -type d -printf '%P=' -exec sh -c 'head -c 99 $0 | tr \\\\n\\\\0 /.; echo' {} ';'")
+        show = r"head -c 99 $0 | tr \\n\\0 /.; echo"
+        lines = self.run(name, f"find . ! -type d -printf '%P=' -exec sh -c '{show}' {{}} ';'")
         return dict(line.split("=", 1) for line in lines.splitlines())
 
     def end(self) -> Any:
@@ -104,8 +105,9 @@ def test_a_job_that_does_not_succeed_brings_its_files_back_too(site, how, status
     assert (site.files("host0"), site.files("host2")) == (CHANGED, {})
 
 
-def test_files_go_home_without_a_launcher(site):
+def test_files_go_home_without_a_launcher(ferry, site):
     site.drain_and_change()
+    wait_until(lambda: list(ferry.home.glob("returns/*.launcher.json")), "the launcher's record")
     site.job.process.kill()
     site.end()
     wait_until(lambda: site.run("host1", "ls -A") == "", "the store to go")
@@ -114,7 +116,8 @@ def test_files_go_home_without_a_launcher(site):
     site.check_at_home()
 
 
-@pytest.mark.parametrize("stops", [["host1", "host2", "host1"], ["host1", "host0"], ["host1", "host0", "host2"]], ids="-".join)
+@pytest.mark.parametrize("stops", [["host1", "host2", "host1"], ["host1", "host0"], ["host1", "host0", "host2"]],
+                         ids="-".join)
 def test_the_changes_on_every_node_of_a_journey_count(site, stops):
     site.launch("-n", 1, "--spares", 2)
     for index, name in enumerate(stops):
@@ -222,16 +225,28 @@ def test_a_full_disk_at_home_changes_nothing_there(ferry, site):
     assert site.files("host0") == {**CHANGED, "large": "x" * 99}
 
 
+def test_a_first_node_that_stands_still_in_the_return_does_not_hold_the_launcher(site):
+    site.drain_and_change()
+    site.holds.arm("home.staged")
+    (site.orders / "stop").touch()
+    site.holds.wait("home.staged")
+    site.nodes.pause("host0")
+    ended = site.job.wait()
+    assert ended.status == 125 and "ferry recover" in ended.stderr
+    site.nodes.restart("host0")
+    site.recover().ok()
+    site.check_at_home()
+
+
 @pytest.mark.parametrize("point", ["running", "home.staged", "home.step", "home.durable", "returned"])
 def test_recover_finishes_after_a_loss_of_power(ferry, cluster, point):
     site = Standing(ferry, cluster, loses_power=True).drain_and_change()
     wait_until(lambda: list(ferry.home.glob("returns/*")), "the record")
-    if point == "running":
+    if point != "returned":
         site.ranks.must(0, "subprocess.check_call(['sync', '-f', '.'])")
-    elif point == "returned":
+    if point == "returned":
         site.end().ok()
-    else:
-        site.ranks.must(0, "subprocess.check_call(['sync', '-f', '.'])")
+    elif point != "running":
         site.holds.arm(point)
         (site.orders / "stop").touch()
         site.holds.wait(point)
@@ -248,6 +263,23 @@ def test_recover_finishes_after_a_loss_of_power(ferry, cluster, point):
     assert site.files("host0") == CHANGED
     if point != "returned":
         site.check_at_home()
+
+
+def test_a_node_that_rejoins_clears_the_copy_of_a_move_that_never_committed(ferry, cluster):
+    site = Standing(ferry, cluster, loses_power=True)
+    site.launch("-n", 1, "--spares", 2)
+    site.holds.arm("destination.commit")
+    move = ferry.spawn(FERRY, "move", 0, "--to", "host1", inside=site.network.inside("head"))
+    site.holds.wait("destination.commit")
+    site.run("host1", "sync -f .")
+    site.nodes.power_off("host1")
+    assert site.run("host1", "ls -A")
+    site.power_on("host1")
+    assert move.wait().status == 1
+    wait_until(lambda: site.run("host1", "ls -A") == "", "the copy to go")
+    site.ranks.must(0, CHANGE)
+    site.end().ok()
+    site.check_at_home()
 
 
 def test_recover_needs_no_record_and_spares_a_running_job(ferry, site):

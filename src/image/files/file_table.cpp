@@ -93,15 +93,16 @@ Result<bool> FileTable::is_replacement(FileIndex index, std::uint64_t inode_befo
 }
 
 Result<FileIndex> FileTable::add_open(const Opened& opened) {
-  const auto& [source, path, status, inode_before_look, written, write_only, flags, linking] =
-      opened;
+  const auto& [source, path, status, inode_before_look, written, flags, linking] = opened;
   struct stat named{};
   const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
                          named.st_ino == status.st_ino;
-  if (!reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0)) {
-    return fail("it has {} open, which now has another name", path);
-  }
-  const FileKind kind = reachable                     ? kind_at(path)
+  // The destination looks for that name among the local files that have travelled.
+  const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0);
+  if (has_other_name &&
+      (!is_unlinked(path) || is_networked(source) || is_at_or_below(path, scratch_mount)))
+    return with_another_name(path);
+  const FileKind kind = reachable || has_other_name   ? kind_at(path)
                         : path.starts_with("/memfd:") ? FileKind::memfd
                                                       : FileKind::unlinked;
 
@@ -110,7 +111,6 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
       is_on_fuse(source))
     return fail("it has {} open, which another machine has replaced", path);
   files_[index].written |= written;
-  files_[index].open_write_only |= write_only;
   if (linking == Linking::barred) files_[index].nameless.may_get_a_name = false;
   if (linking == Linking::unknown && !reachable) unknown_linking_ = path;
   const bool needs_a_name =
