@@ -1,0 +1,58 @@
+# The tests that changed with groups, stores, deadlines and outages
+
+Moving a node whole, placing drains as one problem and waiting for silent nodes changed or removed many tests of 73ba6eef. The rule was that no limit, timing, workload or seed changes.
+A test that parts ranks may gain the declaration, and one that waits for a deleted mechanism needs a replacement that is as strict.
+
+An AI model that wrote none of the changes read the differences from 73ba6eef. No person has. The verdicts come from reading, unless they say that a test was run.
+The audit's port and the changes to `tests/promises` were sampled.
+
+## As strict as before, or stricter
+
+| Tests | Change | Reason | Verdict |
+|---|---|---|---|
+| Those that part ranks | `--independent-ranks` or `--accept local-sharing` | A group stays together | Allowed. Two refusals in `test_ipc_objects.py`, and some in `test_local_sharing.py`, now name the group in place of the file |
+| `test_local_*`, `test_staged_*`, `test_unseen_input.py`, `test_travelling_files.py`, `test_other_users.py` | A refusal became a move, after which the rank's view is checked, and mostly the destination's own files | Files travel into a private store | Same question, mostly stricter. None is deleted |
+| Tests of durability, aborts and full disks, among them `test_power_loss.py` and the fault "name taken" | They look into the store, and cause the abort there | Nothing of the destination's is replaced | Same verdicts. Some sizes and set-ups had to change to reach the same moment |
+| `tests/differential` | Final files are read on the first node; spares must be unchanged | Files go home | Stricter: two excuses are gone |
+| `tests/applications` | Spares get no input | They need none | Stricter |
+| `test_lock_gap.py`, one test of `test_locks.py` | Expected failures became passing tests; the stranger takes a write-only POSIX lock | A lock is handed over as a shared one | Stricter. Two `test_limit_` tests state what remains |
+| `test_reclaim.py`, ranks with nowhere to go | Two nodes in place of three | A notice now oversubscribes | Same question. The old layout is a test of its own |
+| `test_networks.py`, `in_mid_copy` | Bytes are counted from the start of the copy | Probes go first | The fault comes at the same moment again |
+| `fork-as-another-user`, `pids-as-another-user` | The counter is set to the range's last pid | A counter beyond it now stops the job | Same question |
+| `unit/protocol/directory/fixture.h` | States 60 s | That was the default | Keeps the tests as they were |
+| `placement_test.cpp`, `task_test.cpp`, `spreader_test.cpp` | New interfaces; no partial placement | A drain is all or nothing | All seven tests of placement have a successor |
+| Unit tests of notes, stale copies, left copies and areas | Deleted | Their code is deleted | The user's questions are asked by `test_local_files.py` and `test_staged_*` |
+| Simulator | More faults and checks; the real placement decides what is inseparable; two planted bugs follow moved code | Storms and deadlines | No check was removed. More dice are drawn, so a seed replays another run. That each planted bug is caught was not checked here |
+| The cases of storms, outages and staging out | Ported to `test_storms.py`, `test_deadlines.py`, `test_outages.py`, `test_launch_files.py` and `stage-out-after-drain` | | Counts, sizes, rates, waits, limits and the seed are kept. The nodes share `/tmp`, pids and clocks, which the cases' did not |
+| `tests/audit` | [Ported](one-checker.md) and deleted | One checker | The 27 scenarios keep their sizes, and each of the 73 forgeries has a successor. The dice differ. Faults on stand-in nodes are no longer recorded |
+
+## Weaker, and mended
+
+| Test | What was lost | Now |
+|---|---|---|
+| The three `*-silent-server` cases | Their data is at the server before the drain, so they cannot fail on their subject. Nothing in `make test` saw a drain exit 1 for `unsynced-mounts` | The test on real NFS, with data waiting, is part of `make lab-short`. It passed |
+| `test_fault_matrix.py`, "nothing went ahead" | A probe alone sent the 2 MB that it asked for | Probes are subtracted. One case was run, and passed |
+| `stuck-stranger*` | The rank keeps its file open, where it had closed it | `stuck-stranger-near-closed-file` has the old workload, and must move rightly. It passed. The refusal for a closed file is gone by design |
+| `test_planted_bugs.py` | It did not look for the places of the storms' bugs | It does, and passed |
+| The audit's `edges`, now `fringes`, and the forgeries | Ranks no longer lingered before `MPI_Finalize`. A forgery that found no material passed | Both are restored in `tests/promises` |
+
+## Weaker, because the product now promises less or the fault is a limit
+
+Each of these passes by an edit, and is no evidence of a fix.
+
+| Tests | What they now accept |
+|---|---|
+| `pids-of-static-program` | A stop with 125 that names the cause, which is how it ended in 3 of 3 runs. Only `pids-of-patient-static-program`, which waits for ferry, runs to its end |
+| `nameless-file-of-outsider` | The rank reads an old copy. The case now states that limit. A lab test covers NFS, where it is fixed |
+| `cpu-time-in-proc`, `nameless-file-named-by-raw-call`, a twin's reads | The first two were expected failures, and are deleted with no successor. The third now asserts that the read shows. All are [limits](harmless-changes.md) |
+| Ten cases about FUSE's locks, caches and `close` | The one refusal of FUSE. Six of them used to test a finer mechanism, which is deleted. With `--accept fuse` the faults remain |
+| Every other test on FUSE, where that stands in for a server | `--accept fuse`. `locking-writers-drained-together` and `unlocked-mapping-on-fuse` left the list of false refusals with that option given |
+| `semaphore-of-another-job` | A refusal until `--accept ipc-objects`. It moved with no option before |
+| `test_no_new_file_gets_the_id_of_a_deleted_one_that_is_mapped` | `--accept nameless-files`, since its file has a second name. The assertion is the same |
+| All of `tests/lab` | `--same-everywhere` for the directories that come over 9p. Without it a drain had not ended after 180 s, while the search for local files walked `/usr` |
+| The simulator's storms | Staggered drains were given a deadline after one storm had stalled twice. [Without one they still can](storms.md) |
+
+## Not passed
+
+P104 in `tests/promises/checker/homes.py` was loosened after `local_disks` had failed: a removed file had come back at home, from a parted sibling's duplicate.
+The check then ignored every extra name at home in a job that may part its ranks. [The design](files-go-home.md) says that no such file returns, so that fits the check to a fault.
