@@ -29,7 +29,7 @@ A stranger that tries without a pause never got the lock in 7 handovers each of 
 
 - `flock` gives up the shared lock when an upgrade fails. So the destination does not poll for that one. It waits for the source's word, or for a second if none comes, and shares again after each failure.
 - The source cannot see that the destination shares a `flock`, as there is no call to test one. Hence the message.
-- The source waits for that message for half the node timeout. A first plan had it wait to the end of the move. But a destination that is cut off from the source alone would then have stopped the job, where before it took the free lock and went on.
+- The source waits for that message for half the node timeout, and 30 s at most: once the default timeout was 15 minutes, a cut in the vote held the job for seven. A first plan had it wait to the end of the move. But a destination that is cut off from the source alone would then have stopped the job, where before it took the free lock and went on.
 
 ## Old pages
 

@@ -181,7 +181,7 @@ class TestBindingAfterAMove:
         return [os.sched_getaffinity(rank["pid"]) for rank in job.status()["ranks"]]
 
     def test_ranks_get_their_own_places_on_a_spare_and_free_ones_on_a_busy_node(self, ferry):
-        job = self.start(ferry, "--map-by", "ppr:1:socket:PE=2")
+        job = self.start(ferry, "--independent-ranks", "--map-by", "ppr:1:socket:PE=2")
         places = [{0, 1, 8, 9}, {4, 5, 12, 13}]
         assert self.cpus(job) == 2 * places
         job.move([1], HOSTS["C"])

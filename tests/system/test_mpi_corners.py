@@ -119,25 +119,26 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         mpi_win_get_attr mpi_win_get_attr_ mpi_win_get_attr__ mpi_win_get_attr_f08_ pmpi_win_get_attr_
         pmpi_win_get_attr_f08_ pmpir_win_get_attr_f08_
         __asan_default_options bind fsetxattr lsetxattr setxattr fgetxattr getxattr lgetxattr
-        dlopen dlclose ferry_ask_loader __gmon_start__
+        dlopen ferry_ask_loader __gmon_start__
         pclose wait waitid waitpid
         getgroups __getgroups_chk isatty pthread_create
         madvise
         __readlink_chk __readlinkat_chk statfs statfs64 statvfs statvfs64 lutimes
-        listxattr llistxattr removexattr lremovexattr fremovexattr ioctl fchown futimes futimesat lchmod
+        listxattr llistxattr removexattr lremovexattr fchown futimesat lchmod
         semop semtimedop semctl msgsnd msgrcv shmat mq_open __mq_open_2
-        close close_range closefrom closedir fclose rewinddir msgget sem_open sem_unlink semget shm_open shm_unlink shmget
+        close close_range closefrom closedir fclose rewinddir msgget semget shmget
         chmod chown clock clock_gettime creat creat64 eaccess euidaccess execl execle execlp execv
-        execve execvp execvpe faccessat fchmod fchmodat fchownat fcntl fcntl64 fi_prov_ini flock
+        execve execvp execvpe faccessat fchmodat fchownat fcntl fcntl64 fi_prov_ini flock
         fopen fopen64 freopen freopen64 fstat fstat64 fstatat fstatat64 fts64_close fts64_open
-        fts64_read fts_close fts_open fts_read ftw ftw64 futimens getdents64 getrusage glob glob64
+        fts64_read fts_close fts_open fts_read ftw ftw64 getdents64 getrusage glob glob64
         lchown link linkat lockf lockf64 lstat lstat64 mca_sharedfp_lockedfile_file_open mkdir
-        mkdirat mkdtemp mkfifo mkfifoat mknod mkostemp mkostemp64 mkostemps mkostemps64 mkstemp
-        mkstemp64 mkstemps mkstemps64 mmap mmap64 nftw nftw64 open open64 openat openat64 opendir
+        mkdirat mkfifo mkfifoat mknod mkostemp mkostemp64 mkostemps mkostemps64 mkstemp
+        mkstemp64 mkstemps mkstemps64 nftw nftw64 open open64 openat openat64 opendir
         popen posix_spawn posix_spawnp readdir readdir64 readdir64_r readdir_r readlink readlinkat
         realpath remove rename renameat renameat2 rmdir scandir scandir64 scandirat scandirat64 stat
         stat64 statx symlink symlinkat system times truncate truncate64 unlink unlinkat utime
         tmpfile tmpfile64 utimensat utimes vfork wait3 wait4 write
+        seekdir telldir
         """.split())
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []

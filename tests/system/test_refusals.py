@@ -93,7 +93,7 @@ def test_a_different_program_at_the_destination(ferry, cluster):
     for name, change in ("host1", "echo >>"), ("host2", "touch"):
         hosts.network.make_private(name, directory)
         hosts.network.hosts[name].shell(f"cp {ENDLESS[0]} {directory}; {change} {directory}/ends")
-    job = hosts.start("-n", 1, "--spares", 2, directory / "ends", "never")
+    job = hosts.start("-n", 1, "--spares", 2, "--same-everywhere", directory, directory / "ends", "never")
     assert f"{directory}/ends is different" in refusal(job, "host1")
     job.move([0], "host2")
     finish(ferry, job)

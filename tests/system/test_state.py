@@ -110,7 +110,8 @@ def test_file_of_someone_else_at_the_destination_is_left_alone(ferry, strangers)
     destination.shell(f"echo theirs > {theirs}; chmod 666 {theirs}")
     moved = MovedProgram(ferry, "open_files", strangers)
     assert moved.asks()
-    assert "digits" in moved.try_move().json()["moves"][0]["reason"]
+    moved.try_move().ok()
+    assert destination.shell(f"cat {theirs}") == "theirs\n"
     moved.route = itertools.cycle(["host2", "host0"])
     moved.finish()
     assert destination.shell(f"cat {theirs}") == "theirs\n"

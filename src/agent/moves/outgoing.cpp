@@ -227,7 +227,9 @@ void Outgoing::act(Source::KillSourceCopy) {
   worker_.run(
       // A destination that cannot reach this node gives its locks up after one node timeout.
       [worker_state = worker_state_,
-       patience = move_context_.timing.node_timeout / 2]() -> Result<bool> {
+       patience =
+           std::min<Duration>(move_context_.timing.node_timeout, timeouts::brief_node_timeout_max) /
+           2]() -> Result<bool> {
         return worker_state->checkpointer->unlock(
             [&] { std::ignore = worker_state->may_release_locks.try_acquire_for(patience); });
       },

@@ -89,6 +89,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
     image::Manifest manifest;
     image::SharedFiles shared_files;
     std::counting_semaphore<> may_release_locks{0};
+    std::atomic<bool> are_files_accepted = false;
     image::PrecopyProgress precopy_progress;
     image::ReplayProgress replay_progress;
     std::vector<std::unique_ptr<Stream>> streams;  // state_streams_max at most

@@ -97,7 +97,8 @@ void Outgoing::send_state() {
   watch_copy();
   worker_.run(
       [worker_state = worker_state_] {
-        return worker_state->checkpointer->send(worker_state->streams);
+        return worker_state->checkpointer->send(worker_state->streams,
+                                                [&] { worker_state->are_files_accepted = true; });
       },
       [this](const Result<>& sent) {
         if (!sent) return fail_copy(sent.error());

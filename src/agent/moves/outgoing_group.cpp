@@ -15,7 +15,8 @@ std::vector<image::NeighbourRank> Outgoing::neighbours() const {
 }
 
 void Outgoing::report_to_group() {
-  if (!machine().preparing() && machine().destination_disks().empty())
+  // Until its files are accepted the rank may yet stay, so the others wait for it.
+  if (worker_state_->are_files_accepted && machine().destination_disks().empty())
     group_->set_brings_no_files(rank());
   group_->set_has_twin(rank(), twin_progress().stage == move::TwinProgress::Stage::running);
   if (flush_sent_) group_->advance(rank(), GroupStep::flushing);

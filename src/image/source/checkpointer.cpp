@@ -420,7 +420,7 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   return files;
 }
 
-Result<> Checkpointer::send(Streams streams) {
+Result<> Checkpointer::send(Streams streams, const std::function<void()>& on_files_accepted) {
   FERRY_CHECK(state_->image && !streams.empty());
   const int pid = state_->process.kept->pid();
   Stream& stream = *streams.front();
@@ -433,6 +433,7 @@ Result<> Checkpointer::send(Streams streams) {
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
   FERRY_TRY(send_scratch(stream, pid, state_->process.identity->scratch_path));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
+  on_files_accepted();
   FERRY_TRY(state_->files->send(stream, request.wanted));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
