@@ -34,7 +34,7 @@ that the user owns or may write. The destination checks those in the freeze, and
 
 | | Before | After |
 |---|---|---|
-| Lines in `files`, `guest` and `file_ids`, with the day's additions for file servers and owners | 15,568 | 9,997 |
+| Lines in `files`, `guest` and `file_ids`, with the day's additions for file servers and owners | 15,568 | 9,998 |
 | Cases that left `open-bugs` with this change | | 30 |
 
 Neither the store nor the deletion was measured alone: the old way and the new never ran together.
@@ -52,6 +52,7 @@ Neither the store nor the deletion was measured alone: the old way and the new n
   its rename into the store still failed with `EXDEV`, until both paths led through one mount.
 - The store's thread starts after the commit. When the test of failing calls let a call fail there, the agent died with the rank.
 - A drain removed the unchanged store of an exited rank on its worker, and told the loop afterwards. If the job ended in between, the return home missed that store and gave 125. The loop decides now.
+- A copy has its mode before the ranks reopen it, so a file that was open for writing and then made read-only refused the move. The generated test found it.
 - A dry run first checked no room, since only a real pass made a store.
 
 ## What is left

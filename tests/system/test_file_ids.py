@@ -45,6 +45,11 @@ def test_sqlite_in_tmpdir_stays_writable(ferry, hosts):
               ("host1", insert), ("host2 host0", insert))
 
 
+def test_a_file_that_became_read_only_while_open_stays_writable(ferry, hosts):
+    run_steps(ferry, hosts, "file = os.open('object', os.O_CREAT | os.O_RDWR, 0o444)",
+              ("host1", "assert os.write(file, b'x') == 1 and os.stat('object').st_mode & 0o777 == 0o444"))
+
+
 def test_a_file_that_was_only_looked_at(ferry, hosts):
     """Every node has its own `staged`. Only the first has `single`."""
     for name, files in ("host0", "staged single"), ("host1", "other staged"):

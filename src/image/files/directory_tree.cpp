@@ -119,10 +119,7 @@ Result<> DirectoryTree::check_owner(const std::string& path, const struct stat& 
 
 Result<> DirectoryTree::check_name(const std::string& path, const struct stat& status) const {
   struct stat now{};
-  const int flags = S_ISLNK(status.st_mode) ? AT_SYMLINK_NOFOLLOW : 0;
-  if (fstatat(AT_FDCWD, seen_by(pid_, path).c_str(), &now, flags) == 0 &&
-      inode_of(now) == inode_of(status))
-    return {};
+  if (stat(seen_by(pid_, path).c_str(), &now) == 0 && inode_of(now) == inode_of(status)) return {};
   return fail_transient("{} was replaced or removed at the destination during the move", path);
 }
 

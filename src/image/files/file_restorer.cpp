@@ -3,10 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <set>
+#include <mutex>
 
-#include "base/check.h"
 #include "image/files/contents.h"
 #include "image/files/hidden_files.h"
 #include "image/files/nameless.h"
@@ -17,10 +15,20 @@
 namespace ferry::image {
 namespace {
 
-Result<Fd> reopen(int descriptor, int flags, const std::string& name) {
-  Fd file(::open(path_to(descriptor).c_str(), flags | O_CLOEXEC));
-  if (!file) return fail_errno("the destination cannot open {}", name);
-  return file;
+// A process keeps a file open after its mode has come to forbid that, and a carried copy already
+// has that mode. So its owner gets the rights for a moment. Ranks that share the copy take turns.
+Fd open_whatever_its_mode(const std::string& path, int flags, const File& file, int descriptor) {
+  Fd opened(::open(path.c_str(), flags | O_CLOEXEC));
+  if (opened || errno != EACCES || !file.carried) return opened;
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  const std::string copy = path_to(descriptor);
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0 ||
+      chmod(copy.c_str(), status.st_mode | S_IRUSR | S_IWUSR) != 0)
+    return {};
+  opened.reset(::open(path.c_str(), flags | O_CLOEXEC));
+  return chmod(copy.c_str(), status.st_mode) == 0 ? std::move(opened) : Fd();
 }
 
 Result<Fd> duplicate(const Fd& file) {
@@ -119,14 +127,18 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
 
 Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
   if (index >= places_.size()) return fail("the image refers to a file that it does not list");
-  return reopen(places_[index].entry.descriptor.get(), flags, places_[index].file.path);
+  const Place& place = places_[index];
+  const int descriptor = place.entry.descriptor.get();
+  Fd file = open_whatever_its_mode(path_to(descriptor), flags, place.file, descriptor);
+  if (!file) return fail_errno("the destination cannot open {}", place.file.path);
+  return file;
 }
 
 // O_NOFOLLOW bars the way through /proc.
 Result<Fd> FileRestorer::open_by_name(const Place& place, int flags) const {
   const std::string name = base_name(FERRY_TRY(read_link(path_to(place.entry.descriptor.get()))));
   const std::string path = seen_by(restore_target_.pid(), parent_of(place.file.path) + "/" + name);
-  Fd file(::open(path.c_str(), flags | O_CLOEXEC));
+  Fd file = open_whatever_its_mode(path, flags, place.file, place.entry.descriptor.get());
   if (!file && errno != ENOENT)
     return fail_errno("the destination cannot open {}", place.file.path);
   struct stat status{};

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 
-#include "base/timeouts/image.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
 #include "image/files/listing_order.h"

@@ -1,7 +1,6 @@
 #include "image/files/metadata.h"
 
 #include <fcntl.h>
-#include <linux/fs.h>
 #include <linux/limits.h>
 #include <sys/xattr.h>
 #include <unistd.h>

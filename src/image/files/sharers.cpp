@@ -24,16 +24,13 @@ std::optional<Inode> inode_at(const std::string& path) {
 using Files = std::map<Inode, const File*>;
 using FileObstacles = std::map<std::string, Error>;
 
-// A process that only reads the file can follow the writer, once the writer has moved.
 Error describe_writer(const File& file, int other) {
   if (file.networked)
     return fail("it has mapped {}, and process {} here writes to it", file.path, other).value();
-  const std::string text = fmt::format(
-      "the destination cannot see {}, and process {} here writes to it", file.path, other);
-  if (!file.written)
-    return fail_transient("{}; a drain moves that one first if it is a rank", text).value();
-  return fail("{}; put the file on a shared file system, or remove it if it is not needed", text)
-      .value();
+  return {fmt::format("the destination cannot see {}, and process {} here writes to it; put the "
+                      "file on a shared file system",
+                      file.path, other),
+          0, !file.written};
 }
 
 void find_writes(int other, const HostPaths& theirs, const Files& ours, FileObstacles& found) {

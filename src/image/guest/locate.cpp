@@ -1,7 +1,6 @@
 #include "image/guest/locate.h"
 
 #include <fcntl.h>
-#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <atomic>
