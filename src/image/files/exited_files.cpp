@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/kernel_time.h"
 #include "base/timeouts/image.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
