@@ -34,7 +34,7 @@ that the user owns or may write. The destination checks those in the freeze, and
 
 | | Before | After |
 |---|---|---|
-| Lines in `files`, `guest` and `file_ids`, with the day's additions for file servers and owners | 15,568 | 9,998 |
+| Lines in `files`, `guest` and `file_ids`, with the day's additions for file servers and owners | 15,568 | 9,999 |
 | Cases that left `open-bugs` with this change | | 30 |
 
 Neither the store nor the deletion was measured alone: the old way and the new never ran together.
