@@ -149,6 +149,26 @@ def test_parted_ranks_each_bring_their_own_changes(site):
     assert site.files("host0") == {**CHANGED, "input": "by 1", "stayed": "by 2"}
 
 
+@pytest.mark.parametrize("remover", [0, 1])
+def test_a_file_that_a_rank_has_removed_does_not_come_back_from_a_parted_sibling(site, remover):
+    site.launch("-n", 2, "--spares", 2, "--independent-ranks")
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(remover, "open('page', 'w').write('1'); open('scrap', 'w').write('2'); open('kept', 'w').write('3')")
+    site.job.move([1], "host2")
+    site.ranks.must(remover, "os.remove('page'); os.remove('scrap')")
+    site.end().ok()
+    assert site.files("host0") == {name: text for name, text in {**STAGED, "kept": "3"}.items() if name != "scrap"}
+
+
+def test_a_file_that_a_rank_has_removed_on_the_first_node_stays_removed(site):
+    site.launch("-n", 2, "--spares", 2, "--independent-ranks")
+    site.ranks.must(0, "open('page', 'w').write('1')")
+    site.job.move([1], "host1")
+    site.ranks.must(0, "os.remove('page')")
+    site.end().ok()
+    assert site.files("host0") == STAGED
+
+
 def test_the_launchers_own_log_on_the_first_node_is_whole(ferry, site):
     ferry.program, program = "sh", ferry.program
     try:

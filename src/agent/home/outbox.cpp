@@ -20,8 +20,8 @@ local::Scope scope_of_search(std::vector<std::string> directories) {
   return {.own_paths = {ferry_home()}, .declared = {.local = std::move(directories)}};
 }
 
-Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<Site(JobId)> site_for)
-    : loop_(loop), inbox_(inbox), site_for_(std::move(site_for)), next_(loop) {}
+Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
+    : loop_(loop), inbox_(inbox), tenure_of_(std::move(tenure_of)), next_(loop) {}
 
 net::FileWorker& Outbox::worker() {
   return worker_ ? *worker_ : worker_.emplace(loop_);
@@ -141,7 +141,7 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   const JobId job = item.outcome.job;
-  inbox_.take({job, to.name, is_here ? site_for_(job) : Site::foreign}, item.parcel,
+  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign}}, item.parcel,
               std::bind_front(&Outbox::conclude, this, std::ref(item),
                               is_here ? Kind::returned : Kind::settled));
 }

@@ -28,8 +28,8 @@ class Outbox {
     std::function<void(Result<>)> done;  // an error is the search's
   };
 
-  // `site_for` says what this node is to a job that it was a first node of.
-  Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Site(JobId)> site_for);
+  // `tenure_of` says what this node is to a job that it was a first node of.
+  Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of);
 
   void add(const Stores& stores);  // no rank of theirs may be running
   void stop_watching(const Stores& stores, const net::Task& done);  // before any later round
@@ -63,7 +63,7 @@ class Outbox {
 
   net::Loop& loop_;
   Inbox& inbox_;
-  std::function<image::home::Site(JobId)> site_for_;
+  std::function<image::home::Tenure(JobId)> tenure_of_;
   std::list<Item> items_;
   std::deque<Round> rounds_;                      // the first is under way
   std::deque<Item*> queue_;                       // the rest of that round

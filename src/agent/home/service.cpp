@@ -13,7 +13,7 @@ Service::Service(net::Loop& loop, net::Task on_change)
     : loop_(loop),
       on_change_(std::move(on_change)),
       inbox_(loop),
-      outbox_(loop, inbox_, std::bind_front(&Service::site_for, this)) {}
+      outbox_(loop, inbox_, std::bind_front(&Service::tenure_of, this)) {}
 
 Service::~Service() {
   for (const CallerPointer& caller : callers_) {
@@ -97,8 +97,14 @@ bool Service::has_news(JobId job) const {
          });
 }
 
-Site Service::site_for(JobId job) const {
-  return knows(job) && jobs_.at(job).from_launch ? Site::kept : Site::regained;
+void Service::note_real_paths(JobId id, bool are_in_use) {
+  Duration& left = jobs_.at(id).ranks_left;
+  left = are_in_use ? Duration::max() : std::min(left, unix_time());
+}
+
+image::home::Tenure Service::tenure_of(JobId job) const {
+  if (!knows(job) || !jobs_.at(job).from_launch) return {Site::regained};
+  return {Site::kept, jobs_.at(job).ranks_left};
 }
 
 void Service::update_records() {
@@ -148,7 +154,7 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   if (ticket == 0 || found == callers_.end() || (*found)->stream) return;
   Caller& caller = **found;
   caller.stream = std::move(stream);
-  inbox_.receive({caller.brought_job, caller.self, site_for(caller.brought_job)}, caller.stream,
+  inbox_.receive({caller.brought_job, caller.self, tenure_of(caller.brought_job)}, caller.stream,
                  [this, weak = std::weak_ptr(*found)](const Result<Summary>& summary) {
                    if (const CallerPointer sender = weak.lock()) {
                      sender->line->send(summary ? Message(Applied{*summary})

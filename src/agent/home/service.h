@@ -18,6 +18,7 @@ class Service {
   void begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
                  bool from_launch);
   void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
+  void note_real_paths(JobId id, bool are_in_use);  // likewise: by a rank that has no store
 
   // When no rank runs here any more, one of these. `done` is called when each store's first node
   // has been tried.
@@ -49,6 +50,7 @@ class Service {
     Authority authority;
     std::vector<FirstNode> nodes;
     bool from_launch = false;
+    Duration ranks_left{};
     // Until then no files are taken. Its ranks may still write here, and its stores would pass new
     // files on to theirs.
     bool is_still = false;
@@ -76,7 +78,7 @@ class Service {
   static void give_ticket(Caller& caller);
   void drop(const CallerPointer& caller);
   void update_records();
-  image::home::Site site_for(JobId job) const;
+  image::home::Tenure tenure_of(JobId job) const;
 
   net::Loop& loop_;
   net::Task on_change_;

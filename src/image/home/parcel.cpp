@@ -11,6 +11,7 @@
 #include "image/local/changes.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
+#include "image/local/seen.h"
 #include "image/local/staging.h"
 #include "image/wire.h"
 
@@ -21,7 +22,7 @@ namespace {
 constexpr int plans_max = 3;
 
 // On the stream, the recipient speaks first, so that a sender which waits for its turn has nothing
-// unread under way. Then, for each root: its record, both versions, and the recipient's requests.
+// unread under way. Then, for each root: its record, its versions, and the recipient's requests.
 struct Request {
   std::optional<std::vector<std::string>> paths;  // none when the root is done
 };
@@ -92,7 +93,8 @@ void open_directories(const std::filesystem::path& top) {
 
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   SurveyedRoot root{stored, {.before = FERRY_TRY(local::read_origin(stored))}};
-  auto& [before, after] = root.versions;
+  auto& [before, after, seen] = root.versions;
+  seen = local::read_seen(stored);
   before.erase(".");
   after = before;
   for (const local::Change& change : FERRY_TRY(local::list_changes(stored))) {
@@ -109,6 +111,7 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
   FERRY_TRY(send_long(stream, root.stored.record));
   FERRY_TRY(send_states(stream, root.versions.before));
   FERRY_TRY(send_states(stream, root.versions.after));
+  FERRY_TRY(send_states(stream, root.versions.seen));
   while (const auto paths = FERRY_TRY(receive_long<Request>(stream)).paths) {
     FERRY_TRY(local::send_files(stream, root.stored, {paths->begin(), paths->end()}));
   }
@@ -139,7 +142,7 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
     SurveyedRoot root = FERRY_TRY(survey_root(stored));
-    if (root.has_changes || !root.versions.before.empty()) parcel.push_back(std::move(root));
+    if (root.has_changes || !root.versions.before.empty() || !root.versions.seen.empty()) parcel.push_back(std::move(root));
   }
   return parcel;
 }
@@ -158,6 +161,7 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
     const auto record = FERRY_TRY(receive_long<local::Record>(stream));
     Versions versions{.before = FERRY_TRY(receive_states(stream))};
     versions.after = FERRY_TRY(receive_states(stream));
+    versions.seen = FERRY_TRY(receive_states(stream));
     const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
       FERRY_TRY(send_long(stream, Request{paths}));
       for (const std::string& warning :
@@ -186,13 +190,12 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
 Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,
                                     const Versions& versions, const Fetch& fetch) {
   History& history = histories_[address.job][{address.first_node, record.root}];
-  const Circumstances circumstances{address.site, record.started,
+  const Circumstances circumstances{address.tenure.site, address.tenure.ranks_left, record.started,
                                     fmt::format("ferry-{:08x}", address.job >> 32), history};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
-    if (address.site == Site::kept && plan.steps.empty() && plan.history.changed.empty())
-      return plan;
-    const Result<> applied = carry_out(plan, record, fetch);
+    const bool is_idle = address.tenure.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
+    const Result<> applied = is_idle ? Result<>() : carry_out(plan, record, fetch);
     if (applied) {
       history = std::move(plan.history);
       return plan;

@@ -35,7 +35,7 @@ class Recipient {
   struct Address {
     std::uint64_t job = 0;
     std::string first_node;
-    Site site = Site::kept;
+    Tenure tenure;
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 

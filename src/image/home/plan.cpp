@@ -51,10 +51,12 @@ bool stays_below_root(const std::string& path) {
 class Planner {
  public:
   Planner(const Versions& versions, const Circumstances& circumstances, const RealFiles& real)
-      : before_(versions.before), after_(versions.after), given_(circumstances), real_(real) {}
+      : before_(versions.before), after_(versions.after), seen_(versions.seen), given_(circumstances), real_(real) {}
 
   Result<Plan> run() {
     plan_.history = given_.earlier;
+    FERRY_TRY(at("."));
+    FERRY_TRY(remove_duplicates());
     if (given_.site != Site::foreign) {
       for (const Rename& rename : find_renames(before_, after_)) FERRY_TRY(plan_rename(rename));
     }
@@ -84,6 +86,8 @@ class Planner {
       const FileState* above = parent == "." ? nullptr : FERRY_TRY(at(parent));
       const bool may_exist = parent == "." || (is_directory(above) && !made_.contains(parent));
       view_[path] = may_exist ? FERRY_TRY(real_.look(real_name(path))) : std::nullopt;
+      if (view_[path] && S_ISDIR(view_[path]->mode))
+        plan_.history.directories.emplace(path, view_[path]->changed);
     }
     return view_[path] ? &*view_[path] : nullptr;
   }
@@ -173,6 +177,35 @@ class Planner {
     view_[rename.from].reset();
     view_[rename.to] = here;
     return {};
+  }
+
+  // Takes back what earlier copies have brought, if this one has removed that very version.
+  Result<> remove_duplicates() {
+    std::map<std::pair<std::uint64_t, Duration>, std::set<std::uint64_t>> kept;
+    for (const auto& [path, state] : after_) {
+      if (!seen_.empty()) kept[{state.size, state.modified}].insert(state.contents_digest);
+    }
+    for (const auto& [path, state] : seen_) {
+      if (after_.contains(path)) continue;
+      plan_.history.dropped.emplace(
+          path, Dropped{state.size, state.modified, kept[{state.size, state.modified}]});
+      const FileState* written = find(given_.earlier.written, path);
+      if (written == nullptr || !was_dropped(path, *written)) continue;
+      const FileState* here = FERRY_TRY(at(path));
+      if (here == nullptr || !is_unchanged(*here, written)) continue;
+      plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
+      view_[path].reset();
+    }
+    return {};
+  }
+
+  bool was_dropped(const std::string& path, const FileState& version) const {
+    const auto [first, end] = plan_.history.dropped.equal_range(path);
+    return std::any_of(first, end, [&](const auto& entry) {
+      const Dropped& dropped = entry.second;
+      return dropped.size == version.size && dropped.modified == version.modified &&
+             !dropped.kept_digests.contains(version.contents_digest);
+    });
   }
 
   Result<> plan_removal(const std::string& path, const FileState& before) {
@@ -268,6 +301,7 @@ class Planner {
   }
 
   Result<> plan_file(const std::string& path, const FileState& after) {
+    if (was_dropped(path, after)) return {};
     const FileState* before = find(before_, path);
     const bool is_changed = before == nullptr || !have_equal_contents(after, *before) ||
                             after.attributes_digest != before->attributes_digest ||
@@ -302,7 +336,7 @@ class Planner {
   Result<> plan_missing_files() {
     const std::set<std::string> remade = made_;
     for (const std::string& path : missing_) {
-      if (given_.earlier.changed.contains(path)) continue;
+      if (given_.earlier.changed.contains(path) || was_removed_beside_ranks(path)) continue;
       std::string above = directory_of(path);
       while (above != "." && !remade.contains(above)) above = directory_of(above);
       const FileState& after = after_.at(path);
@@ -314,6 +348,14 @@ class Planner {
       }
     }
     return {};
+  }
+
+  // Ranks that have stayed on the node, or have left it later, remove their own files.
+  bool was_removed_beside_ranks(const std::string& path) const {
+    const std::map<std::string, Duration>& times = plan_.history.directories;
+    std::string above = directory_of(path);
+    while (above != "." && !times.contains(above)) above = directory_of(above);
+    return times.contains(above) && times.at(above) < given_.ranks_left;
   }
 
   Result<> save(const std::string& path, const FileState& after) {
@@ -367,7 +409,11 @@ class Planner {
     const bool is_whole =
         is_there && have_equal_rights(here, after) && here.modified == after.modified;
     if (!is_whole && may_replace(path, here)) return put(path, target, here);
-    if (is_there) return {};
+    if (is_there) {
+      if (here.modified == after.modified && plan_.history.changed.contains(path))
+        plan_.history.written[path] = here;
+      return {};
+    }
     if (!takes_name(path, here)) return put_beside(path, target, here);
     FERRY_TRY(set_aside(target, here));
     return put(path, target);
@@ -468,6 +514,7 @@ class Planner {
   std::vector<Rename> done_directories_;           // renames that `before_` has
   std::map<std::string, std::string> real_names_;  // before the steps, by the name after them
   const FileStates& after_;
+  const FileStates& seen_;
   const Circumstances& given_;
   const RealFiles& real_;
   std::vector<std::string> missing_;  // removed on the node, and not changed by the group
@@ -492,7 +539,7 @@ std::vector<std::string> Plan::needed_files() const {
 
 Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,
                        const RealFiles& real) {
-  for (const FileStates* states : {&versions.before, &versions.after}) {
+  for (const FileStates* states : {&versions.before, &versions.after, &versions.seen}) {
     for (const auto& [path, state] : *states) {
       if (!stays_below_root(path)) return fail("the path '{}' leads out of its root", path);
     }

@@ -18,6 +18,7 @@ using local::FileStates;
 struct Versions {
   FileStates before;
   FileStates after;  // equal inodes are hard links
+  FileStates seen;  // see local/seen.h
 };
 
 enum class Site : std::uint8_t {
@@ -26,15 +27,31 @@ enum class Site : std::uint8_t {
   foreign,   // another node, since the first is gone
 };
 
+// What the node's agent knows of the job.
+struct Tenure {
+  Site site = Site::kept;
+  Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
+};
+
+// A version that one copy has had at a move and has removed since. Another may have its duplicate.
+struct Dropped {
+  std::uint64_t size = 0;
+  Duration modified{};
+  std::set<std::uint64_t> kept_digests;  // of that copy's files like it, which a rename may explain
+};
+
 // What copies of one root have done to a node. Parted ranks have a copy each.
 struct History {
   std::set<std::string> changed;  // names that ranks have changed or removed
   FileStates written;             // the versions that ranks have given those names
   FileStates restored;            // files that were missing, and are as they left the first node
+  std::multimap<std::string, Dropped> dropped;
+  std::map<std::string, Duration> directories;  // their times of change, before any step
 };
 
 struct Circumstances {
   Site site = Site::kept;
+  Duration ranks_left{};  // see Tenure
   Duration job_started{};
   std::string tag;  // ends the name of a second version
   History earlier;

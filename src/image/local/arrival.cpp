@@ -21,7 +21,7 @@ namespace ferry::image::local {
 namespace {
 
 // Its own files and directories, and those with which it probes the order of listings.
-constexpr std::uint64_t inodes_of_a_store = 17;
+constexpr std::uint64_t inodes_of_a_store = 18;
 
 // What a pass adds to one file system.
 struct Need {
@@ -63,7 +63,7 @@ Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
   if (!root.is_unused)
     return fail_transient("it has begun to use {}, which the destination cannot write", root.path);
   Bytes buffer;
-  for (int files = is_first && root.generation > 1 ? 2 : 0; files > 0;)
+  for (int files = is_first && root.generation > 1 ? 3 : 0; files > 0;)
     files -= FERRY_TRY(receive_block(stream, buffer)).empty() ? 1 : 0;
   while (!FERRY_TRY(receive_message<step::Batch>(stream)).empty()) {
   }

@@ -7,6 +7,7 @@
 #include "image/local/canary.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
+#include "image/local/seen.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/proc.h"
@@ -203,15 +204,16 @@ struct Departure::State {
     return plan;
   }
 
-  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers) const {
+  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers, bool is_last) const {
     if (!source.sender) {
       source.sender.emplace(source.top.get(),
                             TreeSender::Options{source.path, arrived(), scope.accepted});
-      for (const char* name : {"/origin", "/baseline"}) {
+      for (const char* name : {"/origin", "/baseline", "/seen"}) {
         if (source.stored != nullptr)
           FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
       }
     }
+    if (is_last && source.stored != nullptr) note_seen(*source.stored, tree);
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers));
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
@@ -228,7 +230,7 @@ struct Departure::State {
     for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source)));
     FERRY_TRY(send_message(stream, plan_for(trees, pids, is_last)));
     for (std::size_t index = 0; index < trees.size(); ++index)
-      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
+      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
     if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
     return {};
   }

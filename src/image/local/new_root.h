@@ -36,6 +36,8 @@ class NewRoot {
   Fd origin_;
   Fd baseline_;
   Fd arrived_;
+  Fd seen_;
+  FileStates known_;  // the versions that "origin" and "seen" came with
   std::optional<TreeReceiver> receiver_;
 };
 

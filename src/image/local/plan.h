@@ -1,8 +1,8 @@
 // What a Departure tells its Arrival at the start of each pass.
 //
 // Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
-// "origin" and "baseline" if it is the first pass from a store, and then the steps. The Arrival
-// answers a pass that has roots and is not the last, when it has synced it.
+// "origin", "baseline" and "seen" if it is the first pass from a store, and then the steps. The
+// Arrival answers a pass that has roots and is not the last, when it has synced it.
 #pragma once
 
 #include "image/local/canary.h"

@@ -4,6 +4,7 @@
 //                          record    a Record, once the store may be the only copy
 //                          lock      locked while an agent uses the store
 //                          origin    each file's state as it left its first node
+//                          seen      see seen.h
 //                          baseline  the state of its first copy, which may have another owner
 //                          arrived   the state of its copy here, when that was made
 //                          canary    as old as the oldest file, so a cleaner takes it too
@@ -25,7 +26,7 @@ constexpr std::uint32_t store_format_version = 1;
 
 // What an active store has beside its tree.
 inline constexpr std::array store_files{"canary",   "record",  "origin",
-                                        "baseline", "arrived", "lock"};
+                                        "baseline", "arrived", "seen", "lock"};
 
 // The record's name before the store is active, and again while it is being removed.
 constexpr const char* unfinished_mark = "unfinished";
