@@ -1,6 +1,7 @@
 #include "agent/home/outbox.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "agent/contact.h"
 #include "agent/hold_point.h"
@@ -80,7 +81,9 @@ void Outbox::begin_round() {
       },
       [this](const Result<image::home::LeftStores>& left) {
         if (!left) return end_round(tl::unexpected(left.error()));
+        const std::size_t known = items_.size();
         add(left->stores);
+        for (Item& item : items_ | std::views::drop(known)) item.was_left = true;
         for (const std::string& reason : left->unreadable)
           items_.push_back({{.kind = Kind::failed, .reason = reason}});
         queue_items();
@@ -141,7 +144,8 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   const JobId job = item.outcome.job;
-  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign}}, item.parcel,
+  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign}},
+              item.parcel,
               std::bind_front(&Outbox::conclude, this, std::ref(item),
                               is_here ? Kind::returned : Kind::settled));
 }
@@ -149,7 +153,11 @@ void Outbox::deliver(Item& item) {
 void Outbox::ship(Item& item, FirstNode& to) {
   if (unreached_.contains(to.name)) return keep(item, Kind::waiting, unreached_[to.name]);
   log_info("files: bringing {} back to {}", item.roots.front().directory, to.name);
+  // An earlier try, of this agent or of the one that has left the store, may have failed on a path
+  // that drops large packets.
+  const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to, item.outcome.job, item.parcel,
+                    is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item](const Result<Summary>& summary) {
                       if (summary || shipment_->has_reached_agent())
                         return conclude(item, Kind::returned, summary);

@@ -47,6 +47,7 @@ class Outbox {
     std::vector<image::local::StoredRoot> roots;
     std::shared_ptr<image::local::Store> store;         // has the locks; null once it is removed
     std::shared_ptr<const image::home::Parcel> parcel;  // null until it has been surveyed
+    bool was_left = false;                              // a search has found it
   };
 
   net::FileWorker& worker();

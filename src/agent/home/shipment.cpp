@@ -7,7 +7,7 @@ namespace ferry::agent::home {
 
 Shipment::Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority,
                    FirstNode to, JobId job, std::shared_ptr<const image::home::Parcel> parcel,
-                   std::function<void(Result<Summary>)> done)
+                   net::Packets packets, std::function<void(Result<Summary>)> done)
     : loop_(loop),
       worker_(worker),
       authority_(authority),
@@ -15,6 +15,7 @@ Shipment::Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& au
       job_(job),
       parcel_(std::move(parcel)),
       done_(std::move(done)) {
+  if (packets == net::Packets::small) small_packets_ = net::use_small_packets(loop, to_.address);
   dial_ = dial_line(loop, to_.address, authority_.credentials, [this](auto connection) {
     connection ? open_line(*connection) : finish(tl::unexpected(connection.error()));
   });

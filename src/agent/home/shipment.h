@@ -4,6 +4,7 @@
 #include "agent/home/line.h"
 #include "image/home/parcel.h"
 #include "net/file_worker.h"
+#include "net/socket.h"
 
 namespace ferry::agent::home {
 
@@ -17,7 +18,7 @@ class Shipment {
  public:
   // `done` may destroy this. With a summary, the files are durable there.
   Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority, FirstNode to,
-           JobId job, std::shared_ptr<const image::home::Parcel> parcel,
+           JobId job, std::shared_ptr<const image::home::Parcel> parcel, net::Packets packets,
            std::function<void(Result<Summary>)> done);
   ~Shipment();
 
@@ -36,6 +37,7 @@ class Shipment {
   JobId job_;
   std::shared_ptr<const image::home::Parcel> parcel_;
   std::function<void(Result<Summary>)> done_;
+  net::Pending small_packets_;
   net::Pending dial_;
   std::optional<Line> line_;
   std::shared_ptr<Stream> stream_;
