@@ -206,10 +206,26 @@ def test_if_the_first_node_is_gone_the_files_get_their_names_where_the_group_end
     site.drain_and_change()
     site.nodes.power_off("host0")
     said = site.end().ok().stderr
+    site.recover("--gone", "host0").ok()
     found = site.files("host1")
     (aside,) = (name for name in found if name.startswith("restart.before-"))
     assert found == {**CHANGED, aside: "staged"}
     assert "host0 is gone" in said and "on host1" in said and f"{ferry.directory}/out" in said
+
+
+def test_recover_mends_a_first_node_that_was_only_cut_off(ferry, site):
+    site.drain_and_change()
+    site.network.isolate("host0")
+    assert "ferry recover" in site.end().ok().stderr
+    assert site.files("host0") == STAGED and CHANGED.items() <= site.files("host1").items()
+    site.run("host1", "rm input")
+    assert "--gone host0" in site.recover().ok().stderr
+    site.nodes.kill("host0")
+    site.power_on("host0")
+    site.recover().ok()
+    assert site.files("host0") == CHANGED
+    assert site.files("host1") == {name: text for name, text in CHANGED.items() if name != "input"}
+    assert not list(ferry.home.glob("returns/*"))
 
 
 def test_a_first_node_that_has_come_back_empty_gets_all_its_files(site):

@@ -144,10 +144,12 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   const JobId job = item.outcome.job;
+  Inbox::OnDone done = std::bind_front(&Outbox::conclude, this, std::ref(item),
+                                       is_here ? Kind::returned : Kind::settled);
+  if (!is_here && to.state == FirstNode::State::silent && has_changes)
+    done = std::bind_front(&Outbox::leave_for_later, this, std::ref(item));
   inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign}},
-              item.parcel,
-              std::bind_front(&Outbox::conclude, this, std::ref(item),
-                              is_here ? Kind::returned : Kind::settled));
+              item.parcel, std::move(done));
 }
 
 void Outbox::ship(Item& item, FirstNode& to) {
@@ -183,6 +185,20 @@ void Outbox::conclude(Item& item, Kind kind, const Result<Summary>& summary) {
         item = {{kind, item.outcome.job, item.outcome.first_node, "", {}, summary}};
         take_next();
       });
+}
+
+// The first node may come back with outdated files. The locks go, so that a search finds the store.
+void Outbox::leave_for_later(Item& item, const Result<Summary>& summary) {
+  if (!summary) return keep(item, Kind::failed, summary.error().message);
+  log_info("files: those of {} have their real names here, and their store stays",
+           item.outcome.first_node);
+  worker().run([parcel = item.parcel] { return image::home::mark_settled(*parcel); },
+               [this, &item, summary = *summary](const Result<>& marked) {
+                 if (!marked) log_warning("files: {}", marked.error().message);
+                 const Outcome& was = item.outcome;
+                 item = {{Kind::settled, was.job, was.first_node, "", was.copies, summary}};
+                 take_next();
+               });
 }
 
 void Outbox::keep(Item& item, Kind kind, std::string reason) {

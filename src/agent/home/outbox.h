@@ -60,6 +60,7 @@ class Outbox {
   void deliver(Item& item);
   void ship(Item& item, FirstNode& to);
   void conclude(Item& item, Outcome::Kind kind, const Result<Summary>& summary);
+  void leave_for_later(Item& item, const Result<Summary>& summary);
   void keep(Item& item, Outcome::Kind kind, std::string reason);
 
   net::Loop& loop_;

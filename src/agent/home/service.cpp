@@ -109,8 +109,11 @@ image::home::Tenure Service::tenure_of(JobId job) const {
 
 void Service::update_records() {
   for (auto& [id, job] : jobs_) {
-    if (job.is_brought_back && std::ranges::all_of(outbox_.outcomes(id), &Outcome::is_done))
-      job.record.note_holders({}, {});
+    const std::vector<Outcome> outcomes = outbox_.outcomes(id);
+    if (!job.is_brought_back || !std::ranges::all_of(outcomes, &Outcome::is_done)) continue;
+    job.keeps_store |=
+        std::ranges::any_of(outcomes, [](const auto& each) { return !each.copies.empty(); });
+    if (!job.keeps_store) job.record.note_holders({}, {});
   }
 }
 

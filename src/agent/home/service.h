@@ -57,6 +57,7 @@ class Service {
     bool has_ended = false;
     bool is_brought_back = false;  // its stores are in the outbox
     bool was_asked = false;        // about them
+    bool keeps_store = false;      // for a silent first node, until `ferry recover` takes it
     RecordKeeper record;
     net::Timer expiry;
   };

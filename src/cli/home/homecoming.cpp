@@ -37,7 +37,8 @@ int Homecoming::finish(int job_status) {
   record_.note_holders(holders, directories_of(spec_));
   const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
   for (const std::string& line : verdict.lines) say("{}", line);
-  if (verdict.is_complete && (has_predecessor_ || record_.has_written())) remove_records();
+  if (verdict.is_complete && !verdict.keeps_store && (has_predecessor_ || record_.has_written()))
+    remove_records();
   return exit_status_after(verdict, job_status);
 }
 

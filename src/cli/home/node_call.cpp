@@ -64,8 +64,8 @@ void NodeCall::probe(const Error& why_no_agent) {
     is_up_ = socket || (is_refused && !stands_in);
     // ssh may get through a firewall that drops the probe. srun would wait for minutes.
     const Launcher launcher = setting_.spec.agents.launcher;
-    const bool is_silent = !socket && !is_refused;
-    if (launcher == Launcher::none || (launcher == Launcher::slurm && is_silent))
+    is_silent_ = !socket && !is_refused;
+    if (launcher == Launcher::none || (launcher == Launcher::slurm && is_silent_))
       return give_up(why_no_agent);
     if (setting_.unstarted.contains(node_.name)) return give_up({"it is not in this allocation"});
     start_agent();
@@ -115,7 +115,9 @@ int NodeCall::end_command() {
 void NodeCall::give_up(const Error& error) {
   log_warning("files: {} is {}: {}", node_.name, is_up_ ? "up, with no agent" : "gone",
               error.message);
-  node_.state = is_up_ ? FirstNode::State::no_agent : FirstNode::State::gone;
+  using enum FirstNode::State;
+  node_.state = is_silent_ ? silent : gone;
+  if (is_up_) node_.state = no_agent;
   node_.reason = error.message;
   done_();
 }

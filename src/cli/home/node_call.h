@@ -47,7 +47,8 @@ class NodeCall {
   NodeId id_;
   net::Task done_;
   protocol::home::FirstNode node_;
-  bool is_up_ = false;  // its kernel or its shell has answered
+  bool is_up_ = false;      // its kernel or its shell has answered
+  bool is_silent_ = false;  // to the probe
   AgentCommand command_;
   std::vector<protocol::NodeSpec> announced_;
   std::optional<AgentStart> start_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -20,6 +21,8 @@ namespace {
 
 // Another process may change a file between the plan and its step. The next plan keeps both.
 constexpr int plans_max = 3;
+
+constexpr const char* settled_mark = "settled";
 
 // On the stream, the recipient speaks first, so that a sender which waits for its turn has nothing
 // unread under way. Then, for each root: its record, its versions, and the recipient's requests.
@@ -95,6 +98,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   SurveyedRoot root{stored, {.before = FERRY_TRY(local::read_origin(stored))}};
   auto& [before, after, seen] = root.versions;
   seen = local::read_seen(stored);
+  root.is_settled = access(stored.file(settled_mark).c_str(), F_OK) == 0;
   before.erase(".");
   after = before;
   for (const local::Change& change : FERRY_TRY(local::list_changes(stored))) {
@@ -142,9 +146,16 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
     SurveyedRoot root = FERRY_TRY(survey_root(stored));
-    if (root.has_changes || !root.versions.before.empty() || !root.versions.seen.empty()) parcel.push_back(std::move(root));
+    if (root.has_changes || !root.versions.before.empty() || !root.versions.seen.empty())
+      parcel.push_back(std::move(root));
   }
   return parcel;
+}
+
+Result<> mark_settled(const Parcel& parcel) {
+  for (const SurveyedRoot& root : parcel)
+    FERRY_TRY(open_file(root.stored.file(settled_mark), O_WRONLY | O_CREAT));
+  return {};
 }
 
 Result<> send(const Parcel& parcel, Stream& stream) {
@@ -179,6 +190,7 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
 Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& parcel) {
   Plans plans;
   for (const SurveyedRoot& root : parcel) {
+    if (root.is_settled && address.tenure.site == Site::foreign) continue;
     const auto readable = FERRY_TRY(local::ReadableCopy::open(root.stored));
     const Fetch fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
     plans[root.stored.record.root] =
@@ -194,7 +206,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                                     fmt::format("ferry-{:08x}", address.job >> 32), history};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
-    const bool is_idle = address.tenure.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
+    const bool is_idle =
+        address.tenure.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
     const Result<> applied = is_idle ? Result<>() : carry_out(plan, record, fetch);
     if (applied) {
       history = std::move(plan.history);

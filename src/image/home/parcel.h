@@ -12,6 +12,7 @@ struct SurveyedRoot {
   local::StoredRoot stored;
   Versions versions;
   bool has_changes = false;
+  bool is_settled = false;  // its files have had their real names on this node
 };
 using Parcel = std::vector<SurveyedRoot>;
 
@@ -25,6 +26,9 @@ Result<LeftStores> take_left_stores(const local::Scope& scope, std::optional<std
 
 // Leaves out the roots that have never had a file. No rank may be running.
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots);
+
+// For a store that stays after that, so that files which the user then removes do not come back.
+Result<> mark_settled(const Parcel& parcel);
 
 // Meets Recipient::receive().
 Result<> send(const Parcel& parcel, Stream& stream);

@@ -58,7 +58,7 @@ struct Outcome {
     waiting,   // the store has not been offered, or its first node's agent was not reached
     failed,    // the store stays
     returned,  // its changes are on the first node
-    settled,   // its files have their real names at the holder
+    settled,  // its files have their real names at the holder; it stays if the first node is silent
   };
   Kind kind = Kind::waiting;
   JobId job = 0;
@@ -74,6 +74,7 @@ struct FirstNode {
   enum class State : std::uint8_t {
     serving,   // an agent listens at the address
     no_agent,  // the node is up, so it may have outdated copies
+    silent,    // it may be gone, or only cut off
     gone,
   };
   std::string name;

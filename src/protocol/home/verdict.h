@@ -13,8 +13,9 @@ struct HolderReport {
 
 struct Verdict {
   std::vector<std::string> lines;
-  bool is_complete = true;       // no store is left
+  bool is_complete = true;       // no store waits to give its files their names
   bool leaves_outdated = false;  // some first node has another file in place of the job's
+  bool keeps_store = false;  // for a first node that may be only cut off; so the record must stay
 
   bool is_good() const { return is_complete && !leaves_outdated; }
 };
