@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
 #include "image/cpu/features.h"
+#include "image/disk_identity.h"
 #include "image/local/disks.h"
 #include "link/rdma/loopback.h"
 #include "link/rdma/verbs.h"
@@ -98,7 +99,9 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::AgentKey& key, Lifetime li
       idle_after_(loop),
       listener_(loop, std::move(socket), key, listener_handlers()) {
   if (lifetime == Lifetime::standing) drain_socket_.emplace();
-  std::ignore = image::local::describe_disks();  // takes the lock that outlasts every job
+  // These open what outlasts every job.
+  std::ignore = image::local::describe_disks();
+  std::ignore = image::own_disk_identity();
   await_offer();
 }
 

@@ -142,7 +142,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void open_state_streams(const net::Paths& paths, std::size_t count_max);
   void watch_paths(const net::Paths& paths);
   void open_stream(StreamPlace place, const net::Path& path,
-                   std::function<void(std::unique_ptr<Stream>)> use);
+                   std::function<void(std::unique_ptr<Stream>)> use, int dials = 1);
   void abort_for_stream(std::string reason, move::RetryPolicy retry_policy);
   bool doubts_other_paths() const;
   void close_streams();

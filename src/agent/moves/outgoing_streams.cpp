@@ -124,15 +124,21 @@ bool Outgoing::doubts_other_paths() const {
          (has_lost_stream_ || machine().has_destination_lost_stream());
 }
 
+// A destination whose port is flooded drops its oldest handshakes, so one that is cut is repeated.
 void Outgoing::open_stream(StreamPlace place, const net::Path& path,
-                           std::function<void(std::unique_ptr<Stream>)> use) {
+                           std::function<void(std::unique_ptr<Stream>)> use, int dials) {
+  constexpr int dials_max = 4;
   const Context& context = move_context_.context;
   dials_.push_back(
       net::open_stream(context.loop, {context.spec.nodes[report().destination].address, path.ip},
                        context.credentials, context.self,
                        stream_ticket(destination_voter_id_, place), timeouts::state_stream_dial,
-                       [this, use, ip = path.ip](Result<std::unique_ptr<Stream>> stream) {
+                       [this, use, place, path, dials](Result<std::unique_ptr<Stream>> stream) {
+                         const std::string& ip = path.ip;
                          if (!stream) {
+                           const int number = stream.error().error_number;
+                           if ((number == EPIPE || number == ECONNRESET) && dials < dials_max)
+                             return open_stream(place, path, use, dials + 1);
                            has_lost_stream_ |= !ip.empty() && machine().outcome().reason.empty();
                            return lose_destination(stream.error());
                          }

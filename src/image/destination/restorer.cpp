@@ -115,7 +115,7 @@ struct Restorer::State {
 
   Result<GroupFiles> open_local_copy() {
     if (!local_copy) return GroupFiles{origin};
-    const GroupFiles group{origin, FERRY_TRY(local_copy->copied_files()), local_copy->own_rules()};
+    GroupFiles group{origin, FERRY_TRY(local_copy->copied_files()), local_copy->own_rules()};
     FERRY_TRY(mount_local_copy());
     process->warnings.merge(local_copy->warnings());
     return group;

@@ -313,7 +313,11 @@ Result<Manifest> Checkpointer::inspect() {
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
   state_->observe();
   requirements.clocks = read_clocks(process.identity->clocks);
-  if (state_->local_files) requirements.local = FERRY_TRY(state_->local_files->offer());
+  if (state_->local_files) {
+    requirements.local = FERRY_TRY(state_->local_files->offer());
+    for (File& file : requirements.files.files)
+      file.carried = file.carried && !state_->local_files->is_same_everywhere(file.path);
+  }
   Manifest manifest{memory_to_book(found), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail("the list of its open and mapped files has {} bytes, and may have {}",

@@ -1,6 +1,7 @@
 #include "image/source/local_files.h"
 
 #include "base/random.h"
+#include "image/local/paths.h"
 #include "image/replay/messages.h"
 #include "image/wire.h"
 
@@ -8,7 +9,13 @@ namespace ferry::image {
 
 LocalFiles::LocalFiles(const local::Scope& scope, const std::shared_ptr<const local::Store>& store)
     : offer_{.id = random_number(), .group = scope.group, .has_store = store != nullptr},
-      departure_(scope, store) {}
+      departure_(scope, store),
+      declared_(scope.declared) {}
+
+bool LocalFiles::is_same_everywhere(const std::string& path) const {
+  return local::is_within_any(path, declared_.same_everywhere) &&
+         !local::is_within_any(path, declared_.local) && !offer_.has_store;
+}
 
 Result<LocalOffer> LocalFiles::offer() const {
   LocalOffer offer = offer_;

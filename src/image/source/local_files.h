@@ -2,6 +2,8 @@
 // one of those ranks. All calls but the constructor block.
 #pragma once
 
+#include <atomic>
+
 #include "image/local/departure.h"
 
 namespace ferry::image {
@@ -28,12 +30,16 @@ class LocalFiles {
   // For a dry run, in place of send_ahead(). `disks` is the destination's Restorer::disks().
   Result<> try_out(Stream& stream, ByteView disks) const;
 
+  // Whether the user has said that every node has its own.
+  bool is_same_everywhere(const std::string& path) const;
+
   // After capture().
   bool carries(const std::string& path) const { return is_captured_ && departure_.carries(path); }
 
  private:
   LocalOffer offer_;
   local::Departure departure_;
+  DeclaredDirectories declared_;
   std::atomic<bool> is_captured_ = false;
 };
 
