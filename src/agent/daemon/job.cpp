@@ -173,10 +173,11 @@ struct Job::Parts {
     moves.on_rank_change(rank);
     obstacle_watch.on_rank_change(rank);
     home_service.note_stores(spec.id, moves.stores());
-    home_service.note_real_paths(spec.id, std::ranges::any_of(ranks.reports(), [this](const auto& report) {
-      const auto process = ranks.process(report.rank);
-      return !report.exited && process && !process->store();
-    }));
+    home_service.note_real_paths(spec.id,
+                                 std::ranges::any_of(ranks.reports(), [this](const auto& report) {
+                                   const auto process = ranks.process(report.rank);
+                                   return !report.exited && process && !process->store();
+                                 }));
     if (ranks.find(rank)) tree.report_now();  // a move itself reports a rank that leaves
     leave_if_finished();
   }

@@ -51,7 +51,11 @@ bool stays_below_root(const std::string& path) {
 class Planner {
  public:
   Planner(const Versions& versions, const Circumstances& circumstances, const RealFiles& real)
-      : before_(versions.before), after_(versions.after), seen_(versions.seen), given_(circumstances), real_(real) {}
+      : before_(versions.before),
+        after_(versions.after),
+        seen_(versions.seen),
+        given_(circumstances),
+        real_(real) {}
 
   Result<Plan> run() {
     plan_.history = given_.earlier;

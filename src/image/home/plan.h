@@ -18,7 +18,7 @@ using local::FileStates;
 struct Versions {
   FileStates before;
   FileStates after;  // equal inodes are hard links
-  FileStates seen;  // see local/seen.h
+  FileStates seen;   // see local/seen.h
 };
 
 enum class Site : std::uint8_t {

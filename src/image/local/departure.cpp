@@ -204,7 +204,8 @@ struct Departure::State {
     return plan;
   }
 
-  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers, bool is_last) const {
+  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers,
+                     bool is_last) const {
     if (!source.sender) {
       source.sender.emplace(source.top.get(),
                             TreeSender::Options{source.path, arrived(), scope.accepted});

@@ -25,8 +25,8 @@ namespace ferry::image::local {
 constexpr std::uint32_t store_format_version = 1;
 
 // What an active store has beside its tree.
-inline constexpr std::array store_files{"canary",   "record",  "origin",
-                                        "baseline", "arrived", "seen", "lock"};
+inline constexpr std::array store_files{"canary",  "record", "origin", "baseline",
+                                        "arrived", "seen",   "lock"};
 
 // The record's name before the store is active, and again while it is being removed.
 constexpr const char* unfinished_mark = "unfinished";

@@ -18,8 +18,9 @@ void note_seen(const StoredRoot& root, const Tree& tree) {
     for (const Entry& entry : directory.entries) {
       const Status& status = entry.status;
       if (status.times.changed < root.record.activated) continue;
-      changes.push_back({joined(directory.path, entry.name),
-                         FileState{.mode = status.mode, .size = status.size, .modified = status.times.modified}});
+      changes.push_back(
+          {joined(directory.path, entry.name),
+           FileState{.mode = status.mode, .size = status.size, .modified = status.times.modified}});
     }
   }
   note_seen(root, std::move(changes), {});
