@@ -6,6 +6,7 @@ from .base import NEVER, Checks
 
 # The shell's pid, a wrapper's copy of the output, the job's TMPDIR, and what the actors have made.
 UNCOMPARED = re.compile(r"(child|copy)\.\d+|tmp(/|$)|halt|neighbour\.log|filler")
+REMOVED = re.compile(r"closed_files\.\d+/(page|draft)\.\d+")
 SET_ASIDE = re.compile(r"\.(before-)?ferry-[\w-]+(/|$)")
 
 
@@ -103,6 +104,15 @@ class Homes(Checks):
                 )
                 self.hold(103, not wrong, f"the spare {node}, {event['when']}, has {wrong}")
 
+    def is_duplicate(self, home, name):
+        """A moved sibling's outdated copy of a rank's file: beside it, or where that rank has removed a page."""
+        owner = re.match(r"[a-z_]+\.(\d+)", name)
+        if not owner or not (SET_ASIDE.search(name) or REMOVED.fullmatch(name)):
+            return False
+        rank, homes = int(owner[1]), self.plan["homes"]
+        siblings = [self.commits[other] for other in self.record.ranks if other != rank and homes[other] == home]
+        return bool(self.plan["parting"]) and homes[rank : rank + 1] == [home] and any(siblings)
+
     def hold_home(self, promise, event, home, due):
         found = comparable(event["trees"].get(home, {}))
         guests = [
@@ -110,9 +120,7 @@ class Homes(Checks):
             for rank, other in enumerate(self.plan["homes"])
             if self.was_away(other) and self.stays[rank][-1][0] == home
         ]
-        # Parted ranks have accepted outdated duplicates of each other's files, also of those that are gone by now.
-        if self.plan["parting"] and self.plan["homes"].count(home) > 1:
-            found = {name: value for name, value in found.items() if name in due}
+        found = {name: value for name, value in found.items() if name in due or not self.is_duplicate(home, name)}
         # A squatter's empty file travels with the group that it meets, and comes back to a node that has been wiped.
         squatted = {e["name"] for e in self.record.of("fault") if e["what"] == "squatter"} - due.keys()
         found = {name: value for name, value in found.items() if name not in squatted or not value.startswith("0 ")}
