@@ -5,7 +5,7 @@ so each row names its own. The last change to `src` is ec609a7a.
 
 | Check | Commit | Result |
 |---|---|---|
-| The promises' audit | cb1dedcc | 184 jobs. It found four new bugs, of which three are fixed: [results](../tests/promises/results.md) |
+| The promises' audit | cb1dedcc | 184 jobs. It found four new bugs, of which three are fixed. Its results are in `tests/promises/results.md` of 73ba6eef |
 | The fault matrix | cb1dedcc | All 2,500 cases passed |
 | Failing calls | bc8e40cd | **35 of 96 shards ran**, and passed. Of 26 on f16ec452, one [hung](bugs/stale-wake-count.md) |
 | The soak | 9cd3a99c | **8 of its 40 jobs ran**, and passed: 400 drains and 200 million messages |
