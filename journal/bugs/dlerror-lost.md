@@ -10,6 +10,7 @@ was tried first, and brought back [the hang in a handler's exit](exit-in-handler
 **Cost.** After such a load the destructor has work again, so that hang is possible until the next `dlopen`.
 
 **Test.** `process/dlerror-lost`, `process/dlerror-lost-by-idn`, `process/dlerror-lost-by-getpwuid`.
-`process/exit-in-handler-after-iconv` is expected to fail.
+
+**Ended.** New libraries are no longer noted, since [the node moves whole](../store-in-a-move.md). `process/exit-in-handler-after-iconv` passes.
 
 **Found by.** A tester of recent fixes.
