@@ -43,3 +43,4 @@ A case of the kind "must not harm" accepts a right move or a refusal, so the thi
 | 32 | Python's short write | Is right | `process/python-helper-short-write`, `process/python-by-dlopen-short-write` |
 
 One more was found later, by plain use: [a job script copied the old restart file home](bugs/stage-out-after-drain.md). [Files go home](files-go-home.md) has ended that.
+A search for faults in the new design found others, in the links to a store and in the return. Their tests are in `tests/system/test_files_beside_others.py`, and the known issues list those that are open.
