@@ -172,9 +172,14 @@ promises-short: everything
 asan: everything
 	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link
 
-sanitize: asan
+.PHONY: fuzz-short tsan
+fuzz-short: asan
 	@scripts/fuzz $(BUILD)-asan
+
+tsan: everything
 	@scripts/run-sanitized $(BUILD) tsan thread
+
+sanitize: fuzz-short tsan
 
 fuzz: asan
 	@scripts/fuzz $(BUILD)-asan $(FUZZ_SECONDS)
