@@ -27,14 +27,26 @@ plan repeatable, so the return needs no journal of its own. The node reads only 
 
 ## Decisions in the corners
 
-- **A conflict gives 125 only if the group's version is the later one.** Then the script would find an older file in place of a newer. If the node's is later, an
-  undisturbed run would have ended with it too. Always 125 would fail a long job for a cache file; never would break the promise of status 0.
-- **A missing file is restored only on evidence of a wipe:** the node's agent is a new one, or the root has lost every file while the group still worked in it.
-  Always restoring brings back the lock and temporary files of a neighbouring job. Never restoring loses the output from before the drain, since the store is its only copy.
+- **Every conflict in which the job's version lacks its name gives 125.** At first only a later version of the group's did. But a mere query checkpoints a stale SQLite database
+  at home, which makes it the later one: 1 row of 51, with status 0. The cost is a 125 for a cache file that both sides have written. An older duplicate of a parted sibling's does not count.
+- **A missing file that was written during the job is never dropped.** At first it was restored only if the agent was a new one, or the root had lost every file. A cleaner that left one
+  file in /tmp then cost the output from before the drain, and a /tmp whose only file was another job's lock got that lock back. No walk can tell the job's file from a bystander's.
+  Always restoring revives locks, and never restoring loses output. So the name comes back only in a directory that the group's later work makes again, and the rest goes to `removed.ferry-ID`.
+  The cost is that directory, for a neighbour's temporary files. A removal counts as the job's own if its directory last changed before the last rank left the real paths.
+  A file whose time the group has changed is output, even with equal contents; the first plan took a rerun's equal result for an unchanged file.
+- **A rename goes home as a rename.** As a removal and a new file, it took the script's open log and its working directory away. Inode numbers do not outlast a move, so a file is matched by its contents
+  and time, and a directory by such a file. Only the inode that left is renamed, which also shows a repeated plan that the step is done. A file that is open for writing is never removed.
+- **On a foreign node, another job's stale copy is set aside.** Two jobs of one node carry each other's files, and the first to end names its copies. The second took them for that node's own output, as they
+  were newer than its start. They are known by being the version that left, or by contents that are older than both their inode and the job's version.
+- **The store stays for a silent first node.** Fifteen seconds of silence made a node gone for good, with outdated files and nothing to mend them from. The real names are hard links, so the store takes no more room,
+  but it holds that room until `ferry recover` has run. A mark in it keeps a second `recover` from bringing back what the user has since removed.
+- **A second try uses small packets,** as the mesh does after a broken connection. A path that drops large ones barred every return.
 - **A file that is open for writing is rewritten in place.** After a rename, what the job script prints later would go to a file with no name. A read lease asks the kernel for that.
   A loss of power within such a rewrite leaves a mixed file, and `ferry recover` then keeps the job's whole version beside it.
 - **Files get their names by hard links.** On the node that has the store, a rename would take them out of it, and after a loss of power they would count as removed by the group.
 - **Parted ranks bring a copy each.** The recipient remembers what the earlier copies did, or a sibling's outdated duplicate would restore a removed file or hold a name.
+  That missed a file which was made after the group had left, and removed after it was parted: it was in no list of the remover's. A store now lists the versions that it has had at each move.
+  A duplicate is dropped only if a sibling had that very version and has it under no name now. Dropping every older version, or by name alone, could lose a file that one rank has renamed back.
 - **Gone or up.** A node is up if its kernel refuses or accepts a connection, or ssh runs a command there. A loopback address proves nothing, and a node that Slurm has taken away is beyond the script's reach.
 
 ## Who drives it

@@ -161,3 +161,14 @@ def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, si
     site.end().ok()
     second.finish()
     expect(site.files("host1")["output"], "day 2")
+
+
+@open_bug("a rename of a file that was made away from home leaves no trace that is safe to act on")
+def test_a_file_that_a_rank_has_renamed_does_not_come_back_from_a_parted_sibling(site):
+    site.launch("-n", 2, "--spares", 2, "--independent-ranks")
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(0, "open('draft', 'w').write('1')")
+    site.job.move([1], "host2")
+    site.ranks.must(0, "os.rename('draft', 'page')")
+    site.end().ok()
+    expect("draft" in site.files("host0"), False)
