@@ -160,7 +160,7 @@ def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, si
     second.must(0, "open('output', 'w').write('day 2')")
     site.end().ok()
     second.finish()
-    expect(site.files("host1")["output"], "day 2")
+    expect(site.run("host1", "cat output"), "day 2")
 
 
 @open_bug("a rename of a file that was made away from home leaves no trace that is safe to act on")

@@ -217,7 +217,7 @@ def test_recover_mends_a_first_node_that_was_only_cut_off(ferry, site):
     site.drain_and_change()
     site.network.isolate("host0")
     assert "ferry recover" in site.end().ok().stderr
-    assert site.files("host0") == STAGED and CHANGED.items() <= site.files("host1").items()
+    assert site.files("host0") == STAGED and site.run("host1", "tar c . >/dev/null; cat restart") == "day 18"
     site.run("host1", "rm input")
     assert "--gone host0" in site.recover().ok().stderr
     site.nodes.kill("host0")

@@ -152,9 +152,13 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   return parcel;
 }
 
+// A directory that cannot be listed would fail the user's `tar`, `find` and `rm -r`.
 Result<> mark_settled(const Parcel& parcel) {
-  for (const SurveyedRoot& root : parcel)
+  for (const SurveyedRoot& root : parcel) {
     FERRY_TRY(open_file(root.stored.file(settled_mark), O_WRONLY | O_CREAT));
+    if (chmod(root.stored.directory.c_str(), S_IRWXU) != 0)
+      return fail_errno("cannot open up {}", root.stored.directory);
+  }
   return {};
 }
 
