@@ -153,7 +153,8 @@ def test_parted_ranks_each_bring_their_own_changes(site):
 def test_a_file_that_a_rank_has_removed_does_not_come_back_from_a_parted_sibling(site, remover):
     site.launch("-n", 2, "--spares", 2, "--independent-ranks")
     site.job.drain("host0", "--to", "host1")
-    site.ranks.must(remover, "open('page', 'w').write('1'); open('scrap', 'w').write('2'); open('kept', 'w').write('3')")
+    site.ranks.must(remover, "open('page', 'w').write('1'); open('scrap', 'w').write('2')")
+    site.ranks.must(remover, "open('kept', 'w').write('3')")
     site.job.move([1], "host2")
     site.ranks.must(remover, "os.remove('page'); os.remove('scrap')")
     site.end().ok()

@@ -196,7 +196,7 @@ void Outbox::leave_for_later(Item& item, const Result<Summary>& summary) {
                [this, &item, summary = *summary](const Result<>& marked) {
                  if (!marked) log_warning("files: {}", marked.error().message);
                  const Outcome& was = item.outcome;
-                 item = {{Kind::settled, was.job, was.first_node, "", was.copies, summary}};
+                 item = {{Kind::settled, was.job, was.first_node, "", was.copies, summary, true}};
                  take_next();
                });
 }

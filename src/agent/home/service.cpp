@@ -111,8 +111,7 @@ void Service::update_records() {
   for (auto& [id, job] : jobs_) {
     const std::vector<Outcome> outcomes = outbox_.outcomes(id);
     if (!job.is_brought_back || !std::ranges::all_of(outcomes, &Outcome::is_done)) continue;
-    job.keeps_store |=
-        std::ranges::any_of(outcomes, [](const auto& each) { return !each.copies.empty(); });
+    job.keeps_store |= std::ranges::any_of(outcomes, &Outcome::keeps_store);
     if (!job.keeps_store) job.record.note_holders({}, {});
   }
 }

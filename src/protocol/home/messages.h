@@ -58,7 +58,7 @@ struct Outcome {
     waiting,   // the store has not been offered, or its first node's agent was not reached
     failed,    // the store stays
     returned,  // its changes are on the first node
-    settled,  // its files have their real names at the holder; it stays if the first node is silent
+    settled,   // its files have their real names at the holder
   };
   Kind kind = Kind::waiting;
   JobId job = 0;
@@ -66,6 +66,7 @@ struct Outcome {
   std::string reason;               // why it waits or has failed
   std::vector<std::string> copies;  // the store's directories, while it stays
   Summary summary;
+  bool keeps_store = false;  // although it is settled, since the first node is only silent
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };

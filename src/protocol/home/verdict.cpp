@@ -62,12 +62,12 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
     verdict.lines.push_back(
         fmt::format("{} is gone, so its local files are now on {}, under their own names: {}",
                     outcome.first_node, holder, list_paths(summary)));
-  } else if (detail == Detail::all && outcome.copies.empty()) {
+  } else if (detail == Detail::all && !outcome.keeps_store) {
     verdict.lines.push_back(fmt::format(
         "the local files of {} are up to date on {}: {} written, {} removed", outcome.first_node,
         is_settled ? holder : outcome.first_node, summary.written, summary.removed));
   }
-  if (!outcome.copies.empty()) {
+  if (outcome.keeps_store) {
     verdict.keeps_store = true;
     verdict.lines.push_back(fmt::format(
         "if {0} is only cut off, its local files are outdated; run `ferry recover` when it answers "

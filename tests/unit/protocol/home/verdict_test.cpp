@@ -52,7 +52,7 @@ TEST(HomeVerdict, NamesTheNodeAndThePathsIfTheFirstNodeIsGone) {
   EXPECT_TRUE(verdict.is_good());
 }
 
-TEST(HomeVerdict, AConflictGives125OnlyIfTheFirstNodeKeepsTheOlderVersion) {
+TEST(HomeVerdict, AConflictGives125OnlyIfTheFirstNodeKeepsAVersionThatIsNotTheJobs) {
   const Verdict newer = judge_one(Kind::returned, with_conflict(false));
   EXPECT_THAT(newer.lines, ElementsAre(HasSubstr("/tmp/a.ferry-1")));
   EXPECT_EQ(exit_status_after(newer, 0), 0);
