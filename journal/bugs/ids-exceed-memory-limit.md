@@ -15,3 +15,15 @@ need numbers only where the destination has another disk, so they follow its ans
 **Test.** `memory/ids-exceed-memory-limit` and `memory/listing-exceeds-memory-limit`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
+
+## Again, once all local files travelled
+
+**Symptom.** With 150,000 local files and 25 MiB left under the limit, a drain had the rank killed. The walk and the sender's tables hold every file at once, and nothing counted them.
+
+**Fix.** `TableRoom` counts each file before the walk keeps it, and the names of a directory as they are read. A first pass, a dry run and the survey may take half of the free memory, so that the pass
+in the freeze still fits. The destination checks its own tables against the plan's count. Tables under 4 MiB are not checked.
+
+**Cost.** Such a drain is refused, although the lists in parts had moved it. So `memory/listing-exceeds-memory-limit`, which demands the move, is an open bug, and `memory/many-files-near-memory-limit`
+holds the same job to surviving. To move it, the tables would have to take under 100 bytes a file, or lie on a disk.
+
+**Left.** The walks that renew a store's canary and send its files home are not counted. They take about an eighth of what the arrival was checked for.

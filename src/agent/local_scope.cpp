@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "agent/contact.h"
+#include "agent/moves/node_memory.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent {
@@ -46,7 +47,8 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                             .home_directory = path_in_variable(part, "HOME="),
                             .own_paths = own_files(),
                             .declared = spec.declared,
-                            .accepted = accepted};
+                            .accepted = accepted,
+                            .free_memory = memory_gauge(context)};
   if (const std::string home = absolute(ferry_home());
       !image::local::is_within(part.working_directory, home))
     scope.own_paths.push_back(home);

@@ -12,6 +12,7 @@
 #include "image/local/left_stores.h"
 #include "image/local/new_root.h"
 #include "image/local/paths.h"
+#include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
@@ -116,9 +117,20 @@ struct Arrival::State {
     return {};
   }
 
+  Result<> check_table_room(std::uint64_t files, std::uint64_t contents_bytes) const {
+    const std::uint64_t bytes = files * table_bytes_per_file;
+    if (bytes <= small_table_bytes || !free_memory || bytes + contents_bytes <= free_memory())
+      return {};
+    return fail(
+        "a list of its {} local files needs {} MiB of memory, which the destination does not have "
+        "free; raise the limit, or leave some out with --same-everywhere",
+        files, bytes / mebibyte);
+  }
+
   Result<> check_room_for(const Plan& next) {
     std::map<std::uint64_t, Need> needs;
     std::uint64_t in_memory = 0;
+    std::uint64_t new_files = 0;
     for (std::size_t index = 0; index < next.roots.size(); ++index) {
       const RootPlan& now = next.roots[index];
       const RootPlan before = plan ? plan->roots[index] : RootPlan();
@@ -127,12 +139,14 @@ struct Arrival::State {
       const std::uint64_t device = status_at(directory.get(), "").value_or(Status()).id.device;
       Need& need = needs.try_emplace(device, Need{std::move(directory), now.path}).first->second;
       need.bytes += now.bytes - std::min(now.bytes, before.bytes);
+      new_files += now.files - std::min(now.files, before.files);
       need.files += now.files - std::min(now.files, before.files) + (plan ? 0 : inodes_of_a_store);
     }
     for (const auto& [device, need] : needs) FERRY_TRY(check_room(need));
     const std::uint64_t more = in_memory - std::min(in_memory, memory_bytes);
     memory_bytes = in_memory;
-    if (more == 0 || !free_memory || more <= free_memory()) return {};
+    if (more == 0 || !free_memory || more <= free_memory())
+      return check_table_room(new_files, more);
     return fail("its files on a tmpfs need {} bytes of memory, and the destination has {} free",
                 more, free_memory());
   }

@@ -14,7 +14,7 @@ namespace ferry::image::local {
 
 class Arrival {
  public:
-  // `free_memory` limits the files that go to a tmpfs, if it is set. This asks no disk.
+  // `free_memory` limits the tables and the files on a tmpfs, if it is set. This asks no disk.
   explicit Arrival(Scope scope, std::function<std::uint64_t()> free_memory = {});
   ~Arrival();
 

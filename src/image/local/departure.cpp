@@ -100,8 +100,8 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
 }
 
 // Other users' directories are searched only once.
-Result<Tree> walk_source(Source& source) {
-  Tree tree = FERRY_TRY(walk(source.top.get(), source.rules));
+Result<Tree> walk_source(Source& source, TableRoom& room) {
+  Tree tree = FERRY_TRY(walk(source.top.get(), source.rules, &room));
   if (std::exchange(source.rules.searches_others, false)) {
     for (const Directory& directory : tree) {
       if (directory.is_shared) enter(directory.path, source.rules);
@@ -217,6 +217,7 @@ struct Departure::State {
   }
 
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
+    TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
     if (!sources) {
       const auto destination = FERRY_TRY(receive_message<Disks>(stream));
       sources = FERRY_TRY(open_sources(scope, store.get(), destination));
@@ -225,7 +226,7 @@ struct Departure::State {
     FERRY_TRY(check_left_out_disks());
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
-    for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source)));
+    for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source, room)));
     FERRY_TRY(send_message(stream, plan_for(trees, pids, is_last)));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
@@ -249,7 +250,8 @@ struct Departure::State {
       const bool is_real = source.stored == nullptr;
       if (is_real && is_unused(tree, arrived())) {
         unused->watch(point_of(source.path), source.path, tree);
-        const Tree again = FERRY_TRY(walk_source(source));
+        TableRoom room(scope.free_memory, TableRoom::Pass::trial);
+        const Tree again = FERRY_TRY(walk_source(source, room));
         if (again.size() == tree.size() && is_unused(again, arrived())) continue;
       }
       unused->mark_used(point_of(source.path));
@@ -315,9 +317,10 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
   Estimate estimate;
   std::multimap<std::uint64_t, std::string, std::greater<>> by_size;
   std::vector<Tree> trees;
+  TableRoom room(scope.free_memory, TableRoom::Pass::trial);
   for (Source& source : sources.all) {
     const std::uint64_t files_before = estimate.files;
-    trees.push_back(FERRY_TRY(walk_source(source)));
+    trees.push_back(FERRY_TRY(walk_source(source, room)));
     const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source, trees.back()));
     estimate.usage.push_back({source.path, {bytes, estimate.files - files_before}});
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);

@@ -1,6 +1,7 @@
 // Whose local files move, and what the job has said about them.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -27,6 +28,7 @@ struct Scope {
   DeclaredDirectories declared;        // the destination takes the source's
   AcceptedLosses accepted;             // likewise
   std::shared_ptr<const UnusedDisks> unused_disks;  // from an earlier Estimate, if there is one
+  std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
 };
 
 }  // namespace ferry::image::local

@@ -43,7 +43,8 @@ bool has_vanished(int error_number) {
   return error_number == ENOENT || error_number == ENOTDIR || error_number == ELOOP;
 }
 
-std::optional<std::vector<Name>> list_names(int directory) {
+std::optional<std::vector<Name>> list_names(int directory,
+                                            const std::function<bool(std::size_t)>& has_room) {
   std::vector<Name> names;
   alignas(dirent64) std::array<char, 32 * kibibyte> buffer;  // NOLINT(*-member-init): filled below
   for (ssize_t size = 0; (size = getdents64(directory, buffer.data(), buffer.size())) != 0;) {
@@ -55,6 +56,10 @@ std::optional<std::vector<Name>> list_names(int directory) {
         names.push_back(
             {std::string(name), entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN});
       at += entry->d_reclen;
+    }
+    if (has_room && !has_room(names.size())) {
+      errno = ENOMEM;
+      return std::nullopt;
     }
   }
   return names;

@@ -42,8 +42,10 @@ struct Name {
   bool may_be_directory = false;
 };
 
-// In the kernel's order, without "." and "..". After a failure, errno says why.
-std::optional<std::vector<Name>> list_names(int directory);
+// In the kernel's order, without "." and "..". After a failure, errno says why. It fails with
+// ENOMEM once `has_room` denies the count so far.
+std::optional<std::vector<Name>> list_names(int directory,
+                                            const std::function<bool(std::size_t)>& has_room = {});
 
 std::string link_target_at(int directory, const std::string& path);  // empty after a failure
 

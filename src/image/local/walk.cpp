@@ -21,7 +21,7 @@ bool may(int directory, const std::string& name, int rights) {
 
 class Walker {
  public:
-  Walker(int top, const WalkRules& rules) : top_(top), rules_(rules) {
+  Walker(int top, const WalkRules& rules, TableRoom* room) : top_(top), rules_(rules), room_(room) {
     for (const std::string& path : rules.excluded) with_excluded_.insert(directory_of(path));
   }
 
@@ -60,7 +60,13 @@ class Walker {
     const std::string shown = joined(rules_.root, directory.path);
     const WorkingAt working(shown);
     const Fd opened = open_below(top_, directory.path, O_RDONLY | O_DIRECTORY);
-    const auto names = opened ? list_names(opened.get()) : std::nullopt;
+    Result<> fits;
+    const auto has_room = [&](std::size_t count) {
+      if (room_ != nullptr) fits = room_->check_listing(count, rules_.root);
+      return fits.has_value();
+    };
+    const auto names = opened ? list_names(opened.get(), has_room) : std::nullopt;
+    if (!fits) return fits;
     if (!names && has_vanished(errno)) return {};
     if (!names && errno == EACCES && directory.is_shared) return add_entered(directory);
     if (!names) return refuse_unreadable(shown, rules_.accepted);
@@ -98,6 +104,8 @@ class Walker {
       entry.target = link_target_at(opened, name);
       if (entry.target.empty() || entry.target.starts_with(store_prefix)) return {};
     }
+    const std::size_t path_bytes = directory.path.size() + name.size() + entry.target.size();
+    if (room_ != nullptr) FERRY_TRY(room_->add(*status, path_bytes, rules_.root));
     directory.entries.push_back(std::move(entry));
     return {};
   }
@@ -133,6 +141,7 @@ class Walker {
 
   int top_;
   const WalkRules& rules_;
+  TableRoom* room_;
   uid_t user_ = geteuid();
   std::set<std::string> with_excluded_;
 };
@@ -147,8 +156,8 @@ WalkRules rules_for(const StoredRoot& root) {
           .is_store = true};
 }
 
-Result<Tree> walk(int top, const WalkRules& rules) {
-  return Walker(top, rules).run();
+Result<Tree> walk(int top, const WalkRules& rules, TableRoom* room) {
+  return Walker(top, rules, room).run();
 }
 
 bool is_own_name(std::string_view name) {

@@ -5,6 +5,7 @@
 
 #include "base/loss.h"
 #include "image/local/status.h"
+#include "image/local/table_room.h"
 
 namespace ferry::image::local {
 
@@ -41,7 +42,7 @@ struct WalkRules {
 
 WalkRules rules_for(const StoredRoot& root);
 
-Result<Tree> walk(int top, const WalkRules& rules);
+Result<Tree> walk(int top, const WalkRules& rules, TableRoom* room = nullptr);
 
 // Whether the name is one of ferry's own, which never travel.
 bool is_own_name(std::string_view name);
