@@ -22,9 +22,9 @@ def start(ferry, hosts, directory, *layout):
     return ScriptedRanks(orders, lambda *words: hosts.start(*layout, *words, cwd=directory))
 
 
-def mount_server(ferry, cluster, options):
-    """Two hosts, the served directory, and where each has mounted it with those options."""
-    hosts = cluster(2)
+def mount_server(ferry, cluster, options, count=2):
+    """The hosts, the served directory, and where each has mounted it with those options."""
+    hosts = cluster(count)
     server, directory = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
     for host in hosts.names:
         hosts.network.hosts[host].shell(f"bindfs -o {options} {server} {directory} >/dev/null")
@@ -50,6 +50,28 @@ def test_a_group_whose_ranks_write_one_file_moves_whole(ferry, served):
         ranks.must(rank, append)
     ranks.finish()
     assert (served.server / "log").read_text() == 4 * "line"
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
+def test_writers_that_began_on_different_nodes_may_be_parted_after_a_join(ferry, cluster):
+    hosts, server, directory = mount_server(ferry, cluster, "attr_timeout=0", count=3)
+    ranks = start(ferry, hosts, directory, "-n", 4, "--ppn", 2, "--slots", 4, "--spares", 1)
+
+    def write_in_turns(first_record):
+        for rank in range(4):
+            ranks.must(rank, f"os.pwrite(file, b'{rank}', {first_record + rank}); os.fsync(file)")
+
+    for rank in range(4):
+        ranks.must(rank, "file = os.open('log', os.O_WRONLY | os.O_CREAT)")
+    write_in_turns(0)
+    ranks.job.move([2, 3], "host0")
+    write_in_turns(4)
+    parting = ranks.job.ferry("move", 3, "--to", "host2", "--accept", "local-sharing", "--dry-run")
+    assert "--accept nfs-writers" in parting.stderr
+    ranks.job.move([2, 3], "host2")
+    write_in_turns(8)
+    ranks.finish()
+    assert (server / "log").read_text() == 3 * "0123"
 
 
 def outsider(ferry, served, host, statements):

@@ -42,7 +42,7 @@ bool ObstacleWatch::has_one_host() const {
 // Only a poll of the job can tell whether ranks on other nodes write an NFS file, and only a move
 // makes a poll. So shared NFS files are checked only if all ranks are here. Ranks that stay
 // together are no obstacle to each other, and a search for outsiders would cost too much here.
-image::Neighbours ObstacleWatch::neighbours_if_alone() const {
+std::map<std::string, image::Neighbours> ObstacleWatch::neighbours_if_alone() const {
   const protocol::JobSpec& spec = context_.spec;
   const std::vector<protocol::RankReport> reports = ranks_.reports();
   const AcceptedLosses accepted{spec.accepted};
@@ -51,10 +51,11 @@ image::Neighbours ObstacleWatch::neighbours_if_alone() const {
       has_one_host()) {
     return {};
   }
-  image::Neighbours neighbours;
+  std::map<std::string, image::Neighbours> neighbours;
   for (const protocol::RankReport& report : reports) {
     if (const auto process = ranks_.process(report.rank))
-      neighbours.pids.push_back(process->keeper_pid());
+      neighbours[spec.nodes[spec.first_nodes[report.rank]].address.host].pids.push_back(
+          process->keeper_pid());
   }
   return neighbours;
 }
@@ -73,8 +74,16 @@ void ObstacleWatch::check_ranks() {
        next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
-        image::NfsWriters writers(neighbours, image::NfsAttributes::cached);
+        image::NfsWriters none({}, image::NfsAttributes::cached);
+        std::map<int, std::shared_ptr<image::NfsWriters>> by_pid;
+        for (const auto& [host, ranks] : neighbours) {
+          const auto writers =
+              std::make_shared<image::NfsWriters>(ranks, image::NfsAttributes::cached);
+          for (const int pid : ranks.pids) by_pid[pid] = writers;
+        }
         for (Finding& finding : round->findings) {
+          const auto found = by_pid.find(finding.process->keeper_pid());
+          image::NfsWriters& writers = found != by_pid.end() ? *found->second : none;
           const Result<> checked =
               finding.check.run(*std::exchange(finding.process, {}), accepted, writers, next_mount);
           if (!checked) finding.obstacle = checked.error();

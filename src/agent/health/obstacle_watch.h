@@ -33,8 +33,8 @@ class ObstacleWatch {
 
   void schedule(Duration last_cpu_time);
   bool has_one_host() const;
-  image::Neighbours neighbours_if_alone()
-      const;  // the ranks' pids, if the whole job is on this node
+  // The ranks' pids, by the hosts on which they began, if the whole job is on this node.
+  std::map<std::string, image::Neighbours> neighbours_if_alone() const;
   void check_ranks();
   void take(Finding finding);
   void announce(Rank rank, const std::string& obstacle);

@@ -7,6 +7,15 @@
 #include "image/files/nfs_writers.h"
 
 namespace ferry::agent {
+namespace {
+
+// Ranks that began on different hosts cannot be relying on one cache, even if a move has joined
+// them.
+bool began_together(const protocol::JobSpec& spec, Rank one, Rank other) {
+  return spec.share_a_host(spec.first_nodes[one], spec.first_nodes[other]);
+}
+
+}  // namespace
 
 SharedFileCheck::~SharedFileCheck() {
   if (poll_) move_context_.fences.abandon_poll(*poll_);
@@ -26,7 +35,9 @@ image::Neighbours SharedFileCheck::neighbours() const {
   const std::vector<protocol::RankReport> reports = move_context_.ranks.reports();
   for (const protocol::RankReport& report : reports) {
     const auto process = move_context_.ranks.process(report.rank);
-    if (process && !comes_along(report.rank)) pids.push_back(process->keeper_pid());
+    if (process && !comes_along(report.rank) &&
+        began_together(move_context_.context.spec, plan_.rank, report.rank))
+      pids.push_back(process->keeper_pid());
   }
   return {std::move(pids), reports.size() < move_context_.context.spec.rank_count(), true};
 }
@@ -60,8 +71,9 @@ void SharedFileCheck::start(image::SharedFiles files, std::set<NodeId> destinati
 Result<> SharedFileCheck::check_forgotten_writes() const {
   const auto goes_there = [this](const protocol::RankReport& report) {
     const auto move = move_context_.leaving.find(report.rank);
-    return report.exited || (move != move_context_.leaving.end() &&
-                             move->second->report().destination == plan_.destination);
+    return report.exited || !began_together(move_context_.context.spec, plan_.rank, report.rank) ||
+           (move != move_context_.leaving.end() &&
+            move->second->report().destination == plan_.destination);
   };
   if (!files_.has_forgotten_writes ||
       std::ranges::all_of(move_context_.ranks.reports(), goes_there))
