@@ -18,7 +18,6 @@ constexpr Address guest_state_address = stub::end;
 constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
 
 constexpr std::size_t device_rules_max = 512;
-constexpr std::size_t file_rules_max = 256 * 1024;
 
 // Written by the destination. The file at `id_table_path` has the same bytes, without unused rules.
 struct IdTable {

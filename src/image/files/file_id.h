@@ -69,6 +69,7 @@ struct FileRule {
   FileId virtual_id;
   FileTimes times;  // as the process knew them, but `modified` is the copy's when it came
 };
+constexpr std::size_t file_rules_max = 256 * 1024;  // in one table
 
 // A copy shows the times of its original until it changes. The clock of files is coarse, so a write
 // just after the arrival shows only in the time of modification. A directory gets that time last.

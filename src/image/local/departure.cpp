@@ -122,6 +122,19 @@ void for_each_file(const Tree& tree, const auto& visit) {
   }
 }
 
+// Each file that travels takes a rule in its ranks' tables of ids, which are made only in the
+// freeze.
+Result<> check_count(const std::vector<Tree>& trees) {
+  std::size_t files = 0;
+  for (const Tree& tree : trees)
+    for_each_file(tree, [&](const Directory&, const Entry&) { ++files; });
+  if (files <= file_rules_max) return {};
+  return fail(
+      "keeping the inode numbers of its files takes {} entries, and ferry has room for {}; remove "
+      "files, or leave some out with --same-everywhere",
+      files, file_rules_max);
+}
+
 // A file system that compresses, or keeps small files in their inodes, counts too few blocks.
 std::uint64_t room_for(const Status& status) {
   constexpr std::uint64_t page_bytes = 4 * kibibyte;
@@ -227,6 +240,7 @@ struct Departure::State {
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
     for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source, room)));
+    if (!is_last) FERRY_TRY(check_count(trees));
     FERRY_TRY(send_message(stream, plan_for(trees, pids, is_last)));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
@@ -325,6 +339,7 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     estimate.usage.push_back({source.path, {bytes, estimate.files - files_before}});
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
+  FERRY_TRY(check_count(trees));
   for (const auto& [bytes, path] : by_size) estimate.roots.push_back(path);
   estimate.walk = Clock::now() - start;
   estimate.unused_disks = FERRY_TRY(state_->watch_unused(sources, trees));
