@@ -26,4 +26,6 @@ in the freeze still fits. The destination checks its own tables against the plan
 **Cost.** Such a drain is refused, although the lists in parts had moved it. So `memory/listing-exceeds-memory-limit`, which demands the move, is an open bug, and `memory/many-files-near-memory-limit`
 holds the same job to surviving. To move it, the tables would have to take under 100 bytes a file, or lie on a disk.
 
+With enough room, the agent grew by 932 bytes for each of 150,150 files, against the 1,280 and more that are counted.
+
 **Left.** The walks that renew a store's canary and send its files home are not counted. They take about an eighth of what the arrival was checked for.
