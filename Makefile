@@ -78,7 +78,7 @@ test: everything
 	@echo "make test took $$(($$(date +%s) - $(began))) s"
 
 # The system tests and the reproducers, in one queue. They mostly wait, but in bursts each needs several CPUs.
-WORKERS ?= $$(($$(nproc) < 16 ? $$(nproc) / 3 + 1 : $$(nproc)))
+WORKERS ?= $$(($$(nproc) < 16 ? $$(nproc) / 3 + 1 : $$(nproc) * 3 / 2))
 .PHONY: jobs
 jobs: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests \
@@ -172,9 +172,14 @@ promises-short: everything
 asan: everything
 	@scripts/run-sanitized $(BUILD) asan address,undefined,fuzzer-no-link
 
-sanitize: asan
+.PHONY: fuzz-short tsan
+fuzz-short: asan
 	@scripts/fuzz $(BUILD)-asan
+
+tsan: everything
 	@scripts/run-sanitized $(BUILD) tsan thread
+
+sanitize: fuzz-short tsan
 
 fuzz: asan
 	@scripts/fuzz $(BUILD)-asan $(FUZZ_SECONDS)
