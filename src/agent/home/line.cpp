@@ -5,16 +5,18 @@
 
 namespace ferry::agent::home {
 
+// A line carries little, so small packets cost nothing, and pass where large ones are dropped.
 net::Pending dial_line(net::Loop& loop, const protocol::Address& address,
                        const net::Credentials& credentials,
                        std::function<void(Result<std::shared_ptr<net::Connection>>)> done) {
-  return net::call(loop, address, credentials, {.role = net::Introduction::Role::home},
-                   timeouts::home_dial,
-                   [&loop, done = std::move(done)](Result<net::TlsSocket> socket) {
-                     done(std::move(socket).map([&](net::TlsSocket open) {
-                       return std::make_shared<net::Connection>(loop, std::move(open));
-                     }));
-                   });
+  return net::call(
+      loop, address, credentials, {.role = net::Introduction::Role::home}, timeouts::home_dial,
+      [&loop, done = std::move(done)](Result<net::TlsSocket> socket) {
+        done(std::move(socket).map([&](net::TlsSocket open) {
+          return std::make_shared<net::Connection>(loop, std::move(open));
+        }));
+      },
+      net::Packets::small);
 }
 
 Line::Line(net::Loop& loop, std::shared_ptr<net::Connection> connection, OnMessage on_message,
