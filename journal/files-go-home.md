@@ -40,7 +40,7 @@ plan repeatable, so the return needs no journal of its own. The node reads only 
   were newer than its start. They are known by being the version that left, or by contents that are older than both their inode and the job's version.
 - **The store stays for a silent first node.** Fifteen seconds of silence made a node gone for good, with outdated files and nothing to mend them from. The real names are hard links, so the store takes no more room,
   but it holds that room until `ferry recover` has run. A mark in it keeps a second `recover` from bringing back what the user has since removed.
-- **A second try uses small packets,** as the mesh does after a broken connection. A path that drops large ones barred every return.
+- **A second try uses small packets,** as the mesh does after a broken connection, and so does every line for questions and answers. A path that drops large ones barred every return.
 - **A file that is open for writing is rewritten in place.** After a rename, what the job script prints later would go to a file with no name. A read lease asks the kernel for that.
   A loss of power within such a rewrite leaves a mixed file, and `ferry recover` then keeps the job's whole version beside it.
 - **Files get their names by hard links.** On the node that has the store, a rename would take them out of it, and after a loss of power they would count as removed by the group.
