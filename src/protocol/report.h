@@ -48,6 +48,18 @@ struct RankReport {
   bool operator==(const RankReport&) const = default;
 };
 
+// Where ranks that have moved have their local files.
+struct StoreReport {
+  struct Copy {
+    std::string root;
+    std::string path;  // at which the node's shell finds what the ranks see at `root`
+    bool operator==(const Copy&) const = default;
+  };
+  std::vector<Rank> ranks;
+  std::vector<Copy> copies;
+  bool operator==(const StoreReport&) const = default;
+};
+
 // Source and destination both report a move, so that either can name its phase if the other dies.
 struct MoveReport {
   Rank rank = 0;
@@ -106,6 +118,7 @@ struct NodeReport {
   std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
   std::uint64_t placements_taken = 0;  // see placement::Ticket
   DrainEstimate drain_estimate;
+  std::vector<StoreReport> stores;
   bool operator==(const NodeReport&) const = default;
 };
 

@@ -5,7 +5,7 @@ import pytest
 from harness import wait_until
 from harness.cluster import PORT
 from harness.scripted_ranks import ScriptedRanks
-from test_files_go_home import Standing
+from test_files_go_home import STAGED, Standing
 
 
 class WrongFiles(Exception):
@@ -31,8 +31,14 @@ def drain(site):
     site.job.drain("host0", "--to", "host1")
 
 
-def wait_for_link(site, name):
-    wait_until(lambda: site.run("host1", f"cat {name} || true"), "the group's file to show at its real path")
+def copy_on(site, node):
+    """Where `ferry status` says that the only group on that node has its working directory."""
+    store, = site.job.node(node)["stores"]
+    return store["copies"][str(site.ferry.directory)]
+
+
+def listing(site):
+    return set(site.ranks.run(0, "result = ' '.join(os.listdir())").split())
 
 
 def pass_on_file(site, node, directory):
@@ -45,12 +51,11 @@ def pass_on_file(site, node, directory):
     wait_until(has_arrived, "a new file to reach the rank")
 
 
-@open_bug("one group's watch for stop files follows the link into the other group's store")
 def test_a_joined_group_does_not_get_the_new_files_of_the_other(ferry, site):
     site.run("host1", "mkdir old; printf 1 >old/file")
     site.launch("-n", 2, "--spares", 1, cwd=ferry.make_directory(ferry.directory / "old"))
     site.job.drain("host1", "--to", "host2")
-    wait_until(lambda: site.run("host2", "cat old/file || true"), "the first group's link")
+    site.run("host2", "mkdir old")
     site.job.drain("host0", "--to", "host2")
     pass_on_file(site, "host2", "old")
     site.ranks.must(1, "open('log', 'a').write('of 1')")
@@ -71,22 +76,71 @@ def test_output_that_a_cleaner_removes_from_the_drained_node_goes_home(site):
     expect(site.files("host0").get("old/day-1"), "1")
 
 
-@open_bug("other work on the destination writes into the store through its links")
 def test_other_work_on_the_destination_leaves_the_groups_files_alone(site):
     drain(site)
-    wait_for_link(site, "old/file")
+    pass_on_file(site, "host1", ".")
     site.run("host1", "mkdir -p old; printf other >old/file; printf other >old/output")
     site.end().ok()
     expect((site.files("host0")["old/file"], site.files("host1").get("old/output")), ("old/file", "other"))
 
 
-@open_bug("an editor's rename replaces the store's link, and not the group's file")
-def test_an_edit_on_the_present_node_reaches_the_ranks(site):
+def test_an_edit_of_the_copy_that_the_status_names_reaches_the_ranks(ferry, site):
     drain(site)
-    wait_for_link(site, "input")
-    site.run("host1", "sed -i s/input/edited/ input")
+    copy = copy_on(site, "host1")
+    assert f"{ferry.directory} is in {copy}\n" in site.job.ferry("status").ok().stdout
+    site.run("host1", f"sed -i s/input/edited/ {copy}/input")
+    assert site.ranks.run(0, "result = open('input').read()") == "edited"
     site.end().ok()
-    expect(site.files("host0")["input"], "edited")
+    assert site.files("host0") == {**STAGED, "input": "edited"}
+
+
+def test_an_edit_at_the_real_path_stays_there_and_leaves_no_stray_file(site):
+    site.run("host1", "printf input >input")
+    drain(site)
+    site.run("host1", "printf edited >draft")
+    wait_until(lambda: "draft" in listing(site), "the draft to be passed on")
+    site.run("host1", "mv draft input")
+    wait_until(lambda: "draft" not in listing(site), "the draft to go")
+    assert site.ranks.run(0, "result = open('input').read()") == "input"
+    site.end().ok()
+    assert (site.files("host0"), site.files("host1")) == (STAGED, {"input": "edited"})
+
+
+@pytest.mark.parametrize("moves_on", [False, True])
+def test_a_passed_file_goes_home_only_if_the_group_has_changed_it(site, moves_on):
+    drain(site)
+    site.run("host1", "printf user >kept; printf user >changed")
+    wait_until(lambda: {"kept", "changed"} <= listing(site), "both files to be passed on")
+    site.run("host1", "printf ' again' >>kept")
+    wait_until(lambda: site.ranks.run(0, "result = subprocess.getoutput('cat kept')") == "user again", "the addition")
+    site.ranks.must(0, "open('changed', 'w').write('group')")
+    if moves_on:
+        site.job.drain("host1", "--to", "host2")
+        assert "kept" in listing(site)
+    site.end().ok()
+    assert site.files("host0") == {**STAGED, "changed": "group"}
+    assert site.files("host1") == {"kept": "user again", "changed": "user"}
+
+
+def test_no_file_is_passed_on_while_another_jobs_ranks_see_the_directory(ferry, site):
+    drain(site)
+    pass_on_file(site, "host1", ".")
+    go_on = ferry.root / "go-on"
+    text = f"printf second >result; until [ -e {go_on} ]; do sleep 0.1; done"
+    second = ferry.spawn(ferry.program, "run", "--local", "1", "--job", "second", "sh", "-c", text,
+                         inside=site.network.inside("host1"),
+                         env={"FERRY_HOME": str(ferry.make_directory(ferry.root / "second-home"))})
+    wait_until(lambda: site.run("host1", "cat result || true"), "the second job's file")
+    # The watch removes the original of a removed copy in the turn in which it takes all earlier files.
+    probe = next(name for name in listing(site) if name.startswith("probe"))
+    site.ranks.must(0, f"os.remove('{probe}')")
+    wait_until(lambda: site.run("host1", f"ls {probe} || true") == "", "the watch to have its turn")
+    go_on.touch()
+    second.wait().ok()
+    pass_on_file(site, "host1", ".")
+    assert "result" not in listing(site)
+    site.end().ok()
+    assert (site.files("host0"), site.files("host1")["result"]) == (STAGED, "second")
 
 
 @open_bug("a file that is written anew with equal contents counts as unchanged")
@@ -111,7 +165,6 @@ print(db.execute('select count(*) from t').fetchone()[0]); db.close()" """
         expect(site.run("host0", count), "1\n")
 
 
-@open_bug("the original of a stop file that was passed on is never removed")
 def test_a_stop_file_that_the_job_has_removed_does_not_stop_the_next_step(site):
     drain(site)
     site.job.ferry("undrain", "host0").ok()

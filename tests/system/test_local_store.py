@@ -197,9 +197,8 @@ def test_a_stop_file_at_the_real_path_reaches_the_ranks(nodes, ferry, spare_has_
     ranks.must(0, "os.chdir('run')")
     ranks.job.drain("host0", "--to", "host2")
 
-    if not spare_has_directory:
-        wait_until(lambda: nodes.admin("host2", "cat run/log 2>&1 || true") == "step\n", "a link into the copy")
-    nodes.user("host2", "echo now >run/STOP")
+    assert nodes.admin("host2", "ls").split() == ["run"] * spare_has_directory
+    nodes.user("host2", "mkdir -p run; echo now >run/STOP")
     wait_until(lambda: shell(ranks, "cat STOP") == "now", "the stop file to show")
 
     ranks.job.drain("host2", "--to", "host1")
@@ -277,6 +276,30 @@ def test_a_failed_disk_that_the_job_never_used_does_not_bar_the_drain(nodes, fer
     assert shell(ranks, "cat run/input") == "data"
     nodes.disks[host].thaw()
     ranks.finish()
+
+
+@pytest.mark.parametrize("next_node", [None, "host1"])
+def test_a_dead_disk_under_an_empty_copy_bars_neither_a_drain_nor_the_return(nodes, ferry, next_node):
+    ranks = nodes.ranks(cwd=nodes.scratch, env={"HOME": str(ferry.root)})
+    ranks.job.drain("host0", "--to", "host2")
+    assert len(nodes.stores("host2")) == 2
+    shell(ranks, "echo data >output")
+    nodes.disks["host2"].die()
+    if next_node:
+        ranks.job.drain("host2", "--to", next_node)
+    ranks.finish()
+    assert nodes.user("host0", f"cat {nodes.scratch}/output") == "data\n"
+
+
+def test_a_dead_disk_under_a_copy_in_use_holds_back_only_its_own_root(nodes, ferry):
+    ranks = nodes.ranks(cwd=nodes.scratch, env={"HOME": str(ferry.root)})
+    ranks.job.drain("host0", "--to", "host2")
+    shell(ranks, f"echo data >output; echo lost >{ferry.directory}/other")
+    nodes.disks["host2"].die()
+    assert ranks.job.ferry("drain", "host2", "--to", "host1").status == 1
+    (ferry.root / "orders/stop").touch()
+    assert ranks.job.wait().status == 125
+    assert nodes.user("host0", f"cat {nodes.scratch}/output") == "data\n"
 
 
 @pytest.mark.parametrize("options, complaint", [

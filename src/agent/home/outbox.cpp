@@ -121,12 +121,30 @@ void Outbox::end_round(Result<> outcome) {
 }
 
 void Outbox::survey(Item& item) {
-  worker().run([roots = item.roots] { return image::home::survey(roots); },
-               [this, &item](Result<Parcel> parcel) {
-                 if (!parcel) return keep(item, Kind::failed, parcel.error().message);
-                 item.parcel = std::make_shared<Parcel>(std::move(*parcel));
-                 deliver(item);
-               });
+  worker().run(
+      [store = item.store, roots = item.roots] {
+        std::vector<local::StoredRoot> needed = roots;
+        std::erase_if(needed, std::bind_front(&local::Store::can_do_without, store));
+        return image::home::survey(needed);
+      },
+      [this, &item](Result<Parcel> parcel) {
+        if (!parcel && item.roots.size() > 1) return split(item);
+        if (!parcel) return keep(item, Kind::failed, parcel.error().message);
+        item.parcel = std::make_shared<Parcel>(std::move(*parcel));
+        deliver(item);
+      });
+}
+
+// One root's dead disk must not hold back the others, so each goes by itself.
+void Outbox::split(Item& item) {
+  const Item whole = item;
+  for (const local::StoredRoot& root : whole.roots) {
+    Item& part = &root == &whole.roots.front() ? item : items_.emplace_back(whole);
+    part.roots = {root};
+    part.outcome.copies = {root.tree()};
+    queue_.push_back(&part);
+  }
+  take_next();
 }
 
 // A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
@@ -167,8 +185,7 @@ void Outbox::conclude(Item& item, Kind kind, const Result<Summary>& summary) {
   worker().run(
       [store = item.store, roots = item.roots]() -> Result<> {
         HoldPoint::block("home.durable");
-        for (const local::StoredRoot& root : roots) FERRY_TRY(local::remove_stored_root(root));
-        return {};
+        return store->remove_roots(roots);
       },
       [this, &item, kind, summary = *summary](const Result<>& removed) {
         if (!removed) log_warning("files: a store is left: {}", removed.error().message);

@@ -56,6 +56,7 @@ class Outbox {
   void end_round(Result<> outcome);
   FirstNode* first_node_of(const Item& item);
   void survey(Item& item);
+  void split(Item& item);
   void deliver(Item& item);
   void ship(Item& item, FirstNode& to);
   void conclude(Item& item, Outcome::Kind kind, const Result<Summary>& summary);

@@ -15,6 +15,7 @@ Result<std::string> find_only_copy(const image::local::Scope& scope, const Store
   const auto estimate = FERRY_TRY(image::local::Departure(scope, store).inspect(other_disks));
   if (estimate.changed_files > 0 || !store) return estimate.changed_example;
   for (const image::local::StoredRoot& root : store->roots()) {
+    if (store->can_do_without(root)) continue;
     const auto changes = FERRY_TRY(image::local::list_changes(root));
     if (!changes.empty()) return root.record.root + "/" + changes.back().path;
   }

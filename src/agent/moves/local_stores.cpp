@@ -57,4 +57,18 @@ std::vector<StorePtr> LocalStores::stores() const {
   return {distinct.begin(), distinct.end()};
 }
 
+std::vector<protocol::StoreReport> LocalStores::reports() const {
+  std::map<StorePtr, std::size_t> places;
+  std::vector<protocol::StoreReport> all;
+  for (const auto& [rank, store] : stores_) {
+    if (places.try_emplace(store, all.size()).second) {
+      all.emplace_back();
+      for (const image::local::StoredRoot& root : store->roots())
+        all.back().copies.push_back({root.record.root, root.tree()});
+    }
+    all[places.at(store)].ranks.push_back(rank);
+  }
+  return all;
+}
+
 }  // namespace ferry::agent

@@ -30,6 +30,7 @@ class LocalStores {
   void forget(const StorePtr& store);
 
   std::vector<StorePtr> stores() const;  // none is null
+  std::vector<protocol::StoreReport> reports() const;
 
  private:
   StorePtr store_of(Rank rank) const;

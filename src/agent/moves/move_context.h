@@ -55,8 +55,6 @@ struct MoveContext {
   std::map<Rank, Outgoing*> leaving;
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LocalStores stores;
-  std::shared_ptr<std::atomic<bool>> has_ranks_on_real_paths =
-      std::make_shared<std::atomic<bool>>();
   Lifetime lifetime;
   Duration started = unix_time();
   DeclaredDirectories declared_by_order;  // by the one that last started a move or a handover
@@ -98,23 +96,11 @@ struct MoveContext {
 
   void adopt_store(Rank rank, const StorePtr& store) {
     if (!stores.on_arrived(rank, store)) return;
-    review_real_paths();
-    store->watch({[flag = has_ranks_on_real_paths] { return flag->load(); },
-                  [this, &loop = context.loop, alive = lifetime.watch()](const Error& damage) {
-                    loop.post([this, alive, damage] {
-                      if (!alive.has_ended())
-                        tree.stop_job({protocol::exit_stopped_by_ferry, damage.message});
-                    });
-                  }});
-  }
-
-  // After a rank has come, gone or exited.
-  void review_real_paths() {
-    *has_ranks_on_real_paths =
-        std::ranges::any_of(ranks.reports(), [this](const protocol::RankReport& report) {
-          const auto process = ranks.process(report.rank);
-          return process && !process->store();
-        });
+    store->watch([this, &loop = context.loop, alive = lifetime.watch()](const Error& damage) {
+      loop.post([this, alive, damage] {
+        if (!alive.has_ended()) tree.stop_job({protocol::exit_stopped_by_ferry, damage.message});
+      });
+    });
   }
 
   move::VoterId issue_voter_id() { return {context.incarnation, ++voter_ids_issued}; }

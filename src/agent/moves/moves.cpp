@@ -177,7 +177,6 @@ void Moves::on_rank_change(Rank rank) {
   local_survey_.start();
   move_context_.on_change();
   if (move_context_.leaving.contains(rank)) move_context_.leaving.at(rank)->on_rank_change();
-  if (!stores().empty()) move_context_.review_real_paths();
   if (move_context_.hosts(rank)) return;
   if (move_context_.ranks.notes_of_exited().contains(rank) && move_context_.ranks.find(rank))
     move_context_.stores.on_exited(rank);
@@ -186,6 +185,7 @@ void Moves::on_rank_change(Rank rank) {
 }
 
 void Moves::describe(protocol::NodeReport& report) const {
+  report.stores = move_context_.stores.reports();
   report.cordon = move_context_.cordon;
   report.drain_under_way = std::ranges::any_of(tasks_, &DrainDriver::is_drain);
   report.stalls_ready = stalls_ready();

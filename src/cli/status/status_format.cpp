@@ -260,6 +260,32 @@ std::string rdma_lines(const Overview& overview) {
   return text;
 }
 
+std::string store_lines(const agent::Contact& job, const Overview& overview) {
+  std::vector<std::string> lines;
+  for (NodeId node = 0; node < job.nodes.size(); ++node) {
+    for (const auto& [ranks, copies] : overview.nodes[node].report.stores) {
+      lines.push_back(fmt::format("local files of {} {}, on {}:\n",
+                                  ranks.size() == 1 ? "rank" : "ranks", compress_ranges(ranks),
+                                  job.nodes[node].name));
+      for (const auto& [root, path] : copies)
+        lines.back() += fmt::format("  {} is in {}\n", root, path);
+    }
+  }
+  if (lines.size() <= lines_of_single_nodes_max) return fmt::format("{}", fmt::join(lines, ""));
+  return fmt::format("{} groups have their local files in stores, which --json names\n",
+                     lines.size());
+}
+
+Json stores_as_json(const protocol::NodeReport& report) {
+  Json list = Json::array();
+  for (const auto& [ranks, copies] : report.stores) {
+    Json paths = Json::object();
+    for (const auto& [root, path] : copies) paths[root] = path;
+    list.push_back({{"ranks", ranks}, {"copies", paths}});
+  }
+  return list;
+}
+
 std::string parting_line(const agent::Contact& job, const Overview& overview) {
   const std::string text = describe_need_to_part(job.nodes, overview.nodes);
   return text.empty() ? "" : text + "\n";
@@ -282,6 +308,7 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
                     {"state_interfaces", view.report.networks.state},
                     {"drain_bytes", node.drain.bytes},
                     {"drain_seconds", to_seconds(node.drain.time)},
+                    {"stores", stores_as_json(view.report)},
                     {"in_touch", view.in_touch},
                     {"free_slots", view.report.free_slots},
                     {"free_memory_bytes", view.report.free_memory_bytes}});
@@ -324,8 +351,8 @@ Json moves_as_json(const agent::Contact& job, const Overview& overview) {
 std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
          drain_time_line(describe_nodes(job, overview)) + network_lines(job, overview) +
-         rdma_lines(overview) + move_lines(job, overview) + obstacle_lines(overview) +
-         parting_line(job, overview) + suspect_lines(job, overview) +
+         rdma_lines(overview) + store_lines(job, overview) + move_lines(job, overview) +
+         obstacle_lines(overview) + parting_line(job, overview) + suspect_lines(job, overview) +
          must_stay_on_lines(job, overview) + stopped_drain_line(job, overview);
 }
 

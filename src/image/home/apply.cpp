@@ -29,10 +29,8 @@ using Kind = Step::Kind;
 
 constexpr std::size_t rewrite_block_bytes = 8 * mebibyte;
 
-// A store's link at a real path only holds the place of a name, and gives way to it.
 Result<std::optional<FileState>> look(const std::string& path) {
   FERRY_TRY(check_not_abandoned());
-  if (local::link_target_at(AT_FDCWD, path).starts_with(local::store_prefix)) unlink(path.c_str());
   Result<std::optional<FileState>> state = local::read_state(path);
   struct stat status{};
   if (state || state.error().error_number != EACCES || lstat(path.c_str(), &status) != 0)

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
 #include "image/local/new_root.h"
 #include "image/local/paths.h"
@@ -81,6 +82,7 @@ struct Arrival::State {
   std::optional<std::vector<Bind>> binds;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
+  std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
 
   // An inner root goes first, so that the directories which were made for both can go.
   ~State() {
@@ -236,7 +238,10 @@ const std::set<std::string>& Arrival::warnings() const {
 
 Result<> Arrival::activate() {
   FERRY_CHECK(is_complete());
-  for (NewRoot& root : state_->roots) FERRY_TRY(root.activate());
+  for (NewRoot& root : state_->roots) {
+    FERRY_TRY(root.activate());
+    state_->empty->watch(root.stored());
+  }
   return {};
 }
 
@@ -244,7 +249,7 @@ std::shared_ptr<Store> Arrival::commit() {
   if (state_->roots.empty()) return nullptr;
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
-  return std::make_shared<Store>(std::move(held), state_->plan->work_paths);
+  return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty);
 }
 
 }  // namespace ferry::image::local

@@ -69,7 +69,13 @@ Result<std::vector<Change>> list_changes(const StoredRoot& root) {
   FERRY_TRY(check_intact(root));
   const FileStates origin = FERRY_TRY(read_origin(root));
   const FileStates baseline = FERRY_TRY(read_states(root.directory + "/baseline"));
-  const FileStates now = FERRY_TRY(read_present_states(root));
+  FileStates now = FERRY_TRY(read_present_states(root));
+  for (const auto& [path, passed] : FERRY_TRY(read_passed(root))) {
+    const std::optional<FileState> state = state_in(now, path);
+    if (state && state->modified == passed.modified &&
+        state->contents_digest == passed.contents_digest)
+      now.erase(path);
+  }
   std::vector<Change> changes;
   for (const auto& [path, state] : now) {
     const std::optional<FileState> first = state_in(baseline, path);

@@ -12,7 +12,8 @@ struct Change {
 };
 
 // Sorted by path, so a directory comes before its entries. A directory counts as changed only by
-// its mode, owner or attributes. No rank may be running. An error if the store is damaged.
+// its mode, owner or attributes. A stop file that is as it was passed on is not the group's. No
+// rank may be running. An error if the store is damaged.
 Result<std::vector<Change>> list_changes(const StoredRoot& root);
 
 // Every entry as it left the first node.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/hang_watch.h"
+#include "base/log.h"
 #include "image/local/canary.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
@@ -29,18 +30,14 @@ struct Sources {
   std::vector<Source> all;  // each comes before those below it
   std::set<std::string> left_out;
   Mounts mounts;
+  std::vector<const StoredRoot*> failed;  // and empty, so the ranks will see the destination's own
 };
 
-// The directories that the processes work in, and with `has_files` all that they have open.
-std::set<std::string> paths_in_use(std::span<const int> ancestors, bool has_files) {
-  std::set<std::string> paths;
+std::set<std::string> working_directories_of(std::span<const int> ancestors, const Roots& roots) {
+  std::set<std::string> paths{roots.working_directory};
   for (const int ancestor : ancestors) {
-    for (const int pid : with_descendants(ancestor)) {
-      paths.insert(read_link(proc_path(pid, "cwd")).value_or(""));
-      if (!has_files) continue;
-      for (const int number : list_proc(pid, "fd").value_or(std::vector<int>()))
-        paths.insert(read_link(proc_path(pid, fmt::format("fd/{}", number))).value_or(""));
-    }
+    for (const int pid : with_descendants(ancestor))
+      paths.insert(original_of(read_link(proc_path(pid, "cwd")).value_or(""), roots.aliases));
   }
   std::erase_if(paths, [](const std::string& path) { return !path.starts_with('/'); });
   return paths;
@@ -76,6 +73,11 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   sources.mounts = here.mounts;
   for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
   for (const StoredRoot& root : stored) {
+    if (store->can_do_without(root)) {
+      log_warning("{} does not answer, and is left out; the job has no files there", root.tree());
+      sources.failed.push_back(&root);
+      continue;
+    }
     sources.all.push_back({root.record.root, &root});
     for (const Alias& alias : root.record.aliases) sources.roots.aliases.push_back(alias);
   }
@@ -191,15 +193,19 @@ struct Departure::State {
     return plan;
   }
 
-  Plan plan_for(const std::vector<Tree>& trees, std::span<const int> pids, bool is_last) const {
+  Result<Plan> plan_for(const std::vector<Tree>& trees, std::span<const int> pids,
+                        bool is_last) const {
     Plan plan{.is_last = is_last, .aliases = sources->roots.aliases, .accepted = scope.accepted};
     if (trees.empty()) return plan;
-    for (std::size_t index = 0; index < trees.size(); ++index)
-      plan.roots.push_back(plan_for(sources->all[index], trees[index]));
+    for (std::size_t index = 0; index < trees.size(); ++index) {
+      const Source& source = sources->all[index];
+      plan.roots.push_back(plan_for(source, trees[index]));
+      if (source.stored != nullptr)
+        plan.roots.back().passed = as_changes(FERRY_TRY(read_passed(*source.stored)));
+    }
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
-    std::set<std::string> work = paths_in_use(pids, is_last);
-    work.insert(sources->roots.work_directories.begin(), sources->roots.work_directories.end());
-    plan.work_paths.assign(work.begin(), work.end());
+    const std::set<std::string> working = working_directories_of(pids, sources->roots);
+    plan.working_directories.assign(working.begin(), working.end());
     return plan;
   }
 
@@ -226,7 +232,8 @@ struct Departure::State {
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
     for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source)));
-    FERRY_TRY(send_message(stream, plan_for(trees, pids, is_last)));
+    const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
+    FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
     if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
@@ -262,6 +269,10 @@ struct Departure::State {
     for (const Mount& mount : sources->mounts) {
       if (mount.type.empty() && !scope.unused_disks->is_still_unused(mount.point))
         return fail_transient("it has begun to use {}, which did not answer", mount.point);
+    }
+    for (const StoredRoot* root : sources->failed) {
+      if (!store->is_still_empty(*root))
+        return fail_transient("it has begun to use {}, which did not answer", root->record.root);
     }
     return {};
   }

@@ -59,15 +59,6 @@ void remove_unfinished_stores(const std::string& root) {
   }
 }
 
-void remove_links_to(const std::string& store_directory) {
-  const std::string root = directory_of(store_directory);
-  for (const Name& name : names_in(root)) {
-    const std::string path = joined(root, name.text);
-    if (is_within(link_target_at(AT_FDCWD, path), last_name_of(store_directory)))
-      unlink(path.c_str());
-  }
-}
-
 Result<std::vector<Result<StoredRoot>>> find_left_stores(const Scope& scope) {
   Scope lenient = scope;
   lenient.accepted.names.emplace_back(name_of(Loss::local_files));
@@ -100,7 +91,6 @@ Result<> check_intact(const StoredRoot& root) {
 // The mark must be on the disk before the first file goes.
 Result<> remove_stored_root(const StoredRoot& root) {
   const WorkingAt working(root.directory);
-  remove_links_to(root.directory);
   chmod(root.directory.c_str(), S_IRWXU);
   if (rename(root.file("record").c_str(), root.file(unfinished_mark).c_str()) == 0)
     FERRY_TRY(sync_file(root.directory, root.directory));

@@ -105,6 +105,9 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  FileStates passed;
+  for (const auto& [path, state] : plan.passed) passed[path] = state.value_or(FileState());
+  if (passed != FERRY_TRY(read_passed(stored()))) FERRY_TRY(write_passed(stored(), passed));
   return age_canary(stored().directory, plan.oldest);
 }
 

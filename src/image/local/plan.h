@@ -29,14 +29,15 @@ struct RootPlan {
   OldestTimes oldest;
   std::vector<KnownNames> known_names;  // in the first pass
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
+  std::vector<StateChange> passed;  // see read_passed()
 };
 
 struct Plan {
   bool is_last = false;
   std::vector<RootPlan> roots;  // the same in every pass
   std::vector<Alias> aliases;
-  std::vector<std::string> left_out;    // for which the ranks get the destination's own
-  std::vector<std::string> work_paths;  // the directories that the ranks work in, and open files
+  std::vector<std::string> left_out;             // for which the ranks get the destination's own
+  std::vector<std::string> working_directories;  // the job's, and those of its processes
   AcceptedLosses accepted;
 };
 

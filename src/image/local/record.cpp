@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/codec.h"
+#include "image/files/file.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
 
@@ -100,6 +101,27 @@ Result<FileStates> read_states(const std::string& path) {
     }
   }
   return states;
+}
+
+Result<FileStates> read_passed(const StoredRoot& root) {
+  Result<FileStates> passed = read_states(root.file("passed"));
+  return is_missing(passed) ? FileStates() : std::move(passed);
+}
+
+Result<> write_passed(const StoredRoot& root, const FileStates& passed) {
+  const std::string draft = root.file("passed.new");
+  const Fd file = FERRY_TRY(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC));
+  FERRY_TRY(append_states(file.get(), as_changes(passed)));
+  if (fchmod(file.get(), S_IRUSR | S_IWUSR) != 0 || fsync(file.get()) != 0 ||
+      rename(draft.c_str(), root.file("passed").c_str()) != 0)
+    return fail_errno("cannot write out {}", root.file("passed"));
+  return {};
+}
+
+std::vector<StateChange> as_changes(const FileStates& states) {
+  std::vector<StateChange> changes;
+  for (const auto& [path, state] : states) changes.push_back({path, state});
+  return changes;
 }
 
 }  // namespace ferry::image::local

@@ -6,6 +6,7 @@
 //                          origin    each file's state as it left its first node
 //                          baseline  the state of its first copy, which may have another owner
 //                          arrived   the state of its copy here, when that was made
+//                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 #pragma once
 
@@ -116,5 +117,11 @@ struct StateChange {
 };
 Result<> append_states(int file, const std::vector<StateChange>& changes);
 Result<FileStates> read_states(const std::string& path);
+
+// The files in the copy that the user has made and not the group; see stop_files.h. The list is
+// replaced all at once, since a departure may be reading it.
+Result<FileStates> read_passed(const StoredRoot& root);
+Result<> write_passed(const StoredRoot& root, const FileStates& passed);
+std::vector<StateChange> as_changes(const FileStates& states);
 
 }  // namespace ferry::image::local

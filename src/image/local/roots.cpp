@@ -102,6 +102,8 @@ class RootFinder {
     roots_.staying = staying_paths(scope_, mounts_);
     for (const std::string& path : scope_.declared.local) declared_.insert(resolved(path, mounts_));
     roots_.work_directories = declared_;
+    if (!scope_.working_directory.empty())
+      roots_.working_directory = resolved(scope_.working_directory, mounts_);
     for (const std::string& path : {scope_.working_directory, scope_.temporary_directory}) {
       if (!path.empty()) roots_.work_directories.insert(resolved(path, mounts_));
     }

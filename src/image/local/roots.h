@@ -18,6 +18,7 @@ struct Roots {
   std::vector<std::string> writable_outside;
   std::set<std::string> staying;           // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
+  std::string working_directory;           // the one among them in which the job was started
 };
 
 // On the disks that `other` does not see. `stored` are the roots that the ranks see in a store;

@@ -2,13 +2,15 @@
 
 #include "base/catching.h"
 #include "base/log.h"
+#include "image/local/empty_copies.h"
 #include "image/local/paths.h"
-#include "image/local/real_paths.h"
+#include "image/local/store_watch.h"
 
 namespace ferry::image::local {
 
-Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> work_paths)
-    : work_paths_(std::move(work_paths)) {
+Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
+             std::shared_ptr<const EmptyCopies> empty)
+    : working_directories_(std::move(working_directories)), empty_(std::move(empty)) {
   for (HeldRoot& root : roots) {
     roots_.push_back(std::move(root.stored));
     std::ranges::move(root.locks, std::back_inserter(locks_));
@@ -24,33 +26,42 @@ std::string Store::host_path(const std::string& seen_path) const {
   return root != nullptr ? root->host_path(path) : path;
 }
 
-void Store::watch(Host host) {
+bool Store::can_do_without(const StoredRoot& root) const {
+  return empty_ && empty_->has_failed(root);
+}
+
+bool Store::is_still_empty(const StoredRoot& root) const {
+  return empty_ && empty_->is_still_empty(root);
+}
+
+void Store::watch(OnDamage on_damage) {
   const std::scoped_lock lock(mutex_);
-  if (real_paths_) return;
+  if (watch_) return;
   // The ranks already run here. The next move and the job's end check the store in any case.
   const Result<> started = catching([&] {
-    real_paths_ = std::make_unique<RealPaths>(roots_, work_paths_, std::move(host));
+    watch_ =
+        std::make_unique<StoreWatch>(roots_, working_directories_, empty_, std::move(on_damage));
     return Result<>();
   });
-  if (!started) say("no links or stop files reach the job's files: {}", started.error().message);
+  if (!started) say("no stop files reach the ranks: {}", started.error().message);
 }
 
 void Store::stop_watching() {
   std::unique_lock lock(mutex_);
-  const std::unique_ptr<RealPaths> stopped = std::move(real_paths_);
+  const std::unique_ptr<StoreWatch> stopped = std::move(watch_);
   lock.unlock();
   if (stopped) stopped->stop();
 }
 
-Result<> Store::check_intact() const {
-  for (const StoredRoot& root : roots_) FERRY_TRY(local::check_intact(root));
-  return {};
-}
-
 Result<> Store::remove() {
   stop_watching();
+  return remove_roots(roots_);
+}
+
+Result<> Store::remove_roots(const std::vector<StoredRoot>& roots) const {
   Result<> outcome;
-  for (auto root = roots_.rbegin(); root != roots_.rend(); ++root) {
+  for (auto root = roots.rbegin(); root != roots.rend(); ++root) {
+    if (can_do_without(*root)) continue;
     if (Result<> removed = remove_stored_root(*root); outcome) outcome = std::move(removed);
   }
   return outcome;

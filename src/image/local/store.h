@@ -12,7 +12,8 @@
 
 namespace ferry::image::local {
 
-class RealPaths;
+class EmptyCopies;
+class StoreWatch;
 
 // A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
 // use.
@@ -24,37 +25,35 @@ struct HeldRoot {
 // The ranks that came together share one. Destroying it leaves the files on the disk.
 class Store {
  public:
-  Store(std::vector<HeldRoot> roots, std::vector<std::string> work_paths);
+  Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
+        std::shared_ptr<const EmptyCopies> empty = {});
   ~Store();
 
   // These two ask no disk.
   const std::vector<StoredRoot>& roots() const { return roots_; }
   std::string host_path(const std::string& path) const;  // of what the ranks see at `path`
 
-  // Both are called on a thread of the store's.
-  struct Host {
-    // Whether ranks that have no store run here. They must not meet links into this copy, and
-    // their files are no stop files.
-    std::function<bool()> has_ranks_on_real_paths;
-    std::function<void(Error)> on_damage;  // the job must stop
-  };
+  // Whether the root's copy has never held a file, and its disk has failed or hangs.
+  bool can_do_without(const StoredRoot& root) const;
+  bool is_still_empty(const StoredRoot& root) const;  // asks no disk
 
-  // After the commit; returns at once. Until stop_watching(), a thread keeps links to the copy at
-  // the real paths, passes on stop files that are made there, and looks out for damage.
-  void watch(Host host);
-  void stop_watching();  // and removes the links
-
-  Result<> check_intact() const;
+  // After the commit; returns at once. Until stop_watching(), a thread passes on stop files that
+  // are made at the real paths, and looks out for damage, after which the job must stop.
+  using OnDamage = std::function<void(Error)>;  // called on that thread
+  void watch(OnDamage on_damage);
+  void stop_watching();
 
   // Once its successor is durable, or its changes are at home.
   Result<> remove();
+  Result<> remove_roots(const std::vector<StoredRoot>& roots) const;  // after stop_watching()
 
  private:
   std::vector<StoredRoot> roots_;
   std::vector<Fd> locks_;
-  std::vector<std::string> work_paths_;
-  std::mutex mutex_;  // for `real_paths_`
-  std::unique_ptr<RealPaths> real_paths_;
+  std::vector<std::string> working_directories_;
+  std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
+  std::mutex mutex_;                          // for `watch_`
+  std::unique_ptr<StoreWatch> watch_;
 };
 
 // The stores in this host's roots that no process holds, of all the user's jobs. Each may be the

@@ -13,17 +13,13 @@
 #include "image/local/paths.h"
 
 namespace ferry::image::local {
-namespace {
 
-// A directory that is gone or closed to the user has answered too.
-bool answers(const std::string& path) {
+bool directory_answers(const std::string& path) {
   const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory) return errno == EACCES || has_vanished(errno);
   return status_at(directory.get(), "") && list_names(directory.get()) &&
          metadata_at(directory.get());
 }
-
-}  // namespace
 
 bool is_unused(const Tree& tree, Duration since) {
   constexpr std::size_t directories_max = 64;
@@ -81,8 +77,9 @@ void UnusedDisks::leave_out_failed(Disks& here) const {
   lock.unlock();
   for (Mount& mount : here.mounts) {
     const auto found = unused.find(mount.point);
-    if (found == unused.end() ||
-        works_in_time([paths = found->second] { return std::ranges::all_of(paths, answers); }))
+    if (found == unused.end() || works_in_time([paths = found->second] {
+          return std::ranges::all_of(paths, directory_answers);
+        }))
       continue;
     log_warning("{} does not answer, and is left out; the job has no files there", mount.point);
     mount.is_writable = false;

@@ -13,6 +13,9 @@ namespace ferry::image::local {
 // Whether it has only directories, and none that the job may have made since that Unix time.
 bool is_unused(const Tree& tree, Duration since);
 
+// One that is gone or closed to the user has answered too.
+bool directory_answers(const std::string& path);
+
 // Runs `probe` on a thread of its own, and leaves it behind if it does not return soon.
 bool works_in_time(std::function<bool()> probe);
 

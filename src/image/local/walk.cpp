@@ -96,7 +96,7 @@ class Walker {
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
       entry.target = link_target_at(opened, name);
-      if (entry.target.empty() || entry.target.starts_with(store_prefix)) return {};
+      if (entry.target.empty()) return {};
     }
     directory.entries.push_back(std::move(entry));
     return {};

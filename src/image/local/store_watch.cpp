@@ -1,0 +1,103 @@
+#include "image/local/store_watch.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <list>
+
+#include "base/thread_without_signals.h"
+#include "base/timeouts/file_systems.h"
+#include "image/local/canary.h"
+#include "image/local/empty_copies.h"
+#include "image/local/stop_files.h"
+
+namespace ferry::image::local {
+
+class StoreWatch::Watcher {
+ public:
+  Watcher(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
+          std::shared_ptr<const EmptyCopies> empty, Store::OnDamage on_damage)
+      : roots_(std::move(roots)),
+        working_directories_(std::move(working_directories)),
+        empty_(std::move(empty)),
+        on_damage_(std::move(on_damage)) {}
+
+  void run() {
+    std::list<StopFiles> stop_files;
+    for (const StoredRoot& root : roots_) {
+      inotify_add_watch(events_.get(), root.file("canary").c_str(), IN_ATTRIB | IN_DELETE_SELF);
+      std::vector<std::string> own = working_directories_;
+      std::erase_if(own, [&](const std::string& path) { return root_of(path, roots_) != &root; });
+      if (!own.empty()) stop_files.emplace_back(root, own, events_.get());
+    }
+    Instant renewal = Clock::now() + timeouts::canary_renewal_interval;
+    while (!is_ending_ && is_intact()) {
+      for_each_event(events_.get(), [&](const Event& event) {
+        for (StopFiles& each : stop_files) each.note(event);
+      });
+      for (StopFiles& each : stop_files) each.update();
+      if (Clock::now() >= renewal) {
+        for (const StoredRoot& root : roots_) std::ignore = renew_canary(root);
+        renewal = Clock::now() + timeouts::canary_renewal_interval;
+      }
+      wait();
+    }
+    if (!must_review_ || !is_intact()) return;
+    for (StopFiles& each : stop_files) each.review_passed();
+  }
+
+  void end(bool must_review) {
+    must_review_ = must_review;
+    is_ending_ = true;
+    eventfd_write(wake_.get(), 1);
+    const std::scoped_lock lock(mutex_);
+    on_damage_ = {};
+  }
+
+ private:
+  void wait() const {
+    std::array<pollfd, 2> sources{{{events_.get(), POLLIN}, {wake_.get(), POLLIN}}};
+    poll(sources.data(), sources.size(), timeouts::store_check_interval / 1ms);
+  }
+
+  bool is_intact() {
+    for (const StoredRoot& root : roots_) {
+      const Result<> intact = check_intact(root);
+      if (intact || (empty_ && empty_->has_failed(root))) continue;
+      const std::scoped_lock lock(mutex_);
+      if (on_damage_) on_damage_(intact.error());
+      return false;
+    }
+    return true;
+  }
+
+  const std::vector<StoredRoot> roots_;
+  const std::vector<std::string> working_directories_;
+  const std::shared_ptr<const EmptyCopies> empty_;
+  std::mutex mutex_;  // for `on_damage_`
+  Store::OnDamage on_damage_;
+  Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+  Fd wake_{eventfd(0, EFD_CLOEXEC)};
+  std::atomic<bool> is_ending_ = false;
+  std::atomic<bool> must_review_ = false;
+};
+
+StoreWatch::StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
+                       std::shared_ptr<const EmptyCopies> empty, Store::OnDamage on_damage)
+    : watcher_(std::make_shared<Watcher>(std::move(roots), std::move(working_directories),
+                                         std::move(empty), std::move(on_damage))),
+      thread_(start_thread_without_signals([watcher = watcher_] { watcher->run(); })) {}
+
+StoreWatch::~StoreWatch() {
+  if (!thread_.joinable()) return;
+  watcher_->end(false);
+  thread_.detach();
+}
+
+void StoreWatch::stop() {
+  watcher_->end(true);
+  thread_.join();
+}
+
+}  // namespace ferry::image::local
