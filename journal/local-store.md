@@ -17,14 +17,32 @@ The cost moves to the walk, which must stay out of the freeze, and to the store,
 | The order of a listing | The receiver probes how its file system lists, and renames the fewest entries | A table of file systems: tmpfs has changed its order between kernels |
 | Mounting the copy | A child enters the rank's namespaces, takes every source with `open_tree`, then mounts them | Binding one by one hides the later sources under the first mount |
 | What another user has staged | It travels if it lies in the user's own directory or the working directory | "Other users' entries stay" would need staging on the spare whenever root stages the input |
-| Links at the real paths | Only for names that lead to the job's work, and none while unmoved ranks run there | A link for every name lets a second job, or a joined group, write into the copy |
-| Stop files | Copy small new files from the real working directory | A hard link would join two jobs' files of one name |
+| Links at the real paths | None; `ferry status` names the copy | Links for the names that lead to the job's work gave wrong answers; see below |
+| Stop files | Copy small new files from the real working directory, and list them in the store as not the group's | A hard link would join two jobs' files of one name. An extended attribute as the mark is missing on tmpfs before Linux 6.6. An entry appended to `baseline` could be read half written by a departure |
+| A working directory that the node lacks | Wait for it, once a second | Making it leaves a trace, and removing it again could take another job's working directory |
+| Whose is a new file? | Nothing is passed on while the keeper of any rank sees the real directory | inotify names no process, and fanotify does only for root. A flag in the agent knew only its own job |
+| A dead disk under a store | inotify on each copy that has never had a file; such a root is left out if it does not answer | Its record cannot be read from a dead disk |
 | Cleaners | A dot name, a `flock`, a directory that its owner cannot list, and a canary as old as the oldest file | A fresh canary misses a cleaner that goes by age. The old one can stop a job that did not need the lost file; that is the lesser harm |
 | What may be cleaned? | A store has the mark `unfinished`, which is renamed to `record` before the commit and back before removal | "No record" alone would also match a store whose record a cleaner has taken |
 | A hung disk that is not used | inotify on each root that has no file of the user's, and a probe with a deadline | Asking the disk whether it is empty is what hangs |
 
 Times prove nothing in four cases: a file that is mapped shared in either pass; any file on a tmpfs; a time of change within the
 tick in which the pass began; and a file that was open for writing and changed shortly before, since `write` sets the time before it copies.
+
+## What the links cost
+
+At first each top-level name that led to the job's work had a symbolic link at its real path, so that `tail -f run/log` worked on the new node.
+The first test of a job beside other work found four wrong answers, all with status 0:
+
+- A second job that began in `run` worked in the first one's store, overwrote its result, and lost its own directory when the first ended.
+- Of two joined groups, one followed the other's link in its watch for stop files. Its log read "of 1of 0". That took one job and no outsider.
+- `sed -i` replaced the link, so the edit never reached the ranks, and its temporary file went home.
+- A stop file that the job had removed stayed at its real path, and stopped the next step.
+
+The rules that were to make the links safe guessed who would follow them. A link cannot tell a reader from a writer, so they are gone. The price is a longer path to the log.
+The last two cases came from treating a passed file as the group's own. `tests/system/test_files_beside_others.py` has all four.
+One guess remains: a small file that some other program of the user's makes in the working directory is passed on, and its original goes if the group removes that name.
+The first look for ranks went by the keeper's name alone, and passed on nothing: the owner service has that name too, and sees the real paths.
 
 ## Measurements
 

@@ -124,17 +124,18 @@ def test_a_passed_file_goes_home_only_if_the_group_has_changed_it(site, moves_on
 
 def test_no_file_is_passed_on_while_another_jobs_ranks_see_the_directory(ferry, site):
     drain(site)
-    pass_on_file(site, "host1", ".")
+    probes = ["one", "two", "three"]
+    site.run("host1", f"touch {' '.join(probes)}")
+    wait_until(lambda: set(probes) <= listing(site), "the probes to be passed on")
     go_on = ferry.root / "go-on"
     text = f"printf second >result; until [ -e {go_on} ]; do sleep 0.1; done"
     second = ferry.spawn(ferry.program, "run", "--local", "1", "--job", "second", "sh", "-c", text,
                          inside=site.network.inside("host1"),
                          env={"FERRY_HOME": str(ferry.make_directory(ferry.root / "second-home"))})
     wait_until(lambda: site.run("host1", "cat result || true"), "the second job's file")
-    # The watch removes the original of a removed copy in the turn in which it takes all earlier files.
-    probe = next(name for name in listing(site) if name.startswith("probe"))
-    site.ranks.must(0, f"os.remove('{probe}')")
-    wait_until(lambda: site.run("host1", f"ls {probe} || true") == "", "the watch to have its turn")
+    for probe in probes:  # each takes a turn of the watch, and one whole turn must follow the file
+        site.ranks.must(0, f"os.remove('{probe}')")
+        wait_until(lambda probe=probe: site.run("host1", f"ls {probe} || true") == "", "the original to go")
     go_on.touch()
     second.wait().ok()
     pass_on_file(site, "host1", ".")

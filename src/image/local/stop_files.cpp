@@ -38,9 +38,10 @@ bool is_same_version(const Status& one, const Status& other) {
   return one.id == other.id && one.size == other.size && one.times == other.times;
 }
 
-// A rank shares its keeper's mounts.
+// A rank shares its keeper's mounts. The owner service has the keeper's name too, but no child.
 bool is_keeper_that_sees(int pid, const std::string& path, const FileId& directory) {
-  if (read_proc(pid, "comm").value_or("") != "ferry-keeper\n") return false;
+  if (read_proc(pid, "comm").value_or("") != "ferry-keeper\n" || children_of(pid).empty())
+    return false;
   const std::optional<Status> keeper = status_at(AT_FDCWD, proc_path(pid, "."));
   if (!keeper || keeper->owner != geteuid()) return false;
   const std::optional<Status> seen = status_at(AT_FDCWD, seen_by(pid, path));
