@@ -313,7 +313,11 @@ Result<Manifest> Checkpointer::inspect() {
   state_->listings.observe(host_pids_of(process), requirements.files.held_directories);
   state_->observe();
   requirements.clocks = read_clocks(process.identity->clocks);
-  if (state_->local_files) requirements.local = FERRY_TRY(state_->local_files->offer());
+  if (state_->local_files) {
+    requirements.local = FERRY_TRY(state_->local_files->offer());
+    for (File& file : requirements.files.files)
+      file.carried = file.carried && !state_->local_files->is_same_everywhere(file.path);
+  }
   Manifest manifest{memory_to_book(found), encode(requirements)};
   if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
   return fail("the list of its open and mapped files has {} bytes, and may have {}",
@@ -420,7 +424,7 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   return files;
 }
 
-Result<> Checkpointer::send(Streams streams) {
+Result<> Checkpointer::send(Streams streams, const std::function<void()>& on_files_accepted) {
   FERRY_CHECK(state_->image && !streams.empty());
   const int pid = state_->process.kept->pid();
   Stream& stream = *streams.front();
@@ -433,6 +437,7 @@ Result<> Checkpointer::send(Streams streams) {
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
   FERRY_TRY(send_scratch(stream, pid, state_->process.identity->scratch_path));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
+  on_files_accepted();
   FERRY_TRY(state_->files->send(stream, request.wanted));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
