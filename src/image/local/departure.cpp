@@ -168,6 +168,16 @@ struct Departure::State {
     return store ? store->roots().front().record.activated : scope.started;
   }
 
+  // The innermost that has what the ranks see at that path, or null.
+  const Source* source_of(const std::string& seen_path) const {
+    const std::string path = original_of(seen_path, sources->roots.aliases);
+    const Source* innermost = nullptr;
+    for (const Source& source : sources->all) {
+      if (is_within(path, source.path)) innermost = &source;
+    }
+    return innermost;
+  }
+
   RootPlan plan_for(const Source& source, const Tree& tree) const {
     RootPlan plan{source.path, scope.node, began, 1, scope.started};
     if (source.stored != nullptr) {
@@ -186,7 +196,7 @@ struct Departure::State {
       ++plan.files;
     });
     plan.oldest = oldest_times_in(tree);
-    const auto is_in_root = [&](const std::string& path) { return is_within(path, source.path); };
+    const auto is_in_root = [&](const std::string& path) { return source_of(path) == &source; };
     plan.is_unused = (source.stored == nullptr || source.stored->record.was_unused) &&
                      is_unused(tree, arrived()) &&
                      std::ranges::none_of(sources->roots.work_directories, is_in_root);
@@ -357,10 +367,8 @@ std::vector<std::string> Departure::roots() const {
 bool Departure::carries(const std::string& seen_path) const {
   if (!state_->sources) return false;
   const std::string path = original_of(seen_path, state_->sources->roots.aliases);
-  const std::vector<Source>& all = state_->sources->all;
-  const auto source = std::find_if(all.rbegin(), all.rend(),
-                                   [&](const Source& each) { return is_within(path, each.path); });
-  return source != all.rend() && source->sender &&
+  const Source* const source = state_->source_of(seen_path);
+  return source != nullptr && source->sender &&
          source->sender->has_sent(relative_to(path, source->path));
 }
 
