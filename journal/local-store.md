@@ -67,5 +67,6 @@ Removing that store took up to 150 s on the busy disk, and the drain waited for 
 - At first the last pass did not look at mappings, since the first pass's look is enough in theory. One process that the first pass missed then lost its stores in silence.
 - A root that the site has given another group, as `chown USER` leaves it, refused every move. A root's own owner and group now may differ.
 - Another user's directory that could be entered but not listed was passed over in silence. It now refuses.
+- ferry's own directory, keys included, travelled if it lay behind a bind mount, such as a `/tmp` that is part of another root. That also made the root count as used (`tests/promises/run --seed 413 decay`).
 - A store's removal was not synced, so an aborted one came back after a loss of power.
 - The tests keep each node's disk image on a tmpfs, which is a root like any other: 128 MiB travelled with every drain. They now declare it.

@@ -84,6 +84,8 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   if (sources.all.empty()) return sources;
   std::ranges::sort(sources.all, {}, &Source::path);
   sources.left_out = sources.roots.staying;
+  for (const std::string& path : scope.own_paths)
+    sources.left_out.insert(original_of(path, sources.roots.aliases));
   for (const StoredRoot& root : stored)
     sources.left_out.insert(root.record.left_out.begin(), root.record.left_out.end());
   for (const Mount& mount : here.mounts) sources.left_out.insert(mount.point);
