@@ -102,7 +102,7 @@ class Walker {
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
       entry.target = link_target_at(opened, name);
-      if (entry.target.empty() || entry.target.starts_with(store_prefix)) return {};
+      if (entry.target.empty()) return {};
     }
     const std::size_t path_bytes = directory.path.size() + name.size() + entry.target.size();
     if (room_ != nullptr) FERRY_TRY(room_->add(*status, path_bytes, rules_.root));
