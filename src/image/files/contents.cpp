@@ -1,6 +1,5 @@
 #include "image/files/contents.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include "base/fd.h"

@@ -94,8 +94,9 @@ Result<bool> FileTable::is_replacement(FileIndex index, std::uint64_t inode_befo
 Result<FileIndex> FileTable::add_open(const Opened& opened) {
   const auto& [source, path, status, inode_before_look, written, flags, linking] = opened;
   struct stat named{};
-  const bool reachable = !is_unlinked(path) && stat(seen_by(pid_, path).c_str(), &named) == 0 &&
-                         named.st_ino == status.st_ino;
+  const int found = is_unlinked(path) ? 1 : stat(seen_by(pid_, path).c_str(), &named);
+  if (found < 0 && errno == EACCES) return fail("it has {} open; the user may not read it", path);
+  const bool reachable = found == 0 && named.st_ino == status.st_ino;
   // The destination looks for that name among the local files that have travelled.
   const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0);
   if (has_other_name &&

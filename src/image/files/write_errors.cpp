@@ -1,6 +1,5 @@
 #include "image/files/write_errors.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 namespace ferry::image {

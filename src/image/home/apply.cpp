@@ -188,6 +188,8 @@ class Applier {
     if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", source);
     Metadata metadata = FERRY_TRY(read_metadata(source, status));
     metadata.mode |= S_IRWXU;
+    // Attributes need the right to write. set_properties() takes it away again.
+    std::ignore = chmod(real(step.path).c_str(), S_IRWXU | (status.st_mode & ALLPERMS));
     const AcceptedLosses none;
     std::set<std::string> warnings;
     return apply_metadata({real(step.path), real(step.path)}, metadata, {none, warnings});

@@ -480,8 +480,25 @@ class Planner {
     return {};
   }
 
+  // Names with equal contents may have become one file, or have ceased to be one.
+  void add_relinked_inodes() {
+    std::map<std::uint64_t, std::set<std::uint64_t>> sources;     // of each inode of the copy
+    std::map<std::uint64_t, std::set<std::uint64_t>> successors;  // of each that left
+    for (const auto& [path, after] : after_) {
+      const FileState* before = find(before_, path);
+      if (before == nullptr || is_directory(before) || is_directory(&after)) continue;
+      sources[after.inode].insert(before->inode);
+      successors[before->inode].insert(after.inode);
+    }
+    for (const auto& [inode, earlier] : sources) {
+      if (earlier.size() > 1 || successors[*earlier.begin()].size() > 1)
+        brought_inodes_.insert(inode);
+    }
+  }
+
   // A new name of a file that has not changed would otherwise be a file of its own.
   Result<> keep_hard_links() {
+    add_relinked_inodes();
     for (const auto& [path, after] : after_) {
       if (given_.site == Site::foreign || is_directory(&after) || brought_.contains(path) ||
           !brought_inodes_.contains(after.inode))
