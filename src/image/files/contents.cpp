@@ -1,5 +1,6 @@
 #include "image/files/contents.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "base/fd.h"
