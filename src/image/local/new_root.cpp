@@ -111,6 +111,9 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   if (!is_first_store) note_seen(stored(), changes.of_copies, known_);
   if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  FileStates passed;
+  for (const auto& [path, state] : plan.passed) passed[path] = state.value_or(FileState());
+  if (passed != FERRY_TRY(read_passed(stored()))) FERRY_TRY(write_passed(stored(), passed));
   return age_canary(stored().directory, plan.oldest);
 }
 
