@@ -1,5 +1,6 @@
 #include "image/files/write_errors.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 namespace ferry::image {
