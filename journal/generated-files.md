@@ -1,0 +1,38 @@
+# A generated test of local files
+
+## The problem
+
+Hand-written cases about a node's disk did not converge: each fix was followed by a new case beside it. A case also tests only what its author thought of.
+
+## The test
+
+`tests/system/test_generated_files.py` runs two programs in one job, each on two ranks of a node with its own ext4 disk or tmpfs, and with the same 14 names.
+The seed decides 5 rounds of 40 operations: writes, links, renames, modes, times, attributes, pipes, held descriptors and shared mappings. A third of the calls are raw, and a
+static program does some. All four nodes have other files under those names. Between and within the rounds a node is drained to any other, and three times in ten it then loses power.
+
+The ranks' logs, and every node's files at the end, must equal those of the same job without drains. What differs between two runs anyway (inode numbers, the order of
+listings, times that the seed has not set) is compared within the run: across a drain, and between neighbours.
+
+Few names and no generator process were chosen on purpose. With few names most operations collide, and a seed with its list of drains is short enough to read.
+The moment of a drain within a round is not fixed, so a seed does not replay exactly.
+
+## What it found
+
+| Code | Failed | Cause |
+|---|---|---|
+| 73ba6eef | 4 of 4 jobs | Every drain was refused, since the spares had other files under those names |
+| The store, first wired | 9 of 12 | An open file with only its second name left; neighbours that disagreed on a reused inode number; a directory's time after the return |
+| After those fixes | 1 of 12 | A file that was open for writing and then made read-only could not be opened again |
+| Seeds 100 to 456 | 10 of 357 | 4: a read-only directory's attributes did not go home. 1: two names with equal contents had become one file, and stayed two. 3: a wrong message for a file in a closed directory. 2 remain, below |
+
+Five of those last ten were silent, and no hand-written test had come near them.
+
+## What it excuses
+
+- A refusal because the job has closed a directory to itself (mode 600). The walk cannot read it, and the ranks stay.
+- The working directory's own time, while another group's store comes or goes in it. Only its owner could set that back.
+
+## What still fails, aloud
+
+- Seed 131: a file that is removed, mapped and open twice is refused, since ferry cannot tell which descriptor the mapping came from.
+- Seed 108: a directory that the job had closed on the first node, and opened later, bars the return. The status is 125, and the files stay in their store.
