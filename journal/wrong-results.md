@@ -46,4 +46,4 @@ The pids of entry 31 end by a stop. [Some cases pass by an edit](changed-tests.m
 | 32 | Python's short write | Is right | `process/python-helper-short-write`, `process/python-by-dlopen-short-write` |
 
 One more was found later, by plain use: [a job script copied the old restart file home](bugs/stage-out-after-drain.md). [Files go home](files-go-home.md) has ended that.
-A search for faults in the new design found others, in the links to a store and in the return. Their tests are in `tests/system/test_files_beside_others.py`, and the known issues list those that are open.
+A search for faults in the new design found others, in the links that once led to a store, and in the return. Their tests are in `tests/system/test_files_beside_others.py`, and the known issues list those that are open.
