@@ -56,3 +56,47 @@ Each of these passes by an edit, and is no evidence of a fix.
 
 P104 in `tests/promises/checker/homes.py` was loosened after `local_disks` had failed: a removed file had come back at home, from a parted sibling's duplicate.
 The check then ignored every extra name at home in a job that may part its ranks. [The design](files-go-home.md) says that no such file returns, so that fits the check to a fault.
+That excuse was narrowed later; see below.
+
+## The changes after c66fe7a9
+
+A second AI model, which also wrote none of them, read the differences from c66fe7a9 to 206dde0a, except `tests/durations`. It ran nothing.
+`test_files_beside_others.py` was compared with its first version, 99131d21.
+
+### As strict as before, or stricter
+
+| Tests | Change | Verdict |
+|---|---|---|
+| `test_like_launchers.py` | `--independent-ranks` where it parts ranks | Allowed |
+| `test_refusals.py`, a different program | `--same-everywhere` for the program's directory, which would otherwise travel | Same assertions. `test_local_directories.py` has a program that travels |
+| `test_state.py`, somebody else's file | A refusal became a move | Stricter: the file is checked while the rank is there, and at the end |
+| `test_mpi_corners.py` | The list of exported names follows the library | Still an exact comparison |
+| `test_release_check.py` | `tsan` counts as part of `make test` | Right: `sanitize` depends on it |
+| `test_files_beside_others.py` | Eight expected failures pass. Two no longer wait for links, which are deleted | Same expectations. The test of the database passes by a 125, as it always allowed. That of two jobs reads its one file by `cat` |
+| `test_files_go_home.py`, changed at home too | Both ages demand 125 | Stricter |
+| The same, first node gone | `ferry recover --gone` precedes the comparison | Same comparison. A new test checks a real name before any `recover` |
+| `test_local_store.py`, stop file | It makes the directory, in place of waiting for a link | Same question, and the spare must have got no name |
+| `PartedCopies...`, `verdict_test.cpp`, the unit tests' shards | Renamed fields; four shards | No expectation is lost |
+| `synced-file-not-durable` | The store's records are not read | The case was wrong. It still demands exactly "day 5" |
+| `ids-of-huge-listing`, `two-containers-own-trees` | A refusal must be early and name the cure; the second left `open-bugs` | Stricter |
+| `test_rdma_links.py` | Records are on the nodes' disks, and progress is read from the output | Same assertions, but another workload: the records now travel |
+| `tests/promises`, forgeries | The short form fails for an untried one. `orderly` waits for step 65 and sends signals; `sparse` lingers | Stricter. These add to the workload |
+| `tests/promises`, P8 | `ledgers` and `rivals` get the allowance for a lock | A limit rose after failures, but rightly: both hold locks, and the allowance is unchanged |
+| `tests/promises`, P104 | A copy beside a file is excused only if a sibling has moved | Stricter |
+
+### Weaker, because the product now promises less or the fault is a limit
+
+| Tests | What they now accept |
+|---|---|
+| `test_an_edit_on_the_present_node_reaches_the_ranks` | It was an expected failure, and is replaced. An edit at the real path does not reach the ranks; one in the store does |
+| `ARootThatWasEmptiedGetsAllBack` | Its successor finds `early` in `removed.ID`, and not under its name, with status 0. An empty file and staged input do not come back |
+| `LeavesWhatOnlyTheNodeHasChanged` | Its job now starts after its files were made. The successor above has the old case |
+| P104, a squatter's empty file | It may come back to a first node. The excuse is not confined to one that was wiped |
+
+### Not passed
+
+| Tests | What remains |
+|---|---|
+| P104, `closed_files.N/draft.N` | A renamed draft may come back from a parted sibling. The check excuses that name, which still fits it to a fault. `list.md` says so, and a strict expected failure holds the fault |
+| The forgery `removal_not_applied` | It skips jobs that may part their ranks. That came with the wide excuse in 0340856d, and has outlived it |
+| `listing-exceeds-memory-limit` | The case is unchanged and fails: the drain is refused. It was not in `open-bugs` at 73ba6eef, and now is. `many-files-near-memory-limit` only shows that the job survives |
