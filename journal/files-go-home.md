@@ -74,3 +74,13 @@ A holder sends one store at a time, and a node takes one at a time. With several
 
 With a first node that is silent, the holder's dial, the launcher's dial and its probe take 5 s each: 16 s for that whole test. One that stands still within
 the return costs 30 s. Large stores were not timed.
+
+## Three faults of the late fixes
+
+A second reading found them, and each has a test in `test_files_beside_others.py` that failed first.
+
+- A rename went home as a rename even if the first node's file had been overwritten meanwhile, which lost the job's version. Now only an unchanged file, or one that is being written, is renamed.
+- A file that had just come home has contents older than its inode, as another job's stale copy does. So a gone node's group took its name. The agent now remembers what has come home to it.
+- A passed-on file was replaced while a rank had it open, if the original was touched again. One with a writer now counts as the group's.
+
+Not changed: for a silent first node, the real names are hard links into the kept store. So a later write into one reaches the first node by `ferry recover`. Copies would double the disk space in the usual case, a reclaimed node.

@@ -1,4 +1,4 @@
-"""Open bugs in which a moved group's local files meet the user's other work. Each job exits 0."""
+"""A moved group's local files meet the user's other work."""
 
 import pytest
 
@@ -226,3 +226,37 @@ def test_a_file_that_a_rank_has_renamed_does_not_come_back_from_a_parted_sibling
     site.ranks.must(0, "os.rename('draft', 'page')")
     site.end().ok()
     expect("draft" in site.files("host0"), False)
+
+
+def test_a_rename_does_not_take_along_what_has_replaced_the_file_at_home(site):
+    drain(site)
+    site.ranks.must(0, "os.rename('input', 'input.done')")
+    site.run("host0", "printf next >input")
+    site.end()
+    found = site.files("host0")
+    expect((found["input"], found["input.done"]), ("next", STAGED["input"]))
+
+
+def test_a_passed_on_file_stays_while_a_rank_has_it_open(site):
+    drain(site)
+    site.run("host1", "touch results")
+    wait_until(lambda: "results" in listing(site), "the file to be passed on")
+    site.ranks.must(0, "results = open('results', 'a')")
+    site.run("host1", "touch -d tomorrow results")
+    pass_on_file(site, "host1", ".")
+    site.ranks.must(0, "results.write('day 9'); results.close()")
+    site.end().ok()
+    expect(site.files("host0").get("results"), "day 9")
+
+
+def test_a_node_keeps_its_own_ranks_output_beside_that_of_a_node_that_is_gone(site):
+    site.launch("-n", 2, "--spares", 1)
+    site.job.drain("host1", "--to", "host2")
+    site.job.ferry("undrain", "host1").ok()
+    site.job.move([0], "host1")
+    site.job.drain("host0")
+    for rank in 1, 0:
+        site.ranks.must(rank, f"open('restart', 'w').write('of {rank}'); os.utime('restart', (1e9, 1e9 + 1 - {rank}))")
+    site.nodes.power_off("host0")
+    site.end().ok()
+    expect(site.run("host1", "cat restart"), "of 1")

@@ -26,6 +26,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using Kind = Step::Kind;
+using local::has_writer;
 
 constexpr std::size_t rewrite_block_bytes = 8 * mebibyte;
 
@@ -46,16 +47,6 @@ Result<std::vector<std::string>> list(const std::string& directory) {
     names.push_back(entry.path().filename());
   if (error) return fail("cannot list {}: {}", directory, error.message());
   return names;
-}
-
-// The kernel grants no lease while some process has the file open for writing.
-bool has_writer(const std::string& path) {
-  std::error_code no_file;
-  if (!fs::is_regular_file(fs::symlink_status(path, no_file))) return false;
-  const Result<Fd> file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  // An open within the moment of the lease sends a signal, and SIGIO would be fatal.
-  if (!file || fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
-  return fcntl(file->get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
 }
 
 Result<> rewrite(const std::string& source, const std::string& target) {

@@ -206,8 +206,13 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
 Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,
                                     const Versions& versions, const Fetch& fetch) {
   History& history = histories_[address.job][{address.first_node, record.root}];
-  const Circumstances circumstances{address.tenure.site, address.tenure.ranks_left, record.started,
-                                    fmt::format("ferry-{:08x}", address.job >> 32), history};
+  FileStates& own_output = own_output_[address.job][record.root];
+  const Circumstances circumstances{address.tenure.site,
+                                    address.tenure.ranks_left,
+                                    record.started,
+                                    fmt::format("ferry-{:08x}", address.job >> 32),
+                                    history,
+                                    own_output};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
     const bool is_idle =
@@ -215,6 +220,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     const Result<> applied = is_idle ? Result<>() : carry_out(plan, record, fetch);
     if (applied) {
       history = std::move(plan.history);
+      if (address.tenure.site != Site::foreign) own_output = history.written;
       return plan;
     }
     if (!applied.error().transient || attempt == plans_max) return tl::unexpected(applied.error());

@@ -50,7 +50,7 @@ class Recipient {
   Result<Plans> receive(const Address& address, Stream& stream);
   Result<Plans> take(const Address& address, const Parcel& parcel);  // from a store on this node
 
-  void forget(std::uint64_t job) { histories_.erase(job); }
+  void forget(std::uint64_t job) { histories_.erase(job), own_output_.erase(job); }
 
  private:
   // Makes the files available, in the staging directory or elsewhere, and says where.
@@ -64,6 +64,7 @@ class Recipient {
   std::function<void(std::string_view)> at_point_;
   // By job, and then by first node and root.
   std::map<std::uint64_t, std::map<std::pair<std::string, std::string>, History>> histories_;
+  std::map<std::uint64_t, std::map<std::string, FileStates>> own_output_;  // by job and root
 };
 
 }  // namespace ferry::image::home

@@ -137,6 +137,10 @@ class Planner {
       if (!is_original(here) || (is_directory(here) && (here->mode & S_IWUSR) == 0) ||
           !FERRY_TRY(has_clear_way(rename.to)))
         return {};
+      // A file that was overwritten here is no longer the one that the group has renamed.
+      if (!is_directory(here) && !have_equal_contents(*here, left) &&
+          !real_.has_writer(real_name(rename.from)))
+        return {};
       FERRY_TRY(move(rename, FileState(*here)));
     } else if (!is_original(there)) {
       return {};
@@ -431,6 +435,8 @@ class Planner {
     const FileState& after = after_.at(path);
     if (is_unchanged(here, find(given_.earlier.written, path)))
       return after.modified > here.modified;
+    if (given_.site == Site::foreign && is_unchanged(here, find(given_.own_output, path)))
+      return false;
     const bool is_output =
         !is_unchanged(after, find(before_, path)) || after.modified >= given_.job_started;
     if (is_output && is_stale_copy(path, here, after)) return true;

@@ -55,6 +55,7 @@ struct Circumstances {
   Duration job_started{};
   std::string tag;  // ends the name of a second version
   History earlier;
+  FileStates own_output;  // what has come home to this node from the ranks that began here
 };
 
 // The node's real files. Every parent of a path that is asked for is a directory.

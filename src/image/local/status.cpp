@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
+#include <filesystem>
 
 #include "base/codec.h"
 #include "image/files/file.h"
@@ -104,6 +106,17 @@ Result<> remove_tree(int directory, const std::string& path) {
 
 Duration file_time_now() {
   return read_clock(CLOCK_REALTIME_COARSE);
+}
+
+// The kernel grants no lease while some process has the file open for writing.
+bool has_writer(const std::string& path) {
+  std::error_code no_file;
+  if (!std::filesystem::is_regular_file(std::filesystem::symlink_status(path, no_file)))
+    return false;
+  const Result<Fd> file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  // An open within the moment of the lease sends a signal, and SIGIO would be fatal.
+  if (!file || fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
+  return fcntl(file->get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
 }
 
 }  // namespace ferry::image::local

@@ -57,6 +57,9 @@ FileState state_of(const Status& status, const Metadata& metadata, std::uint64_t
 // Removes read-only directories too. A path that is missing is no error.
 Result<> remove_tree(int directory, const std::string& path);
 
+// Whether some process has the regular file open for writing.
+bool has_writer(const std::string& path);
+
 // By the clock that stamps files, which lags behind the precise one.
 Duration file_time_now();
 

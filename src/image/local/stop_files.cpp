@@ -153,6 +153,7 @@ bool StopFiles::review(const std::string& path, const FileState& passed) {
     if (!now) real.remove();
     return now.has_value();
   }
+  if (now && has_writer(joined(root_.tree(), path))) return false;
   if (now) copy.remove();
   if (original) new_files_.insert(path);
   return false;
