@@ -78,7 +78,7 @@ test: everything
 	@echo "make test took $$(($$(date +%s) - $(began))) s"
 
 # The system tests and the reproducers, in one queue. They mostly wait, but in bursts each needs several CPUs.
-WORKERS ?= $$(($$(nproc) < 16 ? $$(nproc) / 3 + 1 : $$(nproc) * 3 / 2))
+WORKERS ?= $$(($$(nproc) < 16 ? $$(nproc) / 3 + 1 : $$(nproc) + 2))
 .PHONY: jobs
 jobs: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests \

@@ -100,3 +100,10 @@ A second AI model, which also wrote none of them, read the differences from c66f
 | P104, `closed_files.N/draft.N` | A renamed draft may come back from a parted sibling. The check excuses that name, which still fits it to a fault. `list.md` says so, and a strict expected failure holds the fault |
 | The forgery `removal_not_applied` | It skips jobs that may part their ranks. That came with the wide excuse in 0340856d, and has outlived it |
 | `listing-exceeds-memory-limit` | The case is unchanged and fails: the drain is refused. It was not in `open-bugs` at 73ba6eef, and now is. `many-files-near-memory-limit` only shows that the job survives |
+
+## Two later changes
+
+| Test | Change | Reason |
+|---|---|---|
+| `start_own_nodes` in `tests/reproducers/lib.sh` | An agent's 10 s begin when its node has been set up. The case's 120 s stay | Staging 270,000 files took most of those 10 s, and on a full machine all of them |
+| `test_a_file_that_travels_from_a_private_directory_stays_private` | Another user finds no such file at the real path, where it was denied the link. The look into the store stays | The links are gone |

@@ -94,7 +94,7 @@ def test_a_file_that_travels_from_a_private_directory_stays_private(ferry, clust
     apart = Apart(ferry, cluster)
     apart.job.drain("host0")
     assert seen_by(apart.job, 0, apart.file).stat().st_mode & 0o777 == 0o644
-    wait_until(lambda: "Permission denied" in apart.intrude(f"cat {apart.file}").stderr, "the link to the copy")
+    assert "No such file" in apart.intrude(f"cat {apart.file}").stderr
     assert apart.intrude(f"cat {apart.public}/.ferry-store-*/tree/*/*").stdout == ""
     finish(ferry, apart.job)
 

@@ -69,6 +69,7 @@ bool has_entry(int pid, const Mount& mount, const Mounts& mounts, std::uint64_t 
     unread.pop_back();
     const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(seen_by(pid, directory).c_str()),
                                                       closedir);
+    if (listing) keep_access_time(dirfd(listing.get()));
     while (const dirent* const entry = listing ? readdir(listing.get()) : nullptr) {
       const std::string_view name = entry->d_name;
       if (entry->d_ino == inode) return true;

@@ -80,6 +80,7 @@ Result<> check_intact(const StoredRoot& root) {
   names.push_back("tree");
   for (const char* name : names) {
     if (status_at(AT_FDCWD, root.file(name))) continue;
+    if (errno == ENOMEM) return fail_transient("too little memory to look at {}", root.file(name));
     return fail(
         "the job's copy of {} is damaged, so its files may be incomplete: {}: {}; keep cleaners "
         "and epilogs out of {}/{}*",

@@ -64,7 +64,7 @@ class StoreWatch::Watcher {
   bool is_intact() {
     for (const StoredRoot& root : roots_) {
       const Result<> intact = check_intact(root);
-      if (intact || (empty_ && empty_->has_failed(root))) continue;
+      if (intact || intact.error().transient || (empty_ && empty_->has_failed(root))) continue;
       const std::scoped_lock lock(mutex_);
       if (on_damage_) on_damage_(intact.error());
       return false;
