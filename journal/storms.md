@@ -76,6 +76,18 @@ stopped them. Twins saved the job 3 s once for all drains together, and kept eve
 One run at the full 96 nodes, on those five cores and at a load of 166, missed the targets: 16.7 s against 9.9 s, with stalls of 10.5 and 3.0 s. An inspection took 3 s there, and the probes
 put a copy at 5 to 11 s, so 20 nodes saw their deadline near and froze without the others. The job lived, and each spare had one node's ranks. That size needs an idle machine.
 
+## At 96 nodes, on an idle machine
+
+`bench/storms spares one-spare --samples 1`, six times at 8efbbfb9, on 32 cores of an AMD EPYC with Linux 6.18. All had seed 0, whose victims include the root. That is 6 samples a row, not 20.
+
+| Row | One node's drain, s | The storm from the first notice, s | Stalls, s | Largest share |
+|---|---|---|---|---|
+| As many spares | 10.6, 8.9, 15.1, 9.2, 8.9, 9.1 | 12.2, 11.7, 12.4, 12.1, 11.5, 11.9 | One each, 5.1 to 5.4 | 1 |
+| One spare | | 12.0, 12.3, 12.0, 11.7, 11.7, 11.9 | One of 5.3 to 6.7 in five; 6.4 and 0.9 in the sixth | 2 |
+
+Every job lived. The worst storm took 1.36 times the median single drain, against a target of 1.3. Two of its seconds are the spread of the notices, for which the first drains wait
+so that the job stalls once; from the last notice it is 1.10 at most. The second stall was not traced.
+
 ## All or nothing
 
 The root places all of a drain's ranks or none. While one rank waits for another destination, the others do not freeze. If it has a lasting obstacle or no room, they are called off at once.
