@@ -34,3 +34,8 @@ A deadline's raw time is not taken from ferry's estimate. A plain copy runs firs
 - Two forgeries were missed on records that had no true material for them: a dry run, and a loss of power after the job's end.
 
 One run of the lab's RDMA tests ended with a guest's kernel stuck in a call of Soft-RoCE, under MPICH. Its cause was not traced.
+
+## After the last fixes
+
+`tests/promises/run --minutes 4 --seed 20270108` ran 18 jobs on the final sources, beside other load, with 100 drains. They were the first scenarios of the list, so none of the new promises about deadlines, storms or outages was among them; the short form passed.
+17 kept every promise. `--seed 20270117 medley` stopped with 125, since a new process had ended in the resume phase. Whether a fault of the scenario killed it within the commit, which is a known issue, was not traced.

@@ -36,3 +36,11 @@ Five of those last ten were silent, and no hand-written test had come near them.
 
 - Seed 131: a file that is removed, mapped and open twice is refused, since ferry cannot tell which descriptor the mapping came from.
 - Seed 108: a directory that the job had closed on the first node, and opened later, bars the return. The status is 125, and the files stay in their store.
+
+## The last run
+
+Seeds 1000 to 1323, on the code with all those fixes: 2 of 324 jobs failed. Seed 1000 fails as 108 does. In seed 1112 two names of one empty file came home as two files, with status 0; it is not traced.
+That makes 1,362 programs in the two runs. The 10,000 have not been run: they take about 50 minutes on 32 cores.
+
+`make applications` ran beside it for six minutes: 20 passed, and `espresso-staged-nobody` failed with output files missing. The job ended 4 ms after a drain of its first node, and the log
+has 16 files written there 60 ms later. The test wipes half of the drained nodes' disks right after the drain, so it has probably wiped files that had just come home. That is inferred from the times, and not shown.
