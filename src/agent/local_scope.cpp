@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "agent/contact.h"
-#include "agent/moves/node_memory.h"
+#include "agent/memory/node_memory.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent {

@@ -1,6 +1,6 @@
 #include "agent/moves/bookings.h"
 
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 #include "agent/moves/move_streams.h"
 #include "agent/moves/rank_profile.h"
 #include "base/loss.h"

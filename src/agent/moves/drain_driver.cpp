@@ -1,6 +1,6 @@
 #include "agent/moves/drain_driver.h"
 
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 #include "agent/moves/rank_profile.h"
 #include "base/log.h"
 

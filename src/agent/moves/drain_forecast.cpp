@@ -1,6 +1,6 @@
 #include "agent/moves/drain_forecast.h"
 
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 #include "agent/rounds.h"
 #include "image/proc.h"
 

@@ -5,10 +5,10 @@
 
 #include "agent/link_broker/link_broker.h"
 #include "agent/local_scope.h"
+#include "agent/memory/node_memory.h"
 #include "agent/moves/fences.h"
 #include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
-#include "agent/moves/node_memory.h"
 #include "base/kernel_time.h"
 #include "base/lifetime.h"
 #include "base/log.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "agent/hosting/ranks.h"
-#include "agent/moves/memory_claim.h"
+#include "agent/memory/memory_claim.h"
 #include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {

@@ -1,4 +1,4 @@
-#include "agent/moves/memory_claim.h"
+#include "agent/memory/memory_claim.h"
 
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 #include "base/text.h"
 #include "image/proc.h"
 

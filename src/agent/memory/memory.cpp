@@ -1,4 +1,4 @@
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 
 #include <sys/stat.h>
 

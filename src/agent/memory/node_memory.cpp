@@ -1,10 +1,10 @@
-#include "agent/moves/node_memory.h"
+#include "agent/memory/node_memory.h"
 
 #include <unistd.h>
 
 #include <filesystem>
 
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 #include "base/random.h"
 #include "base/timeouts/memory.h"
 #include "image/files/notes.h"

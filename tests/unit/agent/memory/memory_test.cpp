@@ -1,4 +1,4 @@
-#include "agent/moves/memory.h"
+#include "agent/memory/memory.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
