@@ -11,9 +11,9 @@
 #include "image/files/lock_gate.h"
 #include "image/files/mounts.h"
 #include "image/files/write_errors.h"
+#include "image/host_survey.h"
 #include "image/kept.h"
 #include "image/memory/ranges.h"
-#include "image/neighbour_rank.h"
 #include "image/process_tree.h"
 #include "image/properties/keyrings.h"
 #include "image/threads/signals.h"
@@ -48,16 +48,23 @@ struct Process::State {
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end
   std::atomic<bool> has_lock_waiter = false;  // until the next freeze
   AcceptedLosses accepted;                    // by the move that is under way
-  std::vector<NeighbourRank> neighbours;      // likewise
+  std::weak_ptr<HostSurvey> shared_survey;    // likewise, for its present step
   FreeMemory free_memory;                     // likewise, at its source
   std::set<std::string> warnings;  // of its arrival, about changes that cannot affect results
   // By the pid that the rank sees. The source passes on these too, as late signals.
   std::map<std::int32_t, PendingSignals> signals_before_arrival;
   std::uint64_t keepers_signals_at_arrival = 0;  // see pending_signal_set()
 
+  // A rank that moves outside a transfer makes its own.
+  std::shared_ptr<HostSurvey> host_survey() const {
+    const auto shared = shared_survey.lock();
+    return shared ? shared : std::make_shared<HostSurvey>();
+  }
+
   // Its neighbours may be moving too.
   std::uint64_t share_of_free_memory() const {
-    return free_memory ? free_memory() / (neighbours.size() + 1) : UINT64_MAX;
+    const std::size_t ranks = std::max<std::size_t>(host_survey()->rank_count(), 1);
+    return free_memory ? free_memory() / ranks : UINT64_MAX;
   }
 
   // It must have an identity.

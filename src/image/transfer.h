@@ -14,7 +14,7 @@
 #include "image/files/file.h"
 #include "image/files/fuse_mounts.h"
 #include "image/files/nfs_writers.h"
-#include "image/neighbour_rank.h"
+#include "image/host_survey.h"
 #include "image/process.h"
 #include "image/source/local_files.h"
 
@@ -107,8 +107,8 @@ class Checkpointer {
                         std::shared_ptr<const LocalFiles> local_files = {});
   ~Checkpointer();  // kills the process if it is still frozen
 
-  // Before inspect(), and again before freeze().
-  void set_neighbours(std::vector<NeighbourRank> neighbours);
+  // For inspect(), freeze() and send(). It is used for as long as the caller keeps it.
+  void set_survey(const std::shared_ptr<HostSurvey>& survey);
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();
@@ -138,7 +138,7 @@ class Checkpointer {
   Result<> stop();
 
   // After inspect(), and again after freeze(); locks are listed only then.
-  SharedFiles shared_files(Neighbours neighbours) const;
+  SharedFiles shared_files(NfsWriters& writers) const;
 
   // The frozen process, after any LocalFiles::capture(). When this returns, the streams are free
   // for the host's own use.

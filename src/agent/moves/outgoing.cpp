@@ -118,9 +118,11 @@ void Outgoing::act(Source::Inspect) {
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {
-        worker_state->checkpointer->set_neighbours(ranks);
+        const auto survey = std::make_shared<image::HostSurvey>(ranks);
+        image::NfsWriters nfs(writers, image::NfsAttributes::current);
+        worker_state->checkpointer->set_survey(survey);
         worker_state->manifest = FERRY_TRY(worker_state->checkpointer->inspect());
-        worker_state->shared_files = worker_state->checkpointer->shared_files(writers);
+        worker_state->shared_files = worker_state->checkpointer->shared_files(nfs);
         return dry_run ? worker_state->checkpointer->try_capture() : Result<>();
       },
       [this](const Result<>& inspected) {

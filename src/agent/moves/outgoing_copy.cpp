@@ -61,9 +61,11 @@ void Outgoing::capture() {
   worker_.run(
       [worker_state = worker_state_, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {
-        worker_state->checkpointer->set_neighbours(ranks);
+        const auto survey = std::make_shared<image::HostSurvey>(ranks);
+        image::NfsWriters nfs(writers, image::NfsAttributes::current);
+        worker_state->checkpointer->set_survey(survey);
         FERRY_TRY(worker_state->checkpointer->freeze());
-        worker_state->shared_files = worker_state->checkpointer->shared_files(writers);
+        worker_state->shared_files = worker_state->checkpointer->shared_files(nfs);
         return {};
       },
       [this](const Result<>& frozen) {
@@ -96,7 +98,8 @@ void Outgoing::act(Source::Copy) {
 void Outgoing::send_state() {
   watch_copy();
   worker_.run(
-      [worker_state = worker_state_] {
+      [worker_state = worker_state_, survey = std::make_shared<image::HostSurvey>(neighbours())] {
+        worker_state->checkpointer->set_survey(survey);
         return worker_state->checkpointer->send(worker_state->streams,
                                                 [&] { worker_state->are_files_accepted = true; });
       },

@@ -8,8 +8,8 @@ std::vector<image::NeighbourRank> Outgoing::neighbours() const {
   std::vector<image::NeighbourRank> found;
   for (const protocol::RankReport& other : move_context_.ranks.reports()) {
     const auto process = move_context_.ranks.process(other.rank);
-    if (other.rank != rank() && process)
-      found.push_back({process->keeper_pid(), other.rank, local_->ranks.contains(other.rank)});
+    if (process)
+      found.push_back({process->keeper_pid(), other.rank, local_->ranks.count(other.rank)});
   }
   return found;
 }

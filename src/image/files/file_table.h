@@ -11,6 +11,8 @@
 
 namespace ferry::image {
 
+class HostSurvey;
+
 // None of those can be forgotten safely, so with that many no file on FUSE moves.
 constexpr std::size_t replacements_max = 4096;
 
@@ -71,7 +73,7 @@ class FileTable {
 
   // Checks that the process can be separated from the other processes here, whatever the
   // destination. Which files travel is known only in send().
-  Result<> check_separable(const AcceptedLosses& accepted) const;
+  Result<> check_separable(HostSurvey& host, const AcceptedLosses& accepted) const;
 
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;

@@ -169,27 +169,40 @@ std::set<std::string> noted_network_paths(int pid) {
 }
 
 const std::multimap<std::string, int>& NfsWriters::pids_by_path() {
-  if (pids_by_path_) return *pids_by_path_;
-  auto& found = pids_by_path_.emplace();
-  for (const int pid : neighbours_.pids) {
-    for (const std::string& path : noted_network_paths(pid)) found.emplace(path, pid);
-    for (const int each : with_descendants(pid)) {
-      for (const auto& [path, link] : open_for_writing(each)) found.emplace(path, pid);
+  return pids_by_path_.get([this] {
+    std::multimap<std::string, int> found;
+    for (const int pid : neighbours_.pids) {
+      for (const std::string& path : noted_network_paths(pid)) found.emplace(path, pid);
+      for (const int each : with_descendants(pid)) {
+        for (const auto& [path, link] : open_for_writing(each)) found.emplace(path, pid);
+      }
     }
-  }
-  return found;
+    return found;
+  });
+}
+
+const std::multimap<std::uint64_t, int>& NfsWriters::pids_by_open_inode() {
+  return pids_by_open_inode_.get([this] {
+    std::multimap<std::uint64_t, int> found;
+    for (const int pid : neighbours_.pids) {
+      const NfsWrites open(pid, NfsAttributes::cached);
+      for (const auto& [inode, write] : open.files) found.emplace(inode.second, pid);
+    }
+    return found;
+  });
 }
 
 const std::vector<NfsWriters::OutsiderWrite>& NfsWriters::outsider_writes() {
-  if (outsider_writes_) return *outsider_writes_;
-  auto& found = outsider_writes_.emplace();
-  if (!neighbours_.includes_outsiders) return found;
-  const std::set<int> hosted = hosted_processes();
-  for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
-    if (hosted.contains(pid)) continue;
-    for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
-  }
-  return found;
+  return outsider_writes_.get([this] {
+    std::vector<OutsiderWrite> found;
+    if (!neighbours_.includes_outsiders) return found;
+    const std::set<int> hosted = hosted_processes();
+    for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
+      if (hosted.contains(pid)) continue;
+      for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
+    }
+    return found;
+  });
 }
 
 // A closed file is looked up only if another process writes the same path.
@@ -218,9 +231,14 @@ std::vector<SharedWrite> NfsWriters::unlocked_shared_files(int pid, Duration sta
     if (inode && ours.files.contains(*inode))
       paths.push_back({ours.files.extract(*inode).mapped().path, outsider});
   }
-  for (const int neighbour : neighbours_.pids) {
+  std::set<int> writers;
+  for (const auto& [inode, write] : ours.files) {
+    for (const int each : writers_of(write.path)) writers.insert(each);
+    for (auto [each, end] = pids_by_open_inode().equal_range(inode.second); each != end; ++each)
+      writers.insert(each->second);
+  }
+  for (const int neighbour : writers | std::views::filter(is_other)) {
     if (ours.files.empty()) break;
-    if (!is_other(neighbour)) continue;
     NfsWrites theirs(neighbour, NfsAttributes::cached);
     for (const auto& [inode, write] : ours.files) {
       if (std::ranges::count(writers_of(write.path), neighbour) > 0) theirs.add_noted(write.path);
@@ -230,13 +248,18 @@ std::vector<SharedWrite> NfsWriters::unlocked_shared_files(int pid, Duration sta
   return paths;
 }
 
-bool NfsWriters::may_have_forgotten(int pid) const {
-  const auto hides_from = [](int one, int other) {
-    return has_overflowed(one) &&
-           (has_overflowed(other) || !read_table(other, updated_file_notes).empty());
+bool NfsWriters::may_have_forgotten(int pid) {
+  const std::vector<int>& overflowed = overflowed_.get([this] {
+    std::vector<int> found = neighbours_.pids;
+    std::erase_if(found, std::not_fn(has_overflowed));
+    return found;
+  });
+  const auto has_updated = [](int one) {
+    return has_overflowed(one) || !read_table(one, updated_file_notes).empty();
   };
-  return std::ranges::any_of(neighbours_.pids, [&](int neighbour) {
-    return neighbour != pid && (hides_from(pid, neighbour) || hides_from(neighbour, pid));
+  const bool is_full = has_overflowed(pid);
+  return std::ranges::any_of(is_full ? neighbours_.pids : overflowed, [&](int neighbour) {
+    return neighbour != pid && has_updated(is_full ? neighbour : pid);
   });
 }
 

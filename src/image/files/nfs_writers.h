@@ -4,13 +4,13 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/loss.h"
 #include "base/time.h"
+#include "image/shared_scan.h"
 
 namespace ferry::image {
 
@@ -34,7 +34,7 @@ struct SharedWrite {
 };
 
 // Finds the shared files. It lists the neighbours' written paths only once, when they are first
-// needed.
+// needed. Any thread may use it.
 class NfsWriters {
  public:
   NfsWriters(Neighbours neighbours, NfsAttributes attributes)
@@ -48,7 +48,7 @@ class NfsWriters {
 
   // Whether the process and a neighbour have both updated files, and the notes of either have
   // overflowed.
-  bool may_have_forgotten(int pid) const;
+  bool may_have_forgotten(int pid);
 
  private:
   struct OutsiderWrite {
@@ -58,12 +58,15 @@ class NfsWriters {
   };
 
   const std::multimap<std::string, int>& pids_by_path();
+  const std::multimap<std::uint64_t, int>& pids_by_open_inode();
   const std::vector<OutsiderWrite>& outsider_writes();
 
   Neighbours neighbours_;
   NfsAttributes attributes_;
-  std::optional<std::multimap<std::string, int>> pids_by_path_;
-  std::optional<std::vector<OutsiderWrite>> outsider_writes_;
+  SharedScan<std::multimap<std::string, int>> pids_by_path_;
+  SharedScan<std::multimap<std::uint64_t, int>> pids_by_open_inode_;
+  SharedScan<std::vector<OutsiderWrite>> outsider_writes_;
+  SharedScan<std::vector<int>> overflowed_;
 };
 
 // Call this for such a file if no other node writes it.

@@ -90,10 +90,6 @@ void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
   }
 }
 
-std::string pid_namespace_of(int pid) {
-  return read_link(proc_path(pid, "ns/pid")).value_or("");
-}
-
 }  // namespace
 
 HostPaths open_for_writing(int pid) {
@@ -107,8 +103,8 @@ HostPaths open_for_writing(int pid) {
   return ways;
 }
 
-Result<> check_unshared(int pid, const std::vector<File>& files,
-                        std::span<const NeighbourRank> neighbours, const AcceptedLosses& accepted) {
+Result<> check_unshared(int pid, const std::vector<File>& files, Travel travel, HostSurvey& host,
+                        const AcceptedLosses& accepted) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
   for (const File& file : files) {
@@ -116,18 +112,18 @@ Result<> check_unshared(int pid, const std::vector<File>& files,
       ours[{file.device, file.stamp.inode}] = &file;
   }
   if (ours.empty()) return {};
-  std::set<std::string> companions{FERRY_TRY(read_link(proc_path(pid, "ns/pid")))};
-  std::set<std::string> parted;
-  for (const NeighbourRank& each : neighbours) {
-    if (each.gets_same_copy) companions.insert(pid_namespace_of(each.pid));
-    if (accepted.has(Loss::local_sharing)) parted.insert(pid_namespace_of(each.pid));
-  }
+  const std::string own_space = FERRY_TRY(read_link(proc_path(pid, "ns/pid")));
+  const NeighbourRank* const own = host.rank_in(own_space);
+  std::set<int> others;
+  for (const auto& [inode, file] : ours)
+    others.merge(FERRY_TRY(host.possible_sharers(file->path, inode.second)));
   FileObstacles found;
-  for (const int other : FERRY_TRY(list_proc(getpid(), ".."))) {
+  for (const int other : others) {
     const std::string space = pid_namespace_of(other);
-    if (other == 0 || other == getpid() || companions.contains(space)) continue;
+    const NeighbourRank* const rank = travel == Travel::in_copy ? host.rank_in(space) : nullptr;
+    if (space == own_space || (rank && own && own->copy != 0 && rank->copy == own->copy)) continue;
     find_mappings(other, ours, accepted, found);
-    if (parted.contains(space)) continue;
+    if (rank && accepted.has(Loss::local_sharing)) continue;
     find_writes(other, open_for_writing(other), ours, found);
   }
   if (found.empty()) return {};

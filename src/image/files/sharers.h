@@ -4,12 +4,11 @@
 
 #include <map>
 #include <set>
-#include <span>
 #include <vector>
 
 #include "base/loss.h"
 #include "image/files/file_decision.h"
-#include "image/neighbour_rank.h"
+#include "image/host_survey.h"
 
 namespace ferry::image {
 
@@ -19,9 +18,10 @@ using HostPaths = std::multimap<std::string, std::string>;
 HostPaths open_for_writing(int pid);
 
 // An error if a process outside the tree of `pid` has one open for writing, or shares its pages
-// while either may write. Neighbours that get the same copy do not count. Of those that the user
-// lets it leave, only pages do.
-Result<> check_unshared(int pid, const std::vector<File>& files,
-                        std::span<const NeighbourRank> neighbours, const AcceptedLosses& accepted);
+// while either may write. For files `in_copy` of the local files, ranks that get the same copy do
+// not count, and of those that the user lets it leave, only pages do.
+enum class Travel : bool { with_rank, in_copy };
+Result<> check_unshared(int pid, const std::vector<File>& files, Travel travel, HostSurvey& host,
+                        const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

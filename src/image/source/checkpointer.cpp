@@ -247,7 +247,8 @@ struct Checkpointer::State {
       if (file.carried) carried.push_back(file);
     }
     FERRY_TRY(check_ids_are_kept(*image, process.accepted));
-    return check_unshared(main_pid, carried, process.neighbours, process.accepted);
+    return check_unshared(main_pid, carried, Travel::in_copy, *process.host_survey(),
+                          process.accepted);
   }
 
   // In a trial the process still has its transient links.
@@ -291,8 +292,8 @@ Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory
 
 Checkpointer::~Checkpointer() = default;
 
-void Checkpointer::set_neighbours(std::vector<NeighbourRank> neighbours) {
-  state_->process.neighbours = std::move(neighbours);
+void Checkpointer::set_survey(const std::shared_ptr<HostSurvey>& survey) {
+  state_->process.shared_survey = survey;
 }
 
 Result<Manifest> Checkpointer::inspect() {
@@ -405,9 +406,8 @@ Result<> Checkpointer::freeze() {
   return outcome;
 }
 
-SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
+SharedFiles Checkpointer::shared_files(NfsWriters& writers) const {
   const Process::State& process = state_->process;
-  NfsWriters writers(std::move(neighbours), NfsAttributes::current);
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
   if (!process.accepted.has(Loss::fuse))

@@ -79,8 +79,10 @@ class TreeInspector {
     main_smaps_ = std::move(main_smaps);
     inherited_ = FERRY_TRY(read_inherited_properties(rank_.kept->keeper_pid()));
     FERRY_TRY(for_each_process(&TreeInspector::list_its_descriptors));
-    for (const NeighbourRank& neighbour : rank_.neighbours)
-      FERRY_TRY(check_no_ipc_objects(neighbour, rank_.accepted));
+    for (const NeighbourRank& neighbour : host_->ranks_with_ipc_notes()) {
+      if (neighbour.pid != rank_.kept->keeper_pid())
+        FERRY_TRY(check_no_ipc_objects(neighbour, rank_.accepted));
+    }
     FERRY_TRY(for_each_process(&TreeInspector::add_descriptors));
     FERRY_TRY(for_each_process(&TreeInspector::add_mappings));
     FERRY_TRY(found_.table.check_nameless(rank_.accepted));
@@ -149,7 +151,7 @@ class TreeInspector {
   Result<> describe_files() {
     FileTable& table = found_.table;
     FileList& list = found_.files;
-    FERRY_TRY(table.check_separable(rank_.accepted));
+    FERRY_TRY(table.check_separable(*host_, rank_.accepted));
     FERRY_TRY(list_notes(pid_));
     list = {.boot_id = boot_id()};
     list.files = FERRY_TRY(table.describe());
@@ -167,6 +169,7 @@ class TreeInspector {
   }
 
   Process::State& rank_;
+  const std::shared_ptr<HostSurvey> host_ = rank_.host_survey();
   int pid_;  // of the main process; all see the same files
   bool frozen_;
   Inspection found_;

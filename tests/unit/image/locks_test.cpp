@@ -168,7 +168,8 @@ TEST_F(Locks, SharedLockIsNeverFree) {
       "file = open('{}', 'w+'); fcntl.lockf(file, fcntl.LOCK_SH); ready(); input()", path));
   Move attempt(hosted);
   must(attempt.copy(Route()));
-  EXPECT_TRUE(attempt.checkpointer.shared_files({}).locked.empty());
+  NfsWriters none({}, NfsAttributes::current);
+  EXPECT_TRUE(attempt.checkpointer.shared_files(none).locked.empty());
   must(attempt.restorer->publish());
   attempt.lock_news.source_unlocked = attempt.checkpointer.unlock();
   EXPECT_FALSE(takes_write_lock(must(open_file(path, O_RDWR))));

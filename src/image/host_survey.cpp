@@ -1,0 +1,67 @@
+#include "image/host_survey.h"
+
+#include <filesystem>
+
+#include "image/files/notes.h"
+#include "image/files/others_maps.h"
+#include "image/files/sharers.h"
+#include "image/proc.h"
+#include "image/trace/smaps.h"
+
+namespace ferry::image {
+
+std::string pid_namespace_of(int pid) {
+  return read_link(proc_path(pid, "ns/pid")).value_or("");
+}
+
+const NeighbourRank* HostSurvey::rank_in(const std::string& pid_namespace) {
+  const auto& ranks = by_namespace_.get([this] {
+    std::map<std::string, NeighbourRank> found;
+    for (const NeighbourRank& each : ranks_) found[pid_namespace_of(each.pid)] = each;
+    found.erase("");
+    return found;
+  });
+  const auto found = ranks.find(pid_namespace);
+  return found != ranks.end() ? &found->second : nullptr;
+}
+
+const std::vector<NeighbourRank>& HostSurvey::ranks_with_ipc_notes() {
+  return with_ipc_notes_.get([this] {
+    std::vector<NeighbourRank> found = ranks_;
+    std::erase_if(found, [](const NeighbourRank& each) {
+      std::error_code error;
+      return std::filesystem::is_empty(seen_by(each.pid, ipc_notes_directory), error) || error;
+    });
+    return found;
+  });
+}
+
+Result<HostSurvey::Uses> HostSurvey::scan_uses() {
+  Uses uses;
+  const int self = getpid();
+  for (const int pid : FERRY_TRY(list_proc(self, ".."))) {
+    if (pid == 0 || pid == self) continue;
+    const std::optional<std::string> maps = read_maps_unless_stuck(pid);
+    if (!maps) uses.stuck.insert(pid);
+    for (const SmapsEntry& entry : parse_smaps(maps ? std::string_view(*maps) : "")) {
+      if (!entry.shared()) continue;
+      uses.by_path.emplace(entry.name, pid);
+      uses.by_inode.emplace(entry.inode, pid);
+    }
+    for (const auto& [path, link] : open_for_writing(pid)) uses.by_path.emplace(path, pid);
+  }
+  return uses;
+}
+
+Result<std::set<int>> HostSurvey::possible_sharers(const std::string& path, std::uint64_t inode) {
+  const Result<Uses>& uses = uses_.get(scan_uses);
+  if (!uses) return tl::unexpected(uses.error());
+  std::set<int> pids = uses->stuck;
+  for (auto [use, end] = uses->by_path.equal_range(path); use != end; ++use)
+    pids.insert(use->second);
+  for (auto [use, end] = uses->by_inode.equal_range(inode); use != end; ++use)
+    pids.insert(use->second);
+  return pids;
+}
+
+}  // namespace ferry::image
