@@ -9,6 +9,29 @@
 #include "image/trace/smaps.h"
 
 namespace ferry::image {
+namespace {
+
+// This process and its ranks'. It may have inherited other children, in its own pid namespace.
+std::set<int> hosted_processes() {
+  const std::string own = pid_namespace_of(getpid());
+  std::set<int> hosted{getpid()};
+  for (const int pid : with_descendants(getpid())) {
+    if (pid_namespace_of(pid) != own) hosted.insert(pid);
+  }
+  return hosted;
+}
+
+}  // namespace
+
+std::vector<OutsiderWrite> list_outsider_writes() {
+  std::vector<OutsiderWrite> found;
+  const std::set<int> hosted = hosted_processes();
+  for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
+    if (hosted.contains(pid)) continue;
+    for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
+  }
+  return found;
+}
 
 std::string pid_namespace_of(int pid) {
   return read_link(proc_path(pid, "ns/pid")).value_or("");

@@ -21,6 +21,14 @@ struct NeighbourRank {
 
 std::string pid_namespace_of(int pid);  // empty if it cannot be read
 
+// A file that a process has open for writing, if that is no part of this process's ranks.
+struct OutsiderWrite {
+  int pid = 0;
+  std::string path;
+  std::string link;  // in /proc
+};
+std::vector<OutsiderWrite> list_outsider_writes();
+
 class HostSurvey {
  public:
   // All the ranks of the job on this host, those that leave among them.
@@ -47,7 +55,7 @@ class HostSurvey {
   const std::vector<NeighbourRank> ranks_;
   SharedScan<std::map<std::string, NeighbourRank>> by_namespace_;
   SharedScan<std::vector<NeighbourRank>> with_ipc_notes_;
-  SharedScan<Uses> uses_;
+  SharedScan<Result<Uses>> uses_;
 };
 
 }  // namespace ferry::image

@@ -108,19 +108,6 @@ void take_conflicts(std::map<Inode, NfsWrite>& ours, const std::map<Inode, NfsWr
   }
 }
 
-// This process and its ranks'. It may have inherited other children, in its own pid namespace.
-std::set<int> hosted_processes() {
-  const auto namespace_of = [](int pid) {
-    return read_link(proc_path(pid, "ns/pid")).value_or("");
-  };
-  const std::string own = namespace_of(getpid());
-  std::set<int> hosted{getpid()};
-  for (const int pid : with_descendants(getpid())) {
-    if (namespace_of(pid) != own) hosted.insert(pid);
-  }
-  return hosted;
-}
-
 // Asks no server.
 std::optional<Inode> cached_inode_at(const std::string& link) {
   struct statx status{};
@@ -192,17 +179,9 @@ const std::multimap<std::uint64_t, int>& NfsWriters::pids_by_open_inode() {
   });
 }
 
-const std::vector<NfsWriters::OutsiderWrite>& NfsWriters::outsider_writes() {
-  return outsider_writes_.get([this] {
-    std::vector<OutsiderWrite> found;
-    if (!neighbours_.includes_outsiders) return found;
-    const std::set<int> hosted = hosted_processes();
-    for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
-      if (hosted.contains(pid)) continue;
-      for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
-    }
-    return found;
-  });
+const std::vector<OutsiderWrite>& NfsWriters::outsider_writes() {
+  static const std::vector<OutsiderWrite> none;
+  return neighbours_.includes_outsiders ? outsiders_.get(list_outsider_writes) : none;
 }
 
 // A closed file is looked up only if another process writes the same path.

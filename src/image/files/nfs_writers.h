@@ -10,7 +10,7 @@
 
 #include "base/loss.h"
 #include "base/time.h"
-#include "image/shared_scan.h"
+#include "image/host_survey.h"
 
 namespace ferry::image {
 
@@ -51,12 +51,6 @@ class NfsWriters {
   bool may_have_forgotten(int pid);
 
  private:
-  struct OutsiderWrite {
-    int pid = 0;
-    std::string path;
-    std::string link;  // in /proc
-  };
-
   const std::multimap<std::string, int>& pids_by_path();
   const std::multimap<std::uint64_t, int>& pids_by_open_inode();
   const std::vector<OutsiderWrite>& outsider_writes();
@@ -65,7 +59,7 @@ class NfsWriters {
   NfsAttributes attributes_;
   SharedScan<std::multimap<std::string, int>> pids_by_path_;
   SharedScan<std::multimap<std::uint64_t, int>> pids_by_open_inode_;
-  SharedScan<std::vector<OutsiderWrite>> outsider_writes_;
+  SharedScan<std::vector<OutsiderWrite>> outsiders_;
   SharedScan<std::vector<int>> overflowed_;
 };
 

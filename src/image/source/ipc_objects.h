@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/loss.h"
-#include "image/neighbour_rank.h"
+#include "image/host_survey.h"
 
 namespace ferry::image {
 
