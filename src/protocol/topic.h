@@ -14,7 +14,7 @@ enum class Topic : std::uint8_t {
   tree,          // heartbeats, reports, signals and the job's end
   output,        // standard output, error and input
   directory,     // where ranks run
-  move,          // source, destination and witness
+  move,          // the witness, and either end of a transfer
   status,        // a command asks how the job is
   drain,         // a command asks for moves
   health,        // whether a node is slower than the others
@@ -23,6 +23,7 @@ enum class Topic : std::uint8_t {
   fence,         // keeping ranks from a lock that changes hosts
   late_signals,  // signals that arrived after a move took the image
   home,          // local files return to their first node
+  transfer,      // source and destination
 };
 
 }  // namespace ferry::protocol

@@ -4,7 +4,7 @@
 #include "base/check.h"
 #include "base/timeouts/moves.h"
 #include "protocol/drain/task.h"
-#include "protocol/move/group_commit.h"
+#include "protocol/transfer/roster.h"
 
 namespace ferry::protocol::drain {
 
@@ -181,7 +181,7 @@ void DrainTask::hold_back_dependents(const NodeState& node, Instant now) {
     if (attempts.closed_at ? attempts.last_reason.empty() || may_be_exiting(rank, node, now)
                            : !attempts.bars_order)
       continue;
-    const std::string reason = move::describe_staying(rank, attempts.last_reason);
+    const std::string reason = transfer::describe_staying(rank, attempts.last_reason);
     for (const Rank other : remaining(node)) {
       if (other == rank || !depends_on(other, rank)) continue;
       if (std::ranges::count(moving_, other) > 0) {

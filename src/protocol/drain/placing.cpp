@@ -112,13 +112,15 @@ void DrainTask::on_placement(const placement::Placement& answer, std::uint32_t m
   uncharged_messages_ += messages;
   if (!request || is_outdated(*request, node, now)) return;
   if (!answer.placed.empty()) alternatives_ = answer.alternatives;
-  for (const placement::PlacedRank& placed : answer.placed) start_move(placed, answer, node);
+  std::map<NodeId, std::vector<placement::PlacedRank>> by_destination;
+  for (const placement::PlacedRank& each : answer.placed)
+    by_destination[each.destination].push_back(each);
+  for (const auto& [destination, ranks] : by_destination) start_transfer(ranks, answer, node);
   share_limits(answer.placed);
   for (const auto& [rank, lack] : answer.unplaced) lack_room(rank, lack, *request, node, now);
 }
 
-void DrainTask::start_move(const placement::PlacedRank& placed, const placement::Placement& answer,
-                           const NodeState& node) {
+transfer::Member DrainTask::begin_attempt(const placement::PlacedRank& placed, const NodeState& node) {
   const Rank rank = placed.rank;
   FERRY_CHECK(std::ranges::count(moving_, rank) == 0);
   Attempts& attempts = attempts_.at(rank);
@@ -126,29 +128,38 @@ void DrainTask::start_move(const placement::PlacedRank& placed, const placement:
   attempts.is_inseparable = placed.is_inseparable;
   attempts.answers_without_room = 0;
   attempts.holds_freeze = attempts.bars_order = attempts.is_called_off = false;
-  std::vector<NodeId> witnesses = placed.witnesses;
-  // A node that has just failed as a destination may be dead, though the root still lists it.
-  std::ranges::partition(witnesses, [&](NodeId each) {
-    return !attempts.excluded.contains(each) && !avoided_.contains(each);
-  });
   // Only an MPI process is sure not to execute another program during its pre-copy.
   const bool precopies = options_.method != move::Method::stop_and_copy &&
                          has_mpi_process(node.running.at(rank).stage);
   moving_.push_back(rank);
   log(LogLevel::info, "rank {}: placed on {}{}", rank, spec_.nodes.at(placed.destination).name,
       placed.oversubscribes ? ", beyond its slots" : "");
-  actions_.emplace_back(StartMove{{.rank = rank,
-                                   .from = {self_, node.running.at(rank).epoch},
-                                   .destination = placed.destination,
-                                   .witnesses = std::move(witnesses),
-                                   .dry_run = options_.dry_run,
-                                   .precopies = precopies,
-                                   .oversubscribes = placed.oversubscribes,
-                                   .awaits_method = precopies && !options_.dry_run},
-                                  options_.accepted,
-                                  answer.node_list,
-                                  placed.is_inseparable,
-                                  options_.declared});
+  return {rank, node.running.at(rank).epoch, placed.oversubscribes, precopies};
+}
+
+void DrainTask::start_transfer(std::span<const placement::PlacedRank> ranks,
+                               const placement::Placement& answer, const NodeState& node) {
+  move::Source::Plan plan{.source = self_,
+                          .destination = ranks.front().destination,
+                          .witnesses = ranks.front().witnesses,
+                          .dry_run = options_.dry_run,
+                          .precopies = false};
+  // A node that has just failed as a destination may be dead, though the root still lists it.
+  std::ranges::partition(plan.witnesses, [&](NodeId each) {
+    return !avoided_.contains(each) && std::ranges::none_of(ranks, [&](const auto& placed) {
+      return attempts_.at(placed.rank).excluded.contains(each);
+    });
+  });
+  std::map<GroupId, transfer::Members> groups;
+  for (const placement::PlacedRank& placed : ranks) {
+    GroupId group{spec_.first_nodes.at(placed.rank)};
+    if (!placed.is_inseparable) group.only = placed.rank;
+    plan.precopies |= groups[group].emplace_back(begin_attempt(placed, node)).precopies;
+  }
+  plan.awaits_method = plan.precopies && !plan.dry_run;
+  StartTransfer start{std::move(plan), {}, options_.accepted, answer.node_list, options_.declared};
+  for (auto& [group, members] : groups) start.groups.push_back(std::move(members));
+  actions_.emplace_back(std::move(start));
 }
 
 void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& request,

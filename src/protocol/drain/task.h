@@ -25,6 +25,7 @@
 #include "protocol/move/precopy_time.h"
 #include "protocol/move/source.h"
 #include "protocol/placement/request.h"
+#include "protocol/transfer/messages.h"
 
 namespace ferry::protocol::drain {
 
@@ -65,13 +66,15 @@ struct NodeState {
 struct RequestPlacement {      // on_placement()
   placement::Request request;  // the driver adds the ticket
 };
-struct StartMove {          // on_move_ended(); until then the rank is in NodeState::leaving
-  move::Source::Plan plan;  // the driver adds the id and probe_cooldown_until
+// on_move_ended() for each rank; until then that rank is in NodeState::leaving.
+struct StartTransfer {
+  move::Source::Plan plan;  // the driver adds the id, probe_cooldown_until and oldest_open
+  std::vector<transfer::Members> groups;
   std::vector<std::string> accepted;
   fence::NodeList node_list;
-  bool is_inseparable = false;  // from the others that start now towards that node and have this
   DeclaredDirectories declared;
 };
+// For the rank's whole transfer, except cut_precopy_short.
 struct SteerMove {
   enum class Kind : std::uint8_t {
     allow_precopy,
@@ -111,7 +114,7 @@ struct Complete {  // once, last
   move::Completion completion;
   std::string summary;  // the failure, with one rank's reason for those who get no outcomes
 };
-using Action = std::variant<RequestPlacement, StartMove, SteerMove, AbortMove, RenewForkGate,
+using Action = std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
                             RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
                             MeasureLink, StartTwin, EndReplay, AskForStall, ProbePath>;
 
@@ -208,8 +211,9 @@ class DrainTask {
   placement::Request make_request(const NodeState& node, Instant now);
   std::vector<NodeId> find_followed_nodes() const;
   bool is_outdated(const placement::Request& request, const NodeState& node, Instant now) const;
-  void start_move(const placement::PlacedRank& placed, const placement::Placement& answer,
-                  const NodeState& node);
+  transfer::Member begin_attempt(const placement::PlacedRank& placed, const NodeState& node);
+  void start_transfer(std::span<const placement::PlacedRank> ranks,
+                      const placement::Placement& answer, const NodeState& node);
   void lack_room(Rank rank, placement::Lack lack, const placement::Request& request,
                  const NodeState& node, Instant now);
   bool leaves_some_behind(Rank rank, const placement::Request& request) const;

@@ -15,7 +15,8 @@
 
 namespace ferry::protocol::fence {
 
-std::set<std::uint64_t> inodes_of(std::span<const Fence> fences);
+// The files that these fences keep the rank from.
+std::set<std::uint64_t> inodes_of(std::span<const Fence> fences, Rank rank);
 
 class FencedRanks {
  public:
@@ -43,7 +44,7 @@ class FencedRanks {
   void lift(PollId id);
 
   // The root's answer to Locate. A destination reports the rank's new epoch only after it has taken
-  // the locks, so a higher epoch lifts the fence.
+  // the locks, so a higher epoch takes that holder out of the fence.
   void on_located(Rank rank, Epoch epoch, bool exited);
 
   // Returns the fences that a leaving rank takes along. No new fence can hold the rank back until
@@ -62,13 +63,15 @@ class FencedRanks {
 
  private:
   struct Held {
-    Fence fence;
+    Fence fence;  // its holders all have inodes, and the first is the next to be located
     std::set<Rank> ranks;  // never empty
     // When to ask whether the fence is over; always running.
     move::Retry query{timeouts::fence_query};
   };
 
   Blocking put_behind(const Fence& fence, Rank rank, Instant now);
+  Rank find_awaited_holder(const Fence& fence, Rank rank);
+  void block_anew(const std::set<Rank>& ranks);
   void hold(const Fence& fence, Rank rank, Instant now);
   std::vector<Fence> fences_of(Rank rank) const;
 

@@ -14,11 +14,18 @@ namespace ferry::protocol::fence {
 
 using PollId = move::VoterId;
 
+// A moving rank that has a question, and the files of its locks if it has any.
+struct Holder {
+  Rank rank = 0;
+  Epoch epoch = 0;  // before the move
+  std::vector<std::uint64_t> inodes;
+};
+
+// One for a transfer. It keeps each rank from the files of the holders other than itself.
 struct Fence {
   PollId id;
-  Rank rank = 0;  // the rank that moves
-  Location from;
-  std::vector<std::uint64_t> inodes;
+  NodeId source = 0;
+  std::vector<Holder> holders;
 };
 
 // ---- From the source.
@@ -36,15 +43,26 @@ struct Lift {
 // To the destination, once the source's copy has released its locks.
 struct Unlocked {
   move::MoveId move;
+  Rank rank = 0;
 };
 
 // ---- To the source.
 
+struct Waiter {
+  Rank rank = 0;
+  Rank holder = 0;
+};
+
+struct Write {
+  std::string path;
+  Rank rank = 0;
+};
+
 struct Answer {
   PollId id;
-  std::vector<Rank> fenced;          // ranks that are behind the fence, or have exited
-  std::vector<Rank> in_lock_call;    // ranks in a lock call on one of the files; not fenced yet
-  std::vector<std::string> written;  // the paths that another rank has open for writing
+  std::vector<Rank> fenced;  // ranks that are behind the fence, or have exited
+  std::vector<Waiter> in_lock_call;  // on a file of that holder; not fenced yet
+  std::vector<Write> written;  // two at most for a path, since one may be the rank that asks
 };
 
 // Answered with Lift, or not at all.

@@ -24,7 +24,8 @@ void Polls::start(Question question, const NodeList& node_list, Instant now) {
   Poll& poll = polls_[id] = {std::move(question), now};
   for (Rank rank = 0; rank < rank_count_; ++rank) poll.missing.insert(rank);
   for (const Rank rank : node_list.exited) poll.missing.erase(rank);
-  poll.missing.erase(poll.question.fence.rank);
+  const std::vector<Holder>& holders = poll.question.fence.holders;
+  if (holders.size() == 1) poll.missing.erase(holders.front().rank);
   poll.destinations = {node_list.destinations.begin(), node_list.destinations.end()};
   poll.retry.start(now);
   complete_if_all_answered(poll);
@@ -36,10 +37,11 @@ std::uint32_t Polls::end(PollId id) {
   auto ended = polls_.extract(id);
   if (!ended) return 0;
   Poll& poll = ended.mapped();
-  if (poll.question.fence.inodes.empty()) return poll.messages;
-  poll.holders.merge(poll.unfinished);
-  for (const NodeId node : poll.holders) actions_.emplace_back(Send{node, Lift{id}});
-  return poll.messages + poll.holders.size();
+  const auto has_locks = [](const Holder& holder) { return !holder.inodes.empty(); };
+  if (std::ranges::none_of(poll.question.fence.holders, has_locks)) return poll.messages;
+  poll.keepers.merge(poll.unfinished);
+  for (const NodeId node : poll.keepers) actions_.emplace_back(Send{node, Lift{id}});
+  return poll.messages + poll.keepers.size();
 }
 
 void Polls::receive(NodeId from, const Answer& answer) {
@@ -48,11 +50,11 @@ void Polls::receive(NodeId from, const Answer& answer) {
   Poll& poll = found->second;
   ++poll.messages;
   if (answer.in_lock_call.empty()) poll.unfinished.erase(from);
-  if (!answer.fenced.empty()) poll.holders.insert(from);
+  if (!answer.fenced.empty()) poll.keepers.insert(from);
   if (!poll.is_asking()) return;
-  for (const std::string& path : answer.written) poll.writers[path].insert(from);
-  for (const Rank rank : answer.in_lock_call) {
-    if (poll.missing.contains(rank)) poll.in_lock_call.insert(rank);
+  for (const auto& [path, rank] : answer.written) poll.writers[path][rank] = from;
+  for (const auto& [rank, holder] : answer.in_lock_call) {
+    if (poll.missing.contains(rank)) poll.in_lock_call[rank] = holder;
   }
   for (const Rank rank : answer.fenced) {
     poll.missing.erase(rank);
@@ -66,7 +68,7 @@ void Polls::receive(NodeId from, const Answer& answer) {
 void Polls::receive(NodeId from, const IsLifted& query) {
   if (const auto found = polls_.find(query.id); found != polls_.end()) {
     ++found->second.messages;
-    found->second.holders.insert(from);  // a fenced rank may have moved there
+    found->second.keepers.insert(from);  // a fenced rank may have moved there
   } else if (query.id.incarnation == self_) {
     actions_.emplace_back(Send{from, Lift{query.id}});
   }
@@ -92,8 +94,8 @@ void Polls::ask(Poll& poll, NodeId node) {
 
 void Polls::ask_again_or_fail(Poll& poll, Instant now) {
   if (!poll.in_lock_call.empty() && now - poll.began >= timeouts::fence_lock_call)
-    return fail(poll, *poll.in_lock_call.begin());
-  if (now - poll.began >= timeouts::fence_silence) return fail(poll, *poll.missing.begin());
+    return fail(poll, poll.in_lock_call.begin()->first, poll.in_lock_call.begin()->second);
+  if (now - poll.began >= timeouts::fence_silence) return fail(poll, *poll.missing.begin(), {});
   for (NodeId node = 0; node < node_count_; ++node) {
     const bool likely = poll.unfinished.contains(node) || poll.destinations.contains(node);
     if (likely || now - poll.began >= timeouts::fence_ask_all) ask(poll, node);
@@ -106,9 +108,9 @@ void Polls::complete_if_all_answered(Poll& poll) {
   actions_.emplace_back(Complete{poll.question.fence.id, std::move(poll.writers)});
 }
 
-void Polls::fail(Poll& poll, Rank rank) {
+void Polls::fail(Poll& poll, Rank rank, std::optional<Rank> waits_for) {
   poll.retry.stop();
-  actions_.emplace_back(Failed{poll.question.fence.id, rank, poll.in_lock_call.contains(rank)});
+  actions_.emplace_back(Failed{poll.question.fence.id, rank, waits_for});
 }
 
 }  // namespace ferry::protocol::fence

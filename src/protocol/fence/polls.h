@@ -24,8 +24,8 @@ struct NodeList {
 };
 NodeList node_list_of(std::span<const NodeView> nodes);
 
-// For each path that other ranks have open for writing, their nodes.
-using Writers = std::map<std::string, std::set<NodeId>>;
+// For each path, some of the ranks that write it and all of their nodes.
+using Writers = std::map<std::string, std::map<Rank, NodeId>>;
 
 class Polls {
  public:
@@ -36,7 +36,7 @@ class Polls {
   struct Failed {
     PollId id;
     Rank rank = 0;
-    bool in_lock_call = false;  // otherwise no node has answered for it
+    std::optional<Rank> waits_for;  // a lock of this holder; otherwise no node has answered for it
   };
   using Action = std::variant<Send, Complete, Failed>;
 
@@ -45,8 +45,8 @@ class Polls {
 
   void start(Question question, const NodeList& node_list, Instant now);
 
-  // Lifts the fence. Call it only if the poll has no fence, or if one end of the move is known to
-  // hold the rank's locks. Returns the number of messages that the poll took.
+  // Lifts the fence. Call it only if the poll has no fence, or if one end of the transfer is known to
+  // hold each lock. Returns the number of messages that the poll took.
   std::uint32_t end(PollId id);
 
   void receive(NodeId from, const Answer& answer);
@@ -61,11 +61,11 @@ class Polls {
     Question question;            // never changes
     Instant began;                // the timeouts of the poll count from here
     std::set<Rank> missing;       // no node has answered for these; only shrinks
-    std::set<Rank> in_lock_call;  // a subset of `missing`
+    std::map<Rank, Rank> in_lock_call;  // some of `missing`, and the holders that they wait for
     std::set<NodeId> destinations;
     // Nodes that were asked, and are silent or have a rank in a lock call.
     std::set<NodeId> unfinished;
-    std::set<NodeId> holders;  // nodes that are known to hold the fence; each gets a Lift
+    std::set<NodeId> keepers;  // nodes that are known to hold the fence; each gets a Lift
     Writers writers;
     move::Retry retry{timeouts::fence_retry};  // stopped once the poll is complete or has failed
     std::uint32_t messages = 0;                // sent and received; only grows
@@ -76,7 +76,7 @@ class Polls {
   void ask(Poll& poll, NodeId node);
   void ask_again_or_fail(Poll& poll, Instant now);
   void complete_if_all_answered(Poll& poll);
-  void fail(Poll& poll, Rank rank);
+  void fail(Poll& poll, Rank rank, std::optional<Rank> waits_for);
 
   Incarnation self_;
   std::uint32_t node_count_;

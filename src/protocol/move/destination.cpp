@@ -25,10 +25,7 @@ void Destination::on_booked(Instant now) {
 
 void Destination::on_prepared(Instant now, Prepared prepared) {
   if (step_ != Step::preparing) return;
-  warning_ = std::move(prepared.warning);
-  disks_ = std::move(prepared.disks);
-  streams_max_ = prepared.streams_max;
-  twin_obstacle_ = std::move(prepared.twin_obstacle);
+  prepared_ = std::move(prepared);
   announce(Step::prepared, now);
 }
 
@@ -44,9 +41,8 @@ void Destination::on_stream_broken(std::string reason, Instant now) {
   if (step_ < Step::ready) abort_move({std::move(reason)}, now);
 }
 
-void Destination::on_received(Instant now, std::string warning) {
+void Destination::on_received(Instant now) {
   if (step_ != Step::receiving) return;
-  warning_ = std::move(warning);
   phase_ = MovePhase::commit;
   announce(Step::ready, now);
 }
@@ -58,13 +54,12 @@ void Destination::on_published(bool needs_source_locks) {
 }
 
 // A move says that it has committed as late as it can, because until then the death of the new
-// process costs only the move. It cannot wait if it needs the source's locks, or if a companion may
-// run first.
+// process costs only the move. It cannot wait if it needs the source's locks.
 void Destination::commit(Instant now) {
   FERRY_CHECK(can_commit());
   step_ = Step::releasing;
   retry_.start(now);
-  if (needs_source_locks_ || !companions_.empty()) announce_commit(now);
+  if (needs_source_locks_) announce_commit(now);
   actions_.emplace_back(Run{});
 }
 
@@ -78,9 +73,8 @@ void Destination::on_release_failed(std::string reason, bool may_have_run, Insta
   actions_.emplace_back(StopJob{std::move(reason)});
 }
 
-void Destination::on_running(std::uint32_t control_messages, Instant now, std::string warning) {
+void Destination::on_running(std::uint32_t control_messages, Instant now) {
   if (step_ != Step::committed) return;
-  warning_ = std::move(warning);
   control_messages_ += control_messages;
   announce(Step::running, now);
 }
@@ -110,7 +104,6 @@ void Destination::receive(NodeId from, const ToDestination& message, Instant now
 void Destination::request_commit(const Consent& consent, Instant now) {
   if (consent.destination != plan_.voter_id) return;
   witness_ = consent.witness;
-  companions_ = consent.companions;
   if (step_ == Step::ready) announce(Step::requesting, now);
 }
 
@@ -196,16 +189,16 @@ void Destination::tell_state() {
     case Step::preparing:
       return tell_source(Booked{});
     case Step::prepared:
-      return tell_source(Prepared{warning_, disks_, twin_obstacle_, streams_max_});
+      return tell_source(prepared_);
     case Step::ready:
-      return tell_source(Ready{warning_});
+      return tell_source(Ready{});
     case Step::requesting:
       if (witness_) tell_witness(RequestCommit{witness_->voter_id});
       return tell_source(RequestCommit{plan_.id});
     case Step::committed:
       return tell_source(Committed{});
     case Step::running:
-      return tell_source(Running{control_messages_ + 1, warning_});
+      return tell_source(Running{control_messages_ + 1});
     case Step::destination_aborted:
       return tell_source(abort_reason_);
     default:

@@ -1,10 +1,6 @@
-// The state machine of the destination of one move. The destination runs the rank only after the
-// source's consent and one grant, and together with its companions. Until then it may abort the
-// move, for any reason.
-//
-// The driver creates a Destination for each Prepare of an unknown move, drives it like a Source,
-// and drops it when it is done. Other messages for unknown moves get no answer. It calls commit()
-// as group_commit.h says.
+// The destination's part in the booking, the heartbeat and the vote of a transfer, whose ranks it
+// treats as one. It runs them only after the source's consent and one grant. Until then it may
+// abort, for any reason. A transfer::Destination drives it.
 #pragma once
 
 #include <utility>
@@ -43,15 +39,14 @@ class Destination {
   void on_prepared(Instant now, Prepared prepared = {});
   void on_streams_open(Instant now);
   void on_stream_broken(std::string reason, Instant now);
-  void on_received(Instant now, std::string warning = "");
+  void on_received(Instant now);
   // `needs_source_locks`: Run waits until the source has given up its copy.
   void on_published(bool needs_source_locks);
   void commit(Instant now);
   void on_source_unlocked() { source_unlocked_ = true; }
   void on_released(Instant now);
   void on_release_failed(std::string reason, bool may_have_run, Instant now);
-  void on_running(std::uint32_t control_messages, Instant now,
-                  std::string warning = {});  // the messages that resuming caused
+  void on_running(std::uint32_t control_messages, Instant now);  // the messages that resuming caused
   void receive(NodeId from, const ToDestination& message, Instant now);
   void tick(Instant now);
 
@@ -64,7 +59,6 @@ class Destination {
   const Plan& plan() const { return plan_; }
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
   const DestinationAborted& abort_reason() const { return abort_reason_; }
-  const std::vector<Companion>& companions() const { return companions_; }
   bool is_undecided() const { return step_ < Step::releasing; }
   bool can_commit() const { return step_ == Step::published; }
   bool has_failed() const { return step_ >= Step::destination_aborted; }  // or is forgotten
@@ -112,16 +106,12 @@ class Destination {
   Instant heard_at_;                      // the last message or heartbeat from the source
   Retry retry_;  // repeats the current state to the source; stopped when done
   std::optional<RegisteredWitness> witness_;  // set by a Consent that names plan_.voter_id
-  std::vector<Companion> companions_;         // likewise
   bool has_been_ready_ = false;               // only turns true
   bool needs_source_locks_ = false;           // set once, by on_published()
   bool source_unlocked_ = false;              // only turns true
-  std::string warning_;                       // the latest; it includes the earlier warnings
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows
-  Bytes disks_;                               // set once, by on_prepared()
-  std::uint32_t streams_max_ = 0;             // likewise
-  std::string twin_obstacle_;                 // likewise
+  Prepared prepared_;  // set once
   std::vector<Action> actions_;
 };
 

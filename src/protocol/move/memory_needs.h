@@ -13,13 +13,15 @@ constexpr std::size_t streams_min = 2;
 // A state stream's thread, buffers and socket.
 constexpr std::uint64_t stream_bytes = 6 * mebibyte;
 
-// What an agent takes to move a rank of this size on the fewest streams. It keeps a digest of 32
-// bytes for each page.
-constexpr std::uint64_t transfer_bytes_min(std::uint64_t rank_bytes) {
-  return streams_min * stream_bytes + rank_bytes / 128;
+// What an agent takes for a transfer on the fewest streams.
+constexpr std::uint64_t pool_bytes_min = streams_min * stream_bytes;
+
+// And for each of its ranks: it keeps a digest of 32 bytes for each page.
+constexpr std::uint64_t digest_bytes(std::uint64_t rank_bytes) {
+  return rank_bytes / 128;
 }
 
-// How many streams a move can have with this much memory beyond transfer_bytes_min().
+// How many streams a transfer can have with this much memory beyond pool_bytes_min.
 constexpr std::size_t streams_that_fit(std::uint64_t spare_bytes) {
   return streams_min + spare_bytes / stream_bytes;
 }
@@ -38,7 +40,7 @@ struct MemoryNeeds {
   SourceRoom source_room;
 
   bool minds_peaks() const { return peak_bytes > 0; }
-  std::uint64_t present_bytes() const { return bytes + transfer_bytes_min(bytes); }
+  std::uint64_t present_bytes() const { return bytes + digest_bytes(bytes); }
   std::uint64_t growth_bytes() const { return std::max(bytes, peak_bytes + shared_bytes) - bytes; }
   std::uint64_t bytes_to_book() const { return present_bytes() + growth_bytes(); }
 };

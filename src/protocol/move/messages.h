@@ -1,4 +1,5 @@
-// What the source, the destination and the witness of a move say to each other, on Topic::move. Any
+// What the source, the destination and the witness of a move say to each other. What passes between
+// source and destination is wrapped in a transfer::Message, which names the ranks. Any
 // message may be lost, repeated, or delayed for any length of time.
 #pragma once
 
@@ -32,26 +33,19 @@ struct RegisteredWitness {
   VoterId voter_id;
 };
 
-// Another move between the same two nodes, which commits together with this one or not at all.
-struct Companion {
-  Rank rank = 0;
-  MoveId move;
+struct Failure {
+  std::string reason;
+  RetryPolicy retry_policy = RetryPolicy::try_elsewhere;
+  bool has_lost_stream = false;  // a state stream broke first, so a network may be at fault
 };
 
 // ---- To the destination.
 
-struct Prepare {
-  Rank rank = 0;
-  Epoch epoch = 0;  // the rank's epoch after the move
-  MemoryNeeds memory;
-  Bytes requirements;
-  bool oversubscribes = false;  // the rank needs no free slot
-};
+struct Prepare {};
 
 struct Consent {
   VoterId destination;
   std::optional<RegisteredWitness> witness;
-  std::vector<Companion> companions;  // the Consent of each names this move and all the others
 };
 
 // From the source or the witness.
@@ -70,8 +64,7 @@ using ToDestination = std::variant<Prepare, Consent, Grant, AbortDestination, Cl
 // ---- To the witness.
 
 struct Invite {
-  Rank rank = 0;
-  Epoch epoch = 0;
+  std::uint64_t oldest_open = 0;  // the source's moves with a lower serial are over
 };
 
 // The destination sends this to the witness and to the source.
@@ -95,30 +88,21 @@ using ToWitness = std::variant<Invite, RequestCommit, RequestAbort, OutcomeRepor
 
 struct Booked {};
 struct Prepared {
-  std::string warning;
-  Bytes disks;                // see image::Restorer::disks()
-  std::string twin_obstacle;  // why the destination should not run a twin; empty if it can
+  Bytes disks;  // see image::Restorer::disks()
   std::uint32_t streams_max = streams_min;  // that its memory allows
 };
 
 // The destination has the whole process, rebuilt and frozen.
-struct Ready {
-  std::string warning;  // includes that of Prepared
-};
+struct Ready {};
 
 // The destination never ran the rank, and never will in this move.
-struct DestinationAborted {
-  std::string reason;
-  RetryPolicy retry_policy = RetryPolicy::try_elsewhere;
-  bool has_lost_stream = false;  // a state stream broke first, so a network may be at fault
-};
+using DestinationAborted = Failure;
 
 // The destination will run the rank as soon as it has the file locks of the source's copy.
 struct Committed {};
 
 struct Running {
   std::uint32_t control_messages = 0;  // those that the source does not count itself
-  std::string warning;                 // includes that of Ready
 };
 
 struct FromDestination {

@@ -13,20 +13,16 @@ Source::Source(Plan plan, Timing timing, Instant now)
     : plan_(std::move(plan)),
       timing_(timing),
       step_began_(now),
-      phase_began_(now),
+      began_(now),
       silence_{now},
       retry_(timing.retry),
-      outcome_{.rank = plan_.rank,
-               .source = plan_.from.node,
-               .destination = plan_.destination,
-               .epoch = plan_.from.epoch} {
+      outcome_{.source = plan_.source, .destination = plan_.destination} {
   actions_.emplace_back(Inspect{});
 }
 
-void Source::on_inspected(MemoryNeeds memory, Bytes requirements, Instant now) {
+void Source::on_inspected(Instant now) {
   if (step_ != Step::inspecting) return;
-  request_ = Prepare{plan_.rank, plan_.from.epoch + 1, memory, std::move(requirements),
-                     plan_.oversubscribes};
+  has_asked_ = true;
   silence_ = {now};
   enter(Step::booking, now);
   ask();
@@ -52,7 +48,7 @@ void Source::precopy_if_registered(Instant now) {
   // A dry run keeps its booking until the drain's other moves have theirs, as a real move does.
   if (plan_.dry_run || !plan_.precopies) return enter(Step::gathering, now);
   enter(Step::precopying, now);
-  enter(MovePhase::precopy, now);
+  phase_ = MovePhase::precopy;
   actions_.emplace_back(Precopy{});
 }
 
@@ -61,14 +57,14 @@ void Source::on_precopied(Instant now) {
 }
 
 void Source::replay(Instant now) {
-  if (step_ != Step::gathering || plan_.dry_run) return;
-  enter(Step::replaying, now);
-  enter(MovePhase::replay, now);
+  if (!prepared() || plan_.dry_run) return;
+  is_replaying_ = true;
+  phase_ = MovePhase::replay;
   actions_.emplace_back(Replay{});
 }
 
 void Source::on_replayed(Instant now) {
-  if (step_ == Step::replaying) enter(Step::replayed, now);
+  if (std::exchange(is_replaying_, false)) keep_waiting(now);
 }
 
 void Source::keep_waiting(Instant now) {
@@ -82,30 +78,27 @@ void Source::proceed(Instant now) {
     outcome_.ending = Ending::planned;
     return;
   }
-  flush_began_ = now;
+  has_flushed_ = true;
   enter(Step::flushing, now);
-  enter(MovePhase::flush, now);
+  phase_ = MovePhase::flush;
   actions_.emplace_back(Flush{});
 }
 
-void Source::on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now) {
+void Source::on_flushed(Instant now) {
   if (step_ != Step::flushing) return;
-  outcome_.channels = channels;
-  outcome_.control_messages += markers;
   enter(Step::freezing, now);
-  enter(MovePhase::freeze, now);
+  phase_ = MovePhase::freeze;
   actions_.emplace_back(Freeze{});
 }
 
 void Source::on_frozen(Instant now) {
   if (step_ != Step::freezing) return;
   enter(Step::copying, now);
-  enter(MovePhase::copy, now);
+  phase_ = MovePhase::copy;
   actions_.emplace_back(Copy{});
 }
 
-void Source::on_copied(Instant now, std::vector<Companion> companions) {
-  companions_ = std::move(companions);
+void Source::on_copied(Instant now) {
   copied_ = true;
   consent_if_ready(now);
 }
@@ -130,15 +123,12 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                  [](const Booked&) {},
                  [&](const Prepared& prepared) {
                    if (step_ != Step::preparing) return;
-                   outcome_.warning = prepared.warning;
                    destination_disks_ = prepared.disks;
-                   twin_obstacle_ = prepared.twin_obstacle;
-                   preparation_ = now - phase_began_;
+                   preparation_ = now - began_;
                    enter(Step::opening, now);
                    actions_.emplace_back(OpenStreams{prepared.streams_max});
                  },
-                 [&](const Ready& ready) {
-                   outcome_.warning = ready.warning;
+                 [&](const Ready&) {
                    ready_ = true;
                    consent_if_ready(now);
                  },
@@ -154,7 +144,6 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
                  [&](const Committed&) { kill_source_copy(now); },
                  [&](const Running& running) {
                    outcome_.control_messages += running.control_messages;
-                   if (!running.warning.empty()) outcome_.warning = running.warning;
                    confirm(now);
                  },
              },
@@ -169,7 +158,7 @@ void Source::invite_next_witness(Instant now) {
   if (witnesses_tried_ == plan_.witnesses.size()) return precopy_if_registered(now);
   invited_ = plan_.witnesses[witnesses_tried_++];
   invitation_ends_ = now + timing_.invitation;
-  tell_witness(*invited_, Invite{plan_.rank, plan_.from.epoch + 1});
+  tell_witness(*invited_, Invite{plan_.oldest_open});
 }
 
 void Source::tick(Instant now) {
@@ -213,8 +202,7 @@ void Source::give_up_on_silence(Instant now) {
 Instant Source::timeout_at() const {
   switch (step_) {
     case Step::gathering:
-    case Step::replayed:
-      return step_began_ + timing_.gather;
+      return is_replaying_ ? never : step_began_ + timing_.gather;
     case Step::flushing:
       return step_began_ + timing_.flush;
     case Step::voting:
@@ -238,14 +226,14 @@ void Source::give_up_waiting(Instant now) {
   } else {
     outcome_.reason = "the destination has the rank, but has not confirmed that it runs";
     close();
-    finish(now);
+    enter(Step::done, now);
   }
 }
 
 // Sends, or repeats, the message that the current step needs an answer to.
 void Source::ask() {
-  if (step_ == Step::booking) tell_destination(*request_);
-  if (step_ == Step::voting) tell_destination(Consent{*destination_, witness_, companions_});
+  if (step_ == Step::booking) tell_destination(Prepare{});
+  if (step_ == Step::voting) tell_destination(Consent{*destination_, witness_});
   if (step_ == Step::withdrawing) {
     tell_destination(AbortDestination{});
     if (witness_) tell_witness(witness_->node, RequestAbort{witness_->voter_id});
@@ -259,12 +247,6 @@ void Source::enter(Step step, Instant now) {
   step_began_ = now;
   retry_.stop();
   if (step >= Step::voting) invitation_ends_ = never;
-}
-
-void Source::enter(MovePhase phase, Instant now) {
-  outcome_.phase_times[static_cast<std::size_t>(phase_)] += now - phase_began_;
-  phase_ = phase;
-  phase_began_ = now;
 }
 
 void Source::tell_destination(ToDestination message) {

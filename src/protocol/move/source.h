@@ -1,5 +1,6 @@
-// The state machine of the source of one move. The source leads the phases, and keeps the rank
-// until it knows the result of the vote.
+// The source's part in the booking, the heartbeat and the vote of a transfer, whose ranks it treats
+// as one. It leads the phases, and keeps the ranks until it knows the result of the vote. A
+// transfer::Source drives it.
 //
 // The driver calls take_actions() after every event and performs the actions in order. It calls
 // tick() at deadline(). Events that come too late are ignored.
@@ -10,7 +11,6 @@
 #include "protocol/move/messages.h"
 #include "protocol/move/outcome.h"
 #include "protocol/move/timing.h"
-#include "protocol/report.h"
 
 namespace ferry::protocol::move {
 
@@ -18,15 +18,14 @@ class Source {
  public:
   struct Plan {
     MoveId id;
-    Rank rank = 0;
-    Location from;
+    NodeId source = 0;
     NodeId destination = 0;
     std::vector<NodeId> witnesses;  // invited one after another, until one accepts
     bool dry_run = false;           // stop when the move is prepared
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
-    bool oversubscribes = false;
     bool awaits_method = false;  // the pre-copy waits for choose_method()
+    std::uint64_t oldest_open = 0;  // for the Invite
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered
@@ -59,17 +58,18 @@ class Source {
 
   Source(Plan plan, Timing timing, Instant now);
 
-  void on_inspected(MemoryNeeds memory, Bytes requirements, Instant now);
+  void on_inspected(Instant now);
   void on_heartbeat(Instant now) { silence_ = {now}; }
   void on_connect_probe_answered() { silence_.answered = silence_.probe_sent; }
   void on_streams_open(Instant now);
   void on_precopied(Instant now);
   void on_replayed(Instant now);
-  void on_flushed(std::uint32_t channels, std::uint32_t markers, Instant now);
+  void on_flushed(Instant now);
   void on_frozen(Instant now);
-  void on_copied(Instant now, std::vector<Companion> companions = {});
+  void on_copied(Instant now);
   void on_resumed_at_source(Instant now);
-  void on_located(Epoch epoch, Instant now);
+  // The root has some of the ranks, or all, in a later epoch. Only this move can have raised it.
+  void on_located(bool has_all, Instant now);
   void receive(NodeId from, const ToSource& message, Instant now);
   void tick(Instant now);
 
@@ -77,35 +77,31 @@ class Source {
   // together.
   bool preparing() const { return step_ < Step::gathering; }
   bool precopying() const { return step_ == Step::precopying; }
-  bool replaying() const { return step_ == Step::replaying; }
-  bool prepared() const { return step_ == Step::gathering || step_ == Step::replayed; }
+  bool replaying() const { return step_ == Step::gathering && is_replaying_; }
+  bool prepared() const { return step_ == Step::gathering && !is_replaying_; }
   bool awaits_method() const {
     return step_ == Step::registering && !invited_ && plan_.awaits_method;
   }
   void choose_method(bool precopies, Instant now);
-  void replay(Instant now);  // at most once, before proceed()
+  void replay(Instant now);  // before proceed()
   void proceed(Instant now);
   void keep_waiting(Instant now);  // restarts that wait
 
   // For any failure or cancellation. Once the vote has begun, the move may commit all the same.
   void abort(std::string reason, RetryPolicy retry_policy, Instant now);
 
-  // One of the companions has resumed here. So this move can never commit, whoever has granted it.
-  void on_companion_stayed(std::string reason, Instant now);
-
   std::vector<Action> take_actions();  // also checks the invariants
   Instant deadline() const;
   MovePhase phase() const { return phase_; }
-  MoveReport report() const;
+  // The source does not act on a lasting doubt, because it may be the node that is cut off. It
+  // reports the doubt, and the root decides.
+  bool is_withdrawing() const { return step_ == Step::withdrawing; }
   const Plan& plan() const { return plan_; }
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
   const Bytes& destination_disks() const { return destination_disks_; }
-  const std::string& twin_obstacle() const { return twin_obstacle_; }
   bool has_destination_answered() const { return destination_.has_value(); }
   Duration preparation() const { return preparation_; }  // 0 until the destination is prepared
-  bool is_destination_ready() const { return ready_; }
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
-  bool stays() const { return step_ > Step::withdrawing && outcome_.ending != Ending::committed; }
   bool done() const { return step_ == Step::done; }
   const Outcome& outcome() const { return outcome_; }
 
@@ -118,8 +114,6 @@ class Source {
     registering,
     precopying,
     gathering,
-    replaying,
-    replayed,  // gathers again
     flushing,
     freezing,
     copying,
@@ -146,7 +140,6 @@ class Source {
   void resume_at_source(Instant now);
   void kill_source_copy(Instant now);
   void confirm(Instant now);
-  void finish(Instant now);
   void ask();
   void give_up_on_silence(Instant now);
   void give_up_waiting(Instant now);
@@ -156,7 +149,6 @@ class Source {
   bool in_doubt() const { return step_ == Step::voting || step_ == Step::withdrawing; }
   bool expects_heartbeat() const { return step_ >= Step::booking && step_ <= Step::copying; }
   void enter(Step step, Instant now);
-  void enter(MovePhase phase, Instant now);
   void close();
   void tell_destination(ToDestination message);
   void tell_witness(NodeId node, ToWitness message);
@@ -166,13 +158,14 @@ class Source {
   Step step_ = Step::inspecting;  // never goes back, nor from confirming to resuming_at_source
   Instant step_began_;            // the timeout of step_ counts from here
   MovePhase phase_ = MovePhase::prepare;  // never goes back
-  Instant phase_began_;                   // the time before this is in outcome_.phase_times
+  Instant began_;
   Silence silence_;                       // reset by each message or heartbeat from the destination
   Retry retry_;                           // repeats ask(); stopped by each new step
   Duration preparation_{};                // set from opening on
-  std::optional<Prepare> request_;        // set from booking on
+  bool has_asked_ = false;  // set from booking on
   std::optional<VoterId> destination_;    // set from preparing on, and never changed
-  std::optional<Instant> flush_began_;    // set from flushing on, which a dry run never reaches
+  bool is_replaying_ = false;  // counts only while gathering
+  bool has_flushed_ = false;    // set from flushing on, which a dry run never reaches
 
   // At most one of invited_ and witness_ is set. Neither changes from voting on.
   std::size_t witnesses_tried_ = 0;  // at most plan_.witnesses.size()
@@ -181,11 +174,8 @@ class Source {
   std::optional<RegisteredWitness> witness_;
 
   Bytes destination_disks_;    // set once, from the destination's Prepared
-  std::string twin_obstacle_;  // likewise
 
   bool has_destination_lost_stream_ = false;  // and its abort has ended the move
-
-  std::vector<Companion> companions_;  // set with copied_
 
   bool copied_ = false;   // the source has sent the whole process; set from voting on
   bool ready_ = false;    // the destination has reported Ready; set from voting on

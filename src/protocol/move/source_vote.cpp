@@ -1,6 +1,5 @@
 // The source's part in the vote. The source resumes the rank in only three cases: it never
-// consented, the destination has aborted, or neither voter can ever grant the commit. It is enough
-// that one of them holds for a companion. The source kills its copy only when the destination
+// consented, the destination has aborted, or neither voter can ever grant the commit. The source kills its copy only when the destination
 // reports the commit, because a destination may still abort after a grant was sent.
 #include "base/check.h"
 #include "protocol/move/source.h"
@@ -9,9 +8,9 @@ namespace ferry::protocol::move {
 
 std::vector<Source::Action> Source::take_actions() {
   const auto reached = [this](Step step) { return step_ >= step && step_ <= Step::confirming; };
-  FERRY_CHECK(!reached(Step::booking) || request_);
+  FERRY_CHECK(!reached(Step::booking) || has_asked_);
   FERRY_CHECK(!reached(Step::preparing) || destination_);
-  FERRY_CHECK(!reached(Step::flushing) || (flush_began_ && !plan_.dry_run));
+  FERRY_CHECK(!reached(Step::flushing) || (has_flushed_ && !plan_.dry_run));
   FERRY_CHECK(!reached(Step::voting) || (copied_ && ready_));
   FERRY_CHECK(witnesses_tried_ <= plan_.witnesses.size() && !(invited_ && witness_));
   FERRY_CHECK(invited_ || invitation_ends_ == never);
@@ -24,7 +23,7 @@ std::vector<Source::Action> Source::take_actions() {
 void Source::consent_if_ready(Instant now) {
   if (step_ != Step::copying || !copied_ || !ready_) return;
   enter(Step::voting, now);
-  enter(MovePhase::commit, now);
+  phase_ = MovePhase::commit;
   ask();
   retry_.start(now);
 }
@@ -41,15 +40,6 @@ void Source::abort(std::string reason, RetryPolicy retry_policy, Instant now) {
   outcome_.retry_policy = retry_policy;
   const bool may_commit = step_ == Step::voting && (granted_ || witness_);
   may_commit ? withdraw(now) : resume_at_source(now);
-}
-
-void Source::on_companion_stayed(std::string reason, Instant now) {
-  if (step_ > Step::withdrawing) return;
-  if (step_ != Step::withdrawing) {
-    outcome_.reason = std::move(reason);
-    outcome_.retry_policy = RetryPolicy::wait;
-  }
-  resume_at_source(now);
 }
 
 void Source::withdraw(Instant now) {
@@ -80,15 +70,8 @@ void Source::hear_witness(NodeId from, const FromWitness& message, Instant now) 
   }
 }
 
-// Only this move can have raised the epoch.
-void Source::on_located(Epoch epoch, Instant now) {
-  if (epoch > plan_.from.epoch) confirm(now);
-}
-
-// The source does not act on a lasting doubt, because it may be the node that is cut off. It
-// reports the doubt, and the root decides.
-MoveReport Source::report() const {
-  return {plan_.rank, plan_.from.node, plan_.destination, phase_, step_ == Step::withdrawing};
+void Source::on_located(bool has_all, Instant now) {
+  has_all ? confirm(now) : kill_source_copy(now);
 }
 
 void Source::resume_at_source(Instant now) {
@@ -96,13 +79,13 @@ void Source::resume_at_source(Instant now) {
   outcome_.ending = phase_ == MovePhase::prepare ? Ending::refused : Ending::aborted;
   outcome_.last_phase = phase_;
   enter(Step::resuming_at_source, now);
-  if (flush_began_) enter(MovePhase::resume, now);
+  if (has_flushed_) phase_ = MovePhase::resume;
   close();
   actions_.emplace_back(ResumeAtSource{});
 }
 
 void Source::on_resumed_at_source(Instant now) {
-  if (step_ == Step::resuming_at_source) finish(now);
+  if (step_ == Step::resuming_at_source) enter(Step::done, now);
 }
 
 void Source::kill_source_copy(Instant now) {
@@ -110,10 +93,9 @@ void Source::kill_source_copy(Instant now) {
   outcome_.ending = Ending::committed;
   outcome_.reason.clear();
   outcome_.retry_policy = RetryPolicy::none;
-  outcome_.epoch = plan_.from.epoch + 1;
   outcome_.last_phase = MovePhase::resume;
   enter(Step::confirming, now);
-  enter(MovePhase::resume, now);
+  phase_ = MovePhase::resume;
   // Only a fallback, because the destination repeats its message.
   retry_.start(now + timing_.silence);
   actions_.emplace_back(KillSourceCopy{});
@@ -123,19 +105,13 @@ void Source::confirm(Instant now) {
   kill_source_copy(now);
   if (step_ != Step::confirming) return;
   close();
-  finish(now);
+  enter(Step::done, now);
 }
 
 void Source::close() {
-  if (request_) tell_destination(Close{});
+  if (has_asked_) tell_destination(Close{});
   if (witness_) tell_witness(witness_->node, Close{});
   if (invited_) tell_witness(*invited_, Close{});
-}
-
-void Source::finish(Instant now) {
-  enter(Step::done, now);
-  enter(phase_, now);
-  if (flush_began_) outcome_.frozen = now - *flush_began_;
 }
 
 }  // namespace ferry::protocol::move

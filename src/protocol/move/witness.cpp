@@ -38,16 +38,10 @@ void Witness::receive(NodeId from, MoveId move, const ToWitness& message) {
 
 void Witness::accept(NodeId source, MoveId move, const Invite& invite) {
   if (forget_at_ != never) return tell_source(move, {.source = source}, VoteState::resigned);
-  const auto has_rank = [&](const auto& entry) { return entry.second.subject.rank == invite.rank; };
-  FERRY_CHECK(std::ranges::count_if(votes_, has_rank) <= 1);
-  const auto same_rank = std::ranges::find_if(votes_, has_rank);
-  if (same_rank != votes_.end()) {
-    const auto& [known_move, known] = *same_rank;
-    if (known_move == move) return tell_source(move, known, known.vote_state);
-    if (std::pair(invite.epoch, move) < std::pair(known.subject.epoch, known_move)) return;
-    votes_.erase(same_rank);
-  }
-  const Vote& vote = votes_[move] = {source, invite, {incarnation_, ++voter_ids_issued_}};
+  votes_.erase(votes_.lower_bound({move.incarnation, 0}),
+               votes_.lower_bound({move.incarnation, invite.oldest_open}));
+  if (!votes_.contains(move)) votes_[move] = {source, {incarnation_, ++voter_ids_issued_}};
+  const Vote& vote = votes_.at(move);
   tell_source(move, vote, vote.vote_state);
 }
 

@@ -1,7 +1,7 @@
 // The third voter, for all the moves that one node witnesses. In each move it grants the first
 // request, commit or abort. It also relays the result to a source that cannot hear its destination.
 //
-// It keeps at most one vote for each rank, so lost Close messages cannot make its memory grow.
+// Each Invite ends the votes of its source's finished moves, so lost Close messages cannot make its memory grow.
 #pragma once
 
 #include <map>
@@ -31,7 +31,6 @@ class Witness {
  private:
   struct Vote {
     NodeId source = 0;
-    Invite subject;
     VoterId voter_id;  // never issued twice
     // A grant needs `open`, and no state leads back to `open`.
     VoteState vote_state = VoteState::open;
@@ -45,7 +44,7 @@ class Witness {
   Incarnation incarnation_;
   Timing timing_;
   std::uint64_t voter_ids_issued_ = 0;  // only rises
-  std::map<MoveId, Vote> votes_;        // one for each rank at most
+  std::map<MoveId, Vote> votes_;
   Retry retry_;                         // runs exactly while retired
   Instant forget_at_ = never;           // when votes_ is cleared; never unless retired
   std::vector<Send> actions_;

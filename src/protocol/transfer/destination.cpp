@@ -3,36 +3,112 @@
 #include "base/overloaded.h"
 
 namespace ferry::protocol::transfer {
+namespace {
+
+bool carries_findings(const Message& message) {
+  const auto* word = std::get_if<move::FromDestination>(std::get_if<move::ToSource>(&message.body));
+  return word != nullptr && (std::holds_alternative<move::Prepared>(word->news) ||
+                             std::holds_alternative<move::Ready>(word->news) ||
+                             std::holds_alternative<move::Running>(word->news));
+}
+
+}  // namespace
+
+bool opens_transfer(const Message& message, std::uint32_t rank_count) {
+  std::set<Rank> ranks;
+  const auto is_sound = [&](const Members& members) {
+    return !members.empty() && std::ranges::all_of(members, [&](const Member& member) {
+      return member.rank < rank_count && ranks.insert(member.rank).second;
+    });
+  };
+  return std::get_if<move::Prepare>(std::get_if<move::ToDestination>(&message.body)) != nullptr &&
+         !message.groups.empty() && std::ranges::all_of(message.groups, is_sound);
+}
 
 Destination::Destination(Move::Plan plan, const Message& prepare, move::Timing timing, Instant now)
     : roster_(prepare.groups, timing.retry), move_(plan, timing, now) {
   for (const Drop& drop : prepare.drops) roster_.hear_drop(drop);
-  for (const GroupIndex group : roster_.going()) awaited_.insert(group);
+  for (const Rank rank : roster_.going_ranks()) awaited_.insert(rank);
+  if (roster_.is_empty()) move_.abort_move({"no rank is left in the transfer"}, now);
+  take_lists(prepare, now);
   advance(now);
 }
 
 void Destination::advance(Instant now) {
-  if (sealed_ && awaited_.empty()) move_.on_received(now, *std::exchange(sealed_, std::nullopt));
-  if (move_.can_commit()) move_.commit(now);
-  for (auto& action : move_.take_actions()) translate(std::move(action));
+  for (bool has_changed = true; has_changed;) {
+    std::vector<Move::Action> actions = move_.take_actions();
+    for (auto& action : actions) translate(std::move(action));
+    has_changed = !actions.empty() || take_next_step(now);
+  }
   if (!may_drop()) roster_.stop_notices();
 }
 
+// Ends the present step, if no rank that still goes is awaited in it.
+bool Destination::take_next_step(Instant now) {
+  if (!awaited_.empty()) return false;
+  switch (step_) {
+    case Step::list_needs:
+      step_ = Step::book;
+      actions_.emplace_back(Book{roster_.going_ranks()});
+      return true;
+    case Step::get_ready:
+      step_ = Step::book_extras;
+      actions_.emplace_back(BookExtras{roster_.going_ranks()});
+      return true;
+    case Step::receive:
+      step_ = Step::vote;
+      move_.on_received(now);
+      return true;
+    case Step::publish:
+      move_.on_published(!locked_at_source_.empty());
+      move_.commit(now);
+      return true;
+    case Step::check:
+      begin(Step::run);
+      return true;
+    case Step::run:
+      step_ = Step::over;
+      move_.on_running(control_messages_, now);
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Destination::begin(Step step) {
+  step_ = step;
+  for (const Rank rank : roster_.going_ranks()) {
+    awaited_.insert(rank);
+    actions_.emplace_back(Work{step, rank});
+  }
+}
+
 void Destination::translate(Move::Action action) {
-  std::visit(Overloaded{
-                 [&](move::Send& send) {
-                   auto* body = std::get_if<move::ToSource>(&send.message.body);
-                   if (body != nullptr) return tell_source(std::move(*body));
-                   actions_.emplace_back(std::move(send));
-                 },
-                 [&](Move::Run&) { actions_.emplace_back(Run{roster_.going_ranks()}); },
-                 [&](Move::Discard&) {
-                   for (const GroupIndex group : roster_.going())
-                     actions_.emplace_back(Discard{group});
-                 },
-                 [&](auto& other) { actions_.emplace_back(std::move(other)); },
-             },
-             action);
+  std::visit(
+      Overloaded{
+          [&](move::Send& send) {
+            auto* body = std::get_if<move::ToSource>(&send.message.body);
+            if (body != nullptr) return tell_source(std::move(*body));
+            actions_.emplace_back(std::move(send));
+          },
+          [](Move::Book&) {},  // it waits for the needs of all ranks
+          [&](Move::GetReady&) { begin(Step::get_ready); },
+          [&](Move::Receive&) { begin(Step::receive); },
+          [&](Move::Publish&) { begin(Step::publish); },
+          // Once one rank runs, the death of another's new process stops the job. So all are looked
+          // at first. A single rank's release makes that look itself.
+          [&](Move::Run&) { begin(roster_.going_ranks().size() > 1 ? Step::check : Step::run); },
+          [&](Move::Discard&) {
+            step_ = Step::over;
+            for (const Rank rank : roster_.going_ranks())
+              actions_.emplace_back(Discard{rank, move_.abort_reason().reason});
+          },
+          [&](Move::StopJob& stop) {
+            const Rank rank = failed_release_ ? *failed_release_ : *locked_at_source_.begin();
+            actions_.emplace_back(StopJob{rank, std::move(stop.reason)});
+          },
+      },
+      action);
 }
 
 void Destination::on_booked(Instant now) {
@@ -55,19 +131,18 @@ void Destination::on_stream_broken(std::string reason, Instant now) {
   advance(now);
 }
 
-void Destination::on_rebuilt(GroupIndex group, Instant now) {
-  awaited_.erase(group);
+void Destination::on_done(Work work, Instant now) {
+  if (work.step == step_) awaited_.erase(work.rank);
   advance(now);
 }
 
-void Destination::on_sealed(std::string warning, Instant now) {
-  sealed_ = std::move(warning);
-  advance(now);
+void Destination::on_published(Rank rank, bool needs_source_locks, Instant now) {
+  if (needs_source_locks) locked_at_source_.insert(rank);
+  on_done({Step::publish, rank}, now);
 }
 
-void Destination::on_published(bool needs_source_locks, Instant now) {
-  move_.on_published(needs_source_locks);
-  advance(now);
+void Destination::on_source_unlocked(Rank rank) {
+  if (locked_at_source_.erase(rank) > 0 && locked_at_source_.empty()) move_.on_source_unlocked();
 }
 
 void Destination::on_released(Instant now) {
@@ -75,14 +150,18 @@ void Destination::on_released(Instant now) {
   advance(now);
 }
 
-void Destination::on_release_failed(std::string reason, bool may_have_run, Instant now) {
-  move_.on_release_failed(std::move(reason), may_have_run, now);
+void Destination::on_release_failed(Rank rank, std::string reason, bool may_have_run, Instant now) {
+  if (step_ == Step::over || failed_release_) return;
+  failed_release_ = rank;
+  const bool others_may_have = step_ == Step::run && roster_.going_ranks().size() > 1;
+  move_.on_release_failed(std::move(reason), may_have_run || others_may_have, now);
   advance(now);
 }
 
-void Destination::on_running(std::uint32_t control_messages, std::string warning, Instant now) {
-  move_.on_running(control_messages, now, std::move(warning));
-  advance(now);
+void Destination::on_running(Rank rank, std::uint32_t control_messages, Instant now) {
+  control_messages_ += control_messages;
+  on_source_unlocked(rank);
+  on_done({Step::run, rank}, now);
 }
 
 void Destination::tick(Instant now) {
@@ -91,29 +170,33 @@ void Destination::tick(Instant now) {
   if (roster_.is_notice_due(now)) tell_source(Notice{true});
 }
 
-void Destination::abort(move::DestinationAborted why, Instant now) {
-  move_.abort_move(std::move(why), now);
+void Destination::abort(Failure failure, Instant now) {
+  move_.abort_move(std::move(failure), now);
   advance(now);
 }
 
-void Destination::drop(const Drop& drop, Instant now) {
-  if (roster_.find_drop(drop.group)) return;
-  if (!may_drop()) return abort({drop.reason, drop.retry_policy}, now);
-  if (roster_.drop_here(drop, now)) leave_behind(drop, now);
+void Destination::drop(Rank rank, Failure failure, Instant now) {
+  if (!roster_.goes(rank)) return;
+  if (!may_drop()) return abort(std::move(failure), now);
+  const Drop drop{roster_.group_of(rank).value(), rank, std::move(failure)};
+  roster_.drop_here(drop, now);
+  leave_behind(drop, now);
   advance(now);
 }
 
 void Destination::leave_behind(const Drop& drop, Instant now) {
-  awaited_.erase(drop.group);
-  actions_.emplace_back(Discard{drop.group});
-  if (roster_.is_empty()) move_.abort_move({drop.reason, drop.retry_policy}, now);
+  const std::string& reason = drop.failure.reason;
+  for (const Rank rank : roster_.ranks_of(drop.group)) {
+    awaited_.erase(rank);
+    actions_.emplace_back(
+        Discard{rank, rank == drop.cause ? reason : describe_staying(drop.cause, reason)});
+  }
+  if (roster_.is_empty()) move_.abort_move(drop.failure, now);
 }
 
 void Destination::receive(NodeId from, const Message& message, Instant now) {
-  if (from != move_.plan().source) return;
-  for (const Drop& drop : message.drops) {
-    if (may_drop() && roster_.hear_drop(drop)) leave_behind(drop, now);
-  }
+  if (from != plan().source) return;
+  take_lists(message, now);
   if (const auto* order = std::get_if<move::ToDestination>(&message.body)) {
     if (std::holds_alternative<move::Consent>(*order)) take_consent(message, now);
     move_.receive(from, *order, now);
@@ -123,13 +206,22 @@ void Destination::receive(NodeId from, const Message& message, Instant now) {
   if (notice != nullptr && notice->wants_answer && may_drop()) tell_source(Notice{});
 }
 
+void Destination::take_lists(const Message& message, Instant now) {
+  for (const Drop& drop : message.drops) {
+    if (may_drop() && roster_.hear_drop(drop)) leave_behind(drop, now);
+  }
+  for (const Needs& needs : message.needs) {
+    if (step_ == Step::list_needs && awaited_.erase(needs.rank) > 0) needs_[needs.rank] = needs;
+  }
+}
+
 // The source will kill every copy that its consent names. If one of those has been dropped here
 // since Ready, its ranks would run nowhere.
 void Destination::take_consent(const Message& consent, Instant now) {
   has_consent_ = true;
   for (const Drop& drop : roster_.drops()) {
     if (std::ranges::count(consent.drops, drop.group, &Drop::group) == 0)
-      move_.abort_move({drop.reason, drop.retry_policy}, now);
+      move_.abort_move(drop.failure, now);
   }
 }
 
@@ -140,8 +232,11 @@ void Destination::hear_witness(NodeId from, const move::ToDestination& message, 
 }
 
 void Destination::tell_source(decltype(Message::body) body) {
-  actions_.emplace_back(
-      Send{move_.plan().source, {move_.plan().id, std::move(body), roster_.drops()}});
+  Message message{plan().id, std::move(body), roster_.drops()};
+  if (carries_findings(message)) {
+    for (const auto& [rank, finding] : findings_) message.findings.push_back(finding);
+  }
+  actions_.emplace_back(Send{plan().source, std::move(message)});
 }
 
 }  // namespace ferry::protocol::transfer

@@ -1,7 +1,8 @@
 // The state machine of the destination of a transfer. One move::Destination books, beats and votes
 // for all its ranks. They are exactly those that the consent names, and they commit in one step.
 //
-// The driver creates one for each Prepare of an unknown transfer, and drives it like a Source.
+// The driver creates one for each Prepare of an unknown transfer, drives it like a Source, and
+// drops it when it is done. Other messages for unknown transfers get no answer.
 #pragma once
 
 #include "protocol/move/destination.h"
@@ -9,52 +10,91 @@
 
 namespace ferry::protocol::transfer {
 
+// Whether it is a Prepare that names each rank once, and only ranks of the job.
+bool opens_transfer(const Message& message, std::uint32_t rank_count);
+
 class Destination {
  public:
-  using Move = move::Destination;
+  // What the ranks that still go are doing. A step ends when the last of them has done it.
+  enum class Step : std::uint8_t {
+    list_needs,
+    book,
+    get_ready,
+    book_extras,
+    receive,
+    vote,
+    publish,  // give the rank's files their names
+    check,    // the last look at whether its new process lives
+    run,
+    over,
+  };
 
-  struct Run {  // answered like Move::Run; may_have_run is true if any of the ranks may have
+  // Each action names the event that answers it. Before `check`, drop() may answer for one rank and
+  // abort() for all. From then on only on_release_failed() may.
+  struct Book {  // on_booked(): take slots and memory
     std::vector<Rank> ranks;
   };
-  struct Discard {  // end all work on the group, and give back what was booked for it
-    GroupIndex group = 0;
+  struct BookExtras {  // on_prepared(): take memory for files, twins and streams
+    std::vector<Rank> ranks;
   };
-  // The actions of Move among these are for all groups that still go. Receive is answered by
-  // on_rebuilt() for each of them, and by on_sealed().
-  using Action = std::variant<Send, move::Send, Move::Book, Move::GetReady, Move::Receive,
-                              Move::Publish, Run, Discard, Move::StopJob>;
+  // Answered by on_done(), but `publish` by on_published(), and `run` by on_released() and then
+  // on_running().
+  struct Work {
+    Step step = Step::get_ready;
+    Rank rank = 0;
+  };
+  struct Discard {  // end all work on the rank, and give back what was booked for it
+    Rank rank = 0;
+    std::string reason;  // empty if the source has given none
+  };
+  struct StopJob {
+    Rank rank = 0;
+    std::string reason;
+  };
+  using Action = std::variant<Send, move::Send, Book, BookExtras, Work, Discard, StopJob>;
 
-  Destination(Move::Plan plan, const Message& prepare, move::Timing timing, Instant now);
+  Destination(move::Destination::Plan plan, const Message& prepare, move::Timing timing,
+              Instant now);
 
   void on_booked(Instant now);
-  void on_heartbeat(Instant now) { move_.on_heartbeat(now); }
   void on_prepared(move::Prepared prepared, Instant now);
+  void on_heartbeat(Instant now) { move_.on_heartbeat(now); }
   void on_streams_open(Instant now);
   void on_stream_broken(std::string reason, Instant now);
-  void on_rebuilt(GroupIndex group, Instant now);
-  void on_sealed(std::string warning, Instant now);
-  void on_published(bool needs_source_locks, Instant now);
-  void on_source_unlocked() { move_.on_source_unlocked(); }
+  void on_done(Work work, Instant now);
+  // `needs_source_locks`: the rank cannot run until the source has given up its copy.
+  void on_published(Rank rank, bool needs_source_locks, Instant now);
+  void on_source_unlocked(Rank rank);
   void on_released(Instant now);
-  void on_release_failed(std::string reason, bool may_have_run, Instant now);
-  void on_running(std::uint32_t control_messages, std::string warning, Instant now);
+  void on_release_failed(Rank rank, std::string reason, bool may_have_run, Instant now);
+  void on_running(Rank rank, std::uint32_t control_messages, Instant now);
   void receive(NodeId from, const Message& message, Instant now);
   void hear_witness(NodeId from, const move::ToDestination& message, Instant now);
   void tick(Instant now);
 
+  // For the source, with the next Prepared, Ready or Running.
+  void note(Finding finding) { findings_[finding.rank] = std::move(finding); }
+
   // Both do nothing once the transfer has committed. After the consent a drop aborts all groups.
-  void abort(move::DestinationAborted why, Instant now);
-  void drop(const Drop& drop, Instant now);
+  void abort(Failure failure, Instant now);
+  void drop(Rank rank, Failure failure, Instant now);
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return std::min(move_.deadline(), roster_.deadline()); }
-  const Move& move() const { return move_; }
+  const move::Destination& move() const { return move_; }
+  const move::Destination::Plan& plan() const { return move_.plan(); }
   const Roster& roster() const { return roster_; }
+  const Needs& needs(Rank rank) const { return needs_.at(rank); }  // from Book on
   bool done() const { return move_.done(); }
 
  private:
+  using Move = move::Destination;
+
   void advance(Instant now);
+  bool take_next_step(Instant now);
+  void begin(Step step);
   void translate(Move::Action action);
+  void take_lists(const Message& message, Instant now);
   void take_consent(const Message& consent, Instant now);
   void leave_behind(const Drop& drop, Instant now);
   void tell_source(decltype(Message::body) body);
@@ -62,9 +102,14 @@ class Destination {
 
   Roster roster_;  // does not change once has_consent_
   Move move_;
-  std::set<GroupIndex> awaited_;       // of those that go, the groups that are not rebuilt
-  std::optional<std::string> sealed_;  // the warning; from the seal until Ready
-  bool has_consent_ = false;           // set once
+  Step step_ = Step::list_needs;  // never goes back
+  std::set<Rank> awaited_;        // of those that go, the ranks that have not done step_
+  std::map<Rank, Needs> needs_;
+  std::map<Rank, Finding> findings_;
+  std::set<Rank> locked_at_source_;     // those that wait for locks of their frozen copies
+  std::optional<Rank> failed_release_;  // the first
+  std::uint32_t control_messages_ = 0;  // that the ranks' resuming has caused
+  bool has_consent_ = false;            // set once
   std::vector<Action> actions_;
 };
 

@@ -1,14 +1,18 @@
-// What the two ends of a transfer say to each other. Any message may be lost, repeated or delayed.
-// The witness hears only the plain messages of move/messages.h.
+// What the two ends of a transfer say to each other, on Topic::transfer. Any message may be lost,
+// repeated or delayed. The witness hears only the plain messages of move/messages.h.
 #pragma once
 
 #include "protocol/move/messages.h"
 
 namespace ferry::protocol::transfer {
 
+using move::Failure;
+
 struct Member {
   Rank rank = 0;
-  Epoch epoch = 0;  // before the transfer
+  Epoch epoch = 0;              // before the transfer
+  bool oversubscribes = false;  // it needs no free slot
+  bool precopies = true;
 };
 
 // Ranks that go or stay together. Never empty.
@@ -18,8 +22,23 @@ using GroupIndex = std::uint32_t;  // among the groups of one transfer
 // One end's word that a group stays at the source, while the others may go on.
 struct Drop {
   GroupIndex group = 0;
-  std::string reason;
-  move::RetryPolicy retry_policy = move::RetryPolicy::none;
+  Rank cause = 0;  // the rank that has failed: one of this group, or of one that is tied to it
+  Failure failure;
+};
+
+// What a rank asks of the destination.
+struct Needs {
+  Rank rank = 0;
+  move::MemoryNeeds memory;
+  Bytes requirements;
+};
+
+// What the destination has found out about a rank.
+struct Finding {
+  Rank rank = 0;
+  std::string warning;        // includes the earlier ones
+  std::string twin_obstacle;  // why it should get no twin there; empty if it can
+  bool needs_local_files = false;
 };
 
 // Tells of a drop when no other message is due.
@@ -33,6 +52,8 @@ struct Message {
   // All that the sender knows of. With a Consent, every other group goes.
   std::vector<Drop> drops;
   std::vector<Members> groups;  // only with a Prepare
+  std::vector<Needs> needs;     // likewise; if they are large, several Prepares have a part each
+  std::vector<Finding> findings;  // only with Prepared, Ready and Running
 };
 
 struct Send {

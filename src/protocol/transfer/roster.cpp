@@ -1,6 +1,13 @@
 #include "protocol/transfer/roster.h"
 
+#include <fmt/core.h>
+
 namespace ferry::protocol::transfer {
+
+std::string describe_staying(Rank other, const std::string& reason) {
+  return fmt::format("it moves together with rank {}, which stays{}{}", other,
+                     reason.empty() ? "" : ": ", reason);
+}
 
 Roster::Roster(std::vector<Members> groups, Duration retry)
     : groups_(std::move(groups)), notices_(retry) {
@@ -29,6 +36,15 @@ bool Roster::hear_drop(const Drop& drop) {
 std::optional<GroupIndex> Roster::group_of(Rank rank) const {
   const auto found = group_of_.find(rank);
   return found == group_of_.end() ? std::nullopt : std::optional(found->second);
+}
+
+const Member& Roster::member(Rank rank) const {
+  return *std::ranges::find(groups_[group_of_.at(rank)], rank, &Member::rank);
+}
+
+bool Roster::goes(Rank rank) const {
+  const std::optional<GroupIndex> group = group_of(rank);
+  return group && !drops_.contains(*group);
 }
 
 std::vector<Rank> Roster::ranks_of(GroupIndex group) const {

@@ -10,6 +10,9 @@
 
 namespace ferry::protocol::transfer {
 
+// Why a rank stays if `other`, which it must not be parted from, does so for `reason`.
+std::string describe_staying(Rank other, const std::string& reason);
+
 class Roster {
  public:
   Roster(std::vector<Members> groups, Duration retry);
@@ -25,6 +28,8 @@ class Roster {
 
   const std::vector<Members>& groups() const { return groups_; }
   std::optional<GroupIndex> group_of(Rank rank) const;
+  const Member& member(Rank rank) const;
+  bool goes(Rank rank) const;
   std::vector<Rank> ranks_of(GroupIndex group) const;
   std::vector<GroupIndex> going() const;
   std::vector<Rank> going_ranks() const;
