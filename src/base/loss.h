@@ -54,8 +54,10 @@ struct AcceptedLosses {
   template <class... Args>
   Result<> check(Loss loss, fmt::format_string<Args...> format, Args&&... args) const {
     if (has(loss)) return {};
-    return fail("{}; to move it all the same, give --accept {}",
-                fmt::format(format, std::forward<Args>(args)...), name_of(loss));
+    auto refusal = fail("{}; to move it all the same, give --accept {}",
+                        fmt::format(format, std::forward<Args>(args)...), name_of(loss));
+    refusal.value().loss = loss;
+    return refusal;
   }
 };
 

@@ -4,17 +4,31 @@
 #include <fmt/core.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 
 namespace ferry {
 
-// Lower case, no full stop; gives the value needed, the value found and the fix.
+// These two are defined in refusal.h and loss.h, so that a new value rebuilds only its users.
+enum class ErrorKind : std::uint8_t;
+enum class Loss : std::uint8_t;
+
+// The end of a move at which the cause of an error lies.
+enum class Side : std::uint8_t { unknown, source, destination };
+
+// The message is only for people. A decision reads the other fields.
 struct Error {
-  std::string message;
+  std::string message;     // lower case, no full stop; the value needed, the one found, and the fix
   int error_number = 0;    // errno, if a system call failed
   bool transient = false;  // the cause is expected to pass by itself
+  ErrorKind kind{};
+  std::optional<Loss> loss;  // whose name after --accept would let the move go on
+  Side side = Side::unknown;
+
+  bool operator==(const Error&) const = default;
 };
 
 template <class T = void>

@@ -2,6 +2,7 @@
 #include <set>
 #include <thread>
 
+#include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/moves/interrupt_notice.h"
@@ -57,7 +58,7 @@ Result<> drain_once_joined(const Contact& contact, NodeId node, const move::Drai
   for (;; std::this_thread::sleep_for(timeouts::rejoin_poll_interval)) {
     completion = dispatch(contact, {{node, order}}, limit).at(node);
     if (completion || completion.error().error_number == ECONNREFUSED) return {};
-    if (completion.error().error_number != EAGAIN || Clock::now() > until) break;
+    if (!failed_as(completion, ErrorKind::job_not_served) || Clock::now() > until) break;
   }
   return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
 }
@@ -66,9 +67,10 @@ Result<> drain_once_joined(const Contact& contact, NodeId node, const move::Drai
 // brought back now, and drained.
 Result<> forestall_return(const Contact& contact, NodeId node, const move::DrainOrder& order,
                           Instant limit, Result<move::Completion>& completion) {
-  const int absence = completion.error().error_number;
-  if (order.move_options.dry_run || (absence != ECONNREFUSED && absence != EAGAIN)) return {};
-  if (absence == EAGAIN) return drain_once_joined(contact, node, order, limit, completion);
+  if (order.move_options.dry_run) return {};
+  if (failed_as(completion, ErrorKind::job_not_served))
+    return drain_once_joined(contact, node, order, limit, completion);
+  if (completion.error().error_number != ECONNREFUSED) return {};
   const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   if (spec.agents.launcher != protocol::Launcher::ssh || !spec.rejoin_config.automatic) return {};
   const std::uint64_t boot =

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/hostlist.h"
+#include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "cli/moves/interrupt_notice.h"
 #include "cli/moves/options.h"
@@ -31,14 +32,13 @@ std::map<Rank, HostedRank> locate_ranks(std::span<const protocol::NodeView> node
 }
 
 // Asks every source at once. Leaves in `ranks` the ranks that were not where the root said. A rank
-// that the job does not have gives EDOM.
+// that the job does not have is bad usage.
 Result<> ask_sources(const Contact& contact, std::set<Rank>& ranks,
                      const move::MoveOptions& move_options, Instant limit, Summary& summary) {
   const move::ClusterView known = FERRY_TRY(fetch_cluster_view(contact, limit));
   if (*ranks.rbegin() >= known.rank_count) {
-    return tl::unexpected(Error{fmt::format("job {} has no rank {}; its ranks are 0 to {}",
-                                            contact.name, *ranks.rbegin(), known.rank_count - 1),
-                                EDOM});
+    return fail_as(ErrorKind::bad_usage, "job {} has no rank {}; its ranks are 0 to {}",
+                   contact.name, *ranks.rbegin(), known.rank_count - 1);
   }
   std::map<NodeId, move::Order> orders;
   for (const auto& [rank, where] : locate_ranks(known.nodes)) {
@@ -92,7 +92,7 @@ Result<int> run(const MoveArguments& options) {
   move_options->only = *only;
   if (!options.dry_run) explain_interrupts("the move", options.job);
   const Result<> moved = move_ranks(*contact, *ranks, *move_options, options.limit(), summary);
-  if (!moved && moved.error().error_number == EDOM) return give_up(exit_bad_usage, moved.error());
+  if (failed_as(moved, ErrorKind::bad_usage)) return give_up(exit_bad_usage, moved.error());
   return moved ? summary.print() : summary.print_failure(moved.error());
 }
 

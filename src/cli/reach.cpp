@@ -8,6 +8,7 @@
 #include "agent/request.h"
 #include "base/fd.h"
 #include "base/log.h"
+#include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "net/key_delivery.h"
 
@@ -56,7 +57,8 @@ class Search {
     const auto* serving = std::get_if<protocol::Serving>(&answer->reply);
     if (serving == nullptr || serving->this_job)
       return finish(Reached{node, answer->connection, answer->reply});
-    give_up(node, {"its agent does not serve the job", ESRCH});
+    give_up(node,
+            {.message = "its agent does not serve the job", .kind = ErrorKind::job_not_served});
   }
 
   void give_up(NodeId node, Error error) {
@@ -65,10 +67,11 @@ class Search {
     if ((number == ECONNRESET || number == EPIPE) && called_again_.insert(node).second)
       return call(node);
     // Another key means that another job's agent has the port now.
-    if (number == ECONNREFUSED || number == ESRCH || number == EACCES) ++gone_;
-    absence_ = number == ESRCH                                                              ? EAGAIN
-               : number == ECONNREFUSED || number == ETIMEDOUT || number == EPROTONOSUPPORT ? number
-                                                                                            : 0;
+    is_unserved_ = error.kind == ErrorKind::job_not_served;
+    if (number == ECONNREFUSED || is_unserved_ || number == EACCES) ++gone_;
+    const bool tells_why =
+        number == ECONNREFUSED || number == ETIMEDOUT || number == EPROTONOSUPPORT;
+    absence_ = tells_why ? number : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }
@@ -79,10 +82,14 @@ class Search {
   tl::unexpected<Error> failure() const {
     if (gone_ == contact_.nodes.size()) {
       agent::remove_contact(contact_.credentials.job);
-      return tl::unexpected(Error{fmt::format("job {} is not running", contact_.name), ESRCH});
+      return fail_as(ErrorKind::job_not_running, "job {} is not running", contact_.name);
     }
-    if (candidates_.size() == 1)
-      return tl::unexpected(Error{"cannot reach " + first_error_, absence_});
+    if (candidates_.size() == 1) {
+      return tl::unexpected(
+          Error{.message = "cannot reach " + first_error_,
+                .error_number = absence_,
+                .kind = is_unserved_ ? ErrorKind::job_not_served : ErrorKind::other});
+    }
     return fail("cannot reach any node of job {}; {}", contact_.name, first_error_);
   }
 
@@ -103,8 +110,9 @@ class Search {
   std::set<NodeId> called_again_;
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
-  int absence_ = 0;          // the error number of a search for one node
-  std::string first_error_;  // the error of the first node that failed
+  bool is_unserved_ = false;  // by the last node that was given up
+  int absence_ = 0;           // the error number of a search for one node
+  std::string first_error_;   // the error of the first node that failed
 };
 
 std::string list(const std::vector<Contact>& contacts) {
@@ -140,7 +148,8 @@ Liveness probe(const std::vector<Contact>& contacts, Instant limit = never) {
   for (const Contact& contact : contacts) {
     const auto hear = [&](const Result<Reached>& reached) {
       if (reached) found.answering.push_back(contact);
-      if (!reached && reached.error().error_number != ESRCH) found.unreachable.push_back(contact);
+      if (!reached && reached.error().kind != ErrorKind::job_not_running)
+        found.unreachable.push_back(contact);
       if (--waiting == 0) loop.stop();
     };
     searches.push_back(reach_agent(loop, contact, contact.all_nodes(), hear, limit));

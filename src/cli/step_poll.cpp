@@ -7,6 +7,7 @@
 
 #include "agent/run_program.h"
 #include "base/log.h"
+#include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "cli/slurm/query.h"
 #include "cli/slurm/steps.h"
@@ -59,8 +60,7 @@ void StepPoll::hear(const Result<std::string>& steps) {
 // The job may go on in other allocations, so each node must say that it has no agent.
 void StepPoll::look_for_agents() {
   search_ = reach_any_agent(loop_, contact_, [this](const Result<Reached>& reached) {
-    has_found_none_ =
-        !reached && reached.error().error_number == ESRCH && !console_.knows_the_end();
+    has_found_none_ = failed_as(reached, ErrorKind::job_not_running) && !console_.knows_the_end();
     if (has_found_none_) {
       say("Slurm's step with the job's agents has ended, as it does after `scancel`");
       for (const NodeId node : contact_.all_nodes()) console_.agent_died(node);

@@ -1,5 +1,6 @@
 // ferry undrain: calls off a drain, and lets the nodes take ranks again. A node whose agent is gone
 // gets a new one.
+#include "base/refusal.h"
 #include "cli/launch/own_host.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
@@ -63,7 +64,7 @@ void restart_some(const Contact& contact, const protocol::JobSpec& spec,
 void restart_unreached(const Contact& contact, Completions& completions) {
   std::vector<NodeId> nodes;
   for (const auto& [node, completion] : completions) {
-    if (!completion && completion.error().error_number != EINPROGRESS) nodes.push_back(node);
+    if (!completion && completion.error().kind != ErrorKind::unanswered) nodes.push_back(node);
   }
   if (nodes.empty()) return;
   const Result<protocol::JobSpec> spec = fetch_spec(contact);

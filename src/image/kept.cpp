@@ -19,6 +19,7 @@
 #include "base/installation.h"
 #include "base/packet.h"
 #include "base/random.h"
+#include "base/refusal.h"
 #include "base/retry.h"
 #include "base/scratch_variable.h"
 #include "base/spawn.h"
@@ -64,7 +65,8 @@ Result<int> pid_behind(int pidfd) {
 }
 
 Error with_advice(const Error& error) {
-  return {fmt::format("{}; {}", error.message, namespace_advice(error)), no_namespaces_error};
+  return {.message = fmt::format("{}; {}", error.message, namespace_advice(error)),
+          .kind = ErrorKind::no_namespaces};
 }
 
 }  // namespace

@@ -58,8 +58,4 @@ class Kept {
   keeper::SetLeftovers leftovers_;
 };
 
-// The error number of a start that failed only because namespaces are not available. No system call
-// returns it.
-constexpr int no_namespaces_error = -1;
-
 }  // namespace ferry::image

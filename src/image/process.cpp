@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/kernel_time.h"
+#include "base/refusal.h"
 #include "image/borrow.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
@@ -87,7 +88,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
     state->identity = fail("it was not started as movable");
   }
   auto kept = Kept::start(orders, host_resources);
-  if (!kept && kept.error().error_number == no_namespaces_error) {
+  if (failed_as(kept, ErrorKind::no_namespaces)) {
     state->identity = fail("it runs without namespaces: {}", kept.error().message);
     orders.identity.reset();
     kept = Kept::start(orders, host_resources);

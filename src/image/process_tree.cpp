@@ -9,6 +9,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/refusal.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -107,7 +108,11 @@ Error TreeMember::explain(Error error) const {
   error.message =
       fmt::format("its {} ({}, pid {}) cannot move: {}", is_wrapper ? "wrapper" : "child process",
                   node.name, host_pid, error.message);
-  return is_wrapper ? error : Error{error.message, ECHILD, true};
+  if (is_wrapper) return error;
+  error.error_number = 0;
+  error.transient = true;
+  error.kind = ErrorKind::child_process;
+  return error;
 }
 
 Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32_t main_pid,

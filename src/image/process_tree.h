@@ -45,7 +45,7 @@ struct TreeMember {
   bool is_wrapper = false;  // an ancestor of the main process
 
   // Makes an error about "it" say which process that is. A process that is neither the main one
-  // nor a wrapper may end at any time, so its error is transient, and has the number ECHILD.
+  // nor a wrapper may end at any time, so its error is transient, and of the kind child_process.
   Error explain(Error error) const;
   template <class T>
   Result<T> explain(Result<T> result) const {

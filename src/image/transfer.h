@@ -26,10 +26,6 @@ struct Manifest {
   Bytes requirements;  // CPU, kernel, programs, libraries and files, for Restorer::prepare
 };
 
-// The error number with which Restorer::prepare() refuses files that the running process may have
-// changed since they were listed. No system call returns it.
-constexpr int forecast_error = -2;
-
 // One or more streams between the same two hosts, in the same order at both ends.
 using Streams = std::span<const std::unique_ptr<Stream>>;
 

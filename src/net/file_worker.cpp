@@ -1,5 +1,7 @@
 #include "net/file_worker.h"
 
+#include "base/refusal.h"
+
 namespace ferry::net {
 
 FileWorker::FileWorker(Loop& loop) : look_timer_(loop), failure_timer_(loop), worker_(loop) {}
@@ -56,9 +58,9 @@ void FileWorker::abandon() {
   const Duration blocked = longest_.looks * timeouts::hang_look_interval;
   const std::string time =
       blocked < timeouts::file_system_hang ? "" : fmt::format(" for {:g} s", to_seconds(blocked));
-  hang_ = Error{fmt::format("{} has not answered{}; check its disk or file server",
-                            longest_.path.empty() ? "a file system" : longest_.path, time),
-                ETIME};
+  hang_ = fail_as(ErrorKind::hang, "{} has not answered{}; check its disk or file server",
+                  longest_.path.empty() ? "a file system" : longest_.path, time)
+              .value();
   if (longest_.looks == 0) hang_->message = "earlier work of ferry has not ended yet; try again";
   watch_->abandoned = true;
   for (const Expected& each : expected_) *each.wanted = false;

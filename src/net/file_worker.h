@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/hang_watch.h"
+#include "base/refusal.h"
 #include "base/timeouts/file_systems.h"
 #include "net/worker.h"
 
@@ -68,7 +69,7 @@ class FileWorker {
 };
 
 inline bool is_hang(const Error& error) {
-  return error.error_number == ETIME;
+  return error.kind == ErrorKind::hang;
 }
 
 }  // namespace ferry::net

@@ -103,7 +103,7 @@ void ObstacleWatch::take(Finding finding) {
   if (!report || report->epoch != finding.epoch || !ranks_.process(finding.rank)) return;
   Finding& last = findings_[finding.rank];
   const std::string& text = finding.obstacle.message;
-  const bool stays = !text.empty() && text == last.obstacle.message;
+  const bool stays = !text.empty() && finding.obstacle == last.obstacle;
   finding.since = stays ? last.since : Clock::now();
   last = finding;
   ranks_.set_obstacle(finding.rank, stays ? text : "");

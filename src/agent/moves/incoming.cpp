@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/refusal.h"
 #include "base/timeouts/image.h"
 #include "base/timeouts/moves.h"
 #include "image/borrow.h"
@@ -53,7 +54,7 @@ void Incoming::abort_move(std::string reason) {
 
 void Incoming::abort_move(const Error& error) {
   using enum move::RetryPolicy;
-  const auto lasting = error.error_number == image::forecast_error ? look_again : try_elsewhere;
+  const auto lasting = error.kind == ErrorKind::stale_listing ? look_again : try_elsewhere;
   const move::DestinationAborted why{name_here(error.message),
                                      error.transient ? try_later : lasting,
                                      meter_->first_break == Meter::Break::stream_error};

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/overloaded.h"
+#include "base/refusal.h"
 #include "base/timeouts/moves.h"
 
 namespace ferry::agent {
@@ -156,7 +157,7 @@ void Outgoing::check_files(const net::Task& on_cleared) {
 void Outgoing::refuse(const Error& obstacle) {
   if (has_rank_exited()) return abort_for_exit();
   if (net::is_hang(obstacle)) return abort(obstacle.message, RetryPolicy::none);
-  found_child_ = obstacle.error_number == ECHILD;
+  found_child_ = obstacle.kind == ErrorKind::child_process;
   // The commands before and after an MPI program come and go.
   const bool may_pass = obstacle.transient || !began_with_mpi_;
   abort(obstacle.message, may_pass ? RetryPolicy::wait : RetryPolicy::remove_obstacle);

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/random.h"
+#include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "cli/moves/new_addresses.h"
 #include "cli/moves/progress_line.h"
@@ -70,7 +71,8 @@ class Conversation {
     timeout_.cancel();
     search_.reset();
     if (connection_) connection_->start([](net::Topic, ByteView) {}, [](const Error&) {});
-    if (!completion && connection_) completion.error().error_number = EINPROGRESS;
+    if (!completion && connection_)
+      completion = fail_as(ErrorKind::unanswered, "{}", completion.error().message);
     handlers_.on_end(std::move(completion));
   }
 

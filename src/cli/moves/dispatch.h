@@ -13,8 +13,8 @@ namespace move = protocol::move;
 // Stands for whichever node answers first.
 constexpr NodeId any_node = launcher_node;
 
-// An error means that the agent could not be reached. With EINPROGRESS, the agent may have got the
-// order.
+// An error means that the agent could not be reached. If it is of the kind unanswered, the agent
+// may have got the order.
 using Completions = std::map<NodeId, Result<move::Completion>>;
 
 // Shows the progress on a terminal. Stops waiting at `limit`; the agents continue regardless.

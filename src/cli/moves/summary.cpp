@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/fd.h"
+#include "base/refusal.h"
 #include "cli/command_line.h"
 
 namespace ferry::cli {
@@ -28,8 +29,8 @@ bool Summary::add(const Contact& contact, NodeId node, const Result<move::Comple
 }
 
 bool Summary::add_if_unanswered(const std::string& node, const Error& error) {
-  if (error.error_number == EINPROGRESS) unanswered_.push_back(node);
-  return error.error_number == EINPROGRESS;
+  if (error.kind == ErrorKind::unanswered) unanswered_.push_back(node);
+  return error.kind == ErrorKind::unanswered;
 }
 
 void Summary::add_must_stay_on(const std::string& node, std::string_view state,

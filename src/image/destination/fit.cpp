@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/refusal.h"
 #include "image/files/client_cache.h"
 #include "image/files/nameless.h"
 #include "image/files/names.h"
@@ -62,7 +63,7 @@ Result<> check_fit(const Requirements& requirements) {
 Result<SpaceBooking> book_files(const Requirements& requirements, const Kept& restore_target,
                                 bool gets_copy) {
   Result<SpaceNeeds> needs = check_files(requirements, restore_target.pid(), gets_copy);
-  if (!needs) needs.error().error_number = forecast_error;
+  if (!needs) needs.error().kind = ErrorKind::stale_listing;
   return FERRY_TRY(std::move(needs)).book();
 }
 

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "base/catching.h"
+#include "base/refusal.h"
 #include "base/spawn.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/image.h"
@@ -89,10 +90,9 @@ class RunningSync {
   Result<> wait_while_it_progresses() {
     while (outcome_.wait_for(timeouts::sync_poll_interval) != std::future_status::ready) {
       if (!progress_.has_stalled()) continue;
-      return tl::unexpected(
-          Error{fmt::format("cannot write out {}: its file system has made no progress for {} s",
-                            name_of(path_), timeouts::sync_stall / 1s),
-                ETIME});
+      return fail_as(ErrorKind::hang,
+                     "cannot write out {}: its file system has made no progress for {} s",
+                     name_of(path_), timeouts::sync_stall / 1s);
     }
     return outcome_.get();
   }

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/log.h"
+#include "base/refusal.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
 #include "image/files/sync.h"
@@ -19,7 +20,7 @@ Result<> sync_servers(const WritableMounts& mounts) {
   // The kernel gives a FUSE program all of a file's data when that is closed or unmapped.
   std::erase_if(silent, [&](const std::string& point) { return mounts.fuse.contains(point); });
   Result<> synced = silent.empty() ? Result<>() : sync_host();
-  if (synced || synced.error().error_number != ETIME) return synced;
+  if (!failed_as(synced, ErrorKind::hang)) return synced;
   return fail("the node has data that it cannot write out, and {} does not answer",
               *silent.begin());
 }
