@@ -44,14 +44,13 @@ void DrainDriver::on_placement(const protocol::placement::Placement& answer) {
 }
 
 bool DrainDriver::advance() {
-  for (Outgoing& move : moves_) move.follow_group();
-  moves_.remove_if([this](const Outgoing& move) {
-    if (!move.finished()) return false;
-    move_context_.memory.end_replay(move.outcome().rank);
-    machine_.on_move_ended(move.outcome(), move.found_child(),
-                           move_context_.context.mesh.heard_at(), Clock::now());
-    return true;
-  });
+  for (OutgoingTransfer& transfer : transfers_) {
+    for (auto& [outcome, found_child] : transfer.take_attempts()) {
+      machine_.on_move_ended(std::move(outcome), found_child, move_context_.context.mesh.heard_at(),
+                             Clock::now());
+    }
+  }
+  transfers_.remove_if(std::mem_fn(&OutgoingTransfer::finished));
   machine_.advance(sample(), Clock::now());
   run();
   return machine_.done();
@@ -75,29 +74,14 @@ drain::NodeState DrainDriver::sample() const {
     if (!report.exited) node.running[report.rank] = report;
     node.has_exited_ranks |= report.exited;
   }
-  for (const auto& [rank, move] : move_context_.leaving) {
-    const move::Source& source = move->machine();
-    node.leaving[rank] = {source.preparing(),
-                          source.precopying(),
-                          source.prepared() && move->at_rest(),
-                          move->has_flushed(),
-                          move->precopy_state(),
-                          source.replaying(),
-
-                          move->twin_progress(),
-                          move->link_bytes_per_second(),
-                          source.plan().destination,
-                          source.has_destination_answered(),
-                          source.awaits_method(),
-                          source.preparation(),
-                          move->progress().memory_bytes};
-  }
+  for (const auto& [rank, transfer] : move_context_.leaving)
+    node.leaving[rank] = transfer->state_of(rank);
   node.local_files = move_context_.local_files;
   node.link_limit = link_limit_;
   node.memory_bytes = [this](Rank rank) {
     return private_memory_bytes(move_context_.ranks.find(rank)->pid);
   };
-  node.profile = [this](Rank rank) { return move_of(rank).profile(); };
+  node.profile = [this](Rank rank) { return transfer_of(rank).profile_of(rank); };
   node.free_memory_bytes = [this] { return move_context_.memory.spare_bytes(); };
   node.cpus = usable_cpu_count();
   node.has_spare_cpus = [this] { return has_spare_cpus(move_context_); };
@@ -132,29 +116,25 @@ void DrainDriver::act(drain::AskForStall question) {
   });
 }
 
-void DrainDriver::act(drain::StartMove& start) {
+void DrainDriver::act(drain::StartTransfer& start) {
   move_context_.declared_by_order = start.declared;
   start.plan.id = move_context_.issue_voter_id();
   start.plan.probe_cooldown_until = move_context_.probe_cooldown_until;
-  auto& group = new_groups_[start.plan.destination];
-  if (!group) group = std::make_shared<drain::MoveGroup>();
-  group->add(start.plan.rank, start.plan.id);
-  if (start.is_inseparable) group->make_inseparable(start.plan.rank);
-  moves_.emplace_back(move_context_, std::move(start.plan), AcceptedLosses{start.accepted},
-                      std::move(start.node_list), group);
+  const auto& open = move_context_.outgoing;
+  start.plan.oldest_open = (open.empty() ? start.plan.id : open.begin()->first).serial;
+  transfers_.emplace_back(move_context_, std::move(start));
 }
 
 void DrainDriver::act(drain::SteerMove steer) {
   using enum drain::SteerMove::Kind;
-  Outgoing& move = move_of(steer.rank);
-  if (steer.kind == allow_precopy || steer.kind == skip_precopy) {
-    move.feed([precopies = steer.kind == allow_precopy](move::Source& source, Instant now) {
-      source.choose_method(precopies, now);
-    });
-  }
-  if (steer.kind == keep_waiting) move.keep_waiting();
-  if (steer.kind == cut_precopy_short) move.cut_precopy_short();
-  if (steer.kind == freeze) move.proceed();
+  OutgoingTransfer& transfer = transfer_of(steer.rank);
+  if (steer.kind == cut_precopy_short) return transfer.find(steer.rank)->cut_precopy_short();
+  transfer.feed([kind = steer.kind](Source& source, Instant now) {
+    if (kind == allow_precopy || kind == skip_precopy)
+      source.choose_method(kind == allow_precopy, now);
+    if (kind == keep_waiting) source.keep_waiting(now);
+    if (kind == freeze) source.proceed(now);
+  });
 }
 
 void DrainDriver::act(drain::ProbePath probe) {
@@ -168,7 +148,9 @@ void DrainDriver::act(drain::ProbePath probe) {
 }
 
 void DrainDriver::act(const drain::AbortMove& abort) {
-  move_of(abort.rank).abort(abort.reason, abort.retry_policy);
+  transfer_of(abort.rank).feed([abort](Source& source, Instant now) {
+    source.drop(abort.rank, {abort.reason, abort.retry_policy}, now);
+  });
 }
 
 void DrainDriver::act(drain::RenewForkGate gate) {
@@ -178,7 +160,10 @@ void DrainDriver::act(drain::RenewForkGate gate) {
 
 void DrainDriver::act(const drain::ReportProgress& report) {
   move::Progress progress{.waiting_for = report.waiting_for};
-  for (const Outgoing& move : moves_) progress.moves.push_back(move.progress());
+  for (const OutgoingTransfer& transfer : transfers_) {
+    for (const auto& [rank, leaving] : transfer.ranks())
+      progress.moves.push_back(leaving.progress());
+  }
   for (const auto& client : clients_) client->tell(progress);
 }
 

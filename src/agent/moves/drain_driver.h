@@ -7,8 +7,8 @@
 #include "agent/moves/client.h"
 #include "agent/moves/exited_files_trial.h"
 #include "agent/moves/handover_driver.h"
-#include "agent/moves/outgoing.h"
 #include "agent/moves/path_probes.h"
+#include "agent/moves/source/outgoing_transfer.h"
 #include "protocol/drain/task.h"
 
 namespace ferry::agent {
@@ -34,19 +34,19 @@ class DrainDriver final : public Driver<drain::DrainTask> {
 
  private:
   drain::NodeState sample() const;
-  Outgoing& move_of(Rank rank) const { return *move_context_.leaving.at(rank); }
+  OutgoingTransfer& transfer_of(Rank rank) const { return *move_context_.leaving.at(rank); }
+  RankReplay& replay_of(Rank rank) const { return transfer_of(rank).find(rank)->replay(); }
   void tick_machine(Instant now) override;
   void perform(Action& action) override;
   void on_placement(const protocol::placement::Placement& answer);
-  void on_rest() override { new_groups_.clear(); }
   void act(drain::RequestPlacement& question);
   void act(drain::AskForStall question);
-  void act(drain::StartMove& start);
+  void act(drain::StartTransfer& start);
   void act(drain::SteerMove steer);
-  void act(drain::MeasureLink order) { move_of(order.rank).measure_link(order.bytes_max); }
+  void act(drain::MeasureLink order) { replay_of(order.rank).measure_link(order.bytes_max); }
   void act(drain::ProbePath probe);
-  void act(const drain::StartTwin& order) { move_of(order.rank).start_twin(order.plan); }
-  void act(const drain::EndReplay& order) { move_of(order.rank).end_replay(order.limits); }
+  void act(const drain::StartTwin& order) { replay_of(order.rank).plan(order.plan); }
+  void act(const drain::EndReplay& order) { replay_of(order.rank).end(order.limits); }
   void act(const drain::AbortMove& abort);
   void act(drain::RenewForkGate gate);
   void act(const drain::RecordOutcome& record) { move_context_.tree.record(record.outcome); }
@@ -60,10 +60,9 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::optional<ExitedFilesTrial> trial_;  // takes its place in a dry run
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
-  std::list<Outgoing> moves_;
+  std::list<OutgoingTransfer> transfers_;
   std::map<NodeId, PathProbe> probes_;  // the latest to each node
   const double link_limit_ = interface_bytes_per_second();
-  std::map<NodeId, std::shared_ptr<drain::MoveGroup>> new_groups_;  // empty between events
   std::shared_ptr<DrainDriver*> alive_ = std::make_shared<DrainDriver*>(this);
 };
 

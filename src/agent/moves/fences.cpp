@@ -7,6 +7,36 @@
 
 namespace ferry::agent {
 
+namespace {
+
+struct ScannedRank {
+  Rank rank = 0;
+  int keeper_pid = 0;
+  std::function<std::set<std::string>()> find_written_paths;
+};
+
+std::vector<fence::Write> find_writes(const std::vector<ScannedRank>& ranks,
+                                      const std::vector<std::string>& asked) {
+  constexpr int writers_of_a_path_max = 2;
+  std::map<std::string, int> writers;
+  for (const std::string& path : asked) writers[path] = 0;
+  const bool asks_for_inodes =
+      std::ranges::any_of(asked, [](const std::string& path) { return !path.starts_with('/'); });
+  std::vector<fence::Write> writes;
+  for (const ScannedRank& each : ranks) {
+    std::set<std::string> paths = each.find_written_paths();
+    if (asks_for_inodes) paths.merge(image::network_inodes_in_use(each.keeper_pid));
+    for (const std::string& path : paths) {
+      const auto found = writers.find(path);
+      if (found != writers.end() && found->second++ < writers_of_a_path_max)
+        writes.push_back({path, each.rank});
+    }
+  }
+  return writes;
+}
+
+}  // namespace
+
 Fences::Fences(Context& context, Ranks& ranks, Tree& tree)
     : context_(context),
       ranks_(ranks),
@@ -48,7 +78,7 @@ void Fences::receive(NodeId from, const fence::Message& message) {
   std::visit(Overloaded{
                  [&](const fence::Question& question) { answer(from, question); },
                  [&](const fence::Lift& lift) { fenced_.lift(lift.id); },
-                 [&](const fence::Unlocked& unlocked) { on_unlocked(unlocked.move); },
+                 [&](const fence::Unlocked& unlocked) { on_unlocked(unlocked); },
                  [&](const fence::Shared& shared) { on_shared(shared); },
                  [&](const auto& for_source) { polls_.receive(from, for_source); },
              },
@@ -57,26 +87,40 @@ void Fences::receive(NodeId from, const fence::Message& message) {
 }
 
 void Fences::answer(NodeId from, const fence::Question& question) {
+  if (!scanning_.insert(question.fence.id).second) return;
   const std::vector<protocol::RankReport> hosted = ranks_.reports();
-  fence::Answer answer = fenced_.raise(question.fence, hosted, Clock::now());
-  const bool asks_for_inodes = std::ranges::any_of(
-      question.paths, [](const std::string& path) { return !path.starts_with('/'); });
-  std::set<std::string> written;
+  const std::vector<fence::Holder>& holders = question.fence.holders;
+  std::vector<ScannedRank> ranks;
   for (const protocol::RankReport& report : hosted) {
     const auto process = ranks_.process(report.rank);
-    if (!process || report.rank == question.fence.rank) continue;
-    auto found = unless_blocked([find = process->finder_of_written_paths(),
-                                 keeper = process->keeper_pid(), asks_for_inodes] {
-      std::set<std::string> paths = find();
-      if (asks_for_inodes) paths.merge(image::network_inodes_in_use(keeper));
-      return paths;
-    });
-    if (!found) return;  // the source asks again, and then gives its move up
-    written.merge(*found);
+    if (process && (holders.size() != 1 || holders.front().rank != report.rank))
+      ranks.push_back({report.rank, process->keeper_pid(), process->finder_of_written_paths()});
   }
-  std::ranges::copy_if(question.paths, std::back_inserter(answer.written),
-                       [&](const std::string& path) { return written.contains(path); });
-  perform({from, std::move(answer)});
+  if (!scanner_) scanner_.emplace(context_.loop);
+  scanner_->run(
+      [ranks, paths = question.paths]() -> Result<std::vector<fence::Write>> {
+        auto writes = unless_blocked([=] { return find_writes(ranks, paths); });
+        if (!writes) return fail("a rank waits for a file system");
+        return std::move(*writes);
+      },
+      [this, from, hosted,
+       raised = fenced_.raise(question.fence, hosted, Clock::now())](const auto& writes) {
+        scanning_.erase(raised.id);
+        if (!writes) return;  // the source asks again, and then gives its move up
+        fence::Answer answer = raised;
+        answer.written = *writes;
+        forget_departed(answer, hosted);
+        perform({from, std::move(answer)});
+      });
+}
+
+// The scan may have missed what a rank writes that has left meanwhile. Its new node must answer.
+void Fences::forget_departed(fence::Answer& answer,
+                             std::span<const protocol::RankReport> before) const {
+  for (const protocol::RankReport& earlier : before) {
+    const auto report = ranks_.find(earlier.rank);
+    if (!report || report->epoch != earlier.epoch) std::erase(answer.fenced, earlier.rank);
+  }
 }
 
 // Acts from the loop, so that no caller is called back before it has returned.

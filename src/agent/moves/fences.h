@@ -3,6 +3,7 @@
 
 #include "agent/hosting/ranks.h"
 #include "agent/tree/tree.h"
+#include "net/worker.h"
 #include "protocol/fence/fenced_ranks.h"
 #include "protocol/fence/polls.h"
 
@@ -29,7 +30,7 @@ class Fences final : fence::FencedRanks::Host {
   void forget(Rank rank) { fenced_.forget(rank); }
   void adopt(Rank rank, std::span<const fence::Fence> fences);
 
-  std::function<void(protocol::move::MoveId)> on_unlocked;
+  std::function<void(const fence::Unlocked&)> on_unlocked;
   std::function<void(const fence::Shared&)> on_shared;
 
  private:
@@ -38,6 +39,7 @@ class Fences final : fence::FencedRanks::Host {
   Blocking block_lock_calls(Rank rank, const std::set<std::uint64_t>& inodes) override;
   void receive(NodeId from, const fence::Message& message);
   void answer(NodeId from, const fence::Question& question);
+  void forget_departed(fence::Answer& answer, std::span<const protocol::RankReport> before) const;
   void act_soon();
   void act();
   void perform(const fence::Send& send);
@@ -50,7 +52,9 @@ class Fences final : fence::FencedRanks::Host {
   fence::Polls polls_;
   fence::FencedRanks fenced_{*this};
   std::map<fence::PollId, OnEnd> on_end_;
+  std::set<fence::PollId> scanning_;  // a question that is repeated meanwhile gets no second scan
   net::Timer timer_;
+  std::optional<net::Worker> scanner_;  // from the first question on
 };
 
 }  // namespace ferry::agent

@@ -33,9 +33,10 @@ drain::Duties HandoverDriver::sample() const {
   duties.discards_an_arrival = move_context_.is_discarding();
   if (!move_context_.leaving.empty()) duties.leaving = move_context_.leaving.begin()->first;
   for (const auto& [id, incoming] : incoming_) {
-    if (incoming.adopted()) continue;
-    duties.arrivals.push_back({incoming.rank(), move_context_.name_of(incoming.report().source),
-                               incoming.machine().phase()});
+    for (const protocol::MoveReport& arrival : incoming.reports()) {
+      duties.arrivals.push_back(
+          {arrival.rank, move_context_.name_of(arrival.source), incoming.machine().move().phase()});
+    }
   }
   return duties;
 }

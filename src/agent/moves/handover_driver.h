@@ -1,8 +1,8 @@
 // Carries out what the node's drain::Handover decides.
 #pragma once
 
+#include "agent/moves/destination/incoming_transfer.h"
 #include "agent/moves/exited_rank.h"
-#include "agent/moves/incoming.h"
 #include "agent/moves/mount_sync.h"
 #include "agent/moves/witness_post.h"
 #include "protocol/drain/handover.h"
@@ -14,7 +14,7 @@ namespace drain = protocol::drain;
 class HandoverDriver {
  public:
   HandoverDriver(MoveContext& move_context, WitnessPost& witness,
-                 const std::map<move::MoveId, Incoming>& incoming)
+                 const std::map<move::MoveId, IncomingTransfer>& incoming)
       : move_context_(move_context),
         witness_(witness),
         incoming_(incoming),
@@ -34,7 +34,7 @@ class HandoverDriver {
 
   MoveContext& move_context_;
   WitnessPost& witness_;
-  const std::map<move::MoveId, Incoming>& incoming_;
+  const std::map<move::MoveId, IncomingTransfer>& incoming_;
   drain::Handover handover_;
   ExitedFiles exited_files_;
   MountSync mounts_;

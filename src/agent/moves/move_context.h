@@ -24,7 +24,7 @@ namespace ferry::agent {
 namespace move = protocol::move;
 using protocol::history::Note;
 
-class Outgoing;
+class OutgoingTransfer;
 
 // The work of a failed move that still hangs in a file system.
 struct AbandonedWork {
@@ -52,7 +52,9 @@ struct MoveContext {
 
   Fences fences{context, ranks, tree};
   NodeMemory memory{context, ranks};
-  std::map<Rank, Outgoing*> leaving;
+  std::map<move::MoveId, OutgoingTransfer*> outgoing;
+  std::map<Rank, OutgoingTransfer*> leaving;
+  std::uint64_t copy_memory_bytes = 0;  // that those transfers have reserved
   std::map<Rank, protocol::CounterAddresses> counter_addresses;  // of the ranks that run here
   LocalStores stores;
   Lifetime lifetime;

@@ -8,36 +8,49 @@
 namespace ferry::agent {
 namespace {
 
-constexpr std::size_t streams_per_path_min = protocol::move::streams_min;
-static_assert(streams_per_path_min * net::striped_paths_max <= state_streams_max);
+using protocol::move::streams_min;
+
+constexpr std::size_t streams_per_path_min = streams_min;
+static_assert(streams_per_path_min * net::striped_paths_max <= lane_width_max);
 
 // For less than this, a stream's handshake and buffers cost more time than its thread saves.
 constexpr std::uint64_t bytes_per_stream_min = 64 * mebibyte;
 
-// In a replay one move at a time must fill the link, perhaps on CPUs that it shares with ranks.
+// In a replay one rank at a time must fill the link, perhaps on CPUs that it shares with ranks.
 constexpr std::size_t node_streams_min = 64;
 
-constexpr std::uint64_t tickets_per_move = (state_streams_max + 1) * state_streams_max;
+constexpr std::uint64_t tickets_per_lane = (lane_width_max + 1) * lane_width_max;
+constexpr std::uint64_t tickets_per_transfer = tickets_per_lane << 16;
 
 }  // namespace
 
-std::size_t choose_stream_count(std::uint64_t memory_bytes, std::size_t leaving_ranks,
-                                std::size_t cpu_count, std::size_t path_count) {
+std::size_t choose_lane_width(std::uint64_t largest_rank_bytes, std::size_t leaving_ranks,
+                              std::size_t cpu_count, std::size_t path_count) {
   const std::size_t share = std::max(cpu_count, node_streams_min) / leaving_ranks;
-  const std::size_t useful = std::min(share, memory_bytes / bytes_per_stream_min);
+  const std::size_t useful = std::min(share, largest_rank_bytes / bytes_per_stream_min);
   return path_count *
-         std::clamp(useful / path_count, streams_per_path_min, state_streams_max / path_count);
+         std::clamp(useful / path_count, streams_per_path_min, lane_width_max / path_count);
+}
+
+std::size_t useful_streams_max(std::size_t ranks, std::size_t cpu_count) {
+  return std::min(ranks * lane_width_max, std::max(streams_min * cpu_count, node_streams_min));
+}
+
+PoolShape fit_pool(PoolShape wanted, std::size_t streams_max) {
+  const std::size_t width = std::clamp(streams_max / wanted.lanes, streams_min, wanted.width);
+  return {std::clamp<std::size_t>(streams_max / width, 1, wanted.lanes), width};
 }
 
 std::uint64_t stream_ticket(protocol::move::VoterId destination, StreamPlace place) {
-  return (destination.incarnation + destination.serial) * tickets_per_move +
-         place.count * state_streams_max + place.index;
+  return (destination.incarnation + destination.serial) * tickets_per_transfer +
+         place.lane * tickets_per_lane + place.count * lane_width_max + place.index;
 }
 
 std::optional<StreamPlace> place_of(std::uint64_t ticket, protocol::move::VoterId destination) {
   const std::uint64_t offset = ticket - stream_ticket(destination, heartbeat_stream);
-  const StreamPlace place{offset % state_streams_max, offset / state_streams_max};
-  if (offset == 0 || (offset < tickets_per_move && place.index < place.count)) return place;
+  const StreamPlace place{offset % lane_width_max, offset % tickets_per_lane / lane_width_max,
+                          static_cast<std::uint16_t>(offset / tickets_per_lane)};
+  if (offset == 0 || (offset < tickets_per_transfer && place.index < place.count)) return place;
   return std::nullopt;
 }
 

@@ -3,7 +3,6 @@
 
 #include "image/disk_identity.h"
 #include "protocol/group.h"
-#include "protocol/move/group_commit.h"
 
 namespace ferry::agent {
 
@@ -17,14 +16,15 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       advance_(context.loop) {
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
-  move_context_.fences.on_unlocked = [this](move::MoveId id) {
-    if (const auto known = incoming_.find(id); known != incoming_.end())
-      known->second.on_unlocked();
+  context.mesh.subscribe<protocol::transfer::Message>(
+      net::Topic::transfer, [this](NodeId from, const auto& message) { receive(from, message); });
+  move_context_.fences.on_unlocked = [this](const fence::Unlocked& unlocked) {
+    if (IncomingTransfer* incoming = find_incoming(unlocked.move))
+      incoming->on_unlocked(unlocked.rank);
   };
   move_context_.fences.on_shared = [this](const fence::Shared& shared) {
-    if (const auto known = move_context_.leaving.find(shared.rank);
-        known != move_context_.leaving.end())
-      known->second->on_locks_shared(shared.move);
+    if (const LeavingRank* leaving = find_leaving(shared.move, shared.rank))
+      leaving->release_locks();
   };
   context.mesh.subscribe<move::SignalMessage>(
       net::Topic::late_signals, [this](NodeId from, const auto& message) {
@@ -34,18 +34,7 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       net::Topic::drain, [this](Caller caller, const auto& order) { execute(caller, order); });
 }
 
-void Moves::decide_arrivals() {
-  move::Arrivals arrivals;
-  for (auto& [id, incoming] : incoming_) {
-    incoming.abort_if_killed();
-    arrivals[id] = &incoming.machine();
-  }
-  for (const move::Verdict& verdict : move::decide(arrivals))
-    incoming_.at(verdict.move).apply(std::bind_front(&move::Verdict::apply_to, verdict));
-}
-
 void Moves::advance() {
-  decide_arrivals();
   std::erase_if(incoming_, [](const auto& entry) { return entry.second.finished(); });
   exited_rank_receivers_.remove_if(
       [](const ExitedRankReceiver& receiver) { return receiver.finished(); });
@@ -71,14 +60,14 @@ std::uint32_t Moves::stalls_ready() const {
 
 bool Moves::is_busy() const {
   return !move_context_.leaving.empty() || std::ranges::any_of(incoming_, [](const auto& entry) {
-    return !entry.second.adopted() && !entry.second.finished();
+    return !entry.second.reports().empty();
   });
 }
 
 void Moves::end() {
   move_context_.ended = true;
   for (DrainDriver& task : tasks_) task.cancel("the job is ending");
-  for (auto& [id, incoming] : incoming_) incoming.abort_move("the job is ending");
+  for (auto& [id, incoming] : incoming_) incoming.abort({"the job is ending"});
 }
 
 void Moves::rescue_output() {
@@ -88,59 +77,66 @@ void Moves::rescue_output() {
 
 void Moves::receive(NodeId from, const move::Message& message) {
   if (const auto* body = std::get_if<move::ToSource>(&message.body)) {
-    receive_as_source(from, message.move, *body);
+    OutgoingTransfer* outgoing = find_outgoing(message.move);
+    if (outgoing == nullptr) return close_stray(from, message.move, *body);
+    if (const auto* word = std::get_if<move::FromWitness>(body))
+      outgoing->feed([from, word = *word](Source& source, Instant now) {
+        source.hear_witness(from, word, now);
+      });
   }
-  if (const auto* body = std::get_if<move::ToDestination>(&message.body)) {
-    receive_as_destination(from, message.move, *body);
+  const auto* order = std::get_if<move::ToDestination>(&message.body);
+  if (IncomingTransfer* incoming = order ? find_incoming(message.move) : nullptr) {
+    incoming->feed([from, order = *order](Destination& destination, Instant now) {
+      destination.hear_witness(from, order, now);
+    });
   }
   witness_.receive(from, message);
 }
 
+void Moves::receive(NodeId from, const protocol::transfer::Message& message) {
+  const auto deliver = [from, message](auto& machine, Instant now) {
+    machine.receive(from, message, now);
+  };
+  if (OutgoingTransfer* outgoing = find_outgoing(message.id)) return outgoing->feed(deliver);
+  if (IncomingTransfer* incoming = find_incoming(message.id)) return incoming->feed(deliver);
+  if (const auto* body = std::get_if<move::ToSource>(&message.body))
+    return close_stray(from, message.id, *body);
+  if (move_context_.ended || !opens_transfer(message, move_context_.context.spec.rank_count()))
+    return;
+  for (auto& [id, earlier] : incoming_) earlier.make_way_for(message);
+  incoming_.try_emplace(message.id, move_context_, bookings_, from, message);
+}
+
+void Moves::close_stray(NodeId from, move::MoveId id, const move::ToSource& message) {
+  if (const auto reply = move::answer_stray(move_context_.context.incarnation, from, id, message))
+    move_context_.send(*reply);
+}
+
 void Moves::receive(NodeId from, const move::LateSignals& late) {
-  const auto incoming = incoming_.find(late.move);
-  // The source repeats them.
-  if (incoming != incoming_.end() && !incoming->second.adopted()) return;
-  const move::SignalMessage receipt = move::SignalReceipt{late.move, late_signals_.deliver(late)};
+  const IncomingTransfer* incoming = find_incoming(late.move);
+  if (incoming != nullptr && !incoming->has_adopted(late.rank)) return;  // the source repeats them
+  const move::SignalMessage receipt =
+      move::SignalReceipt{late.move, late.rank, late_signals_.deliver(late)};
   move_context_.context.mesh.send(from, net::Topic::late_signals, receipt);
 }
 
 void Moves::receive(NodeId, const move::SignalReceipt& receipt) {
-  if (Outgoing* outgoing = find_outgoing(receipt.move)) outgoing->on_receipt(receipt);
+  if (LeavingRank* leaving = find_leaving(receipt.move, receipt.rank)) leaving->on_receipt(receipt);
 }
 
-Outgoing* Moves::find_outgoing(move::MoveId id) const {
-  for (const auto& [rank, outgoing] : move_context_.leaving) {
-    if (outgoing->machine().plan().id == id) return outgoing;
-  }
-  return nullptr;
+OutgoingTransfer* Moves::find_outgoing(move::MoveId id) const {
+  const auto found = move_context_.outgoing.find(id);
+  return found != move_context_.outgoing.end() ? found->second : nullptr;
 }
 
-void Moves::receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message) {
-  if (Outgoing* outgoing = find_outgoing(id)) {
-    return outgoing->feed(
-        [=](move::Source& source, Instant now) { source.receive(from, message, now); });
-  }
-  if (const auto reply = move::answer_stray(move_context_.context.incarnation, from, id, message)) {
-    move_context_.send(*reply);
-  }
+LeavingRank* Moves::find_leaving(move::MoveId id, Rank rank) const {
+  OutgoingTransfer* outgoing = find_outgoing(id);
+  return outgoing != nullptr ? outgoing->find(rank) : nullptr;
 }
 
-void Moves::receive_as_destination(NodeId from, move::MoveId id,
-                                   const move::ToDestination& message) {
-  if (const auto known = incoming_.find(id); known != incoming_.end()) {
-    return known->second.receive(from, message);
-  }
-  const auto* request = std::get_if<move::Prepare>(&message);
-  if (request == nullptr || move_context_.ended ||
-      request->rank >= move_context_.context.spec.rank_count())
-    return;
-  // A new Prepare for a rank shows that its earlier move is over, and that the Close of that move
-  // was lost.
-  for (auto& [earlier_id, earlier] : incoming_) {
-    const bool superseded = std::pair(earlier.epoch(), earlier_id) < std::pair(request->epoch, id);
-    if (earlier.rank() == request->rank && superseded) earlier.abort_move("the rank has moved on");
-  }
-  incoming_.try_emplace(id, move_context_, bookings_, from, id, *request);
+IncomingTransfer* Moves::find_incoming(move::MoveId id) {
+  const auto found = incoming_.find(id);
+  return found != incoming_.end() ? &found->second : nullptr;
 }
 
 void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Stream> stream) {
@@ -150,7 +146,7 @@ void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Strea
     return;
   }
   for (auto& [id, incoming] : incoming_) {
-    if (stream) incoming.offer_stream(caller, ticket, stream);
+    if (stream) incoming.link().offer(caller, ticket, stream);
   }
 }
 
@@ -161,14 +157,12 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
   const bool resuming = unanswered != move_context_.unanswered_resumes.end();
   if (const auto* resumed = std::get_if<protocol::Resumed>(&message); resumed && resuming) {
     if (--unanswered->second == 0) move_context_.unanswered_resumes.erase(unanswered);
-    for (auto& [id, incoming] : incoming_) {
-      if (incoming.rank() == rank) incoming.on_resumed(*resumed);
-    }
+    for (auto& [id, incoming] : incoming_) incoming.on_resumed(rank, *resumed);
   }
   const auto* flushed = std::get_if<protocol::Flushed>(&message);
   if (flushed && !resuming && move_context_.leaving.contains(rank)) {
-    move_context_.leaving.at(rank)->feed([counts = *flushed](move::Source& source, Instant now) {
-      source.on_flushed(counts.channels, counts.control_messages, now);
+    move_context_.leaving.at(rank)->feed([rank, counts = *flushed](Source& source, Instant now) {
+      source.on_flushed(rank, counts.channels, counts.control_messages, now);
     });
   }
 }
@@ -176,7 +170,8 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 void Moves::on_rank_change(Rank rank) {
   local_survey_.start();
   move_context_.on_change();
-  if (move_context_.leaving.contains(rank)) move_context_.leaving.at(rank)->on_rank_change();
+  if (move_context_.leaving.contains(rank))
+    move_context_.leaving.at(rank)->find(rank)->work().check_unchanged();
   if (move_context_.hosts(rank)) return;
   if (move_context_.ranks.notes_of_exited().contains(rank) && move_context_.ranks.find(rank))
     move_context_.stores.on_exited(rank);
@@ -200,14 +195,12 @@ void Moves::describe(protocol::NodeReport& report) const {
   report.free_slots = bookings_.free_slots();
   report.free_memory_bytes = bookings_.free_memory_bytes();
   for (const auto& [rank, outgoing] : move_context_.leaving) {
-    if (!move_context_.hosts(rank) || outgoing->finished()) continue;
-    report.moves.emplace_back(outgoing->report()).memory_bytes = outgoing->progress().memory_bytes;
+    if (!move_context_.hosts(rank) || outgoing->machine().has_ended(rank)) continue;
+    report.moves.emplace_back(outgoing->machine().report(rank)).memory_bytes =
+        outgoing->find(rank)->memory_bytes();
   }
-  // A failed move stays listed until its source answers. If the source has died, the root can then
-  // name the move.
-  for (const auto& [id, incoming] : incoming_) {
-    if (!incoming.adopted() && !incoming.finished()) report.moves.push_back(incoming.report());
-  }
+  for (const auto& [id, incoming] : incoming_)
+    std::ranges::copy(incoming.reports(), std::back_inserter(report.moves));
 }
 
 }  // namespace ferry::agent

@@ -49,11 +49,13 @@ class Moves {
 
  private:
   void receive(NodeId from, const move::Message& message);
-  void receive_as_source(NodeId from, move::MoveId id, const move::ToSource& message);
-  void receive_as_destination(NodeId from, move::MoveId id, const move::ToDestination& message);
+  void receive(NodeId from, const protocol::transfer::Message& message);
+  void close_stray(NodeId from, move::MoveId id, const move::ToSource& message);
   void receive(NodeId from, const move::LateSignals& late);
   void receive(NodeId from, const move::SignalReceipt& receipt);
-  Outgoing* find_outgoing(move::MoveId id) const;
+  OutgoingTransfer* find_outgoing(move::MoveId id) const;
+  LeavingRank* find_leaving(move::MoveId id, Rank rank) const;
+  IncomingTransfer* find_incoming(move::MoveId id);
 
   void execute(Caller caller, const move::Order& order);
   void execute(Caller caller, const move::ClusterViewOrder&);
@@ -78,7 +80,6 @@ class Moves {
   };
   void ask_root_for_cordon(const std::weak_ptr<CordonWait>& weak);
   void end_cordon_wait(CordonWait& wait);
-  void decide_arrivals();
   void advance();
   std::uint32_t stalls_ready() const;
 
@@ -86,7 +87,7 @@ class Moves {
   Bookings bookings_;
   WitnessPost witness_;
   LateSignalReceiver late_signals_{move_context_};
-  std::map<move::MoveId, Incoming> incoming_;
+  std::map<move::MoveId, IncomingTransfer> incoming_;
   std::list<ExitedRankReceiver> exited_rank_receivers_;
   HandoverDriver handover_;
   PathProbeSink probe_sink_{move_context_.context.loop};

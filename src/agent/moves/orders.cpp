@@ -53,13 +53,8 @@ void Moves::cordon() {
   if (move_context_.cordon != Cordon::open) return;
   move_context_.cordon = Cordon::draining;
   witness_.retire();
-  const move::DestinationAborted why{
-      move_context_.name_of(move_context_.context.self) + ": it is being drained itself",
-      move::RetryPolicy::undrain};
-  for (auto& [id, incoming] : incoming_) {
-    incoming.feed(
-        [why](move::Destination& destination, Instant now) { destination.abort_move(why, now); });
-  }
+  for (auto& [id, incoming] : incoming_)
+    incoming.abort({"it is being drained itself", move::RetryPolicy::undrain});
   move_context_.tree.report_now();
 }
 

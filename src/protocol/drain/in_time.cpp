@@ -22,7 +22,7 @@ std::map<NodeId, SpareTrial::Load> DrainTask::find_loads(const NodeState& node) 
     const NodeState::Move& move = node.leaving.at(rank);
     if (!move.preparing && !move.awaits_freeze()) continue;
     loads[move.destination].bytes += bytes_of(rank, node);
-    loads[move.destination].is_silent |= move.memory_bytes > 0;  // it asks once it is inspected
+    loads[move.destination].is_silent |= move.memory_bytes > 0 && !move.awaits_inspections;
     if (move.has_destination_answered) answered.insert(move.destination);
   }
   for (auto& [destination, load] : loads) {

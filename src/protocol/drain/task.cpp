@@ -19,6 +19,23 @@ bool has_snapshot_under_way(const NodeState& node) {
 
 }  // namespace
 
+NodeState::Move state_of(const transfer::Source& source, Rank rank) {
+  const move::Source& common = source.move();
+  const bool goes = source.goes(rank);
+  // Until a rank that has dropped out is reported as ended, it is open whether the others may
+  // freeze.
+  const bool has_dropped_out = !source.roster().goes(rank) && !source.roster().is_empty();
+  return {.preparing = common.preparing() || has_dropped_out,
+          .precopying = goes && common.precopying(),
+          .can_freeze = goes && common.prepared(),
+          .replaying = goes && common.replaying(),
+          .destination = common.plan().destination,
+          .has_destination_answered = common.has_destination_answered(),
+          .awaits_method = goes && common.awaits_method(),
+          .preparation = common.preparation(),
+          .awaits_inspections = source.step() < transfer::Source::Step::prepare};
+}
+
 DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
                      const move::MoveOptions& options, Instant now)
     : spec_(spec),

@@ -25,7 +25,7 @@
 #include "protocol/move/precopy_time.h"
 #include "protocol/move/source.h"
 #include "protocol/placement/request.h"
-#include "protocol/transfer/messages.h"
+#include "protocol/transfer/source.h"
 
 namespace ferry::protocol::drain {
 
@@ -42,9 +42,10 @@ struct NodeState {
     std::optional<double> link_bytes_per_second;  // once a MeasureLink has been answered
     NodeId destination = 0;
     bool has_destination_answered = false;
-    bool awaits_method = false;      // as in move::Source; implies preparing
-    Duration preparation{};          // as in move::Source
-    std::uint64_t memory_bytes = 0;  // 0 until it is inspected
+    bool awaits_method = false;       // as in move::Source; implies preparing
+    Duration preparation{};           // as in move::Source
+    std::uint64_t memory_bytes = 0;   // 0 until it is inspected
+    bool awaits_inspections = false;  // of its transfer, before which the destination is not asked
 
     bool awaits_freeze() const { return can_freeze || replaying; }
   };
@@ -61,6 +62,9 @@ struct NodeState {
   Cargo local_files;
   double link_limit = 0;  // in bytes a second, by the drivers of its interfaces; 0 if unknown
 };
+
+// As far as the transfer's machine knows. Its driver adds the rest.
+NodeState::Move state_of(const transfer::Source& source, Rank rank);
 
 // Each action names the event that answers it, if one does.
 struct RequestPlacement {      // on_placement()

@@ -17,9 +17,10 @@ std::set<std::uint64_t> inodes_of(std::span<const Fence> fences, Rank rank) {
 Answer FencedRanks::raise(const Fence& fence, std::span<const RankReport> hosted, Instant now) {
   Answer answer{fence.id};
   for (const RankReport& report : hosted) {
-    const bool needless = report.exited || std::ranges::all_of(fence.holders, [&](const Holder& it) {
-      return it.rank == report.rank || it.inodes.empty();
-    });
+    const bool needless =
+        report.exited || std::ranges::all_of(fence.holders, [&](const Holder& it) {
+          return it.rank == report.rank || it.inodes.empty();
+        });
     const Blocking blocking = needless ? Blocking::done : put_behind(fence, report.rank, now);
     if (blocking == Blocking::done) answer.fenced.push_back(report.rank);
     // One waiter is enough to fail the poll, and the search for its holder is slow.
@@ -75,7 +76,9 @@ void FencedRanks::block_anew(const std::set<Rank>& ranks) {
 
 // Each holder must be seen, since one may have dropped out and then moved with another transfer.
 void FencedRanks::on_located(Rank rank, Epoch epoch, bool exited) {
-  const auto is_over = [&](const Holder& it) { return it.rank == rank && (exited || epoch > it.epoch); };
+  const auto is_over = [&](const Holder& it) {
+    return it.rank == rank && (exited || epoch > it.epoch);
+  };
   std::set<Rank> freed;
   for (auto& [id, held] : held_) {
     std::vector<Holder>& holders = held.fence.holders;
@@ -101,8 +104,8 @@ void FencedRanks::forget(Rank rank) {
 // The source of the fence may never have polled this node, and would then send it no Lift. So ask.
 void FencedRanks::adopt(Rank rank, std::span<const Fence> fences, Instant now) {
   for (const Fence& fence : fences) {
+    if (!held_.contains(fence.id)) actions_.emplace_back(Send{fence.source, IsLifted{fence.id}});
     hold(fence, rank, now);
-    actions_.emplace_back(Send{fence.source, IsLifted{fence.id}});
   }
 }
 

@@ -16,6 +16,7 @@ struct LateSignals {
 
 struct SignalReceipt {
   MoveId move;
+  Rank rank = 0;
   bool delivered = false;  // false if the rank has exited or moved on
 };
 

@@ -56,7 +56,7 @@ void Source::on_precopied(Instant now) {
   if (step_ == Step::precopying) enter(Step::gathering, now);
 }
 
-void Source::replay(Instant now) {
+void Source::replay(Instant) {
   if (!prepared() || plan_.dry_run) return;
   is_replaying_ = true;
   phase_ = MovePhase::replay;

@@ -231,6 +231,10 @@ void Destination::hear_witness(NodeId from, const move::ToDestination& message, 
   advance(now);
 }
 
+std::vector<Rank> Destination::listed_ranks() const {
+  return roster_.is_empty() ? Roster(roster_.groups(), {}).going_ranks() : roster_.going_ranks();
+}
+
 void Destination::tell_source(decltype(Message::body) body) {
   Message message{plan().id, std::move(body), roster_.drops()};
   if (carries_findings(message)) {

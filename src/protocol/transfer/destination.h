@@ -85,6 +85,8 @@ class Destination {
   const move::Destination::Plan& plan() const { return move_.plan(); }
   const Roster& roster() const { return roster_; }
   const Needs& needs(Rank rank) const { return needs_.at(rank); }  // from Book on
+  // Those that go. If the last has dropped out, all: the transfer has then failed as a whole.
+  std::vector<Rank> listed_ranks() const;
   bool done() const { return move_.done(); }
 
  private:

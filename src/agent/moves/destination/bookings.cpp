@@ -1,0 +1,223 @@
+#include "agent/moves/destination/bookings.h"
+
+#include "agent/memory/memory.h"
+#include "agent/moves/move_streams.h"
+#include "agent/moves/rank_profile.h"
+#include "base/loss.h"
+
+namespace ferry::agent {
+
+namespace {
+
+std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
+}  // namespace
+
+void Bookings::Room::take(std::uint64_t present_bytes, std::uint64_t growth_bytes) {
+  bytes = less(bytes, present_bytes);
+  bytes_at_peaks = less(bytes_at_peaks, present_bytes + growth_bytes);
+}
+
+// The claim comes first, so of two jobs that book at once at least one sees the other.
+Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request> requests) {
+  std::uint64_t present_bytes = move::pool_bytes_min;
+  std::uint64_t growth_bytes = 0;
+  for (const Request& request : requests) {
+    present_bytes += request.needs.present_bytes();
+    growth_bytes += request.needs.growth_bytes();
+  }
+  claim(present_bytes, growth_bytes);
+  const move::MemoryNeeds& first = requests.front().needs;
+  Room room = measure_room(first.minds_peaks());
+  if (move_context_.running_ranks() == 0 && bookings_.empty())
+    compare_with_source(first.source_room);
+  Refusals refusals;
+  for (const Request& request : requests) {
+    const move::MemoryNeeds& needs = request.needs;
+    const std::uint64_t streams = stream_bytes_.contains(transfer) ? 0 : move::pool_bytes_min;
+    if (auto refusal = find_refusal(request, streams, room)) {
+      refusals[request.rank] = std::move(*refusal);
+      continue;
+    }
+    take_from_surplus(needs, needs.shared_bytes);
+    room.take(needs.present_bytes() + streams, needs.growth_bytes());
+    room.slots = less(room.slots, 1);
+    stream_bytes_[transfer] += streams;
+    bookings_[request.rank] = {transfer, needs, needs.present_bytes()};
+  }
+  claim();
+  return refusals;
+}
+
+void Bookings::release(Rank rank) {
+  const move::MoveId transfer = bookings_.extract(rank).mapped().transfer;
+  const auto belongs = [&](const auto& entry) { return entry.second.transfer == transfer; };
+  if (std::ranges::none_of(bookings_, belongs)) stream_bytes_.erase(transfer);
+  claim();
+}
+
+void Bookings::claim(std::uint64_t more_bytes, std::uint64_t more_growth_bytes) {
+  for (const auto& [transfer, bytes] : stream_bytes_) more_bytes += bytes;
+  for (const auto& [rank, booking] : bookings_) {
+    more_bytes += booking.memory_bytes;
+    more_growth_bytes += booking.needs.growth_bytes();
+  }
+  move_context_.memory.claim_for_arrivals(more_bytes, more_growth_bytes);
+}
+
+std::optional<move::Failure> Bookings::find_refusal(const Request& request,
+                                                    std::uint64_t stream_bytes,
+                                                    const Room& room) const {
+  const move::MemoryNeeds& needs = request.needs;
+  using enum move::RetryPolicy;
+  const protocol::NodeSpec& node = move_context_.context.spec.nodes[move_context_.context.self];
+  const auto refuse = [&](const std::string& why, move::RetryPolicy policy) {
+    return move::Failure{node.name + " " + why, policy};
+  };
+  if (move_context_.cordon != protocol::Cordon::open) {
+    return refuse(fmt::format("is drained or draining; `ferry undrain {}` opens it", node.name),
+                  undrain);
+  }
+  if (move_context_.ranks.find(request.rank) || bookings_.contains(request.rank)) {
+    return refuse("is still busy with an earlier move of the rank", try_later);
+  }
+  if (room.slots == 0 && !request.oversubscribes) {
+    return refuse(fmt::format("has no room: no slot of its {} is free; --oversubscribe allows more",
+                              node.slots),
+                  free_slot);
+  }
+  if (const std::uint64_t bytes = needs.present_bytes() + stream_bytes; room.bytes < bytes) {
+    return refuse(fmt::format("has too little memory: the rank needs {} MiB, and {} MiB are free",
+                              bytes / mebibyte, room.bytes / mebibyte),
+                  make_room);
+  }
+  if (const std::uint64_t bytes = needs.bytes_to_book() + stream_bytes;
+      room.bytes_at_peaks < bytes && !fits_as_at_source(needs, needs.shared_bytes)) {
+    return refuse(
+        fmt::format("has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
+                    "when the ranks there are at theirs; if such peaks do not come again, give "
+                    "--accept {}",
+                    bytes / mebibyte, room.bytes_at_peaks / mebibyte, name_of(Loss::peak_memory)),
+        make_room);
+  }
+  return std::nullopt;
+}
+
+// Equal nodes never have quite the same amount free.
+void Bookings::compare_with_source(const move::SourceRoom& source) {
+  constexpr std::uint64_t parts_of_tolerance = 64;
+  const std::uint64_t room =
+      move_context_.memory.available_beside_other_jobs() + source.bytes / parts_of_tolerance;
+  replacement_.reset();
+  if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
+}
+
+bool Bookings::fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const {
+  return replacement_ && replacement_->order == needs.source_room.order &&
+         bytes <= replacement_->surplus_bytes;
+}
+
+void Bookings::take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes) {
+  if (!replacement_ || !fits_as_at_source(needs, bytes)) return replacement_.reset();
+  replacement_->surplus_bytes -= bytes;
+}
+
+Bookings::Extras Bookings::add_extras(move::MoveId transfer, std::span<const Arrival> arrivals) {
+  // A twin that shares a CPU with a running rank slows the job for as long as the replay lasts.
+  const std::size_t running = move_context_.running_ranks();
+  const std::size_t cpus = usable_cpu_count();
+  const bool has_cpus = running == 0 || running + bookings_.size() <= cpus;
+  std::uint64_t wanted_bytes = 0;
+  for (const Arrival& arrival : arrivals) {
+    Booking& booking = bookings_.at(arrival.rank);
+    booking.pid = arrival.pid;
+    wanted_bytes += arrival.file_bytes + (has_cpus ? twin_bytes(booking) : 0);
+  }
+  claim(wanted_bytes);
+  const move::MemoryNeeds& first = bookings_.at(arrivals.front().rank).needs;
+  Room room = measure_room(first.minds_peaks());
+  Extras extras;
+  for (const Arrival& arrival : arrivals) {
+    if (auto refusal = add_files(bookings_.at(arrival.rank), arrival.file_bytes, room))
+      extras.refusals[arrival.rank] = std::move(*refusal);
+  }
+  constexpr std::uint64_t shares = 8;  // most of the room is left to the transfers that may follow
+  extras.streams_max = std::min(useful_streams_max(arrivals.size(), cpus),
+                                move::streams_that_fit(room.bytes_at_peaks / shares));
+  stream_bytes_.at(transfer) = extras.streams_max * move::stream_bytes;
+  room.take(stream_bytes_.at(transfer) - move::pool_bytes_min);
+  for (const Arrival& arrival : arrivals) {
+    extras.twin_obstacles[arrival.rank] =
+        has_cpus ? add_twin(bookings_.at(arrival.rank), room) : "its destination has no free CPU";
+  }
+  const std::uint64_t surplus = fits_as_at_source(first, 0) ? replacement_->surplus_bytes : 0;
+  extras.room_for_files = std::max(room.bytes_at_peaks, std::min(room.bytes, surplus));
+  claim();
+  return extras;
+}
+
+std::optional<move::Failure> Bookings::add_files(Booking& booking, std::uint64_t bytes,
+                                                 Room& room) {
+  if (bytes == 0) return std::nullopt;
+  const std::uint64_t free =
+      fits_as_at_source(booking.needs, bytes) ? room.bytes : room.bytes_at_peaks;
+  if (free < bytes) {
+    return move::Failure{fmt::format(
+        "{}: too little memory: the rank's files on tmpfs or in memory need {} MiB, and {} MiB "
+        "are left beside the rank itself; remove files, or give the agent a TMPDIR on a disk",
+        move_context_.name_of(move_context_.context.self), bytes / mebibyte, free / mebibyte)};
+  }
+  booking.memory_bytes += bytes;
+  room.take(bytes);
+  take_from_surplus(booking.needs, bytes);
+  return std::nullopt;
+}
+
+// The twin and the rank's new process have one memory, which Slurm would count for each.
+std::uint64_t Bookings::twin_bytes(const Booking& booking) const {
+  constexpr std::uint64_t log_bytes = replay::pointer_table_bytes + replay::twin_log_bytes;
+  return log_bytes + (move_context_.memory.is_polled() ? booking.needs.bytes_to_book() : 0);
+}
+
+// Returns why there is no room, if there is none.
+std::string Bookings::add_twin(Booking& booking, Room& room) const {
+  constexpr std::uint64_t reserve_bytes = 256 * mebibyte;
+  const std::uint64_t bytes = twin_bytes(booking);
+  if (room.bytes_at_peaks < bytes + reserve_bytes) return "its destination has no memory to spare";
+  booking.memory_bytes += bytes;
+  room.take(bytes);
+  return "";
+}
+
+std::uint32_t Bookings::free_slots() const {
+  const std::size_t slots = move_context_.context.spec.nodes[move_context_.context.self].slots;
+  return slots - std::min(slots, move_context_.running_ranks() + bookings_.size());
+}
+
+std::uint64_t Bookings::free_memory_bytes() const {
+  return less(move_context_.memory.available_bytes(), unused_bookings().bytes);
+}
+
+Bookings::Room Bookings::measure_room(bool minds_peaks) const {
+  NodeMemory& memory = move_context_.memory;
+  const Room unused = unused_bookings();
+  const std::uint64_t bytes = less(memory.available_beside_other_arrivals(), unused.bytes);
+  return {free_slots(), bytes,
+          minds_peaks ? less(memory.spare_bytes(), unused.bytes_at_peaks) : bytes};
+}
+
+Bookings::Room Bookings::unused_bookings() const {
+  Room unused;
+  for (const auto& [transfer, bytes] : stream_bytes_) unused.bytes += bytes;
+  unused.bytes_at_peaks = unused.bytes;
+  for (const auto& [rank, booking] : bookings_) {
+    const std::uint64_t used = booking.pid != 0 ? private_memory_bytes(booking.pid) : 0;
+    unused.bytes += less(booking.memory_bytes, used);
+    unused.bytes_at_peaks += less(booking.memory_bytes + booking.needs.growth_bytes(), used);
+  }
+  return unused;
+}
+
+}  // namespace ferry::agent

@@ -1,0 +1,88 @@
+// The slots and memory that this node has promised to arriving ranks. Every drain's choice of
+// destination is only advice until it is booked here, so no slot is ever promised twice.
+//
+// Each call measures the node's memory once, for all the ranks of a transfer.
+#pragma once
+
+#include "agent/moves/move_context.h"
+
+namespace ferry::agent {
+
+class Bookings {
+ public:
+  using Refusals = std::map<Rank, move::Failure>;
+
+  struct Request {
+    Rank rank = 0;
+    move::MemoryNeeds needs;
+    bool oversubscribes = false;  // it needs no free slot
+  };
+
+  // What this host knows of a rank only after book().
+  struct Arrival {
+    Rank rank = 0;
+    int pid = 0;  // what that process uses is no longer free, and no longer promised
+    std::uint64_t file_bytes = 0;  // that its files will take on tmpfs or in memory
+  };
+
+  struct Extras {
+    Refusals refusals;
+    std::map<Rank, std::string> twin_obstacles;  // why this node should run no twin of the rank
+    std::uint32_t streams_max = move::streams_min;
+    std::uint64_t room_for_files = 0;  // for the local files, if those are on a tmpfs
+  };
+
+  explicit Bookings(MoveContext& move_context) : move_context_(move_context) {}
+
+  // Books the ranks that it does not refuse, and the transfer's fewest streams.
+  Refusals book(move::MoveId transfer, std::span<const Request> requests);
+  // Adds the memory for their files, for more streams and for twins' logs, as far as it goes.
+  Extras add_extras(move::MoveId transfer, std::span<const Arrival> arrivals);
+  void release(Rank rank);  // the streams go with a transfer's last rank
+
+  std::uint32_t free_slots() const;
+  std::uint64_t free_memory_bytes() const;  // for reports: it does not ask other jobs
+
+ private:
+  struct Booking {
+    move::MoveId transfer;
+    move::MemoryNeeds needs;
+    std::uint64_t memory_bytes = 0;  // without the rank's growth to its peak
+    int pid = 0;
+  };
+
+  // What is not promised to anybody.
+  struct Room {
+    std::uint32_t slots = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t bytes_at_peaks = 0;  // of all ranks; the same as `bytes` if those are not minded
+
+    void take(std::uint64_t present_bytes, std::uint64_t growth_bytes = 0);
+  };
+
+  // While this node has only ranks of one order, and as much room as their source. They are then as
+  // safe here as there, although the sum of their peaks may fit on neither.
+  struct Replacement {
+    std::uint64_t order = 0;
+    std::uint64_t surplus_bytes = 0;  // for their shared memory and their files in memory
+  };
+
+  std::optional<move::Failure> find_refusal(const Request& request, std::uint64_t stream_bytes,
+                                            const Room& room) const;
+  std::optional<move::Failure> add_files(Booking& booking, std::uint64_t bytes, Room& room);
+  std::uint64_t twin_bytes(const Booking& booking) const;
+  std::string add_twin(Booking& booking, Room& room) const;
+  void claim(std::uint64_t more_bytes = 0, std::uint64_t more_growth_bytes = 0);
+  void compare_with_source(const move::SourceRoom& source);
+  bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
+  void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);
+  Room unused_bookings() const;
+  Room measure_room(bool minds_peaks) const;
+
+  MoveContext& move_context_;
+  std::map<Rank, Booking> bookings_;
+  std::map<move::MoveId, std::uint64_t> stream_bytes_;  // of the transfers that have a booking
+  std::optional<Replacement> replacement_;
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,36 @@
+#include "agent/moves/source/copy_memory.h"
+
+namespace ferry::agent {
+
+Result<move::MemoryNeeds> CopyMemory::reserve_for(Rank rank, std::uint64_t memory_bytes) {
+  if (transfer_.accepted.has(Loss::peak_memory)) return move::MemoryNeeds{memory_bytes};
+  const std::uint64_t needed =
+      move::digest_bytes(memory_bytes) + (reserved_bytes_ == 0 ? move::pool_bytes_min : 0);
+  if (const std::uint64_t spare = unreserved_bytes(); spare < needed) {
+    FERRY_TRY(transfer_.accepted.check(
+        Loss::peak_memory,
+        "too little memory at the source: the copy needs {} MiB, and {} MiB are free with the "
+        "ranks at their peaks, so the kernel might kill one",
+        needed / mebibyte, spare / mebibyte));
+  }
+  reserve(needed);
+  return transfer_.node.memory.needs_of(rank, memory_bytes);
+}
+
+std::size_t CopyMemory::streams_that_fit() {
+  spare_bytes_.reset();
+  return move::streams_that_fit(unreserved_bytes() / transfer_.node.outgoing.size());
+}
+
+// What other transfers have reserved may already be in use, and then counts twice.
+std::uint64_t CopyMemory::unreserved_bytes() {
+  if (!spare_bytes_) spare_bytes_ = transfer_.node.memory.spare_bytes_for_leaving();
+  return *spare_bytes_ - std::min(*spare_bytes_, transfer_.node.copy_memory_bytes);
+}
+
+void CopyMemory::reserve(std::uint64_t bytes) {
+  reserved_bytes_ += bytes;
+  transfer_.node.copy_memory_bytes += bytes;
+}
+
+}  // namespace ferry::agent

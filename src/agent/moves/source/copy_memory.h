@@ -1,0 +1,32 @@
+// The memory that a transfer takes at its source, for digests and streams. The agent shares its
+// ranks' limits, and the kernel would kill the largest process: a rank.
+#pragma once
+
+#include "agent/moves/source/transfer_context.h"
+
+namespace ferry::agent {
+
+class CopyMemory {
+ public:
+  explicit CopyMemory(const TransferContext& transfer) : transfer_(transfer) {}
+  CopyMemory(const CopyMemory&) = delete;
+  ~CopyMemory() { transfer_.node.copy_memory_bytes -= reserved_bytes_; }
+
+  // For a rank of this size. Returns what it needs at the destination.
+  Result<move::MemoryNeeds> reserve_for(Rank rank, std::uint64_t memory_bytes);
+
+  std::size_t streams_that_fit();
+  void reserve_streams(std::size_t count) {
+    reserve((count - move::streams_min) * move::stream_bytes);
+  }
+
+ private:
+  std::uint64_t unreserved_bytes();
+  void reserve(std::uint64_t bytes);
+
+  const TransferContext& transfer_;
+  std::optional<std::uint64_t> spare_bytes_;  // measured once for all ranks
+  std::uint64_t reserved_bytes_ = 0;
+};
+
+}  // namespace ferry::agent

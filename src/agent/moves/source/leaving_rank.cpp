@@ -1,0 +1,186 @@
+#include "agent/moves/source/leaving_rank.h"
+
+#include "base/timeouts/moves.h"
+
+namespace ferry::agent {
+
+using Step = Source::Step;
+using State = RankWork::State;
+
+net::Task LeavingRank::report(Step step) const {
+  return [this, work = Source::Work{step, work_.rank}] {
+    work_.transfer.feed([work](Source& source, Instant now) { source.on_done(work, now); });
+  };
+}
+
+void LeavingRank::inspect(const NeighbourSurvey::View& survey,
+                          const std::shared_ptr<image::LocalFiles>& files, CopyMemory& memory) {
+  if (!work_.state->process) return work_.drop_for_exit();
+  if (const AbandonedWork& earlier = node_.abandoned_departures[work_.rank];
+      !earlier.state.has_ended()) {
+    // The file system may just have returned, so the work gets as long to end as a thaw does.
+    const Instant soonest = work_.log.began() + timeouts::thaw_of_abandoned_rank;
+    if (Clock::now() >= std::max(earlier.awaited_until, soonest))
+      return work_.refuse(earlier.error);
+    return earlier_work_timer_.after(timeouts::abandoned_work_poll_interval,
+                                     [=, this, &memory] { inspect(survey, files, memory); });
+  }
+  checkpointer_ = work_.state->checkpointer = std::make_shared<image::Checkpointer>(
+      *work_.state->process, work_.transfer.accepted, node_.memory.gauge(), files);
+  replay_.read_counters();
+  const auto manifest = std::make_shared<image::Manifest>();
+  work_.look(
+      [survey, manifest,
+       dry_run = work_.transfer.machine.plan().dry_run](State& state) -> Result<> {
+        state.checkpointer->set_survey(survey.host);
+        *manifest = FERRY_TRY(state.checkpointer->inspect());
+        state.shared_files = state.checkpointer->shared_files(*survey.writers);
+        return dry_run ? state.checkpointer->try_capture() : Result<>();
+      },
+      [this, manifest, &memory] { report_inspection(std::move(*manifest), memory); });
+}
+
+void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory) {
+  const Rank rank = work_.rank;
+  memory_bytes_ = manifest.memory_bytes;
+  log_info("{}: inspected; it needs {} MiB", work_.log.subject(), memory_bytes_ / mebibyte);
+  const Result<move::MemoryNeeds> reserved = memory.reserve_for(rank, memory_bytes_);
+  if (!reserved)
+    return work_.transfer.drop(rank, {reserved.error().message, move::RetryPolicy::wait_for_turn});
+  protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements)};
+  needs.memory.bytes += node_.output.memory_to_unpack(rank);
+  work_.transfer.feed(
+      [needs = std::move(needs)](Source& source, Instant now) { source.on_inspected(needs, now); });
+}
+
+void LeavingRank::precopy(bool shares_cpus) {
+  work_.meter->yielding = true;
+  work_.meter->shares_cpus = shares_cpus;
+  precopy_began_ = Clock::now();
+  work_.send(
+      [](State& state) -> Result<> {
+        using Tracking = image::Checkpointer::Tracking;
+        FERRY_TRY(
+            state.checkpointer->send_ahead(state.streams, state.precopy, Tracking::if_possible));
+        return state.end_turn();
+      },
+      [this] {
+        work_.meter->yielding = work_.meter->shares_cpus = false;
+        log_info("{}: pre-copy has sent its pages; waiting for the common freeze",
+                 work_.log.subject());
+        replay_.read_counters(report(Step::precopy));
+      });
+}
+
+void LeavingRank::cut_precopy_short() {
+  work_.state->precopy.cut_short = true;
+  work_.meter->yielding = false;
+}
+
+void LeavingRank::flush() {
+  work_.log.begin_freeze();
+  hold_.emplace(node_, work_.rank);
+  // Without an MPI process there is no link. One that starts now reads the Flush, and ends the
+  // move.
+  if (work_.began_with_mpi()) return;
+  work_.transfer.feed(
+      [rank = work_.rank](Source& source, Instant now) { source.on_flushed(rank, 0, 0, now); });
+}
+
+void LeavingRank::stop(Step step) {
+  work_.look([](State& state) { return state.checkpointer->stop(); }, report(step));
+}
+
+void LeavingRank::capture(const NeighbourSurvey::View& survey) {
+  work_.look(
+      [survey](State& state) -> Result<> {
+        state.checkpointer->set_survey(survey.host);
+        FERRY_TRY(state.checkpointer->freeze());
+        state.shared_files = state.checkpointer->shared_files(*survey.writers);
+        return {};
+      },
+      [this] {
+        if (!work_.began_with_mpi()) node_.ranks.hear_all(work_.rank);
+        if (!work_.check_unchanged()) return;
+        hold_->pack();
+        report(Step::capture)();
+      });
+}
+
+void LeavingRank::send(const NeighbourSurvey::View& survey) {
+  work_.send(
+      [survey](State& state) -> Result<> {
+        state.checkpointer->set_survey(survey.host);
+        FERRY_TRY(state.checkpointer->send(state.streams));
+        return state.end_turn();
+      },
+      [this] {
+        log_info("{}: the state is sent", work_.log.subject());
+        report(Step::send)();
+      });
+}
+
+// The destination cannot report Ready without the agent's state.
+void LeavingRank::seal(std::vector<std::string> written_by_other_ranks) {
+  work_.send(
+      [own = hold_->seal(std::move(written_by_other_ranks))](State& state) -> Result<> {
+        FERRY_TRY(write_encoded(*state.streams.front(), own));
+        return state.give_lane_back();
+      },
+      report(Step::seal));
+}
+
+void LeavingRank::resume() {
+  log_progress();
+  earlier_work_timer_.cancel();
+  thaw_.emplace(work_, checkpointer_, [this] {
+    if (hold_) hold_->let_run_here();
+    report(Step::resume)();
+    log_progress();
+    node_.on_change();
+  });
+}
+
+void LeavingRank::retire(const StorePtr& left_store) {
+  const Epoch epoch = work_.transfer.machine.roster().member(work_.rank).epoch + 1;
+  hold_->hand_over({work_.transfer.destination(), epoch});
+  retirement_.emplace(work_, left_store);
+}
+
+void LeavingRank::on_receipt(const move::SignalReceipt& receipt) {
+  if (retirement_) retirement_->on_receipt(receipt);
+}
+
+void LeavingRank::log_progress() {
+  const Source& machine = work_.transfer.machine;
+  work_.log.update(machine.report(work_.rank).phase, outcome(), machine.has_ended(work_.rank));
+}
+
+bool LeavingRank::finished() const {
+  return work_.transfer.machine.has_ended(work_.rank) &&
+         (thaw_ || (retirement_ && retirement_->finished()));
+}
+
+move::Outcome LeavingRank::outcome() const {
+  move::Outcome outcome = work_.transfer.machine.outcome(work_.rank);
+  work_.log.add_times_to(outcome);
+  outcome.bytes = work_.meter->bytes;
+  if (work_.state->precopy.started) outcome.method = move::Method::precopy;
+  outcome.dirty_tracking = work_.state->precopy.dirty_tracking;
+  replay_.add_to(outcome);
+  if (retirement_) retirement_->add_to(outcome);
+  return outcome;
+}
+
+move::RankProgress LeavingRank::progress() const {
+  const protocol::MoveReport state = work_.transfer.machine.report(work_.rank);
+  return {state.rank, state.destination, state.phase, work_.meter->bytes, memory_bytes_};
+}
+
+std::optional<move::PrecopyState> LeavingRank::precopy_state() const {
+  const move::Source& common = work_.transfer.machine.move();
+  if (!precopy_began_ || thaw_ || !(common.precopying() || common.prepared())) return std::nullopt;
+  return move::PrecopyState{*precopy_began_, work_.meter->bytes, work_.state->precopy.unsent_bytes};
+}
+
+}  // namespace ferry::agent

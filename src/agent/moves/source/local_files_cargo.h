@@ -1,0 +1,30 @@
+// The local files of those ranks of a transfer that see the same ones.
+#pragma once
+
+#include "agent/moves/source/group_cargo.h"
+#include "agent/moves/source/transfer_context.h"
+
+namespace ferry::agent {
+
+class LocalFilesCargo final : public GroupCargo {
+ public:
+  LocalFilesCargo(const TransferContext& transfer, StorePtr store, std::vector<Rank> ranks);
+
+  std::string_view name() const override { return "the local files"; }
+  std::vector<Rank> owners() const override;
+  Pass pass(Moment moment) override;
+
+  const std::shared_ptr<image::LocalFiles>& files() const { return files_; }
+  StorePtr on_departed(Rank rank);  // as LocalStores::on_departed()
+
+ private:
+  std::vector<int> keepers() const;
+
+  const TransferContext& transfer_;
+  StorePtr store_;
+  std::vector<Rank> ranks_;
+  std::shared_ptr<image::LocalFiles> files_;
+  std::set<Rank> exited_;  // before the latest pass began
+};
+
+}  // namespace ferry::agent

@@ -1,0 +1,45 @@
+#include "agent/moves/source/rank_hold.h"
+
+namespace ferry::agent {
+
+RankHold::RankHold(MoveContext& node, Rank rank) : node_(node), rank_(rank) {
+  node_.link_broker.hold(rank_);
+  node_.ranks.hold_signals(rank_);
+  state_.signals_seen = node_.tree.signals();
+  node_.ranks.tell(rank_, protocol::Flush{});
+}
+
+void RankHold::pack() {
+  is_packed_ = true;
+  const protocol::RankReport report = node_.ranks.find(rank_).value();
+  state_.stage = report.stage;
+  state_.program = report.program;
+  state_.output = node_.output.pack(rank_);
+  state_.peers = node_.link_broker.known_peers(rank_);
+  state_.peak_memory_bytes = node_.memory.needs_of(rank_, 0).peak_bytes;
+}
+
+AgentRankState RankHold::seal(std::vector<std::string> written_by_other_ranks) {
+  state_.fences = node_.fences.pack(rank_);
+  state_.written_by_other_ranks = std::move(written_by_other_ranks);
+  return std::move(state_);
+}
+
+void RankHold::let_run_here() {
+  node_.fences.stay(rank_);
+  if (is_packed_) node_.output.resume(rank_);
+  if (node_.hosts(rank_)) node_.resume(rank_);
+  node_.link_broker.release(rank_);
+  node_.signal(rank_, node_.ranks.take_held_signals(rank_));
+}
+
+void RankHold::hand_over(Location location) {
+  node_.tree.handed_over(rank_, location);
+  node_.output.forget(rank_);
+  node_.fences.forget(rank_);
+  node_.counter_addresses.erase(rank_);
+  node_.ranks.forget(rank_);
+  node_.link_broker.departed(rank_, location);
+}
+
+}  // namespace ferry::agent
