@@ -20,10 +20,10 @@ int perform_actions(Source& source, Instant now) {
   int decisions = 0;
   for (const Source::Action& action : source.take_actions()) {
     std::visit(
-        Overloaded{[&](Source::Inspect) { source.on_inspected({1}, {}, now); },
+        Overloaded{[&](Source::Inspect) { source.on_inspected(now); },
                    [&](Source::OpenStreams) { source.on_streams_open(now); },
                    [&](Source::Precopy) { source.on_precopied(now); },
-                   [&](Source::Flush) { source.on_flushed(1, 2, now); },
+                   [&](Source::Flush) { source.on_flushed(now); },
                    [&](Source::Freeze) { source.on_frozen(now); },
                    [&](Source::Copy) { source.on_copied(now); },
                    [&](Source::ResumeAtSource) { ++decisions, source.on_resumed_at_source(now); },

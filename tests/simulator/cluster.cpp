@@ -12,8 +12,8 @@ constexpr Duration time_to_finish = 25s;
 constexpr std::size_t old_packets_max = 200;
 
 constexpr std::array<std::string_view, std::variant_size_v<Packet>> packet_names = {
-    "control: directory", "control: move", "control: tree", "stream heartbeats",
-    "stream heartbeats"};
+    "control: directory", "control: move",     "control: tree",
+    "stream heartbeats",  "stream heartbeats", "control: move"};
 
 }  // namespace
 
@@ -117,8 +117,8 @@ void Cluster::note_witness_lost(NodeId node) {
   }
 }
 
-void Cluster::close_move(protocol::move::MoveId id, bool has_run) {
-  const auto closed = open_moves.extract(id);
+void Cluster::close_move(protocol::move::MoveId id, Rank rank, bool has_run) {
+  const auto closed = open_moves.extract({id, rank});
   if (!closed) return;
   GroupFate& fate = *closed.mapped().group_fate;
   if (std::exchange(has_run ? fate.has_run : fate.has_stayed, true) && has_run)

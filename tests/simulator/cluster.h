@@ -1,7 +1,7 @@
 // The nodes and ranks of one run, and the check of how the job ends.
 #pragma once
 
-#include "protocol/move/messages.h"
+#include "protocol/transfer/messages.h"
 #include "protocol/tree/actions.h"
 #include "simulator/process.h"
 
@@ -9,19 +9,24 @@ namespace ferry::simulator {
 
 // These two stand for the streams of a move. Each repeats all that the streams have carried so far.
 struct MoveHeartbeat {
+  struct SentRank {
+    Process::Image image;
+    std::vector<protocol::directory::RankLocation> peers;
+  };
+
   protocol::move::MoveId move;
   protocol::move::VoterId destination;
   bool streams_open = false;
-  std::optional<Process::Image> image;
-  std::vector<protocol::directory::RankLocation> peers;
+  std::map<Rank, SentRank> ranks;
 };
 struct Echo {
   protocol::move::MoveId move;
   bool streams_open = false;
 };
 
-using Packet = std::variant<protocol::directory::Message, protocol::move::Message,
-                            protocol::tree::Message, MoveHeartbeat, Echo>;
+using Packet =
+    std::variant<protocol::directory::Message, protocol::move::Message, protocol::tree::Message,
+                 MoveHeartbeat, Echo, protocol::transfer::Message>;
 
 class Agent;
 
@@ -65,11 +70,11 @@ class Cluster {
     bool witness_lost = false;
     std::shared_ptr<GroupFate> group_fate = std::make_shared<GroupFate>();
   };
-  std::map<protocol::move::MoveId, OpenMove> open_moves;
+  std::map<std::pair<protocol::move::MoveId, Rank>, OpenMove> open_moves;
   Instant last_hang_ends;  // when the latest step that never ends is given up
   std::function<void(const OpenMove&)> on_move_step = [](const OpenMove&) {};
   void note_witness_lost(NodeId node);
-  void close_move(protocol::move::MoveId id, bool has_run);
+  void close_move(protocol::move::MoveId id, Rank rank, bool has_run);
 
   void on_job_exit(NodeId node, const protocol::JobExit& job_exit);
   bool may_stop() const;

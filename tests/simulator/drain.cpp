@@ -1,6 +1,7 @@
 // What the decisions of a DrainTask and of the Handover do.
 #include "base/overloaded.h"
 #include "base/timeouts/moves.h"
+#include "protocol/group.h"
 #include "simulator/agent.h"
 
 namespace ferry::simulator {
@@ -13,7 +14,7 @@ void Moves::drain(const move::MoveOptions& options, Task done) {
   cordon_ = Cordon::draining;
   witness_.retire(stage_.now());
   for (auto& [id, move] : incoming_)
-    move.machine.abort_move({"it is being drained", move::RetryPolicy::undrain}, stage_.now());
+    move.machine.abort({"it is being drained", move::RetryPolicy::undrain}, stage_.now());
   agent_.tree.report_now(stage_.now());
   on_drained_ = std::move(done);
   stuck_in_drain_.clear();
@@ -48,22 +49,14 @@ drain::NodeState Moves::sample() const {
     if (!resident.report.exited) node.running[rank] = resident.report;
   }
   for (const auto& [id, move] : outgoing_) {
-    const Source& source = move.machine;
-    node.leaving[source.plan().rank] = {
-        source.preparing(),
-        source.precopying(),
-        source.prepared(),
-        move.flush_sent,
-        source.precopying() || source.prepared() ? move.precopy : std::nullopt,
-        source.replaying(),
-
-        move.twin,
-        move.link_bytes_per_second,
-        source.plan().destination,
-        source.has_destination_answered(),
-        source.awaits_method(),
-        source.preparation(),
-        move.memory_bytes};
+    for (const auto& [rank, leaving] : move.ranks) {
+      drain::NodeState::Move& state = node.leaving[rank] = drain::state_of(move.machine, rank);
+      state.flushed = leaving.flush_sent;
+      if (state.precopying || state.can_freeze) state.precopy = leaving.precopy;
+      state.twin = leaving.twin;
+      state.link_bytes_per_second = leaving.link_bytes_per_second;
+      state.memory_bytes = leaving.memory_bytes;
+    }
   }
   node.memory_bytes = [this](Rank rank) { return cluster_.process(rank).exited() ? 0 : 1; };
   node.profile = [this](Rank) {
@@ -86,18 +79,20 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
         Overloaded{
             [&](drain::RequestPlacement& question) { request_placement(task, question.request); },
             [&](drain::AskForStall question) { ask_for_stall(task, question.stall); },
-            [&](drain::StartMove& start) { start_for(task, std::move(start)); },
+            [&](drain::StartTransfer& start) { start_for(task, std::move(start)); },
             [&](drain::SteerMove order) { steer(order); },
             [&](drain::MeasureLink order) {
-              work(*find_outgoing(order.rank),
-                   [](Outgoing& it) { it.link_bytes_per_second = 1e9; });
+              work(transfer_of(order.rank), order.rank,
+                   [order](Outgoing& it) { it.ranks.at(order.rank).link_bytes_per_second = 1e9; });
             },
             [&](drain::ProbePath probe) { probe_path(task, probe.node); },
-            [&](drain::StartTwin& order) { start_twin(*find_outgoing(order.rank)); },
-            [&](drain::EndReplay& order) { find_outgoing(order.rank)->replay_is_over = true; },
+            [&](drain::StartTwin& order) { start_twin(order.rank); },
+            [&](drain::EndReplay& order) {
+              transfer_of(order.rank).ranks.at(order.rank).replay_is_over = true;
+            },
             [&](drain::AbortMove& abort) {
-              find_outgoing(abort.rank)
-                  ->machine.abort(abort.reason, abort.retry_policy, stage_.now());
+              transfer_of(abort.rank)
+                  .machine.drop(abort.rank, {abort.reason, abort.retry_policy}, stage_.now());
             },
             [&](drain::AdvanceHandover) { acted |= hand_over(task); },
             [&](drain::Log& log) { stage_.trace("node {}: {}", agent_.self, log.line); },
@@ -106,7 +101,6 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
         },
         action);
   }
-  form_groups();
   return acted;
 }
 
@@ -147,47 +141,72 @@ void Moves::probe_path(const std::shared_ptr<DrainTask>& task, NodeId node) {
                });
 }
 
-void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartMove start) {
-  Source::Plan& plan = start.plan;
-  require(!is_leaving(plan.rank), "invariant 2: rank {} is moved twice at once", plan.rank);
-  std::erase(plan.witnesses, launcher_node);  // there is none here
-  if (task->is_drain()) stuck_in_drain_.erase(plan.rank);
-  Outgoing& move = launch(std::move(plan));
-  move.task = task;
-  move.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
-  move.is_inseparable = start.is_inseparable;
+void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartTransfer start) {
+  std::erase(start.plan.witnesses, launcher_node);  // there is none here
+  Outgoing& transfer = launch(std::move(start.plan), std::move(start.groups));
+  transfer.task = task;
+  for (auto& [rank, leaving] : transfer.ranks) {
+    if (task->is_drain()) stuck_in_drain_.erase(rank);
+    leaving.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
+  }
+  const Scenario& scenario = cluster_.scenario;
+  if (scenario.disks_of(agent_.self) != scenario.disks_of(transfer.machine.plan().destination))
+    watch_groups(transfer);
 }
 
-void Moves::start_twin(Outgoing& move) {
-  using enum move::TwinProgress::Stage;
-  for (const auto& [id, other] : outgoing_) {
-    require(other.task != move.task || !other.machine.replaying() || other.twin.stage != starting,
-            "two snapshots of one order share the link");
+// For a transfer to other disks: each group must be in it whole, and must not be parted.
+void Moves::watch_groups(const Outgoing& transfer) {
+  const JobSpec& spec = cluster_.scenario.spec;
+  std::map<GroupId, std::shared_ptr<Cluster::GroupFate>> fates;
+  for (const auto& [rank, leaving] : transfer.ranks) {
+    auto& fate = fates[group_of(spec, rank)];
+    if (!fate) fate = std::make_shared<Cluster::GroupFate>();
+    cluster_.open_moves.at({transfer.machine.plan().id, rank}).group_fate = fate;
   }
-  const Rank rank = move.machine.plan().rank;
-  require(move.twin.stage == none && !move.flush_sent, "rank {} gets a twin out of turn", rank);
+  for (const auto& [other, resident] : agent_.residents) {
+    require(resident.report.exited || transfer.ranks.contains(other) ||
+                !fates.contains(group_of(spec, other)),
+            "a group leaves for other disks without its rank {}", other);
+  }
+}
+
+void Moves::start_twin(Rank rank) {
+  using enum move::TwinProgress::Stage;
+  Outgoing& move = transfer_of(rank);
+  for (const auto& [id, other] : outgoing_) {
+    for (const auto& [each, leaving] : other.ranks) {
+      require(
+          other.task != move.task || !other.machine.goes(each) || leaving.twin.stage != starting,
+          "two snapshots of one order share the link");
+    }
+  }
+  Leaving& leaving = move.ranks.at(rank);
+  require(leaving.twin.stage == none && !leaving.flush_sent, "rank {} gets a twin out of turn",
+          rank);
   require(!move.machine.plan().dry_run, "a dry run takes a snapshot of rank {}", rank);
   require(std::ranges::none_of(harmed_by_twins_,
                                [&](const auto& entry) {
                                  return entry.first == rank && entry.second.lock() == move.task;
                                }),
           "rank {} gets another twin, although one has spoilt its move", rank);
-  move.twin.stage = starting;
-  move.machine.replay(stage_.now());
+  leaving.twin.stage = starting;
+  move.machine.replay(rank, stage_.now());
 }
 
 void Moves::steer(drain::SteerMove order) {
   using enum drain::SteerMove::Kind;
-  Outgoing& move = *find_outgoing(order.rank);
+  Outgoing& move = transfer_of(order.rank);
   if (order.kind == skip_precopy) ++stage_.tally["pre-copies skipped for a deadline"];
   if (order.kind == allow_precopy || order.kind == skip_precopy)
     return move.machine.choose_method(order.kind == allow_precopy, stage_.now());
   if (order.kind == keep_waiting) return move.machine.keep_waiting(stage_.now());
-  if (order.kind == cut_precopy_short) return move.machine.on_precopied(stage_.now());
+  if (order.kind == cut_precopy_short)
+    return move.machine.on_done({Source::Step::precopy, order.rank}, stage_.now());
   for (const auto& [id, other] : outgoing_) {
-    require(other.task != move.task || !(other.machine.preparing() || other.machine.replaying()),
+    require(other.task != move.task ||
+                !(other.machine.move().preparing() || other.machine.move().replaying()),
             "rank {} freezes while rank {} of the same order is being prepared", order.rank,
-            other.machine.plan().rank);
+            other.ranks.begin()->first);
   }
   for (const Rank stuck : stuck_in_drain_) {
     require(!move.task->is_drain() || !sample().running.contains(stuck),
@@ -213,10 +232,12 @@ drain::Duties Moves::sample_duties() const {
   drain::Duties duties{.witnesses_a_vote = !witness_.idle(),
                        .close_to_job_exit = agent_.tree.is_close_to_job_exit(),
                        .sending_exited_rank = sending_exited_rank_ != nullptr};
-  if (!outgoing_.empty()) duties.leaving = outgoing_.begin()->second.machine.plan().rank;
+  if (!outgoing_.empty()) duties.leaving = outgoing_.begin()->second.ranks.begin()->first;
   for (const auto& [id, move] : incoming_) {
-    if (!move.adopted)
-      duties.arrivals.push_back({move.request.rank, "a node", move.machine.phase()});
+    for (const Rank rank : move.machine.listed_ranks()) {
+      if (!move.adopted.contains(rank))
+        duties.arrivals.push_back({rank, "a node", move.machine.move().phase()});
+    }
   }
   for (const auto& [rank, resident] : agent_.residents) duties.exited.push_back(resident.report);
   return duties;

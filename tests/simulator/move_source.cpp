@@ -7,71 +7,104 @@ namespace ferry::simulator {
 
 using namespace protocol;
 
-void Moves::perform(Outgoing& move, const Source::Action& action) {
-  const MoveId id = move.machine.plan().id;
-  std::visit(Overloaded{
-                 [&](const move::Send& message) { send(message); },
-                 [&](Source::Inspect) {
-                   if (stage_.now() < hung_until_) return give_up_work(id);
-                   work(move,
-                        [this](Outgoing& it) { it.machine.on_inspected({}, {}, stage_.now()); });
-                 },
-                 [&](const Source::OpenHeartbeat& open) {
-                   move.heartbeat = MoveHeartbeat{id, open.destination};
-                   beat(id, true);
-                 },
-                 [&](Source::ConnectProbe) { connect_probe(id, move.machine.plan().destination); },
-                 [&](Source::ProbeCooldown probe_cooldown) {
-                   probe_cooldown_until_ = probe_cooldown.until;
-                 },
-                 [&](Source::OpenStreams) {
-                   move.heartbeat->streams_open = true;
-                   beat(id, false);
-                 },
-                 [&](Source::Precopy) {
-                   move.precopy = {stage_.now(), 1, 1};
-                   work(
-                       move, [this](Outgoing& it) { it.machine.on_precopied(stage_.now()); },
-                       cluster_.scenario.precopy_time);
-                 },
-                 [&](Source::Replay) { work(move, [this](Outgoing& it) { run_twin(it); }); },
-                 [&](Source::Flush) { flush(move); },
-                 [&](Source::Freeze) {
-                   move.image = cluster_.process(move.machine.plan().rank).freeze();
-                   work(move, [this](Outgoing& it) { it.machine.on_frozen(stage_.now()); });
-                 },
-                 [&](Source::Copy) {
-                   work(move, [this](Outgoing& it) { copy(it); }, cluster_.scenario.copy_time);
-                 },
-                 [&](Source::ResumeAtSource) { resume_at_source(move); },
-                 [&](Source::KillSourceCopy) { kill_source_copy(move); },
-                 [&](Source::Locate) { locate(move); },
-             },
-             action);
+void Moves::perform(Outgoing& transfer, const Source::Action& action) {
+  const MoveId id = transfer.machine.plan().id;
+  std::visit(
+      Overloaded{
+          [&](const move::Send& message) { send(message); },
+          [&](const transfer::Send& message) { send(message); },
+          [&](Source::Work step) { perform(transfer, step); },
+          [&](Source::Poll) {
+            later(transfer, 0s, [this](Outgoing& it) { it.machine.on_polled(stage_.now()); });
+          },
+          [&](Source::SendCargo) {
+            later(transfer, 0s, [this](Outgoing& it) { it.machine.on_cargo_sent(stage_.now()); });
+          },
+          [&](const move::Source::OpenHeartbeat& open) {
+            transfer.heartbeat = MoveHeartbeat{id, open.destination};
+            beat(id, true);
+          },
+          [&](move::Source::ConnectProbe) {
+            connect_probe(id, transfer.machine.plan().destination);
+          },
+          [&](move::Source::ProbeCooldown cooldown) { probe_cooldown_until_ = cooldown.until; },
+          [&](move::Source::OpenStreams) {
+            transfer.heartbeat->streams_open = true;
+            beat(id, false);
+          },
+          [&](Source::Replay replay) {
+            work(transfer, replay.rank, [=, this](Outgoing& it) { run_twin(it, replay.rank); });
+          },
+          [&](const Source::Retire& retire) {
+            for (const Rank rank : retire.ranks) kill_source_copy(transfer, rank);
+          },
+          [&](Source::Locate wanted) { locate(id, wanted.rank); },
+      },
+      action);
 }
 
-void Moves::work(Outgoing& move, std::function<void(Outgoing&)> finish, Duration extra_time) {
-  agent_.later(
-      work_time() + extra_time, [this, id = move.machine.plan().id, finish = std::move(finish)] {
-        const auto found = outgoing_.find(id);
-        if (found == outgoing_.end()) return;
-        if (!fails()) return finish(found->second);
-        if (hangs())
-          return agent_.later(timeouts::file_system_hang, [this, id] { give_up_work(id); });
-        using enum move::RetryPolicy;
-        const auto retry_policy =
-            stage_.dice.one_of({none, try_elsewhere, try_later, wait, remove_obstacle});
-        found->second.machine.abort("a step failed", retry_policy, stage_.now());
-      });
+void Moves::perform(Outgoing& transfer, Source::Work step) {
+  const Rank rank = step.rank;
+  const auto done = [this, step](Outgoing& it) { it.machine.on_done(step, stage_.now()); };
+  switch (step.step) {
+    case Source::Step::inspect:
+      if (stage_.now() < hung_until_)
+        return later(transfer, 0s,
+                     [=, this](Outgoing& it) { give_up_work(it.machine.plan().id, rank); });
+      return work(transfer, rank,
+                  [=, this](Outgoing& it) { it.machine.on_inspected({rank}, stage_.now()); });
+    case Source::Step::precopy:
+      transfer.ranks.at(rank).precopy = {stage_.now(), 1, 1};
+      return work(transfer, rank, done, cluster_.scenario.precopy_time);
+    case Source::Step::flush:
+      return flush(transfer, rank);
+    case Source::Step::capture:
+      for (const Rank other : transfer.machine.roster().going_ranks())
+        require(has_frozen(other), "rank {} is read while rank {} runs", rank, other);
+      return work(transfer, rank, done);
+    case Source::Step::send:
+      return work(
+          transfer, rank, [=, this](Outgoing& it) { copy(it, rank); }, cluster_.scenario.copy_time);
+    case Source::Step::seal:
+      seal(transfer, rank);
+      return later(transfer, 0s, done);
+    case Source::Step::resume:
+      resume_at_source(transfer, rank);
+      return done(transfer);
+    default:
+      transfer.ranks.at(rank).image = cluster_.process(rank).freeze();
+      return later(transfer, 0s, done);
+  }
+}
+
+void Moves::later(const Outgoing& transfer, Duration delay, std::function<void(Outgoing&)> task) {
+  agent_.later(delay, [this, id = transfer.machine.plan().id, task = std::move(task)] {
+    if (outgoing_.contains(id)) task(outgoing_.at(id));
+  });
+}
+
+// A step that takes time, and may fail.
+void Moves::work(const Outgoing& transfer, Rank rank, std::function<void(Outgoing&)> finish,
+                 Duration extra_time) {
+  later(transfer, work_time() + extra_time, [this, rank, finish = std::move(finish)](Outgoing& it) {
+    if (!it.machine.goes(rank)) return;
+    if (!fails()) return finish(it);
+    if (hangs())
+      return agent_.later(timeouts::file_system_hang,
+                          [this, id = it.machine.plan().id, rank] { give_up_work(id, rank); });
+    using enum move::RetryPolicy;
+    const auto policy = stage_.dice.one_of({none, try_elsewhere, try_later, wait, remove_obstacle});
+    it.machine.drop(rank, {"a step failed", policy}, stage_.now());
+  });
 }
 
 // What net::FileWorker does to work that never ends, at either end.
-void Moves::give_up_work(MoveId id) {
+void Moves::give_up_work(MoveId id, Rank rank) {
   const std::string reason = "a file system has not answered";
   if (const auto found = outgoing_.find(id); found != outgoing_.end())
-    found->second.machine.abort(reason, move::RetryPolicy::remove_obstacle, stage_.now());
+    found->second.machine.drop(rank, {reason, move::RetryPolicy::remove_obstacle}, stage_.now());
   if (const auto found = incoming_.find(id); found != incoming_.end())
-    found->second.machine.abort_move({reason}, stage_.now());
+    found->second.machine.drop(rank, {reason}, stage_.now());
 }
 
 // Whether a step that fails never ends instead. The node then refuses moves for a while.
@@ -84,20 +117,19 @@ bool Moves::hangs() {
 }
 
 // A twin has no effect on the rank, so only its progress is simulated.
-void Moves::run_twin(Outgoing& move) {
+void Moves::run_twin(Outgoing& transfer, Rank rank) {
   using enum move::TwinProgress::Stage;
-  if (!move.machine.replaying()) return;
-  if (move.twin.stage == starting) {
+  if (!transfer.machine.goes(rank)) return;
+  Leaving& leaving = transfer.ranks.at(rank);
+  if (leaving.twin.stage == starting) {
     ++stage_.tally["twins started"];
-    move.twin_is_unsound = stage_.dice.percent(30);
+    leaving.twin_is_unsound = stage_.dice.percent(30);
   }
-  move.twin = {move.twin_is_unsound && stage_.dice.percent(20) ? failed : running,
-               stage_.dice.span(1ms, 300ms)};
-  if (move.replay_is_over || move.twin.stage == failed)
-    return move.machine.on_replayed(stage_.now());
-  agent_.later(50ms, [this, id = move.machine.plan().id] {
-    if (const auto found = outgoing_.find(id); found != outgoing_.end()) run_twin(found->second);
-  });
+  leaving.twin = {leaving.twin_is_unsound && stage_.dice.percent(20) ? failed : running,
+                  stage_.dice.span(1ms, 300ms)};
+  if (leaving.replay_is_over || leaving.twin.stage == failed)
+    return transfer.machine.on_replayed(rank, leaving.twin.stage == running, stage_.now());
+  later(transfer, 50ms, [this, rank](Outgoing& it) { run_twin(it, rank); });
 }
 
 void Moves::beat(MoveId id, bool again) {
@@ -125,80 +157,77 @@ void Moves::receive(NodeId, const Echo& echo) {
   if (echo.streams_open) found->second.machine.on_streams_open(stage_.now());
 }
 
-void Moves::flush(Outgoing& move) {
-  const Rank rank = move.machine.plan().rank;
+void Moves::flush(Outgoing& transfer, Rank rank) {
   if (cluster_.process(rank).exited()) return;  // on_rank_exit() follows
   stage_.trace("rank {} is told to flush", rank);
   cluster_.process(rank).set_moving(true);
-  require(!move.machine.plan().dry_run, "a dry run disturbs rank {}", rank);
-  move.flush_sent = true;
-  if (move.group) move.group->advance(rank, MoveGroup::Step::flushing);
+  require(!transfer.machine.plan().dry_run, "a dry run disturbs rank {}", rank);
+  transfer.ranks.at(rank).flush_sent = true;
   agent_.link_broker.router.hold(rank, stage_.now());
   cluster_.process(rank).tell(Flush{});
 }
 
 void Moves::on_rank_exit(Rank rank) {
   if (!is_leaving(rank)) return;
-  find_outgoing(rank)->machine.abort("the rank exited", move::RetryPolicy::rank_exited,
-                                     stage_.now());
+  transfer_of(rank).machine.drop(rank, {"the rank exited", move::RetryPolicy::rank_exited},
+                                 stage_.now());
 }
 
 void Moves::on_flushed(Rank rank, const Flushed& flushed) {
   stage_.tally["control: markers"] += flushed.control_messages;
-  for (auto& [id, move] : outgoing_) {
-    if (move.machine.plan().rank != rank) continue;
-    move.machine.on_flushed(flushed.channels, flushed.control_messages, stage_.now());
-  }
+  for (auto& [id, transfer] : outgoing_)
+    transfer.machine.on_flushed(rank, flushed.channels, flushed.control_messages, stage_.now());
 }
 
 // The comparison with a twin fails if the twin has damaged the restore target.
-void Moves::copy(Outgoing& move) {
-  const bool has_twin = move.twin.stage > move::TwinProgress::Stage::starting;
-  if (has_twin && move.machine.outcome().reason.empty() && stage_.dice.percent(10)) {
-    ++stage_.tally["moves spoilt by a twin"];
-    harmed_by_twins_.emplace_back(move.machine.plan().rank, move.task);
-    return move.machine.abort("its twin did harm", move::RetryPolicy::try_later, stage_.now());
-  }
-  move.heartbeat->image = move.image;
-  move.heartbeat->peers = agent_.link_broker.router.known_peers(move.machine.plan().rank);
-  beat(move.machine.plan().id, false);
-  move.awaits_group = move.group != nullptr;
-  if (!move.group) move.machine.on_copied(stage_.now());
+void Moves::copy(Outgoing& transfer, Rank rank) {
+  const bool has_twin = transfer.ranks.at(rank).twin.stage > move::TwinProgress::Stage::starting;
+  if (!has_twin || !stage_.dice.percent(10))
+    return transfer.machine.on_done({Source::Step::send, rank}, stage_.now());
+  ++stage_.tally["moves spoilt by a twin"];
+  harmed_by_twins_.emplace_back(rank, transfer.task);
+  transfer.machine.drop(rank, {"its twin did harm", move::RetryPolicy::try_later}, stage_.now());
 }
 
-void Moves::resume_at_source(Outgoing& move) {
-  const Rank rank = move.machine.plan().rank;
+void Moves::seal(Outgoing& transfer, Rank rank) {
+  transfer.heartbeat->ranks.insert(
+      {rank, {*transfer.ranks.at(rank).image, agent_.link_broker.router.known_peers(rank)}});
+  beat(transfer.machine.plan().id, false);
+}
+
+void Moves::resume_at_source(Outgoing& transfer, Rank rank) {
+  Leaving& leaving = transfer.ranks.at(rank);
   stage_.trace("rank {} stays on node {}", rank, agent_.self);
-  ++stage_.tally[move.flush_sent ? "moves aborted" : "moves refused"];
+  ++stage_.tally[leaving.flush_sent ? "moves aborted" : "moves refused"];
+  if (transfer.machine.step() != Source::Step::resume)
+    ++stage_.tally["ranks that dropped out alone"];
   Process& process = cluster_.process(rank);
-  if (move.image) process.thaw(*move.image, agent_.host_resources_for(rank));
+  if (leaving.image) process.thaw(*leaving.image, agent_.host_resources_for(rank));
   process.set_moving(false);
-  if (move.flush_sent) {
+  if (leaving.flush_sent) {
     agent_.resume(rank);
     agent_.link_broker.router.release(rank);
   }
-  move.has_rank = false;
-  cluster_.close_move(move.machine.plan().id, false);
-  move.machine.on_resumed_at_source(stage_.now());
+  leaving.has_rank = false;
+  cluster_.close_move(transfer.machine.plan().id, rank, false);
 }
 
-void Moves::kill_source_copy(Outgoing& move) {
-  const Source::Plan& plan = move.machine.plan();
-  stage_.trace("node {} gives up rank {}", agent_.self, plan.rank);
-  const Location location{plan.destination, plan.from.epoch + 1};
-  move.has_rank = false;
-  agent_.tree.handed_over(plan.rank, location, stage_.now());
-  agent_.residents.erase(plan.rank);
-  agent_.on_rank_change(plan.rank);
-  agent_.link_broker.router.departed({plan.rank, location}, stage_.now());
+void Moves::kill_source_copy(Outgoing& transfer, Rank rank) {
+  stage_.trace("node {} gives up rank {}", agent_.self, rank);
+  const Location location{transfer.machine.plan().destination,
+                          transfer.machine.roster().member(rank).epoch + 1};
+  transfer.ranks.at(rank).has_rank = false;
+  agent_.tree.handed_over(rank, location, stage_.now());
+  agent_.residents.erase(rank);
+  agent_.on_rank_change(rank);
+  agent_.link_broker.router.departed({rank, location}, stage_.now());
 }
 
-void Moves::locate(Outgoing& move) {
-  const Source::Plan& plan = move.machine.plan();
-  agent_.locate(plan.rank, [this, id = plan.id](const tree::RankView& view) {
+void Moves::locate(MoveId id, Rank rank) {
+  agent_.locate(rank, [this, id, rank](const tree::RankView& view) {
     const auto found = outgoing_.find(id);
     if (found != outgoing_.end())
-      found->second.machine.on_located(view.location.epoch, stage_.now());
+      found->second.machine.on_located(rank, view.location.epoch, stage_.now());
   });
 }
 

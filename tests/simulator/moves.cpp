@@ -9,7 +9,11 @@ using namespace protocol;
 
 namespace {
 
-std::string name_of(const move::Message& message) {
+bool is_grant(const auto& body) {
+  return std::get_if<move::Grant>(std::get_if<move::ToDestination>(&body)) != nullptr;
+}
+
+std::string name_of(const auto& message) {
   constexpr std::array to_destination = {"Prepare", "Consent", "Grant", "AbortDestination",
                                          "Close"};
   constexpr std::array to_witness = {"Invite", "RequestCommit", "RequestAbort", "OutcomeReport",
@@ -27,8 +31,9 @@ std::string name_of(const move::Message& message) {
               return news.at(from->news.index());
             return fmt::format("Standing {}", int(std::get<move::FromWitness>(body).vote_state));
           },
+          [](transfer::Notice) -> std::string { return "Notice"; },
       },
-      message.body);
+      message);
 }
 
 }  // namespace
@@ -45,7 +50,7 @@ void Moves::start(Rank rank, NodeId destination, std::optional<NodeId> witness) 
   if (destination == agent_.self || is_leaving(rank) || agent_.has_ended()) return;
   if (report.stage == RankStage::started || cluster_.process(rank).exited()) return;
 
-  Source::Plan plan{{}, rank, {agent_.self, report.epoch}, destination};
+  move::Source::Plan plan{{}, agent_.self, destination};
   if (witness) plan.witnesses = {*witness};
   for (int tries = 0; !witness && tries < 3; ++tries) {
     const NodeId node = stage_.dice.below(cluster_.scenario.spec.node_count());
@@ -53,16 +58,23 @@ void Moves::start(Rank rank, NodeId destination, std::optional<NodeId> witness) 
     if (is_new && node != agent_.self && node != destination) plan.witnesses.push_back(node);
   }
   cluster_.process(rank).set_moving(true);
-  launch(std::move(plan));
+  launch(std::move(plan), {{{rank, report.epoch}}});
 }
 
-Moves::Outgoing& Moves::launch(Source::Plan plan) {
+Moves::Outgoing& Moves::launch(move::Source::Plan plan, std::vector<transfer::Members> groups) {
   plan.id = issue_voter_id();
   plan.probe_cooldown_until = probe_cooldown_until_;
-  stage_.trace("rank {} is to move from node {} to node {}", plan.rank, agent_.self,
-               plan.destination);
-  cluster_.open_moves[plan.id] = {agent_.self, plan.destination, plan.witnesses};
-  return outgoing_.emplace(plan.id, Outgoing{Source(plan, timing_, stage_.now())}).first->second;
+  plan.oldest_open = (outgoing_.empty() ? plan.id : outgoing_.begin()->first).serial;
+  Outgoing& transfer =
+      outgoing_.emplace(plan.id, Outgoing{Source(plan, std::move(groups), timing_, stage_.now())})
+          .first->second;
+  for (const Rank rank : transfer.machine.roster().going_ranks()) {
+    require(!is_leaving(rank), "invariant 2: rank {} is moved twice at once", rank);
+    stage_.trace("rank {} is to move from node {} to node {}", rank, agent_.self, plan.destination);
+    cluster_.open_moves[{plan.id, rank}] = {agent_.self, plan.destination, plan.witnesses};
+    transfer.ranks[rank];
+  }
+  return transfer;
 }
 
 void Moves::receive(NodeId from, const move::Message& message) {
@@ -70,44 +82,58 @@ void Moves::receive(NodeId from, const move::Message& message) {
   std::visit(Overloaded{
                  [&](const move::ToSource& body) {
                    if (const auto found = outgoing_.find(message.move); found != outgoing_.end()) {
-                     return found->second.machine.receive(from, body, stage_.now());
+                     return found->second.machine.hear_witness(
+                         from, std::get<move::FromWitness>(body), stage_.now());
                    }
                    const auto answer = answer_stray(agent_.incarnation, from, message.move, body);
                    if (answer) send(*answer);
                  },
                  [&](const move::ToDestination& body) {
-                   receive_as_destination(from, message.move, body);
+                   if (const auto found = incoming_.find(message.move); found != incoming_.end())
+                     found->second.machine.hear_witness(from, body, stage_.now());
                  },
                  [&](const move::ToWitness& body) { witness_.receive(from, message.move, body); },
              },
              message.body);
 }
 
-void Moves::receive_as_destination(NodeId from, MoveId id, const move::ToDestination& message) {
-  if (const auto found = incoming_.find(id); found != incoming_.end()) {
-    found->second.machine.receive(from, message, stage_.now());
-  } else if (const auto* request = std::get_if<move::Prepare>(&message)) {
-    incoming_.emplace(id,
-                      Incoming{{{id, from, issue_voter_id()}, timing_, stage_.now()}, *request});
-  }
+void Moves::receive(NodeId from, const transfer::Message& message) {
+  if (agent_.has_ended()) return;
+  const MoveId id = message.id;
+  if (outgoing_.contains(id)) return outgoing_.at(id).machine.receive(from, message, stage_.now());
+  if (incoming_.contains(id)) return incoming_.at(id).machine.receive(from, message, stage_.now());
+  if (const auto* body = std::get_if<move::ToSource>(&message.body))
+    return receive(from, move::Message{id, *body});
+  if (opens_transfer(message, cluster_.scenario.spec.rank_count()))
+    incoming_.emplace(id, Incoming{{{id, from, issue_voter_id()}, message, timing_, stage_.now()}});
+}
+
+void Moves::note_step(MoveId id, bool is_grant) {
+  const auto first = cluster_.open_moves.lower_bound({id, 0});
+  auto open = first;
+  for (; open != cluster_.open_moves.end() && open->first.first == id; ++open)
+    open->second.granted |= is_grant;
+  if (open != first) cluster_.on_move_step(first->second);
 }
 
 void Moves::send(const move::Send& send) {
-  if (const auto open = cluster_.open_moves.find(send.message.move);
-      open != cluster_.open_moves.end()) {
-    const auto* body = std::get_if<move::ToDestination>(&send.message.body);
-    open->second.granted |= body != nullptr && std::holds_alternative<move::Grant>(*body);
-    cluster_.on_move_step(open->second);
-  }
+  note_step(send.message.move, is_grant(send.message.body));
   if (stage_.tracing)
-    stage_.trace("node {} to node {}: {}", agent_.self, send.to, name_of(send.message));
+    stage_.trace("node {} to node {}: {}", agent_.self, send.to, name_of(send.message.body));
+  cluster_.post(agent_, send.to, send.message);
+}
+
+void Moves::send(const transfer::Send& send) {
+  note_step(send.message.id, is_grant(send.message.body));
+  if (stage_.tracing)
+    stage_.trace("node {} to node {}: {}", agent_.self, send.to, name_of(send.message.body));
   cluster_.post(agent_, send.to, send.message);
 }
 
 void Moves::on_streams_broken(NodeId node) {
   for (auto& [id, move] : outgoing_) {
     if (!move.heartbeat || move.machine.plan().destination != node) continue;
-    move.machine.abort("the stream broke", move::RetryPolicy::try_elsewhere, stage_.now());
+    move.machine.abort({"the stream broke"}, stage_.now());
   }
   for (auto& [id, move] : incoming_) {
     if (move.machine.plan().source == node) move.machine.on_stream_broken("", stage_.now());
@@ -152,18 +178,11 @@ bool Moves::act() {
   }
   std::erase_if(tasks_, [](const auto& task) { return task->done(); });
   const bool all_prepared = std::ranges::none_of(outgoing_, [](const auto& entry) {
-    return !entry.second.task && entry.second.machine.preparing();
+    return !entry.second.task && entry.second.machine.move().preparing();
   });
   for (auto& [id, move] : outgoing_) {
     if (all_prepared && !move.task) move.machine.proceed(stage_.now());
   }
-  for (auto& [id, move] : outgoing_) {
-    if (move.group) move.group->observe(move.machine);
-  }
-  for (auto& [id, move] : outgoing_) {
-    if (move.group) follow_group(move);
-  }
-  decide_arrivals();
   const auto serve_all = [&](auto& moves) {
     for (auto& [id, move] : moves) {
       for (const auto& action : move.machine.take_actions()) ++deeds, perform(move, action);
@@ -177,46 +196,56 @@ bool Moves::act() {
 }
 
 std::size_t Moves::end_finished_moves() {
-  for (const auto& [id, move] : outgoing_) {
-    if (!move.task || !move.machine.done()) continue;
-    move.group->observe(move.machine);
-    move::Outcome outcome = move.machine.outcome();
-    if (move.twin.stage != move::TwinProgress::Stage::none) outcome.method = move::Method::replay;
-    using enum move::RetryPolicy;
-    const std::set passing = {wait, wait_for_turn, with_others};
-    if (move.task->is_drain() && !move.task->cancelled() && !outcome.reason.empty() &&
-        !passing.contains(outcome.retry_policy))
-      stuck_in_drain_.insert(outcome.rank);
-    move.task->on_move_ended(std::move(outcome), false, agent_.heard_at, stage_.now());
+  std::size_t ended = 0;
+  for (auto& entry : outgoing_) {
+    Outgoing& transfer = entry.second;
+    ended += std::erase_if(transfer.ranks, [&](const auto& each) {
+      if (each.second.has_rank || !transfer.machine.has_ended(each.first)) return false;
+      if (transfer.task) end_attempt(transfer, each.first);
+      return true;
+    });
   }
-  const auto done = [](const auto& entry) { return entry.second.machine.done(); };
-  return std::erase_if(outgoing_, done) + std::erase_if(incoming_, done);
+  std::erase_if(outgoing_, [](const auto& entry) { return entry.second.ranks.empty(); });
+  return ended +
+         std::erase_if(incoming_, [](const auto& entry) { return entry.second.machine.done(); });
 }
 
-Moves::Outgoing* Moves::find_outgoing(Rank rank) {
-  const auto found = std::ranges::find(
-      outgoing_, rank, [](const auto& entry) { return entry.second.machine.plan().rank; });
+void Moves::end_attempt(const Outgoing& transfer, Rank rank) {
+  move::Outcome outcome = transfer.machine.outcome(rank);
+  if (transfer.ranks.at(rank).twin.stage != move::TwinProgress::Stage::none)
+    outcome.method = move::Method::replay;
+  using enum move::RetryPolicy;
+  const std::set passing = {wait, wait_for_turn, with_others};
+  if (transfer.task->is_drain() && !transfer.task->cancelled() && !outcome.reason.empty() &&
+      !passing.contains(outcome.retry_policy))
+    stuck_in_drain_.insert(rank);
+  transfer.task->on_move_ended(std::move(outcome), false, agent_.heard_at, stage_.now());
+}
+
+Moves::Outgoing& Moves::transfer_of(Rank rank) {
+  const auto found = std::ranges::find_if(
+      outgoing_, [rank](const auto& entry) { return entry.second.ranks.contains(rank); });
   require(found != outgoing_.end(), "an order steers a move of rank {} that is over", rank);
-  return &found->second;
+  return found->second;
 }
 
 bool Moves::is_leaving(Rank rank) const {
   return std::ranges::any_of(
-      outgoing_, [rank](const auto& entry) { return entry.second.machine.plan().rank == rank; });
+      outgoing_, [rank](const auto& entry) { return entry.second.ranks.contains(rank); });
 }
 
 bool Moves::has_frozen(Rank rank) const {
   return std::ranges::any_of(outgoing_, [rank](const auto& entry) {
-    const Outgoing& move = entry.second;
-    return move.machine.plan().rank == rank && move.image && move.has_rank;
+    const auto found = entry.second.ranks.find(rank);
+    return found != entry.second.ranks.end() && found->second.image && found->second.has_rank;
   });
 }
 
 std::uint32_t Moves::count_free_slots() const {
   const std::size_t slots = cluster_.scenario.spec.nodes[agent_.self].slots;
   if (slots == 0) return cluster_.scenario.spec.rank_count();
-  const auto booked =
-      std::ranges::count_if(incoming_, [](const auto& it) { return it.second.booked; });
+  std::size_t booked = 0;
+  for (const auto& [id, transfer] : incoming_) booked += transfer.booked.size();
   const auto running = std::ranges::count_if(
       agent_.residents, [](const auto& it) { return !it.second.report.exited; });
   return slots - std::min<std::size_t>(slots, booked + running);
@@ -233,12 +262,17 @@ void Moves::describe(NodeReport& report) const {
   report.free_slots = count_free_slots();
   report.free_memory_bytes = mebibyte;
   for (const auto& [id, move] : outgoing_) {
-    if (move.has_rank) report.moves.push_back(move.machine.report());
+    for (const auto& [rank, leaving] : move.ranks) {
+      if (leaving.has_rank) report.moves.push_back(move.machine.report(rank));
+    }
   }
   for (const auto& [id, move] : incoming_) {
-    if (move.machine.settled()) continue;
+    if (move.machine.move().settled()) continue;
     const NodeId source = move.machine.plan().source;
-    report.moves.push_back({move.request.rank, source, agent_.self, move.machine.phase()});
+    for (const Rank rank : move.machine.listed_ranks()) {
+      if (!move.adopted.contains(rank))
+        report.moves.push_back({rank, source, agent_.self, move.machine.move().phase()});
+    }
   }
 }
 

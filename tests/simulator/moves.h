@@ -2,11 +2,10 @@
 #pragma once
 
 #include "protocol/drain/handover.h"
-#include "protocol/drain/move_group.h"
 #include "protocol/drain/task.h"
-#include "protocol/move/destination.h"
 #include "protocol/move/source.h"
 #include "protocol/move/witness.h"
+#include "protocol/transfer/destination.h"
 #include "simulator/cluster.h"
 
 namespace ferry::simulator {
@@ -31,6 +30,7 @@ class Moves {
   void on_tree_retired() { handover_.on_left_tree(); }
 
   void receive(NodeId from, const protocol::move::Message& message);
+  void receive(NodeId from, const protocol::transfer::Message& message);
   void receive(NodeId from, const MoveHeartbeat& heartbeat);
   void receive(NodeId from, const Echo& echo);
   void on_flushed(Rank rank, const protocol::Flushed& flushed);
@@ -45,17 +45,14 @@ class Moves {
   void describe(protocol::NodeReport& report) const;
 
  private:
-  using Source = protocol::move::Source;
-  using Destination = protocol::move::Destination;
+  using Source = protocol::transfer::Source;
+  using Destination = protocol::transfer::Destination;
   using DrainTask = protocol::drain::DrainTask;
-  using MoveGroup = protocol::drain::MoveGroup;
   using MoveId = protocol::move::MoveId;
 
   static constexpr const char* undrained = "undrained";
 
-  struct Outgoing {
-    Source machine;
-    std::optional<MoveHeartbeat> heartbeat;
+  struct Leaving {
     std::optional<Process::Image> image;
     bool flush_sent = false;
     bool has_rank = true;
@@ -64,28 +61,32 @@ class Moves {
     protocol::move::TwinProgress twin;
     bool twin_is_unsound = false;  // any other runs until the drain ends its replay
     bool replay_is_over = false;
-    std::shared_ptr<DrainTask> task;   // null if it came from start()
-    std::shared_ptr<MoveGroup> group;  // likewise
-    bool awaits_group = false;
     std::uint64_t memory_bytes = 0;  // as its task sees it
-    bool is_inseparable = false;
+  };
+  struct Outgoing {
+    Source machine;
+    std::optional<MoveHeartbeat> heartbeat;
+    std::map<Rank, Leaving> ranks;    // until their attempts have ended
+    std::shared_ptr<DrainTask> task;  // null if it came from start()
   };
   using HarmedRank = std::pair<Rank, std::weak_ptr<DrainTask>>;
   struct Incoming {
     Destination machine;
-    protocol::move::Prepare request;
-    MoveHeartbeat agent_state;
-    bool booked = false;
-    bool receiving = false;
-    bool adopted = false;
+    std::map<Rank, MoveHeartbeat::SentRank> received;
+    std::set<Rank> booked;
+    std::set<Rank> receiving;
+    std::set<Rank> adopted;
   };
 
   // moves.cpp
   void send(const protocol::move::Send& send);
-  void receive_as_destination(NodeId from, MoveId id, const protocol::move::ToDestination& message);
+  void send(const protocol::transfer::Send& send);
+  void note_step(MoveId id, bool is_grant);
   bool is_leaving(Rank rank) const;
-  Outgoing& launch(Source::Plan plan);
-  Outgoing* find_outgoing(Rank rank);
+  Outgoing& launch(protocol::move::Source::Plan plan,
+                   std::vector<protocol::transfer::Members> groups);
+  Outgoing& transfer_of(Rank rank);
+  void end_attempt(const Outgoing& transfer, Rank rank);
   std::size_t end_finished_moves();
   protocol::move::VoterId issue_voter_id();
   Duration work_time();
@@ -98,43 +99,41 @@ class Moves {
   void ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t stall);
   void request_placement(const std::shared_ptr<DrainTask>& task,
                          protocol::placement::Request request);
-  void start_for(const std::shared_ptr<DrainTask>& task, protocol::drain::StartMove start);
+  void start_for(const std::shared_ptr<DrainTask>& task, protocol::drain::StartTransfer start);
+  void watch_groups(const Outgoing& transfer);
   void probe_path(const std::shared_ptr<DrainTask>& task, NodeId node);
-  void start_twin(Outgoing& move);
+  void start_twin(Rank rank);
   void steer(protocol::drain::SteerMove order);
   bool hand_over(const std::shared_ptr<DrainTask>& task);
   void send_exited_rank(protocol::drain::Handover::SendExitedRank send);
   bool take_exited_rank(const protocol::RankReport& report);
   void on_complete(const DrainTask& task, const protocol::move::Completion& completion);
 
-  // move_group.cpp
-  void form_groups();
-  bool must_stay_together(NodeId destination) const;
-  void require_whole_group(Rank rank, const std::vector<Outgoing*>& members) const;
-  void follow_group(Outgoing& move);
-  void decide_arrivals();
-
   // move_source.cpp
-  void perform(Outgoing& move, const Source::Action& action);
-  void work(Outgoing& move, std::function<void(Outgoing&)> finish, Duration extra_time = {});
-  void give_up_work(MoveId id);
+  void perform(Outgoing& transfer, const Source::Action& action);
+  void perform(Outgoing& transfer, Source::Work step);
+  void later(const Outgoing& transfer, Duration delay, std::function<void(Outgoing&)> task);
+  void work(const Outgoing& transfer, Rank rank, std::function<void(Outgoing&)> finish,
+            Duration extra_time = {});
+  void give_up_work(MoveId id, Rank rank);
   bool hangs();
   void beat(MoveId id, bool again);
   void connect_probe(MoveId id, NodeId node);
-  void run_twin(Outgoing& move);
-  void flush(Outgoing& move);
-  void copy(Outgoing& move);
-  void resume_at_source(Outgoing& move);
-  void kill_source_copy(Outgoing& move);
-  void locate(Outgoing& move);
+  void run_twin(Outgoing& transfer, Rank rank);
+  void flush(Outgoing& transfer, Rank rank);
+  void copy(Outgoing& transfer, Rank rank);
+  void seal(Outgoing& transfer, Rank rank);
+  void resume_at_source(Outgoing& transfer, Rank rank);
+  void kill_source_copy(Outgoing& transfer, Rank rank);
+  void locate(MoveId id, Rank rank);
 
   // move_destination.cpp
-  void perform(Incoming& move, const Destination::Action& action);
-  void work(Incoming& move, std::function<void(Incoming&)> finish);
-  void book(Incoming& move);
-  void release(Incoming& move);
-  void run(Incoming& move);
-  void discard(Incoming& move);
+  void perform(Incoming& transfer, const Destination::Action& action);
+  void perform(Incoming& transfer, Destination::Work step);
+  void work(const Incoming& transfer, Rank rank, std::function<void(Incoming&)> finish);
+  void book(Incoming& transfer, Rank rank);
+  void release(Incoming& transfer, Destination::Work step);
+  void run(Incoming& transfer, Rank rank);
 
   Agent& agent_;
   Cluster& cluster_;

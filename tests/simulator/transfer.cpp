@@ -68,13 +68,12 @@ void TransferTrial::strike() {
       network_.power[node] = Power::off;
       return agents_[node]->end();
     case 3:
-      return at_source(0s, [=, this] { source_->abort("cancelled", policy, now()); });
+      return at_source(0s, [=, this] { source_->abort({"cancelled", policy}, now()); });
     case 4:
-      return at_source(0s, [=, this] { source_->drop(rank, "it has exited", policy, now()); });
+      return at_source(0s, [=, this] { source_->drop(rank, {"it has exited", policy}, now()); });
     default:
-      return at_destination(0s, [=, this] {
-        destination_->drop({ranks_[rank].group, "its new process has died", policy}, now());
-      });
+      return at_destination(
+          0s, [=, this] { destination_->drop(rank, {"its new process has died", policy}, now()); });
   }
 }
 
@@ -145,20 +144,22 @@ void TransferTrial::check_safety() const {
     const bool runs_there = rank.at_destination == Copy::runs;
     require(!runs_there || (!rank.stays && rank.at_source != Copy::runs), "a rank runs twice");
     require(rank.at_source != Copy::none || rank.at_destination != Copy::none, "a rank is lost");
+    if (!runs_there && !rank.stays) continue;
     require(has_arrived.try_emplace(rank.group, runs_there).first->second == runs_there,
             "a group is parted");
   }
 }
 
 void TransferTrial::check_end() {
-  if (job_stopped_ || (has_lost_node_ && source_->move().report().in_doubt)) {
+  if (job_stopped_ || (has_lost_node_ && source_->move().is_withdrawing())) {
     ++stage_.tally["transfers that stop the job"];
     return;
   }
   require(source_->done(), "the transfer never ends");
   std::uint32_t arrived = 0;
-  for (const move::Outcome& outcome : source_->outcomes()) {
-    const Seen& rank = ranks_[outcome.rank];
+  for (Rank number = 0; number < ranks_.size(); ++number) {
+    const move::Outcome outcome = source_->outcome(number);
+    const Seen& rank = ranks_[number];
     const bool has_left = outcome.ending == move::Ending::committed;
     arrived += has_left ? 1 : 0;
     require(has_left || has_faults_, "a rank stays for no reason: {}", outcome.reason);

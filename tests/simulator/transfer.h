@@ -26,12 +26,13 @@ class TransferTrial {
 
   // What an observer knows of one rank.
   struct Seen {
-    GroupIndex group = 0;
+    GroupIndex group = 0;  // or the one that it is tied to
     Epoch epoch = 0;
     bool has_twin = false;
     bool flushed = false;
     bool sent = false;
-    bool stays = false;  // the source has been told to resume it
+    bool discarded = false;  // by the destination
+    bool stays = false;      // the source has been told to resume it
     Copy at_source = Copy::runs;
     Copy at_destination = Copy::none;
   };
@@ -56,12 +57,16 @@ class TransferTrial {
   void drive_source();
   void perform(const Source::Action& action);
   void gather();
-  void stop_rank(Rank rank);
-  void copy();
+  void share_cargo();
+  void stop_rank(Source::Work step);
+  void perform(Source::Work step);
+  void send_rank(Rank rank);
   void at_destination(Duration delay, Task task);
   void drive_destination();
   void perform(const Destination::Action& action);
-  void run_ranks(const std::vector<Rank>& ranks);
+  void perform(Destination::Work step);
+  void rebuild_rank(Rank rank);
+  void run_rank(Rank rank);
 
   Stage& stage_;
   const bool has_faults_;
@@ -76,7 +81,7 @@ class TransferTrial {
   std::uint64_t voter_ids_ = 0;
   std::uint32_t messages_ = 0;
   std::uint32_t polls_answered_ = 0;
-  std::set<GroupIndex> discarded_;
+  std::uint32_t cargo_sent_ = 0;
   bool gathered_ = false;
   bool has_lost_node_ = false;
   bool job_stopped_ = false;

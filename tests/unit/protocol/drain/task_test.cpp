@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "base/timeouts/moves.h"
 #include "protocol/placement/place.h"
 
@@ -56,9 +58,11 @@ class Drain : public testing::Test {
 
   void perform() {
     for (Action& action : task->take_actions()) {
-      if (const auto* move = std::get_if<StartMove>(&action)) {
-        node.leaving[move->plan.rank] = {.preparing = true};
-        destinations[move->plan.rank] = move->plan.destination;
+      if (const auto* start = std::get_if<StartTransfer>(&action)) {
+        for (const transfer::Member& member : start->groups | std::views::join) {
+          node.leaving[member.rank] = {.preparing = true};
+          destinations[member.rank] = start->plan.destination;
+        }
       }
       actions.push_back(action);
       if (const auto* query = std::get_if<AskForStall>(&action); query && other_drains) {
@@ -72,6 +76,13 @@ class Drain : public testing::Test {
       perform();
       advance();
     }
+  }
+
+  std::vector<transfer::Member> take_started() {
+    std::vector<transfer::Member> members;
+    for (const StartTransfer& start : take<StartTransfer>())
+      std::ranges::copy(start.groups | std::views::join, std::back_inserter(members));
+    return members;
   }
 
   void pass(Duration time) {
@@ -222,7 +233,7 @@ TEST_F(Drain, EndsOnlyWithTheHandover) {
 TEST_F(Drain, TriesEachDestinationOnceAndInvitesTheFailedOnesLast) {
   start_with_one_rank();
   end_move(0, Ending::refused, RetryPolicy::try_elsewhere);
-  const move::Source::Plan second = take<StartMove>().at(1).plan;
+  const move::Source::Plan second = take<StartTransfer>().at(1).plan;
   EXPECT_EQ(second.destination, 2U);
   EXPECT_EQ(second.witnesses.back(), 1U);
   EXPECT_EQ(fail_always(Ending::refused, RetryPolicy::try_elsewhere), 2);
@@ -235,7 +246,7 @@ TEST_F(Drain, DoesNotBlameTheDestinationWhenItHearsNobody) {
   silence = 3s;
   end_move(0, Ending::refused, RetryPolicy::try_elsewhere);
   pass(200ms);
-  EXPECT_EQ(take<StartMove>().at(1).plan.destination, 1U);
+  EXPECT_EQ(take<StartTransfer>().at(1).plan.destination, 1U);
 }
 
 TEST_F(Drain, TriesADestinationLastWhereAMoveWithATwinHasFailed) {
@@ -364,7 +375,7 @@ TEST_F(Drain, IgnoresASurveyThatComesAfterItsCancellation) {
   task->cancel("cancelled");
   answer();
   advance();
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   EXPECT_THAT(completion().failure, HasSubstr("waiting for the root of the job to answer"));
 }
 
@@ -419,7 +430,7 @@ TEST_F(Drain, ARankThatWasExitingIsNoFailure) {
 
 TEST_F(Drain, ADryRunRecordsNothingAndHandsNothingOver) {
   start_with_one_rank({.dry_run = true});
-  EXPECT_TRUE(take<StartMove>().at(0).plan.dry_run);
+  EXPECT_TRUE(take<StartTransfer>().at(0).plan.dry_run);
   end_move(0, Ending::planned);
   EXPECT_THAT(take<RecordOutcome>(), IsEmpty());
   EXPECT_EQ(completion().failure, "");
@@ -427,7 +438,7 @@ TEST_F(Drain, ADryRunRecordsNothingAndHandsNothingOver) {
 
 TEST_F(Drain, AnOrderToMoveTakesItsOwnRanksAndNamesThoseElsewhere) {
   start({}, {{1, 7}});
-  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  EXPECT_THAT(take_started(), SizeIs(1));
   end_move(1, Ending::committed);
   EXPECT_THAT(completion().elsewhere, ElementsAre(7));
 }
@@ -439,7 +450,7 @@ TEST_F(Drain, AnAmendmentAddsLossesAndKeepsWhatItLeavesOpen) {
   task->amend({.timeout = 50ms, .accepted = {"b", "c"}}, now);
   answer();
   perform();
-  EXPECT_THAT(take<StartMove>().at(0).accepted, ElementsAre("a", "b", "c"));
+  EXPECT_THAT(take<StartTransfer>().at(0).accepted, ElementsAre("a", "b", "c"));
   EXPECT_EQ(destinations[0], 3U);
   EXPECT_EQ(task->bytes_per_second(), 5U);
   EXPECT_EQ(task->deadline(), now + 50ms);
@@ -449,12 +460,12 @@ TEST_F(Drain, AGroupStaysTogetherWhereNoNodeIsEmpty) {
   for (NodeId id = 1; id < 4; ++id) cluster_view.nodes[id].report.ranks = {{id + 1}};
   start();
   EXPECT_NE(destinations.at(0), destinations.at(1));
-  EXPECT_THAT(take<StartMove>(), testing::Each(Field(&StartMove::is_inseparable, false)));
+  EXPECT_THAT(take<StartTransfer>().at(0).groups, ElementsAre(SizeIs(1), SizeIs(1)));
   node.leaving.clear();
   give_each_node_its_own_disks();
   start();
   EXPECT_EQ(destinations.at(0), destinations.at(1));
-  EXPECT_THAT(take<StartMove>(), testing::Each(Field(&StartMove::is_inseparable, true)));
+  EXPECT_THAT(take<StartTransfer>().at(0).groups, ElementsAre(SizeIs(2)));
 }
 
 TEST_F(Drain, AGroupInAStoreStaysTogetherEvenOnSharedDisks) {
@@ -462,8 +473,8 @@ TEST_F(Drain, AGroupInAStoreStaysTogetherEvenOnSharedDisks) {
   start({.only = {1}}, {{0}});
   EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("--accept local-sharing"));
   start();
-  const auto is_inseparable = Field(&StartMove::is_inseparable, true);
-  EXPECT_THAT(take<StartMove>(), ElementsAre(is_inseparable, is_inseparable));
+  EXPECT_THAT(take<StartTransfer>(),
+              ElementsAre(Field(&StartTransfer::groups, ElementsAre(SizeIs(2)))));
 }
 
 TEST_F(Drain, ALateRankFollowsItsNeighbour) {
@@ -478,30 +489,30 @@ TEST_F(Drain, ALateRankFollowsItsNeighbour) {
 
 TEST_F(Drain, ARankThatMustWaitIsTriedAgainAfterItsNeighboursLongMove) {
   start();
-  take<StartMove>();
+  take_started();
   do {
     end_move(1, Ending::refused, RetryPolicy::wait);
     pass(5s);
-  } while (!take<StartMove>().empty());
+  } while (!take_started().empty());
   end_move(0, Ending::committed);
   pass(1s);
-  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  EXPECT_THAT(take_started(), SizeIs(1));
   end_move(1, Ending::refused, RetryPolicy::wait);
   pass(5s);
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
 }
 
 TEST_F(Drain, AGroupIsRetriedTogether) {
   give_each_node_its_own_disks();
   start();
-  take<StartMove>();
+  take_started();
   end_move(0, Ending::aborted, RetryPolicy::try_elsewhere);
   pass(1s);
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   const NodeId failed = destinations.at(0);
   end_move(1, Ending::aborted, RetryPolicy::with_others);
   pass(1s);
-  EXPECT_THAT(take<StartMove>(), SizeIs(2));
+  EXPECT_THAT(take_started(), SizeIs(2));
   EXPECT_NE(destinations.at(0), failed);
   EXPECT_EQ(destinations.at(0), destinations.at(1));
 }
@@ -523,23 +534,23 @@ TEST_F(Drain, AGroupWaitsForItsLastRankToStartMpi) {
   node.running[1].stage = RankStage::started;
   start();
   pass(10s);
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   node.running[1].stage = RankStage::initialized;
   advance();
-  EXPECT_THAT(take<StartMove>(), SizeIs(2));
+  EXPECT_THAT(take_started(), SizeIs(2));
 }
 
 TEST_F(Drain, RefusesAtOnceToMovePartOfAGroupUnlessThatIsDeclared) {
   give_each_node_its_own_disks();
   start({.only = {1}}, {{0}});
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("--accept local-sharing"));
   start({.only = {1}, .accepted = {"local-sharing"}}, {{0}});
-  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  EXPECT_THAT(take_started(), SizeIs(1));
   node.leaving.clear();
   spec.independent_ranks = true;
   start({.only = {1}}, {{0}});
-  EXPECT_THAT(take<StartMove>(), SizeIs(1));
+  EXPECT_THAT(take_started(), SizeIs(1));
 }
 
 TEST_F(Drain, ARefusalToPartOneGroupKeepsTheOrdersOtherGroupsToo) {
@@ -547,7 +558,7 @@ TEST_F(Drain, ARefusalToPartOneGroupKeepsTheOrdersOtherGroupsToo) {
   spec.first_nodes.push_back(1);
   node.running[2] = {2, 1, 0, RankStage::initialized};
   start({.only = {3}}, {{0, 2}});
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   EXPECT_EQ(completion().failure, "ranks 0,2 still run on n0");
 }
 
@@ -557,7 +568,7 @@ TEST_F(Drain, MovesNothingIfOnlyPartingWouldFit) {
   for (const bool dry_run : {false, true}) {
     start({.dry_run = dry_run});
     pass(3s);
-    EXPECT_THAT(take<StartMove>(), IsEmpty());
+    EXPECT_THAT(take_started(), IsEmpty());
     EXPECT_THAT(take<Complete>().at(0).summary, HasSubstr("room for all of ranks 0-1"));
   }
 }
@@ -566,7 +577,7 @@ TEST_F(Drain, MovesNothingIfOnlySomeRanksFit) {
   for (NodeView& view : cluster_view.nodes) view.report.free_slots = view.report.node == 1 ? 1 : 0;
   start();
   pass(3s);
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   EXPECT_THAT(take<Complete>().at(0).summary, HasSubstr("no room"));
 }
 
@@ -624,10 +635,10 @@ TEST_F(Drain, OversubscribesOnRequestOrBeforeADeadlineAsFarAsMemoryAllows) {
     node.leaving.clear();
     memory_bytes = 9 * mebibyte;
     start_with_one_rank(options);
-    EXPECT_THAT(take<StartMove>(), IsEmpty());
+    EXPECT_THAT(take_started(), IsEmpty());
     memory_bytes = mebibyte;
     pass(200ms);
-    EXPECT_TRUE(take<StartMove>().at(0).plan.oversubscribes);
+    EXPECT_TRUE(take_started().at(0).oversubscribes);
   }
 }
 
@@ -638,7 +649,7 @@ TEST_F(Drain, AsksAgainIfARankHasArrivedMeanwhile) {
   node.running[1] = {1, 2, 0, RankStage::initialized};
   answer();
   advance();
-  EXPECT_THAT(take<StartMove>(), IsEmpty());
+  EXPECT_THAT(take_started(), IsEmpty());
   EXPECT_THAT(request.groups.at(0).ranks, SizeIs(2));
 }
 

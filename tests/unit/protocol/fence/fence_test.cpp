@@ -96,7 +96,7 @@ class Job final : FencedRanks::Host {
     if (rank.step == Step::fenced) {
       rank.agent_state = source.fenced.pack(number);
       frozen_copies_[number] = rank.blocked;
-      rank.blocked = inodes_of(rank.agent_state);
+      rank.blocked = inodes_of(rank.agent_state, number);
       rank.step = Step::packed;
     } else if (rank.step == Step::packed) {
       source.fenced.forget(number);
@@ -110,7 +110,8 @@ class Job final : FencedRanks::Host {
     rank.step = Step::polling;
     rank.poll = {rank.at.node + 1, ++serial_};
     const NodeList out_of_date{{below(node_count), below(node_count)}};
-    nodes_[rank.at.node].polls.start({{rank.poll, number, rank.at, {number}}}, out_of_date, now_);
+    nodes_[rank.at.node].polls.start(
+        {{rank.poll, rank.at.node, {{number, rank.at.epoch, {number}}}}}, out_of_date, now_);
   }
 
   void abort(Rank number) {
@@ -203,9 +204,53 @@ TEST(Fence, NoRankCanReachAFreeLockAndEveryFenceIsLifted) {
   EXPECT_GT(commits, 3000);
 }
 
+// Ranks 0 and 1 leave together with locks on the files 10 and 11, and rank 2 stays.
+class TwoHolders : public testing::Test, FencedRanks::Host {
+ protected:
+  using Inodes = std::set<std::uint64_t>;
+
+  Blocking block_lock_calls(Rank rank, const Inodes& inodes) override {
+    if (rank == 2 && inodes.contains(awaited_inode)) return Blocking::in_lock_call;
+    blocked.at(rank) = inodes;
+    return Blocking::done;
+  }
+
+  Answer raise() {
+    const std::vector<RankReport> hosted{{0}, {1}, {2}};
+    return fenced.raise({{9, 1}, 0, {{0, 4, {10}}, {1, 6, {11}}}}, hosted, Instant());
+  }
+
+  std::uint64_t awaited_inode = 0;
+  std::array<Inodes, 3> blocked;
+  FencedRanks fenced{*this};
+};
+
+TEST_F(TwoHolders, AreKeptFromEachOthersFilesButNotFromTheirOwn) {
+  EXPECT_EQ(raise().fenced.size(), 3);
+  EXPECT_EQ(blocked, (std::array{Inodes{11}, Inodes{10}, Inodes{10, 11}}));
+}
+
+TEST_F(TwoHolders, StayFencedUntilEachIsSeenToHaveArrived) {
+  raise();
+  fenced.on_located(0, 5, false);
+  fenced.on_located(1, 6, false);
+  EXPECT_EQ(blocked, (std::array{Inodes{11}, Inodes{}, Inodes{11}}));
+  fenced.on_located(1, 7, false);
+  EXPECT_EQ(blocked, (std::array<Inodes, 3>{}));
+  EXPECT_EQ(fenced.deadline(), never);
+}
+
+TEST_F(TwoHolders, AWaiterNamesTheHolderOfItsFile) {
+  for (const Rank holder : {0, 1}) {
+    awaited_inode = 10 + holder;
+    EXPECT_EQ(raise().in_lock_call.at(0).holder, holder);
+    EXPECT_TRUE(blocked[2].empty());
+  }
+}
+
 class OnePoll : public testing::Test {
  protected:
-  OnePoll() { polls.start({{id, 0, {}, {77}}}, {.hosts = {0, 1}, .exited = {2}}, Instant()); }
+  OnePoll() { polls.start({{id, 0, {{0, 0, {77}}}}}, {.hosts = {0, 1}, .exited = {2}}, Instant()); }
 
   template <class Kind>
   std::vector<Kind> actions_after(Duration time) {
@@ -222,24 +267,24 @@ class OnePoll : public testing::Test {
 };
 
 TEST_F(OnePoll, NeedsNoAnswerForARankThatHasExited) {
-  polls.receive(1, Answer{id, {1}, {}, {"log"}});
+  polls.receive(1, Answer{id, {1}, {}, {{"log", 1}}});
   const auto complete = actions_after<Polls::Complete>(0s);
   ASSERT_EQ(complete.size(), 1);
-  EXPECT_EQ(complete[0].writers, (Writers{{"log", {1}}}));
+  EXPECT_EQ(complete[0].writers, (Writers{{"log", {{1, 1}}}}));
 }
 
 TEST_F(OnePoll, GivesUpSoonerOnAWaiterThanOnSilence) {
   EXPECT_TRUE(actions_after<Polls::Failed>(2s).empty());
-  polls.receive(1, Answer{id, {}, {1}});
+  polls.receive(1, Answer{id, {}, {{1, 0}}});
   const auto failed = actions_after<Polls::Failed>(3s);
   ASSERT_EQ(failed.size(), 1);
-  EXPECT_TRUE(failed[0].rank == 1 && failed[0].in_lock_call);
+  EXPECT_TRUE(failed[0].rank == 1 && failed[0].waits_for == 0);
 }
 
 TEST_F(OnePoll, GivesUpOnASilentRank) {
   const auto failed = actions_after<Polls::Failed>(timeouts::fence_silence);
   ASSERT_EQ(failed.size(), 1);
-  EXPECT_TRUE(failed[0].rank == 1 && !failed[0].in_lock_call);
+  EXPECT_TRUE(failed[0].rank == 1 && !failed[0].waits_for);
 }
 
 TEST_F(OnePoll, RestartedSourceLiftsNoFenceOfItsEarlierLife) {

@@ -16,6 +16,7 @@ namespace ferry::protocol::move {
 constexpr NodeId source_node = 0;
 constexpr NodeId destination_node = 1;
 constexpr NodeId witness_node = 2;
+constexpr Epoch epoch_at_source = 3;
 constexpr MoveId move_id{10, 1};
 
 struct Packet {
@@ -40,12 +41,7 @@ struct Packet {
 class Parties : public testing::Test {
  protected:
   void start(std::vector<NodeId> witnesses = {witness_node}, bool dry_run = false) {
-    source.emplace(Source::Plan{move_id,
-                                7,
-                                {source_node, 3},
-                                destination_node,
-                                witnesses,
-                                dry_run,
+    source.emplace(Source::Plan{move_id, source_node, destination_node, witnesses, dry_run,
                                 probe_cooldown_until},
                    timing, now);
     settle();
@@ -149,7 +145,7 @@ class Parties : public testing::Test {
   void act_at_source(const Source::Action& action) {
     std::visit(Overloaded{
                    [&](const Send& send) { post(source_node, send); },
-                   [&](Source::Inspect) { source->on_inspected({1000}, {}, now); },
+                   [&](Source::Inspect) { source->on_inspected(now); },
                    [&](Source::OpenHeartbeat) {},
                    [&](Source::ConnectProbe) {
                      if (kernel_answers) source->on_connect_probe_answered();
@@ -164,7 +160,7 @@ class Parties : public testing::Test {
                    [&](Source::Precopy) { source->on_precopied(now); },
                    [&](Source::Replay) {},
                    [&](Source::Flush) {
-                     if (flushes) source->on_flushed(2, 4, now);
+                     if (flushes) source->on_flushed(now);
                    },
                    [&](Source::Freeze) { source->on_frozen(now); },
                    [&](Source::Copy) {
@@ -178,7 +174,7 @@ class Parties : public testing::Test {
                    },
                    [&](Source::KillSourceCopy) { source_copy_killed = true; },
                    [&](Source::Locate) {
-                     if (epoch_at_root) source->on_located(*epoch_at_root, now);
+                     if (epoch_at_root > epoch_at_source) source->on_located(true, now);
                    },
                },
                action);

@@ -9,8 +9,7 @@ TEST_F(MoveSource, CommitsAndCountsEveryMessage) {
   start();
   ASSERT_TRUE(source->done());
   EXPECT_TRUE(ran && source_copy_killed && source->outcome().arrived());
-  EXPECT_EQ(source->outcome().epoch, 4);
-  EXPECT_EQ(source->outcome().control_messages, sent.size() + 4 + 4);
+  EXPECT_EQ(source->outcome().control_messages, sent.size() + 4);
   EXPECT_FALSE(destination);
   EXPECT_TRUE(witness.idle());
 }
@@ -94,7 +93,7 @@ TEST_F(MoveSource, PassesOnARefusal) {
   start();
   EXPECT_EQ(source->outcome().ending, Ending::refused);
   EXPECT_EQ(source->outcome().reason, "no room");
-  EXPECT_EQ(source->outcome().frozen, 0s);
+  EXPECT_EQ(source->phase(), MovePhase::prepare);
 }
 
 TEST_F(MoveSource, WaitsForItsDrainButNotForEver) {

@@ -70,10 +70,10 @@ TEST_F(MoveVote, WithNoWitnessOnlyItsOwnGrantBindsTheSource) {
 TEST_F(MoveVote, ASourceThatCannotLearnTheResultKeepsTheRankFrozenAndSaysSo) {
   cut_from<Grant>(destination_node, destination_node);
   start();
-  EXPECT_FALSE(source->report().in_doubt);
+  EXPECT_FALSE(source->is_withdrawing());
   epoch_at_root = 3;
   pass(2 * timing.node_timeout);
-  EXPECT_TRUE(source->report().in_doubt && !resumed_at_source && !source_copy_killed);
+  EXPECT_TRUE(source->is_withdrawing() && !resumed_at_source && !source_copy_killed);
 }
 
 }  // namespace

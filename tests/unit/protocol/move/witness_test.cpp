@@ -30,13 +30,24 @@ TEST_F(MoveWitness, TellsALateDestinationToAbort) {
   EXPECT_TRUE(discarded && !ran);
 }
 
-TEST_F(MoveWitness, KeepsOneVoteForEachRank) {
+TEST_F(MoveWitness, ForgetsTheVotesWhoseCloseWasLost) {
   for (std::uint64_t serial = 1; serial <= 100; ++serial) {
-    witness.receive(source_node, {10, serial}, Invite{7, serial});
+    witness.receive(source_node, {10, serial}, Invite{serial});
+    witness.receive(source_node, {10, serial / 2}, Invite{serial / 2});
   }
-  witness.receive(source_node, {10, 50}, Invite{7, 50});
-  witness.receive(source_node, {10, 100}, Close{});
+  witness.receive(source_node, {10, 101}, Invite{101});
+  witness.receive(source_node, {10, 101}, Close{});
   EXPECT_TRUE(witness.idle());
+}
+
+TEST_F(MoveWitness, KeepsTheVotesThatAreStillOpen) {
+  for (const MoveId open : {MoveId{10, 1}, MoveId{9, 0}}) {
+    witness.receive(source_node, open, Invite{});
+    witness.receive(source_node, {10, 2}, Invite{1});
+    witness.receive(source_node, {10, 2}, Close{});
+    EXPECT_FALSE(witness.idle());
+    witness.receive(source_node, open, Close{});
+  }
 }
 
 TEST_F(MoveWitness, IsLetGoAtOnceByAMoveThatStillCopies) {
