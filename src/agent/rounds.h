@@ -8,13 +8,18 @@
 
 namespace ferry::agent {
 
-// A round may take a core from a rank, and the whole job then waits for that rank. So all nodes
-// begin their rounds together, at multiples of a power of two seconds on the wall clock.
-inline Duration time_to_next_round(Duration last_cpu_time) {
-  constexpr int idle_factor = 250;  // the least time between two rounds, over a round's CPU time
-  Duration period = timeouts::obstacle_check_interval_min;
-  while (period < std::min(idle_factor * last_cpu_time, timeouts::obstacle_check_interval_max))
-    period *= 2;
+// A round may take a core from a rank, and the whole job then waits for that rank. So the period
+// doubles until the rounds take a negligible share of a core. That share falls with the number of
+// ranks, since the more a node has, the less likely it is to have an idle core.
+inline Duration period_of_rounds(Duration period_min, Duration last_cpu_time, std::size_t ranks) {
+  const auto idle_factor = static_cast<int>(250 + 10 * ranks);
+  Duration period = period_min;
+  while (period < std::min(idle_factor * last_cpu_time, timeouts::round_period_max)) period *= 2;
+  return period;
+}
+
+// All nodes begin their rounds together, at multiples of the period on the wall clock.
+inline Duration time_to_next_round(Duration period) {
   return period - unix_time() % period;
 }
 

@@ -18,7 +18,7 @@ constexpr std::size_t announcements_max = 16;
 
 ObstacleWatch::ObstacleWatch(Context& context, Ranks& ranks, Tree& tree)
     : context_(context), ranks_(ranks), tree_(tree), timer_(context.loop), worker_(context.loop) {
-  if (!context.spec.native) schedule(0s);
+  if (!context.spec.native) schedule({});
 }
 
 void ObstacleWatch::on_rank_change(Rank rank) {
@@ -29,8 +29,12 @@ void ObstacleWatch::on_rank_change(Rank rank) {
     announce(rank, movable.error().message);
 }
 
-void ObstacleWatch::schedule(Duration last_cpu_time) {
-  timer_.after(time_to_next_round(last_cpu_time), [this] { check_ranks(); });
+// A new obstacle is confirmed without delay, but obstacles that come and go only double the rounds.
+void ObstacleWatch::schedule(const Round& last) {
+  was_hurried_ = std::exchange(has_new_obstacle_, false) && !was_hurried_;
+  const Duration period = period_of_rounds(timeouts::obstacle_check_interval_min,
+                                           was_hurried_ ? 0s : last.cpu_time, last.findings.size());
+  timer_.after(time_to_next_round(period), [this] { check_ranks(); });
 }
 
 bool ObstacleWatch::has_one_host() const {
@@ -92,8 +96,9 @@ void ObstacleWatch::check_ranks() {
         return std::move(*round);
       },
       [this](const Result<Round>& done) {
-        schedule(done ? done->cpu_time : timeouts::obstacle_check_interval_max);
-        for (const Finding& finding : done.value_or(Round()).findings) take(finding);
+        const Round last = done.value_or(Round{.cpu_time = timeouts::round_period_max});
+        for (const Finding& finding : last.findings) take(finding);
+        schedule(last);
       });
 }
 
@@ -104,6 +109,7 @@ void ObstacleWatch::take(Finding finding) {
   Finding& last = findings_[finding.rank];
   const std::string& text = finding.obstacle.message;
   const bool stays = !text.empty() && text == last.obstacle.message;
+  has_new_obstacle_ |= !text.empty() && !stays;
   finding.since = stays ? last.since : Clock::now();
   last = finding;
   ranks_.set_obstacle(finding.rank, stays ? text : "");

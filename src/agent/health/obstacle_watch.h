@@ -31,7 +31,7 @@ class ObstacleWatch {
     Duration cpu_time{};
   };
 
-  void schedule(Duration last_cpu_time);
+  void schedule(const Round& last);
   bool has_one_host() const;
   // The ranks' pids, by the hosts on which they began, if the whole job is on this node.
   std::map<std::string, image::Neighbours> neighbours_if_alone() const;
@@ -44,6 +44,8 @@ class ObstacleWatch {
   Tree& tree_;
   std::map<Rank, Finding> findings_;  // of the last round, for ranks that are still here
   std::set<std::string> announced_;   // with their digits removed; at most announcements_max
+  bool has_new_obstacle_ = false;     // which the last round was the first to see
+  bool was_hurried_ = false;
   net::Timer timer_;
   net::Worker worker_;
 };

@@ -2,6 +2,7 @@
 
 #include "agent/health/memory_probe.h"
 #include "agent/health/probe.h"
+#include "agent/rounds.h"
 #include "base/log.h"
 #include "base/timeouts/health.h"
 
@@ -38,7 +39,14 @@ SlowNodeWatch::SlowNodeWatch(Context& context, Ranks& ranks, Tree& tree, Moves& 
                                             detector_.receive(from, message, Clock::now());
                                             run();
                                           });
-  next_sample_.after(timeouts::health_sample_interval, [this] { take_metrics(); });
+  schedule_sample();
+}
+
+// A sample that spans only a moment would be noise, so a round that is too near is left out.
+void SlowNodeWatch::schedule_sample() {
+  constexpr Duration period = timeouts::health_sample_interval;
+  const Duration wait = time_to_next_round(period);
+  next_sample_.after(wait < period / 2 ? wait + period : wait, [this] { take_metrics(); });
 }
 
 void SlowNodeWatch::on_rank_message(Rank rank, const protocol::FromRank& message) {
@@ -72,27 +80,24 @@ std::vector<WatchedRank> SlowNodeWatch::find_watched_ranks() {
 }
 
 void SlowNodeWatch::take_metrics() {
-  const auto go_on = [this] {
-    next_sample_.after(timeouts::health_sample_interval, [this] { take_metrics(); });
-  };
   const std::vector<WatchedRank> watched_ranks = find_watched_ranks();
   run();
   tree_.note_extremes(detector_.own_extremes());
   if (watched_ranks.empty() || moves_.is_busy()) {  // the load of a move would look like a slowdown
     counters_.reset();
-    return go_on();
+    return schedule_sample();
   }
   using Reading = Result<std::tuple<Counters, double, double>>;
   worker_.run(
       [watched_ranks] {
         return Reading({read_counters(watched_ranks), probe_cpu(), probe_memory()});
       },
-      [this, go_on](Reading reading) {
+      [this](Reading reading) {
         if (reading) {
           auto& [counters, probe_rate, memory_rate] = *reading;
           enter(std::move(counters), probe_rate, memory_rate);
         }
-        go_on();
+        schedule_sample();
       });
 }
 

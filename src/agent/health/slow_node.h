@@ -21,6 +21,7 @@ class SlowNodeWatch final : Driver<protocol::health::StragglerDetector> {
   using StragglerDetector = protocol::health::StragglerDetector;
 
   std::vector<WatchedRank> find_watched_ranks();
+  void schedule_sample();
   void take_metrics();
   void enter(Counters counters, double probe_rate, double memory_rate);
   void finish_benchmark(protocol::health::BenchmarkResult result, std::optional<NodeId> link_peer);

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/text.h"
+#include "image/proc.h"
 
 namespace ferry::agent {
 namespace {
@@ -118,8 +119,16 @@ std::optional<std::uint64_t> slurm_memory_limit_bytes() {
   return mebibytes > 0 ? std::optional(mebibytes * mebibyte) : std::nullopt;
 }
 
+ProcessSize size_of_process(int pid) {
+  const std::string status = image::read_proc(pid, "status").value_or("");
+  const auto bytes = [&](std::string_view label) {
+    return image::leading_number(image::value_after(status, label)) * kibibyte;
+  };
+  return {bytes("VmRSS"), bytes("RssAnon"), bytes("RssShmem"), bytes("VmHWM")};
+}
+
 std::uint64_t private_memory_bytes(int pid) {
-  return read_number(fmt::format("/proc/{}/status", pid), "RssAnon:").value_or(0) * kibibyte;
+  return size_of_process(pid).private_bytes;
 }
 
 }  // namespace ferry::agent

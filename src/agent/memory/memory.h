@@ -1,12 +1,17 @@
 // How much memory a node has to give, and how much a rank takes.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
 
 namespace ferry::agent {
+
+inline std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
 
 // The smallest amount that the machine or any of this process's control groups has left, without
 // swapping.
@@ -28,6 +33,15 @@ std::vector<OuterLimit> outer_limits();
 
 // What --mem or --mem-per-cpu gives this node, if the agent runs under Slurm with either.
 std::optional<std::uint64_t> slurm_memory_limit_bytes();
+
+// All are 0 for a process that is gone.
+struct ProcessSize {
+  std::uint64_t resident_bytes = 0;
+  std::uint64_t private_bytes = 0;
+  std::uint64_t shared_bytes = 0;
+  std::uint64_t mark_bytes = 0;  // the most that has been resident
+};
+ProcessSize size_of_process(int pid);
 
 // An estimate, used to choose a destination. The booking there uses the manifest's figure.
 std::uint64_t private_memory_bytes(int pid);

@@ -2,13 +2,10 @@
 
 #include <unistd.h>
 
-#include <filesystem>
-
 #include "agent/memory/memory.h"
+#include "agent/rounds.h"
 #include "base/random.h"
 #include "base/timeouts/memory.h"
-#include "image/files/notes.h"
-#include "image/peak_notes.h"
 #include "image/proc.h"
 
 namespace ferry::agent {
@@ -17,44 +14,11 @@ namespace {
 // The job's script, its launcher and srun count against the same limit.
 constexpr std::uint64_t script_bytes = 64 * mebibyte;
 
-// By this much a false mark can rise without a new peak, as a wrapper's children come and go.
-constexpr std::uint64_t mark_noise_bytes = 16 * mebibyte;
-
-std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
-  return bytes - std::min(bytes, taken);
-}
-
-std::uint64_t bytes_in(std::string_view status, std::string_view label) {
-  return image::leading_number(image::value_after(status, label)) * kibibyte;
-}
-
 std::uint64_t resident_bytes_of_step() {
   std::uint64_t bytes = 0;
   for (const int pid : image::with_descendants(getpid()))
-    bytes += bytes_in(image::read_proc(pid, "status").value_or(""), "VmRSS");
+    bytes += size_of_process(pid).resident_bytes;
   return bytes;
-}
-
-// The peaks of the programs that have ended since the last call, by the pids that the rank saw.
-std::map<std::uint64_t, std::uint64_t> take_peak_notes(int keeper_pid) {
-  std::map<std::uint64_t, std::uint64_t> peaks;
-  std::error_code error;
-  std::filesystem::directory_iterator note(image::seen_by(keeper_pid, image::guest_mount), error);
-  for (; !error && note != decltype(note)(); note.increment(error)) {
-    const std::string name = note->path().filename();
-    if (!name.starts_with(image::peak_note_prefix)) continue;
-    std::uint64_t& peak = peaks[image::leading_number(name.substr(image::peak_note_prefix.size()))];
-    peak = std::max(peak,
-                    image::leading_number(image::read_link(note->path()).value_or("")) * kibibyte);
-    unlink(note->path().c_str());
-  }
-  return peaks;
-}
-
-bool is_known_as(int pid, std::uint64_t own_pid) {
-  const std::string status = image::read_proc(pid, "status").value_or("");
-  const auto pids = image::words_of(image::value_after(status, "NSpid"));
-  return !pids.empty() && image::leading_number(pids.back()) == own_pid;
 }
 
 std::optional<std::uint64_t> polled_limit_of(const Context& context) {
@@ -80,9 +44,10 @@ NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
     : ranks_(ranks),
       polled_limit_(polled_limit_of(context)),
       claim_(context.spec.id),
-      sampler_(context.loop) {
-  if (!context.spec.native)
-    sampler_.every(timeouts::peak_memory_sample_interval, [this] { sample(); });
+      next_claim_(context.loop),
+      next_sample_(context.loop),
+      worker_(context.loop) {
+  if (!context.spec.native) schedule_sample({});
 }
 
 std::function<std::uint64_t()> NodeMemory::gauge() const {
@@ -111,21 +76,25 @@ void NodeMemory::claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t g
   arriving_present_bytes_ = present_bytes;
   const std::uint64_t bytes = present_bytes + growth_bytes;
   if (std::exchange(arriving_bytes_, bytes) < bytes) publish_claim();
+  lower_claim_soon();
 }
 
-void NodeMemory::publish_claim() {
-  std::uint64_t bytes = arriving_bytes_;
-  for (const protocol::RankReport& report : ranks_.reports()) {
-    if (!report.exited && peaks_.contains(report.rank)) bytes += peaks_[report.rank].bytes;
-  }
-  claim_.publish(bytes, arriving_bytes_ + sampled_growth_bytes_, arriving_present_bytes_);
+void NodeMemory::forget(Rank rank) {
+  peaks_.erase(rank);
+  sample_.erase(rank);
+  lower_claim_soon();
+}
+
+// On a full node the next sample may be far off, and other jobs wait for the room.
+void NodeMemory::lower_claim_soon() {
+  next_claim_.after(timeouts::peak_memory_sample_interval_min, [this] { publish_claim(); });
 }
 
 // A rank may grow or shrink between the readings, so the worse of two counts.
 std::uint64_t NodeMemory::spare_bytes() {
-  const std::uint64_t growth_before = growth_bytes();
+  const std::uint64_t growth_before = read_all(&RankPeak::Reading::growth_bytes);
   const std::uint64_t available = available_beside_other_jobs();
-  return less(available, std::max(growth_before, growth_bytes()));
+  return less(available, std::max(growth_before, read_all(&RankPeak::Reading::growth_bytes)));
 }
 
 std::uint64_t NodeMemory::spare_bytes_for_leaving() {
@@ -135,106 +104,89 @@ std::uint64_t NodeMemory::spare_bytes_for_leaving() {
 
 // As in spare_bytes(), a rank may grow or shrink between the readings. More room is the safe error.
 void NodeMemory::begin_order() {
-  const auto used_bytes = [this] {
-    std::uint64_t bytes = 0;
-    for (const protocol::RankReport& report : ranks_.reports()) bytes += measure(report.rank).bytes;
-    return bytes;
-  };
-  const std::uint64_t used_before = used_bytes();
+  const std::uint64_t used_before = read_all(&RankPeak::Reading::bytes);
   const std::uint64_t available = available_bytes();
-  room_ = {random_number(), available + std::max(used_before, used_bytes())};
+  room_ = {random_number(), available + std::max(used_before, read_all(&RankPeak::Reading::bytes))};
 }
 
 protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {
-  const Use use = measure(rank);
-  update_peak(rank, use);
-  add_ended_programs(rank, peaks_[rank].sampled_pids);
-  return {bytes, peaks_[rank].bytes, std::min(bytes, use.shared_bytes), room_};
+  const auto peak = peak_of(rank);
+  if (!peak) return {bytes, 0, 0, room_};
+  const std::uint64_t shared_bytes = peak->read().shared_bytes;
+  return {bytes, peak->bytes(), std::min(bytes, shared_bytes), room_};
 }
 
 void NodeMemory::begin_replay(Rank rank) {
-  update_peak(rank, measure(rank));
-  peaks_[rank].is_replaying = true;
+  if (const auto peak = peak_of(rank)) peak->begin_replay();
 }
 
 void NodeMemory::end_replay(Rank rank) {
-  if (peaks_.contains(rank) && peaks_[rank].is_replaying) adopt(rank, peaks_[rank].bytes);
+  if (const auto peak = peak_of(rank)) peak->end_replay();
 }
 
 void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
-  const Use use = measure(rank);
-  Peak& peak = peaks_[rank] = {std::max(peak_bytes, use.bytes)};
+  forget(rank);
+  if (const auto peak = peak_of(rank)) peak->arrive(peak_bytes);
   publish_claim();
-  if (use.mark_bytes <= peak.bytes + mark_noise_bytes) return;
-  peak.false_mark_bytes = use.raw_mark_bytes + mark_noise_bytes;
 }
 
-// A new process counts only from its second sample on, since until its exec it shows its parent's
-// size once more.
-void NodeMemory::sample() {
-  sampled_growth_bytes_ = 0;
+std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank) {
+  const auto process = ranks_.process(rank);
+  if (!process) return nullptr;
+  std::shared_ptr<RankPeak>& peak = peaks_[rank];
+  using enum RankPeak::Counts;
+  if (!peak) {
+    peak = std::make_shared<RankPeak>(process->keeper_pid(), process->pid(),
+                                      is_polled() ? resident_pages : private_pages);
+  }
+  return peak;
+}
+
+NodeMemory::Peaks NodeMemory::live_peaks() {
+  Peaks peaks;
   for (const protocol::RankReport& report : ranks_.reports()) {
-    if (report.exited) continue;
-    std::vector<int> pids = pids_of(report.rank);
-    const std::vector<int> earlier = std::exchange(peaks_[report.rank].sampled_pids, pids);
-    std::erase_if(pids, [&](int pid) { return std::ranges::count(earlier, pid) == 0; });
-    sampled_growth_bytes_ += update_peak(report.rank, measure(pids));
-    add_ended_programs(report.rank, pids);
+    if (const auto peak = report.exited ? nullptr : peak_of(report.rank)) peaks[report.rank] = peak;
   }
-  publish_claim();
+  return peaks;
 }
 
-// Each ran beside the processes that were sampled before it ended, and beside the main one, which
-// may be too young for that. It may itself still be exiting.
-void NodeMemory::add_ended_programs(Rank rank, const std::vector<int>& sampled_pids) {
-  const auto process = ranks_.process(rank);
-  Peak& peak = peaks_[rank];
-  if (!process || peak.is_replaying) return;
-  for (const auto& note : take_peak_notes(process->keeper_pid())) {
-    std::vector<int> others = sampled_pids;
-    if (std::ranges::count(others, process->pid()) == 0) others.push_back(process->pid());
-    std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });
-    peak.bytes = std::max(peak.bytes, measure(others).bytes + note.second);
-  }
-}
-
-std::vector<int> NodeMemory::pids_of(Rank rank) const {
-  const auto process = ranks_.process(rank);
-  return process ? image::with_descendants(process->keeper_pid()) : std::vector<int>();
-}
-
-// The kernel can drop the pages of files, but Slurm counts them.
-NodeMemory::Use NodeMemory::measure(const std::vector<int>& pids) const {
-  Use use;
-  for (const int pid : pids) {
-    const std::string status = image::read_proc(pid, "status").value_or("");
-    const std::uint64_t resident = bytes_in(status, "VmRSS");
-    const std::uint64_t counted = is_polled() ? resident : bytes_in(status, "RssAnon");
-    use.bytes += counted;
-    use.shared_bytes += is_polled() ? 0 : bytes_in(status, "RssShmem");
-    use.mark_bytes += counted + less(bytes_in(status, "VmHWM"), resident);
-    use.raw_mark_bytes += bytes_in(status, "VmHWM");
-  }
-  return use;
-}
-
-std::uint64_t NodeMemory::update_peak(Rank rank, const Use& use) {
-  Peak& peak = peaks_[rank];
-  if (!peak.is_replaying) {
-    const bool is_mark_true = use.raw_mark_bytes > peak.false_mark_bytes;
-    peak.bytes = std::max(peak.bytes, is_mark_true ? use.mark_bytes : use.bytes);
-  }
-  return less(peak.bytes, use.bytes);
-}
-
-std::uint64_t NodeMemory::growth_bytes() {
+std::uint64_t NodeMemory::read_all(std::uint64_t RankPeak::Reading::* amount) {
   std::uint64_t bytes = 0;
-  for (const protocol::RankReport& report : ranks_.reports()) {
-    if (report.exited) continue;
-    add_ended_programs(report.rank, peaks_[report.rank].sampled_pids);
-    bytes += update_peak(report.rank, measure(report.rank));
-  }
+  for (const auto& [rank, peak] : live_peaks()) bytes += peak->read().*amount;
   return bytes;
+}
+
+void NodeMemory::schedule_sample(Duration last_cpu_time) {
+  next_sample_.after(time_to_next_round(period_of_rounds(timeouts::peak_memory_sample_interval_min,
+                                                         last_cpu_time, sample_.size())),
+                     [this] { sample(); });
+}
+
+void NodeMemory::sample() {
+  using Round = Result<std::pair<Sample, Duration>>;
+  worker_.run(
+      [peaks = live_peaks()] {
+        const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
+        Sample sample;
+        for (const auto& [rank, peak] : peaks) sample[rank] = peak->sample();
+        return Round({std::move(sample), read_clock(CLOCK_THREAD_CPUTIME_ID) - began});
+      },
+      [this](Round round) {
+        if (round) sample_ = std::move(round->first);
+        schedule_sample(round ? round->second : Duration());
+        publish_claim();
+      });
+}
+
+void NodeMemory::publish_claim() {
+  std::uint64_t bytes = arriving_bytes_;
+  std::uint64_t growth_bytes = arriving_bytes_;
+  for (const auto& [rank, peak] : peaks_) {
+    if (!ranks_.process(rank)) continue;
+    bytes += peak->bytes();
+    growth_bytes += sample_.contains(rank) ? sample_[rank].growth_bytes : 0;
+  }
+  claim_.publish(bytes, growth_bytes, arriving_present_bytes_);
 }
 
 }  // namespace ferry::agent

@@ -3,10 +3,11 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "agent/hosting/ranks.h"
 #include "agent/memory/memory_claim.h"
+#include "agent/memory/rank_peak.h"
+#include "net/worker.h"
 #include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
@@ -30,7 +31,7 @@ class NodeMemory {
   // The same with those ranks as they are now, and with their arrivals complete.
   std::uint64_t available_beside_other_arrivals() const;
   // Tells those jobs how much is promised to arriving ranks. They learn of a fall only at adopt()
-  // or the next sample, so an arrival is never left out.
+  // or a little later, so an arrival is never left out.
   void claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes);
 
   // What would be left with every rank at its peak.
@@ -44,45 +45,38 @@ class NodeMemory {
   // For a leaving rank of this present size. Its peak is that on any node so far.
   protocol::move::MemoryNeeds needs_of(Rank rank, std::uint64_t bytes);
 
-  // A replay's snapshot and log raise the kernel's mark of a rank's peak, but are not the rank's.
+  // See RankPeak.
   void begin_replay(Rank rank);
   void end_replay(Rank rank);
   void adopt(Rank rank, std::uint64_t peak_bytes);
-  void forget(Rank rank) { peaks_.erase(rank); }
+  void forget(Rank rank);
+
+  using Sample = std::map<Rank, RankPeak::Reading>;
+  const Sample& last_sample() const { return sample_; }
 
  private:
-  struct Use {
-    std::uint64_t bytes = 0;
-    std::uint64_t shared_bytes = 0;    // in shared memory, unless `bytes` includes that
-    std::uint64_t mark_bytes = 0;      // the most so far, by the kernel
-    std::uint64_t raw_mark_bytes = 0;  // with the pages of files; it changes only at a new peak
-  };
-  struct Peak {
-    std::uint64_t bytes = 0;
-    bool is_replaying = false;
-    std::uint64_t false_mark_bytes = 0;  // a raw mark up to this is ferry's own
-    std::vector<int> sampled_pids;       // its processes at the last sample
-  };
+  using Peaks = std::map<Rank, std::shared_ptr<RankPeak>>;
 
   std::uint64_t available_beside(MemoryClaim::Until until) const;
-  std::vector<int> pids_of(Rank rank) const;
-  Use measure(Rank rank) const { return measure(pids_of(rank)); }
-  Use measure(const std::vector<int>& pids) const;
-  std::uint64_t update_peak(Rank rank, const Use& use);  // returns how far the rank is below it
+  std::shared_ptr<RankPeak> peak_of(Rank rank);  // null if the rank does not run here
+  Peaks live_peaks();
+  std::uint64_t read_all(std::uint64_t RankPeak::Reading::* amount);  // the sum over the ranks
+  void schedule_sample(Duration last_cpu_time);
   void sample();
   void publish_claim();
-  void add_ended_programs(Rank rank, const std::vector<int>& sampled_pids);
-  std::uint64_t growth_bytes();
+  void lower_claim_soon();
 
   Ranks& ranks_;
   std::optional<std::uint64_t> polled_limit_;
-  std::map<Rank, Peak> peaks_;
+  Peaks peaks_;
+  Sample sample_;
   protocol::move::SourceRoom room_;  // at the latest order
   MemoryClaim claim_;
   std::uint64_t arriving_bytes_ = 0;  // at their peaks
   std::uint64_t arriving_present_bytes_ = 0;
-  std::uint64_t sampled_growth_bytes_ = 0;
-  net::Timer sampler_;  // finds the peaks of children that end, and those that a false mark hides
+  net::Timer next_claim_;
+  net::Timer next_sample_;
+  net::Worker worker_;
 };
 
 }  // namespace ferry::agent

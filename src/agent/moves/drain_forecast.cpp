@@ -1,8 +1,6 @@
 #include "agent/moves/drain_forecast.h"
 
-#include "agent/memory/memory.h"
 #include "agent/rounds.h"
-#include "image/proc.h"
 
 namespace ferry::agent {
 namespace {
@@ -21,25 +19,15 @@ bool is_far_off(std::uint64_t known_bytes, std::uint64_t bytes) {
   return high - low > high / 16;
 }
 
-std::uint64_t memory_below(int keeper_pid) {
-  std::uint64_t bytes = 0;
-  for (const int pid : image::with_descendants(keeper_pid)) {
-    if (pid != keeper_pid) bytes += private_memory_bytes(pid);
-  }
-  return bytes;
-}
-
 }  // namespace
 
 DrainForecast::DrainForecast(MoveContext& move_context)
     : move_context_(move_context),
       bytes_per_second_(interface_bytes_per_second()),
       next_peer_(move_context.context.loop),
-      next_round_(move_context.context.loop),
-      worker_(move_context.context.loop) {
+      next_round_(move_context.context.loop) {
   if (bytes_per_second_ == 0) bytes_per_second_ = assumed_bytes_per_second;
-  if (!move_context.context.spec.native)
-    next_round_.after(time_to_next_round({}), [this] { look(); });
+  if (!move_context.context.spec.native) schedule();
 }
 
 protocol::drain::Cargo DrainForecast::cargo() const {
@@ -55,29 +43,15 @@ protocol::DrainEstimate DrainForecast::estimate() const {
   return {all.bytes, all.copy_time(bytes_per_second_)};
 }
 
-void DrainForecast::look() {
-  std::map<Rank, int> keepers;
-  for (const protocol::RankReport& report : move_context_.ranks.reports()) {
-    if (const auto process = move_context_.ranks.process(report.rank))
-      keepers[report.rank] = process->keeper_pid();
-  }
-  worker_.run(
-      [keepers]() -> Result<Round> {
-        const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
-        Sizes sizes;
-        for (const auto& [rank, pid] : keepers) sizes[rank] = memory_below(pid);
-        return Round{std::move(sizes), read_clock(CLOCK_THREAD_CPUTIME_ID) - began};
-      },
-      [this](const Result<Round>& round) {
-        next_round_.after(time_to_next_round(round.value_or(Round()).cpu_time), [this] { look(); });
-        if (round) take(round->memory_bytes);
-      });
+void DrainForecast::schedule() {
+  next_round_.after(time_to_next_round(timeouts::drain_forecast_interval), [this] { look(); });
 }
 
-void DrainForecast::take(const Sizes& memory_bytes) {
+void DrainForecast::look() {
+  schedule();
   std::erase_if(memory_bytes_, [&](const auto& each) { return !move_context_.hosts(each.first); });
-  for (const auto& [rank, bytes] : memory_bytes) {
-    if (is_far_off(memory_bytes_[rank], bytes)) memory_bytes_[rank] = bytes;
+  for (const auto& [rank, size] : move_context_.memory.last_sample()) {
+    if (is_far_off(memory_bytes_[rank], size.bytes)) memory_bytes_[rank] = size.bytes;
   }
   const bool is_at_rest = move_context_.cordon == protocol::Cordon::open &&
                           move_context_.leaving.empty() && !move_context_.ended;

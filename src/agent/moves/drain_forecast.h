@@ -18,13 +18,9 @@ class DrainForecast {
 
  private:
   using Sizes = std::map<Rank, std::uint64_t>;
-  struct Round {
-    Sizes memory_bytes;
-    Duration cpu_time{};
-  };
 
+  void schedule();
   void look();
-  void take(const Sizes& memory_bytes);
   protocol::drain::Cargo cargo() const;
   std::vector<NodeId> choose_peers() const;
   void probe(std::vector<NodeId> peers, std::optional<double> best);
@@ -39,7 +35,6 @@ class DrainForecast {
   std::optional<PathProbe> probe_;
   net::Timer next_peer_;
   net::Timer next_round_;
-  net::Worker worker_;
 };
 
 }  // namespace ferry::agent

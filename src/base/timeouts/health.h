@@ -25,6 +25,8 @@ constexpr Duration health_recovery_max = 1h;
 constexpr Duration announced_deadline_max = 1h;
 // A deadline that is announced again differs by its rounding and the command's delay.
 constexpr Duration announced_deadline_jitter = 2s;
+// How often the estimate of a drain takes up the ranks' sampled sizes.
+constexpr Duration drain_forecast_interval = 1s;
 // The interval between measurements of the link for the estimate of a drain. Each takes the link
 // from the job for up to half a second.
 constexpr Duration drain_forecast_probe_interval = 30min;
@@ -40,7 +42,8 @@ constexpr Duration sigterm_drain_retry_max = 5min;
 // The interval between checks of the ranks. It doubles until the checks take a negligible share of
 // a core.
 constexpr Duration obstacle_check_interval_min = 1s;
-constexpr Duration obstacle_check_interval_max = 64s;
+// The longest period of any round in which an agent looks at its ranks.
+constexpr Duration round_period_max = 128s;
 // How long a transient obstacle may last before the user is told. A child process that lives longer
 // is probably not a call of system().
 constexpr Duration transient_obstacle_max = 15s;

@@ -119,7 +119,7 @@ ChildrenUse read_children_use() {
 // its commands, for each of which it waits. So they do not count for a child that has waited often,
 // and has lasted long enough to be sampled.
 void note_peak_of_children(const ChildrenUse& before) {
-  constexpr long brief_cpu_ms_max = 2 * timeouts::peak_memory_sample_interval / 1ms;
+  constexpr long brief_cpu_ms_max = 2 * timeouts::peak_memory_sample_interval_min / 1ms;
   constexpr long few_waits_max = 100;
   const ChildrenUse after = read_children_use();
   const long faults = after.faults - before.faults;

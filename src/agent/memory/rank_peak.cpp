@@ -1,0 +1,125 @@
+#include "agent/memory/rank_peak.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <map>
+#include <utility>
+
+#include "agent/memory/memory.h"
+#include "image/files/notes.h"
+#include "image/peak_notes.h"
+#include "image/proc.h"
+
+namespace ferry::agent {
+namespace {
+
+// By this much a false mark can rise without a new peak, as a wrapper's children come and go.
+constexpr std::uint64_t mark_noise_bytes = 16 * mebibyte;
+
+// The peaks of the programs that have ended since the last call, by the pids that the rank saw.
+std::map<std::uint64_t, std::uint64_t> take_peak_notes(int keeper_pid) {
+  std::map<std::uint64_t, std::uint64_t> peaks;
+  std::error_code error;
+  std::filesystem::directory_iterator note(image::seen_by(keeper_pid, image::guest_mount), error);
+  for (; !error && note != decltype(note)(); note.increment(error)) {
+    const std::string name = note->path().filename();
+    if (!name.starts_with(image::peak_note_prefix)) continue;
+    std::uint64_t& peak = peaks[image::leading_number(name.substr(image::peak_note_prefix.size()))];
+    peak = std::max(peak,
+                    image::leading_number(image::read_link(note->path()).value_or("")) * kibibyte);
+    unlink(note->path().c_str());
+  }
+  return peaks;
+}
+
+bool is_known_as(int pid, std::uint64_t own_pid) {
+  const std::string status = image::read_proc(pid, "status").value_or("");
+  const auto pids = image::words_of(image::value_after(status, "NSpid"));
+  return !pids.empty() && image::leading_number(pids.back()) == own_pid;
+}
+
+}  // namespace
+
+RankPeak::Reading RankPeak::read() {
+  const std::scoped_lock lock(mutex_);
+  add_ended_programs(sampled_pids_);
+  return update(measure_all());
+}
+
+// A new process counts only from its second sample on, since until its exec it shows its parent's
+// size once more.
+RankPeak::Reading RankPeak::sample() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<int> pids = image::with_descendants(keeper_pid_);
+  const std::vector<int> earlier = std::exchange(sampled_pids_, pids);
+  std::erase_if(pids,
+                [&](int pid) { return pid != pid_ && std::ranges::count(earlier, pid) == 0; });
+  const Reading reading = update(measure(pids));
+  add_ended_programs(pids);
+  return reading;
+}
+
+void RankPeak::begin_replay() {
+  const std::scoped_lock lock(mutex_);
+  update(measure_all());
+  is_replaying_ = true;
+}
+
+void RankPeak::end_replay() {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(is_replaying_, false)) discount_mark(bytes_);
+}
+
+void RankPeak::arrive(std::uint64_t peak_bytes) {
+  const std::scoped_lock lock(mutex_);
+  discount_mark(peak_bytes);
+}
+
+void RankPeak::discount_mark(std::uint64_t peak_bytes) {
+  const Use use = measure_all();
+  bytes_ = std::max(peak_bytes, use.bytes);
+  sampled_pids_.clear();
+  const bool is_false = use.mark_bytes > bytes_ + mark_noise_bytes;
+  false_mark_bytes_ = is_false ? use.raw_mark_bytes + mark_noise_bytes : 0;
+}
+
+// Each ran beside the processes that were sampled before it ended, and beside the main one, which
+// may be too young for that. It may itself still be exiting.
+void RankPeak::add_ended_programs(const std::vector<int>& sampled_pids) {
+  if (is_replaying_) return;
+  for (const auto& note : take_peak_notes(keeper_pid_)) {
+    std::vector<int> others = sampled_pids;
+    if (std::ranges::count(others, pid_) == 0) others.push_back(pid_);
+    std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });
+    bytes_ = std::max(bytes(), measure(others).bytes + note.second);
+  }
+}
+
+RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
+  const bool counts_resident = counts_ == Counts::resident_pages;
+  Use use;
+  for (const int pid : pids) {
+    const ProcessSize size = size_of_process(pid);
+    const std::uint64_t counted = counts_resident ? size.resident_bytes : size.private_bytes;
+    use.bytes += counted;
+    use.shared_bytes += counts_resident ? 0 : size.shared_bytes;
+    use.mark_bytes += counted + less(size.mark_bytes, size.resident_bytes);
+    use.raw_mark_bytes += size.mark_bytes;
+  }
+  return use;
+}
+
+RankPeak::Use RankPeak::measure_all() const {
+  return measure(image::with_descendants(keeper_pid_));
+}
+
+RankPeak::Reading RankPeak::update(const Use& use) {
+  if (!is_replaying_) {
+    const bool is_mark_true = use.raw_mark_bytes > false_mark_bytes_;
+    bytes_ = std::max(bytes(), is_mark_true ? use.mark_bytes : use.bytes);
+  }
+  return {use.bytes, use.shared_bytes, less(bytes_, use.bytes)};
+}
+
+}  // namespace ferry::agent
