@@ -1,2 +1,2 @@
-ferry_library(base USES fmt::fmt-header-only Threads::Threads)
+ferry_library(base USES ferry_fmt Threads::Threads)
 target_compile_definitions(ferry_base PUBLIC FERRY_VERSION="${PROJECT_VERSION}")

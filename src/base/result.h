@@ -1,7 +1,7 @@
 // Failures that a user can cause or meet are values. Bugs are FERRY_CHECKs.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cerrno>
 #include <cstdint>
