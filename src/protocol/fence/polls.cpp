@@ -19,13 +19,19 @@ NodeList node_list_of(std::span<const NodeView> nodes) {
   return node_list;
 }
 
+void Polls::Poll::account_for(Rank rank) {
+  if (!is_missing(rank)) return;
+  missing[rank] = false;
+  --missing_count;
+  in_lock_call.erase(rank);
+}
+
 void Polls::start(Question question, const NodeList& node_list, Instant now) {
   const PollId id = question.fence.id;
-  Poll& poll = polls_[id] = {std::move(question), now};
-  for (Rank rank = 0; rank < rank_count_; ++rank) poll.missing.insert(rank);
-  for (const Rank rank : node_list.exited) poll.missing.erase(rank);
+  Poll& poll = polls_[id] = {std::move(question), now, std::vector(rank_count_, true), rank_count_};
+  for (const Rank rank : node_list.exited) poll.account_for(rank);
   const std::vector<Holder>& holders = poll.question.fence.holders;
-  if (holders.size() == 1) poll.missing.erase(holders.front().rank);
+  if (holders.size() == 1) poll.account_for(holders.front().rank);
   poll.destinations = {node_list.destinations.begin(), node_list.destinations.end()};
   poll.retry.start(now);
   complete_if_all_answered(poll);
@@ -54,12 +60,9 @@ void Polls::receive(NodeId from, const Answer& answer) {
   if (!poll.is_asking()) return;
   for (const auto& [path, rank] : answer.written) poll.writers[path][rank] = from;
   for (const auto& [rank, holder] : answer.in_lock_call) {
-    if (poll.missing.contains(rank)) poll.in_lock_call[rank] = holder;
+    if (poll.is_missing(rank)) poll.in_lock_call[rank] = holder;
   }
-  for (const Rank rank : answer.fenced) {
-    poll.missing.erase(rank);
-    poll.in_lock_call.erase(rank);
-  }
+  for (const Rank rank : answer.fenced) poll.account_for(rank);
   complete_if_all_answered(poll);
 }
 
@@ -95,7 +98,8 @@ void Polls::ask(Poll& poll, NodeId node) {
 void Polls::ask_again_or_fail(Poll& poll, Instant now) {
   if (!poll.in_lock_call.empty() && now - poll.began >= timeouts::fence_lock_call)
     return fail(poll, poll.in_lock_call.begin()->first, poll.in_lock_call.begin()->second);
-  if (now - poll.began >= timeouts::fence_silence) return fail(poll, *poll.missing.begin(), {});
+  if (now - poll.began >= timeouts::fence_silence)
+    return fail(poll, std::ranges::find(poll.missing, true) - poll.missing.begin(), {});
   for (NodeId node = 0; node < node_count_; ++node) {
     const bool likely = poll.unfinished.contains(node) || poll.destinations.contains(node);
     if (likely || now - poll.began >= timeouts::fence_ask_all) ask(poll, node);
@@ -103,7 +107,7 @@ void Polls::ask_again_or_fail(Poll& poll, Instant now) {
 }
 
 void Polls::complete_if_all_answered(Poll& poll) {
-  if (!poll.missing.empty()) return;
+  if (poll.missing_count > 0) return;
   poll.retry.stop();
   actions_.emplace_back(Complete{poll.question.fence.id, std::move(poll.writers)});
 }

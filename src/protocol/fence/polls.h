@@ -45,8 +45,8 @@ class Polls {
 
   void start(Question question, const NodeList& node_list, Instant now);
 
-  // Lifts the fence. Call it only if the poll has no fence, or if one end of the transfer is known to
-  // hold each lock. Returns the number of messages that the poll took.
+  // Lifts the fence. Call it only if the poll has no fence, or if one end of the transfer is known
+  // to hold each lock. Returns the number of messages that the poll took.
   std::uint32_t end(PollId id);
 
   void receive(NodeId from, const Answer& answer);
@@ -58,9 +58,10 @@ class Polls {
 
  private:
   struct Poll {
-    Question question;            // never changes
-    Instant began;                // the timeouts of the poll count from here
-    std::set<Rank> missing;       // no node has answered for these; only shrinks
+    Question question;          // never changes
+    Instant began;              // the timeouts of the poll count from here
+    std::vector<bool> missing;  // by rank: no node has answered for it; only turns false
+    std::uint32_t missing_count = 0;
     std::map<Rank, Rank> in_lock_call;  // some of `missing`, and the holders that they wait for
     std::set<NodeId> destinations;
     // Nodes that were asked, and are silent or have a rank in a lock call.
@@ -70,6 +71,8 @@ class Polls {
     move::Retry retry{timeouts::fence_retry};  // stopped once the poll is complete or has failed
     std::uint32_t messages = 0;                // sent and received; only grows
 
+    void account_for(Rank rank);
+    bool is_missing(Rank rank) const { return rank < missing.size() && missing[rank]; }
     bool is_asking() const { return retry.due() != never; }
   };
 

@@ -7,14 +7,6 @@
 
 namespace ferry::agent {
 
-namespace {
-
-std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
-  return bytes - std::min(bytes, taken);
-}
-
-}  // namespace
-
 void Bookings::Room::take(std::uint64_t present_bytes, std::uint64_t growth_bytes) {
   bytes = less(bytes, present_bytes);
   bytes_at_peaks = less(bytes_at_peaks, present_bytes + growth_bytes);

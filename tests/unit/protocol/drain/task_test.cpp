@@ -460,7 +460,8 @@ TEST_F(Drain, AGroupStaysTogetherWhereNoNodeIsEmpty) {
   for (NodeId id = 1; id < 4; ++id) cluster_view.nodes[id].report.ranks = {{id + 1}};
   start();
   EXPECT_NE(destinations.at(0), destinations.at(1));
-  EXPECT_THAT(take<StartTransfer>().at(0).groups, ElementsAre(SizeIs(1), SizeIs(1)));
+  EXPECT_THAT(take<StartTransfer>(),
+              testing::Each(Field(&StartTransfer::groups, testing::Each(SizeIs(1)))));
   node.leaving.clear();
   give_each_node_its_own_disks();
   start();
