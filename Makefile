@@ -58,6 +58,12 @@ slow-nodes: everything
 	FERRY_BUILD=$(BUILD) bench/slow-nodes narrow-link
 	FERRY_BUILD=$(BUILD) bench/slow-nodes healthy
 
+# About ten minutes, as root, on 32 idle cores.
+.PHONY: full-node
+full-node: everything
+	@scripts/install-packages bench
+	FERRY_BUILD=$(BUILD) bench/full-node $(FULL_NODE)
+
 # As root, on an idle machine with 16 GB free. STORMS takes options: make storms STORMS="--samples 3"
 .PHONY: storms
 storms: everything

@@ -118,7 +118,7 @@ def test_nodes_drained_together_send_nothing_to_each_other(ferry):
 
 
 def test_ranks_of_a_drain_freeze_together(ferry):
-    trial = Trial(ferry, "-n 2 --local 2 --spares 1")
+    trial = Trial(ferry, "-n 6 --local 3 --slots 3")  # so its two ranks go in two transfers
     trial.holds.arm("source.prepare")
     trial.holds.arm("source.copy")
     command = trial.begin("drain", "local0")
@@ -127,7 +127,7 @@ def test_ranks_of_a_drain_freeze_together(ferry):
     trial.holds.wait("source.copy")  # but it does not wait for ever
     trial.holds.release("source.copy")
     trial.holds.release("source.prepare")
-    command.wait().ok()
+    assert {node for _, node in ways(command.wait().ok().json())} == {"local1", "local2"}
     trial.finish()
 
 

@@ -17,7 +17,7 @@ Source::Source(move::Source::Plan plan, std::vector<Members> groups, move::Timin
       timing_(timing),
       move_(std::move(plan), timing, now),
       ties_(roster_.going()),
-      last_to_end_(roster_.going_ranks().at(0)) {
+      last_to_end_(roster_.going_ranks()) {
   for (const Rank rank : roster_.going_ranks()) records_[rank].finding.rank = rank;
   advance(now);
 }
@@ -108,33 +108,34 @@ bool Source::takes_part(const Member& member) const {
 
 void Source::translate(move::Source::Action action, Instant now) {
   using Move = move::Source;
-  std::visit(Overloaded{
-                 [&](move::Send& send) { forward(std::move(send)); },
-                 [&](Move::Inspect&) { begin(Step::inspect); },
-                 [&](Move::Precopy&) { begin(Step::precopy); },
-                 [&](Move::Replay&) { step_ = Step::gather; },
-                 [&](Move::Flush&) {
-                   flush_ends_ = now + timing_.flush;
-                   begin(Step::flush);
-                 },
-                 [&](Move::Freeze&) { begin(Step::stop_twins); },
-                 [&](Move::Copy&) {
-                   step_ = Step::send_cargo;
-                   awaits_poll_ = true;
-                   actions_.emplace_back(Poll{true});
-                   actions_.emplace_back(SendCargo{true});
-                 },
-                 [&](Move::ResumeAtSource&) {
-                   step_ = Step::resume;
-                   flush_ends_ = never;
-                   roster_.stop_notices();
-                   for (const GroupIndex group : roster_.going()) resume(group);
-                 },
-                 [&](Move::KillSourceCopy&) { actions_.emplace_back(Retire{roster_.going_ranks()}); },
-                 [&](Move::Locate&) { locate_next(); },
-                 [&](auto& other) { actions_.emplace_back(other); },
-             },
-             action);
+  std::visit(
+      Overloaded{
+          [&](move::Send& send) { forward(std::move(send)); },
+          [&](Move::Inspect&) { begin(Step::inspect); },
+          [&](Move::Precopy&) { begin(Step::precopy); },
+          [&](Move::Replay&) { step_ = Step::gather; },
+          [&](Move::Flush&) {
+            flush_ends_ = now + timing_.flush;
+            begin(Step::flush);
+          },
+          [&](Move::Freeze&) { begin(Step::stop_twins); },
+          [&](Move::Copy&) {
+            step_ = Step::send_cargo;
+            awaits_poll_ = true;
+            actions_.emplace_back(Poll{true});
+            actions_.emplace_back(SendCargo{true});
+          },
+          [&](Move::ResumeAtSource&) {
+            step_ = Step::resume;
+            flush_ends_ = never;
+            roster_.stop_notices();
+            for (const GroupIndex group : roster_.going()) resume(group);
+          },
+          [&](Move::KillSourceCopy&) { actions_.emplace_back(Retire{roster_.going_ranks()}); },
+          [&](Move::Locate&) { locate_next(); },
+          [&](auto& other) { actions_.emplace_back(other); },
+      },
+      action);
 }
 
 void Source::on_done(Work work, Instant now) {
@@ -209,7 +210,8 @@ void Source::locate_next() {
 // The ranks commit in one step, so one that has arrived shows the commit. But each takes its locks
 // by itself, and the transfer's end lifts their fence. So that end needs word of them all.
 void Source::on_located(Rank rank, Epoch epoch, Instant now) {
-  if (step_ != Step::vote || !awaited_.contains(rank) || epoch <= roster_.member(rank).epoch) return;
+  if (step_ != Step::vote || !awaited_.contains(rank) || epoch <= roster_.member(rank).epoch)
+    return;
   awaited_.erase(rank);
   move_.on_located(awaited_.empty(), now);
   advance(now);
@@ -238,7 +240,7 @@ void Source::receive(NodeId from, const Message& message, Instant now) {
     move_.receive(from, *news, now);
   advance(now);
   if (const auto* notice = std::get_if<Notice>(&message.body)) {
-    ++notices_;
+    ++messages_;
     if (notice->wants_answer && may_drop()) tell_destination(Notice{});
   }
 }
@@ -272,7 +274,7 @@ void Source::send_prepares() {
 }
 
 Message& Source::tell_destination(decltype(Message::body) body) {
-  notices_ += std::holds_alternative<Notice>(body) ? 1 : 0;
+  messages_ += std::holds_alternative<Notice>(body) ? 1 : 0;
   Send send{plan().destination, {plan().id, std::move(body), roster_.drops()}};
   return std::get<Send>(actions_.emplace_back(std::move(send))).message;
 }

@@ -79,6 +79,7 @@ class Source {
   void receive(NodeId from, const Message& message, Instant now);
   void hear_witness(NodeId from, const move::FromWitness& message, Instant now);
   void tick(Instant now);
+  void count_messages(std::uint32_t count) { messages_ += count; }  // of the tree
 
   // As in move::Source.
   void choose_method(bool precopies, Instant now);
@@ -137,14 +138,15 @@ class Source {
   void resume(GroupIndex group);
   void drop_unflushed(Instant now);
   Failure failure_of(Rank rank) const;  // without a reason unless it has failed
+  std::uint32_t share_of_messages(Rank rank) const;
   bool may_drop() const { return !has_consented_ && step_ != Step::resume; }
 
   Roster roster_;  // does not change once has_consented_
   move::Timing timing_;
   move::Source move_;
-  Step step_ = Step::inspect;  // never goes back
-  std::set<Rank> awaited_;     // of those that go, the ranks that have not done step_
-  std::set<Rank> resuming_;    // each rank resumes once at most
+  Step step_ = Step::inspect;       // never goes back
+  std::set<Rank> awaited_;          // of those that go, the ranks that have not done step_
+  std::set<Rank> resuming_;         // each rank resumes once at most
   std::map<Rank, Record> records_;  // of every rank
   std::vector<GroupIndex> ties_;    // for each group; equal for those that go or stay together
   std::vector<Needs> needs_;        // until the destination has them all
@@ -154,8 +156,8 @@ class Source {
   bool uses_other_paths_ = false;   // only turns true
   bool has_lost_stream_ = false;    // and that has aborted the whole transfer
   std::optional<Rank> late_cause_;  // whose failure after the consent has done that
-  Rank last_to_end_ = 0;            // its outcome has the messages that all have in common
-  std::uint32_t notices_ = 0;       // sent and received
+  std::vector<Rank> last_to_end_;   // their outcomes share the messages that all have in common
+  std::uint32_t messages_ = 0;      // of those, the ones that move_ does not count
   std::vector<Action> actions_;
 };
 

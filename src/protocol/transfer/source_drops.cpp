@@ -19,7 +19,8 @@ void Source::abort(Failure failure, Instant now) {
 }
 
 // A rank's own failure says more than that of another rank. It also says more than a lost stream,
-// since a copy that fails here cancels its streams, and the destination's word of that may be first.
+// since a copy that fails here cancels its streams, and the destination's word of that may be
+// first.
 void Source::drop(Rank rank, Failure failure, Instant now) {
   const Ending ending = move_.outcome().ending;
   if (has_ended(rank) || ending == Ending::committed || ending == Ending::planned) return;
@@ -56,7 +57,7 @@ void Source::leave_behind(const Drop& drop, Instant now) {
     resume(group);
   }
   if (roster_.is_empty()) return move_.abort(drop.failure.reason, drop.failure.retry_policy, now);
-  last_to_end_ = roster_.going_ranks().front();
+  last_to_end_ = roster_.going_ranks();
 }
 
 void Source::resume(GroupIndex group) {
@@ -84,7 +85,8 @@ MoveReport Source::report(Rank rank) const {
 Failure Source::failure_of(Rank rank) const {
   const move::Outcome& common = move_.outcome();
   const Drop* drop = roster_.find_drop(roster_.group_of(rank).value());
-  if (drop == nullptr && common.ending == Ending::committed) return {common.reason, RetryPolicy::none};
+  if (drop == nullptr && common.ending == Ending::committed)
+    return {common.reason, RetryPolicy::none};
   if (const std::optional<Failure>& own = records_.at(rank).own_failure) return *own;
   const Rank cause = drop ? drop->cause : late_cause_.value_or(rank);
   Failure failure = drop ? drop->failure
@@ -100,6 +102,13 @@ bool Source::doubts_other_paths(Rank rank) const {
   return uses_other_paths_ && failure_of(rank).has_lost_stream;
 }
 
+std::uint32_t Source::share_of_messages(Rank rank) const {
+  const auto place = std::ranges::find(last_to_end_, rank);
+  if (place == last_to_end_.end()) return 0;
+  const std::size_t before = place - last_to_end_.begin();
+  return (move_.outcome().control_messages + messages_ + before) / last_to_end_.size();
+}
+
 move::Outcome Source::outcome(Rank rank) const {
   const Record& record = records_.at(rank);
   move::Outcome outcome = move_.outcome();
@@ -108,15 +117,15 @@ move::Outcome Source::outcome(Rank rank) const {
     outcome.last_phase = record.dropped_in;
   }
   Failure failure = failure_of(rank);
-  const bool excuses = doubts_other_paths(rank) && failure.retry_policy == RetryPolicy::try_elsewhere;
+  const bool excuses =
+      doubts_other_paths(rank) && failure.retry_policy == RetryPolicy::try_elsewhere;
   outcome.reason = std::move(failure.reason);
   outcome.retry_policy = excuses ? RetryPolicy::try_later : failure.retry_policy;
   outcome.rank = rank;
   outcome.epoch = roster_.member(rank).epoch + (outcome.ending == Ending::committed ? 1 : 0);
   outcome.channels = record.channels;
   outcome.warning = record.finding.warning;
-  const std::uint32_t common = rank == last_to_end_ ? outcome.control_messages + notices_ : 0;
-  outcome.control_messages = record.markers + common;
+  outcome.control_messages = record.markers + share_of_messages(rank);
   return outcome;
 }
 

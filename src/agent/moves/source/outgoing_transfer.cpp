@@ -94,6 +94,7 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
     leaving.log_progress();
     attempts.push_back(
         {leaving.outcome(), leaving.work().failure_kind() == ErrorKind::child_process});
+    attempts.back().outcome.control_messages += file_check_.take_messages(rank);
   }
   for (const Attempt& attempt : attempts) {
     if (machine().doubts_other_paths(attempt.outcome.rank))
@@ -102,8 +103,6 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
     node_.leaving.erase(attempt.outcome.rank);
     ranks_.erase(attempt.outcome.rank);
   }
-  if (ranks_.empty() && !attempts.empty())
-    attempts.back().outcome.control_messages += tree_messages_ + file_check_.messages();
   return attempts;
 }
 
@@ -188,13 +187,13 @@ void OutgoingTransfer::act(const Source::Retire& retire) {
     ranks_.at(rank).retire(cargo_.local_files_of(rank).on_departed(rank));
   if (node_.tree.hops_to_root() > prompt_report_hops_max) return;
   node_.tree.report_now();
-  tree_messages_ += node_.messages_to_root();
+  machine_.count_messages(node_.messages_to_root());
 }
 
 void OutgoingTransfer::act(Source::Locate locate) {
   log_info("{}: no word from the destination; asking the root for the rank",
            ranks_.at(locate.rank).work().log.subject());
-  tree_messages_ += node_.messages_to_root();
+  machine_.count_messages(node_.messages_to_root());
   node_.tree.locate(locate.rank,
                     [this, locate, alive = lifetime_.watch()](Tree::RankPosition found) {
                       if (alive.has_ended()) return;

@@ -61,7 +61,6 @@ class OutgoingTransfer final : public Driver<Source, Pauses::skip> {
   OutgoingLink link_{context_, ranks_, memory_};
   std::optional<Milestone> milestone_;
   std::optional<bool> has_spare_cpus_;  // when the pre-copy began
-  std::uint32_t tree_messages_ = 0;
   Lifetime lifetime_;
 };
 

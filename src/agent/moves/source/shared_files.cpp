@@ -64,6 +64,7 @@ void SharedFileCheck::ask() {
   fence::Fence fence{*poll_, node.context.self};
   std::set<std::string> paths;
   for (const auto& [rank, files] : files_) {
+    askers_.push_back(rank);
     fence.holders.push_back({rank, transfer_.machine.roster().member(rank).epoch});
     for (const auto& write : files.unlocked_nfs_writes) paths.insert(write.path);
     for (const auto& [inode, path] : files.nameless) paths.insert(inode);
@@ -99,7 +100,10 @@ void SharedFileCheck::on_failed(const fence::Polls::Failed& poll) {
 }
 
 void SharedFileCheck::lift_fence() {
-  if (poll_) messages_ += transfer_.node.fences.end_poll(*std::exchange(poll_, std::nullopt));
+  if (!poll_) return;
+  std::uint32_t count = transfer_.node.fences.end_poll(*std::exchange(poll_, std::nullopt));
+  for (const Rank rank : askers_) messages_[rank] += count++ / askers_.size();
+  askers_.clear();
 }
 
 // What needs no answer from other nodes. A drain that takes all the node's ranks to one destination

@@ -23,7 +23,7 @@ class SharedFileCheck {
   void lift_fence();
 
   std::vector<std::string> written_by_other_ranks(Rank rank) const;  // of its locked files
-  std::uint32_t messages() const { return messages_; }
+  std::uint32_t take_messages(Rank rank) { return std::exchange(messages_[rank], 0); }
 
  private:
   using Check = std::function<Result<>(Rank, const image::SharedFiles&)>;
@@ -42,7 +42,8 @@ class SharedFileCheck {
   std::map<Rank, image::SharedFiles> files_;  // of the ranks that have a question
   std::optional<fence::PollId> poll_;
   fence::Writers writers_;
-  std::uint32_t messages_ = 0;
+  std::vector<Rank> askers_;  // of poll_; they share its messages
+  std::map<Rank, std::uint32_t> messages_;
 };
 
 }  // namespace ferry::agent
