@@ -1,5 +1,6 @@
 #include "cli/directory_options.h"
 
+#include <algorithm>
 #include <filesystem>
 
 namespace ferry::cli {
