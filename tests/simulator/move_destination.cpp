@@ -41,9 +41,11 @@ void Moves::perform(Incoming& transfer, Destination::Work step) {
       return work(transfer, step.rank, [=, this](Incoming& it) {
         it.machine.on_published(step.rank, stage_.dice.percent(20), stage_.now());
       });
+    case Destination::Step::check:
+      return transfer.machine.on_done(step, stage_.now());
     default:
       return agent_.later(work_time(), [=, this] {
-        if (incoming_.contains(id)) release(incoming_.at(id), step);
+        if (incoming_.contains(id)) release(incoming_.at(id), step.rank);
       });
   }
 }
@@ -94,18 +96,14 @@ void Moves::book(Incoming& transfer, Rank rank) {
   agent_.link_broker.router.hold(rank, stage_.now());
 }
 
-// A new process is killed only before the last look at it, and only while the transfer has not said
-// that it has committed.
-void Moves::release(Incoming& transfer, Destination::Work step) {
+// A new process is killed only if its rank is alone, and the transfer has not said that it has
+// committed.
+void Moves::release(Incoming& transfer, Rank rank) {
   Destination& machine = transfer.machine;
-  if (!transfer.booked.contains(step.rank)) return;
-  const bool is_look = step.step == Destination::Step::check;
-  if ((is_look || machine.listed_ranks().size() == 1) &&
-      machine.move().phase() != MovePhase::resume && fails()) {
-    ++stage_.tally["commits conceded"];
-    return machine.on_release_failed(step.rank, "the new process was killed", false, stage_.now());
-  }
-  is_look ? machine.on_done(step, stage_.now()) : run(transfer, step.rank);
+  if (machine.listed_ranks().size() > 1 || machine.move().phase() == MovePhase::resume || !fails())
+    return run(transfer, rank);
+  ++stage_.tally["commits conceded"];
+  machine.on_release_failed(rank, "the new process was killed", false, stage_.now());
 }
 
 void Moves::run(Incoming& transfer, Rank rank) {

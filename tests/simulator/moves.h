@@ -132,7 +132,7 @@ class Moves {
   void perform(Incoming& transfer, Destination::Work step);
   void work(const Incoming& transfer, Rank rank, std::function<void(Incoming&)> finish);
   void book(Incoming& transfer, Rank rank);
-  void release(Incoming& transfer, Destination::Work step);
+  void release(Incoming& transfer, Rank rank);
   void run(Incoming& transfer, Rank rank);
 
   Agent& agent_;

@@ -195,7 +195,9 @@ void TransferTrial::perform(Destination::Work step) {
     if (ranks_[step.rank].discarded) return;
     if (step.step == publish)
       return destination_->on_published(step.rank, stage_.dice.percent(20), now());
-    if (step.step >= check && fails())
+    if (step.step == check && fails())
+      return destination_->drop(step.rank, {"its new process has died", wait}, now());
+    if (step.step == run && fails())
       return destination_->on_release_failed(step.rank, "a new process has died", false, now());
     step.step == run ? run_rank(step.rank) : destination_->on_done(step, now());
   });

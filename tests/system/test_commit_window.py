@@ -1,4 +1,4 @@
-"""A new process is killed after the grant. A transfer that takes over a lock says `Committed` before it runs."""
+"""A new process is killed after the destination's last look at it, in moves that say `Committed` before it runs."""
 
 import signal
 
@@ -11,9 +11,10 @@ from harness.steps import Steps
 from test_fault_matrix_of_groups import DESTINATION, PROGRAM, SOURCE, kill_new_process
 from test_locks import FLOCK, Locker
 
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError,
+                               reason="commit-window: the source has already been told to give up its copy")
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="commit-window: the source has already been told to give up its copy")
+
 def test_the_death_of_a_lock_holders_new_process_costs_only_the_move(ferry):
     ranks = Locker(ferry)
     ranks.must(0, FLOCK)

@@ -60,11 +60,12 @@ bool Destination::take_next_step(Instant now) {
       move_.on_received(now);
       return true;
     case Step::publish:
-      move_.on_published(!locked_at_source_.empty());
-      move_.commit(now);
+      // From the commit on, the death of a new process can stop the job. So the look comes last.
+      begin(Step::check);
       return true;
     case Step::check:
-      begin(Step::run);
+      move_.on_published(!locked_at_source_.empty());
+      move_.commit(now);
       return true;
     case Step::run:
       step_ = Step::over;
@@ -84,31 +85,29 @@ void Destination::begin(Step step) {
 }
 
 void Destination::translate(Move::Action action) {
-  std::visit(
-      Overloaded{
-          [&](move::Send& send) {
-            auto* body = std::get_if<move::ToSource>(&send.message.body);
-            if (body != nullptr) return tell_source(std::move(*body));
-            actions_.emplace_back(std::move(send));
-          },
-          [](Move::Book&) {},  // it waits for the needs of all ranks
-          [&](Move::GetReady&) { begin(Step::get_ready); },
-          [&](Move::Receive&) { begin(Step::receive); },
-          [&](Move::Publish&) { begin(Step::publish); },
-          // Once one rank runs, the death of another's new process stops the job. So all are looked
-          // at first. A single rank's release makes that look itself.
-          [&](Move::Run&) { begin(roster_.going_ranks().size() > 1 ? Step::check : Step::run); },
-          [&](Move::Discard&) {
-            step_ = Step::over;
-            for (const Rank rank : roster_.going_ranks())
-              actions_.emplace_back(Discard{rank, move_.abort_reason().reason});
-          },
-          [&](Move::StopJob& stop) {
-            const Rank rank = failed_release_ ? *failed_release_ : *locked_at_source_.begin();
-            actions_.emplace_back(StopJob{rank, std::move(stop.reason)});
-          },
-      },
-      action);
+  std::visit(Overloaded{
+                 [&](move::Send& send) {
+                   auto* body = std::get_if<move::ToSource>(&send.message.body);
+                   if (body != nullptr) return tell_source(std::move(*body));
+                   actions_.emplace_back(std::move(send));
+                 },
+                 [](Move::Book&) {},  // it waits for the needs of all ranks
+                 [&](Move::GetReady&) { begin(Step::get_ready); },
+                 [&](Move::Receive&) { begin(Step::receive); },
+                 [&](Move::Publish&) { begin(Step::publish); },
+                 [&](Move::Run&) { begin(Step::run); },
+                 [&](Move::Discard&) {
+                   step_ = Step::over;
+                   for (const Rank rank : roster_.going_ranks())
+                     actions_.emplace_back(Discard{rank, move_.abort_reason().reason});
+                 },
+                 [&](Move::StopJob& stop) {
+                   const Rank rank =
+                       failed_release_ ? *failed_release_ : *locked_at_source_.begin();
+                   actions_.emplace_back(StopJob{rank, std::move(stop.reason)});
+                 },
+             },
+             action);
 }
 
 void Destination::on_booked(Instant now) {

@@ -29,7 +29,7 @@ class Destination {
     over,
   };
 
-  // Each action names the event that answers it. Before `check`, drop() may answer for one rank and
+  // Each action names the event that answers it. Before `run`, drop() may answer for one rank and
   // abort() for all. From then on only on_release_failed() may.
   struct Book {  // on_booked(): take slots and memory
     std::vector<Rank> ranks;

@@ -64,13 +64,6 @@ struct ArrivalWork {
     });
   }
 
-  void fail_release(const Error& error, bool may_have_run) const {
-    transfer.feed([own = rank, why = transfer.name_here(error.message), may_have_run](
-                      Destination& destination, Instant now) {
-      destination.on_release_failed(own, why, may_have_run, now);
-    });
-  }
-
   const ArrivalContext& transfer;
   const Rank rank;
   const std::string subject;  // for the log

@@ -13,14 +13,6 @@ namespace ferry::agent {
 using Step = Destination::Step;
 using State = ArrivalWork::State;
 
-namespace {
-
-Result<> check_whole(const State& state) {
-  return state.restorer->is_whole() ? Result<>() : fail("the rank's new process was killed");
-}
-
-}  // namespace
-
 ArrivingRank::ArrivingRank(const ArrivalContext& transfer, Rank rank) : work_(transfer, rank) {
   node_.link_broker.hold(rank);
 }
@@ -105,24 +97,22 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
 }
 
 void ArrivingRank::publish() {
-  attempt(
-      [](State& state) {
-        return state.restorer->publish().and_then([&] { return check_whole(state); });
-      },
-      [this] {
-        work_.transfer.feed(
-            [rank = work_.rank, needs = work_.state->restorer->needs_source_locks()](
-                Destination& destination, Instant now) {
-              destination.on_published(rank, needs, now);
-            });
-      });
+  attempt([](State& state) { return state.restorer->publish(); },
+          [this] {
+            work_.transfer.feed(
+                [rank = work_.rank, needs = work_.state->restorer->needs_source_locks()](
+                    Destination& destination, Instant now) {
+                  destination.on_published(rank, needs, now);
+                });
+          });
 }
 
 void ArrivingRank::check() {
-  work_.worker.run([state = work_.state] { return check_whole(*state); },
-                   [this](const Result<>& whole) {
-                     whole ? work_.report(Step::check) : work_.fail_release(whole.error(), false);
-                   });
+  attempt(
+      [](State& state) {
+        return state.restorer->is_whole() ? Result<>() : fail("the rank's new process was killed");
+      },
+      [this] { work_.report(Step::check); });
 }
 
 void ArrivingRank::on_resumed(const protocol::Resumed& resumed) {

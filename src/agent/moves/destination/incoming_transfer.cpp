@@ -24,7 +24,7 @@ const char* hold_point_of(const protocol::transfer::Message& message) {
 
 const char* hold_point_of(Step step) {
   if (step == Step::receive) return "destination.copy";
-  return step == Step::check || step == Step::run ? "destination.resume" : "";
+  return step == Step::run ? "destination.resume" : "";
 }
 
 }  // namespace

@@ -20,9 +20,7 @@ RankRelease::RankRelease(ArrivalWork& work)
         return std::exchange(state->restorer, nullptr)->warning();
       },
       [this](const Result<std::string>& warning) {
-        const auto& restorer = work_.state->restorer;
-        if (!warning)
-          return work_.fail_release(warning.error(), !restorer || restorer->may_have_run());
+        if (!warning) return fail_release(warning.error());
         work_.finding.warning = *warning;
         adopt();
       });
@@ -36,6 +34,14 @@ void RankRelease::announce_shared_locks() {
   node_.context.mesh.send(plan.source, net::Topic::fence,
                           fence::Message(fence::Shared{plan.id, work_.rank}));
   timer_.after(timeouts::shared_lock_handover, [this] { announce_shared_locks(); });
+}
+
+void RankRelease::fail_release(const Error& error) {
+  const bool may_have_run = !work_.state->restorer || work_.state->restorer->may_have_run();
+  work_.transfer.feed([rank = work_.rank, why = work_.transfer.name_here(error.message),
+                       may_have_run](Destination& destination, Instant now) {
+    destination.on_release_failed(rank, why, may_have_run, now);
+  });
 }
 
 void RankRelease::adopt() {

@@ -15,6 +15,7 @@ class RankRelease {
 
  private:
   void announce_shared_locks();
+  void fail_release(const Error& error);
   void adopt();
   void confirm();
 

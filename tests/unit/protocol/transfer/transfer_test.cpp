@@ -155,7 +155,7 @@ TEST_F(Transfer, NoRankRunsUntilAllHaveTheirFilesAndAFailureThenKeepsAll) {
 
 TEST_F(Transfer, ADeathBeforeTheLastLookCostsOnlyTheTransfer) {
   run_until_rank_1_is_in(Destination::Step::check);
-  destination->on_release_failed(1, "killed", false, now);
+  destination->drop(1, {"killed"}, now);
   settle();
   EXPECT_EQ(source.outcome(0).ending, Ending::aborted);
   EXPECT_TRUE(ran.empty() && retired.empty() && !has_stopped_job);
