@@ -8,8 +8,8 @@
 `spec/commit.pml` shows that this is safe.
 
 Two parts are open, and stop the job with 125. If the destination's agent or node dies after a grant, no other node can tell whether the rank has
-run, so [no fix is possible](../commit.md#the-window-that-remains). And a rank that takes over a lock, or has companions, must say `Committed`
-first: its source frees the lock only on that word, and a companion may already run. Such a process is last looked at when its group commits.
+run, so [no fix is possible](../commit.md#the-window-that-remains). And a transfer cannot concede once it has committed if it takes over a lock, or has several ranks:
+its source frees a lock only on the word `Committed`, and another of its ranks may already run. Such a process is last looked at just before the commit.
 Any process that is killed between the last look and its release counts as killed after the move, and the job ends with 137. The recorder's `snipers` has hit that once.
 
 **Cost.** The source keeps its frozen copy until the rank has been let go. No message is added.
