@@ -174,6 +174,7 @@ def build_simulator(build, original, changed):
     objects = [build / f"tests/simulator/CMakeFiles/simulate.dir/{source.name}.o"
                for source in sorted(ROOT.glob("tests/simulator/*.cpp"))]
     libraries = [build / f"src/{name}/libferry_{name}.a" for name in ("protocol", "base")]
+    libraries.append(build / "src/libferry_fmt.a")
     program = changed.with_suffix("")
     subprocess.run([*compiler, "-w", changed, *objects, *libraries, "-o", program], check=True)
     return program

@@ -20,12 +20,11 @@ Result<> LockGate::block(int keeper_pid, const std::set<std::uint64_t>& inodes) 
 // Many bytes are locked as one range. Otherwise a node of N ranks with a lock each would take N * N
 // calls. The range is halved while a call on some file within it is in the way.
 Result<> LockGate::add(std::span<const off_t> bytes) {
-  constexpr std::size_t range_min = 16;
+  constexpr std::size_t many = 16;
   const struct flock range{F_WRLCK, SEEK_SET, bytes.front(), bytes.back() - bytes.front() + 1};
-  const bool is_one = bytes.size() == 1;
-  if ((is_one || bytes.size() >= range_min) && fcntl(file_.get(), F_OFD_SETLK, &range) == 0)
+  if ((bytes.size() == 1 || bytes.size() >= many) && fcntl(file_.get(), F_OFD_SETLK, &range) == 0)
     return blocked_.insert(bytes.begin(), bytes.end()), Result<>();
-  if (is_one) return fail_errno("cannot block lock calls");
+  if (bytes.size() == 1) return fail_errno("cannot block lock calls");
   FERRY_TRY(add(bytes.first(bytes.size() / 2)));
   return add(bytes.subspan(bytes.size() / 2));
 }

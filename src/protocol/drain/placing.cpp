@@ -120,7 +120,8 @@ void DrainTask::on_placement(const placement::Placement& answer, std::uint32_t m
   for (const auto& [rank, lack] : answer.unplaced) lack_room(rank, lack, *request, node, now);
 }
 
-transfer::Member DrainTask::begin_attempt(const placement::PlacedRank& placed, const NodeState& node) {
+transfer::Member DrainTask::begin_attempt(const placement::PlacedRank& placed,
+                                          const NodeState& node) {
   const Rank rank = placed.rank;
   FERRY_CHECK(std::ranges::count(moving_, rank) == 0);
   Attempts& attempts = attempts_.at(rank);

@@ -63,7 +63,7 @@ class FencedRanks {
 
  private:
   struct Held {
-    Fence fence;  // its holders all have inodes, and the first is the next to be located
+    Fence fence;           // its holders all have inodes, and the first is the next to be located
     std::set<Rank> ranks;  // never empty
     // When to ask whether the fence is over; always running.
     move::Retry query{timeouts::fence_query};

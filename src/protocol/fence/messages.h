@@ -60,9 +60,9 @@ struct Write {
 
 struct Answer {
   PollId id;
-  std::vector<Rank> fenced;  // ranks that are behind the fence, or have exited
+  std::vector<Rank> fenced;          // ranks that are behind the fence, or have exited
   std::vector<Waiter> in_lock_call;  // on a file of that holder; not fenced yet
-  std::vector<Write> written;  // two at most for a path, since one may be the rank that asks
+  std::vector<Write> written;        // two at most for a path, since one may be the rank that asks
 };
 
 // Answered with Lift, or not at all.

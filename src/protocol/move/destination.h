@@ -46,7 +46,8 @@ class Destination {
   void on_source_unlocked() { source_unlocked_ = true; }
   void on_released(Instant now);
   void on_release_failed(std::string reason, bool may_have_run, Instant now);
-  void on_running(std::uint32_t control_messages, Instant now);  // the messages that resuming caused
+  void on_running(std::uint32_t control_messages,
+                  Instant now);  // the messages that resuming caused
   void receive(NodeId from, const ToDestination& message, Instant now);
   void tick(Instant now);
 
@@ -111,7 +112,7 @@ class Destination {
   bool source_unlocked_ = false;              // only turns true
   DestinationAborted abort_reason_;           // set once, on entering destination_aborted
   std::uint32_t control_messages_ = 0;        // those that the source does not count; only grows
-  Prepared prepared_;  // set once
+  Prepared prepared_;                         // set once
   std::vector<Action> actions_;
 };
 

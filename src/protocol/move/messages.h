@@ -88,7 +88,7 @@ using ToWitness = std::variant<Invite, RequestCommit, RequestAbort, OutcomeRepor
 
 struct Booked {};
 struct Prepared {
-  Bytes disks;  // see image::Restorer::disks()
+  Bytes disks;                              // see image::Restorer::disks()
   std::uint32_t streams_max = streams_min;  // that its memory allows
 };
 

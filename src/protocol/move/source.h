@@ -24,7 +24,7 @@ class Source {
     bool dry_run = false;           // stop when the move is prepared
     Instant probe_cooldown_until;   // from the node's last ProbeCooldown
     bool precopies = true;
-    bool awaits_method = false;  // the pre-copy waits for choose_method()
+    bool awaits_method = false;     // the pre-copy waits for choose_method()
     std::uint64_t oldest_open = 0;  // for the Invite
   };
 
@@ -159,13 +159,13 @@ class Source {
   Instant step_began_;            // the timeout of step_ counts from here
   MovePhase phase_ = MovePhase::prepare;  // never goes back
   Instant began_;
-  Silence silence_;                       // reset by each message or heartbeat from the destination
-  Retry retry_;                           // repeats ask(); stopped by each new step
-  Duration preparation_{};                // set from opening on
-  bool has_asked_ = false;  // set from booking on
-  std::optional<VoterId> destination_;    // set from preparing on, and never changed
-  bool is_replaying_ = false;  // counts only while gathering
-  bool has_flushed_ = false;    // set from flushing on, which a dry run never reaches
+  Silence silence_;                     // reset by each message or heartbeat from the destination
+  Retry retry_;                         // repeats ask(); stopped by each new step
+  Duration preparation_{};              // set from opening on
+  bool has_asked_ = false;              // set from booking on
+  std::optional<VoterId> destination_;  // set from preparing on, and never changed
+  bool is_replaying_ = false;           // counts only while gathering
+  bool has_flushed_ = false;            // set from flushing on, which a dry run never reaches
 
   // At most one of invited_ and witness_ is set. Neither changes from voting on.
   std::size_t witnesses_tried_ = 0;  // at most plan_.witnesses.size()
@@ -173,7 +173,7 @@ class Source {
   Instant invitation_ends_ = never;  // never, unless one is invited
   std::optional<RegisteredWitness> witness_;
 
-  Bytes destination_disks_;    // set once, from the destination's Prepared
+  Bytes destination_disks_;  // set once, from the destination's Prepared
 
   bool has_destination_lost_stream_ = false;  // and its abort has ended the move
 

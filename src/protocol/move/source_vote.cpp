@@ -1,6 +1,7 @@
 // The source's part in the vote. The source resumes the rank in only three cases: it never
-// consented, the destination has aborted, or neither voter can ever grant the commit. The source kills its copy only when the destination
-// reports the commit, because a destination may still abort after a grant was sent.
+// consented, the destination has aborted, or neither voter can ever grant the commit. The source
+// kills its copy only when the destination reports the commit, because a destination may still
+// abort after a grant was sent.
 #include "base/check.h"
 #include "protocol/move/source.h"
 

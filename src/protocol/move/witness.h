@@ -1,7 +1,8 @@
 // The third voter, for all the moves that one node witnesses. In each move it grants the first
 // request, commit or abort. It also relays the result to a source that cannot hear its destination.
 //
-// Each Invite ends the votes of its source's finished moves, so lost Close messages cannot make its memory grow.
+// Each Invite ends the votes of its source's finished moves, so lost Close messages cannot make its
+// memory grow.
 #pragma once
 
 #include <map>
@@ -45,8 +46,8 @@ class Witness {
   Timing timing_;
   std::uint64_t voter_ids_issued_ = 0;  // only rises
   std::map<MoveId, Vote> votes_;
-  Retry retry_;                         // runs exactly while retired
-  Instant forget_at_ = never;           // when votes_ is cleared; never unless retired
+  Retry retry_;                // runs exactly while retired
+  Instant forget_at_ = never;  // when votes_ is cleared; never unless retired
   std::vector<Send> actions_;
 };
 

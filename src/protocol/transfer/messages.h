@@ -51,8 +51,8 @@ struct Message {
   std::variant<move::ToSource, move::ToDestination, Notice> body;
   // All that the sender knows of. With a Consent, every other group goes.
   std::vector<Drop> drops;
-  std::vector<Members> groups;  // only with a Prepare
-  std::vector<Needs> needs;     // likewise; if they are large, several Prepares have a part each
+  std::vector<Members> groups;    // only with a Prepare
+  std::vector<Needs> needs;       // likewise; if they are large, several Prepares have a part each
   std::vector<Finding> findings;  // only with Prepared, Ready and Running
 };
 
